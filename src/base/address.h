@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace mixcast {
+
+// A UDP endpoint. IPv4 is held in its IPv6-mapped form.
+struct Address {
+  std::array<std::uint8_t, 16> ip{};
+  std::uint16_t port = 0;
+
+  static Address v4(std::uint32_t ip, std::uint16_t port);
+  // "1.2.3.4:5" or "[::1]:5".
+  static Result<Address> parse(std::string_view text);
+
+  [[nodiscard]] bool is_v4() const;
+  [[nodiscard]] std::uint32_t v4_ip() const;
+  // The IP and UDP headers of a datagram sent here.
+  [[nodiscard]] int header_bytes() const { return is_v4() ? 28 : 48; }
+  [[nodiscard]] std::string to_string() const;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+}  // namespace mixcast

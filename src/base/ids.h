@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/address.h"
+
+namespace mixcast {
+
+// Rises by one within a run of the origin. A run begins at the event clock's reading in milliseconds, and
+// publishes less than one segment a millisecond, so no number comes twice. It fits in 48 bits.
+using SegmentId = std::int64_t;
+
+// The origin's Ed25519 public key.
+using ChannelId = std::array<std::uint8_t, 32>;
+
+// A fingerprint of a host's link key, new for each process.
+enum class PeerId : std::uint64_t {};
+
+// Enough to dial a host and to know that the right one answered.
+struct Contact {
+  Address address;  // As others see it.
+  PeerId id{};
+
+  bool operator==(const Contact&) const = default;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace mixcast {
+
+// The largest UDP payload: what IPv6 carries over a path MTU of 1,280.
+inline constexpr std::size_t kMaxDatagram = 1232;
+
+inline constexpr std::uint8_t kProtocolVersion = 1;
+
+// A datagram's first byte tells which protocol it belongs to.
+constexpr bool is_tracker_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >= 0x80; }
+
+struct Datagram {
+  Address from;
+  ByteSpan bytes;  // Writable, so that it can be decrypted in place.
+  // When it reached the host: the kernel's stamp, which is long ago if the process was paused.
+  Instant arrived;
+};
+
+struct Transmit {
+  Address to;
+  std::size_t size = 0;
+  // Bytes that a simulated datagram stands for but does not hold. Always 0 on a real socket.
+  std::size_t omitted = 0;
+  bool coded = false;  // Whether it carries a coded packet.
+};
+
+// A role as its driver sees it. It owns no socket, clock, thread or file.
+// After one or more handle_* calls, poll until empty, then wait for a datagram or next_wakeup().
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void handle_datagram(Instant now, const Datagram& datagram) = 0;
+  virtual void handle_wakeup(Instant now) = 0;
+  // Begins a clean stop. Keep driving it until finished(), which takes under a second.
+  virtual void handle_stop(Instant now) = 0;
+
+  // `buffer` holds at least kMaxDatagram bytes.
+  [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;
+  [[nodiscard]] virtual Instant next_wakeup() const = 0;
+  [[nodiscard]] virtual bool finished() const = 0;
+};
+
+}  // namespace mixcast

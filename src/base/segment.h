@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace mixcast {
+
+// Whole TS packets that, with the manifest, fit in 56 blocks.
+inline constexpr std::size_t kMaxSegmentBytes = 330 * 188;
+
+inline constexpr Duration kDefaultDelay = 1500ms;
+inline constexpr Duration kMaxDelay = 5500ms;
+
+// A run of whole TS packets, as cut from the input.
+struct Cut {
+  Instant born;  // When its first byte was read.
+  bool keyframe = false;
+  std::size_t size = 0;
+  Bytes media;  // `size` bytes, or none in a simulation.
+};
+
+// A cut that has its number.
+struct Segment {
+  SegmentId id = 0;
+  EventTime born;
+  bool keyframe = false;
+  std::size_t size = 0;
+  Bytes media;  // `size` bytes, or none in a simulation.
+};
+
+}  // namespace mixcast

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/random.h"
+
+namespace mixcast {
+
+using Signature = std::array<std::uint8_t, 64>;
+using Key = std::array<std::uint8_t, 32>;
+using Tag = std::array<std::uint8_t, 16>;
+
+// The event's secret. Whoever holds it is the origin.
+struct EventKey {
+  std::array<std::uint8_t, 64> secret{};
+  ChannelId channel{};
+};
+
+// The primitives, behind an interface so that a simulator can keep their sizes and skip their cost.
+// Implementations hold no state and may be shared between threads.
+class Crypto {
+ public:
+  virtual ~Crypto() = default;
+
+  [[nodiscard]] virtual EventKey event_key(const Seed& seed) const = 0;
+  // `context` names what is signed, so that one kind of message cannot pass for another.
+  [[nodiscard]] virtual Signature sign(const EventKey& key, std::string_view context, ByteView message) const = 0;
+  [[nodiscard]] virtual bool verify(const ChannelId& channel, std::string_view context, ByteView message,
+                                    const Signature& signature) const = 0;
+  // A keyed hash, for cookies.
+  [[nodiscard]] virtual Tag mac(const Key& key, ByteView message) const = 0;
+  // An independent seed or key for each purpose.
+  [[nodiscard]] virtual Seed derive(const Seed& seed, std::string_view purpose) const = 0;
+};
+
+const Crypto& real_crypto();
+
+// A generator that gives nothing away about the keys that grow from the same seed.
+inline Random derive_random(const Crypto& crypto, const Seed& seed, std::string_view purpose) {
+  const Seed derived = crypto.derive(seed, purpose);
+  return Random{Reader{derived}.u64()};
+}
+
+}  // namespace mixcast

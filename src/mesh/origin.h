@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/node.h"
+#include "base/segment.h"
+#include "tracker/announcer.h"
+
+namespace mixcast {
+
+struct OriginConfig {
+  AnnouncerConfig event;
+  Rate uplink;
+  bool omit_media = false;  // For simulations: segments are manifests that stand for their media.
+};
+
+struct OriginStats {
+  std::uint64_t published = 0;
+  std::uint64_t coded_sent = 0;
+  std::uint64_t bytes_sent = 0;  // Whole IP packets.
+  std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
+  int neighbors = 0;
+  Rate stream_rate;
+};
+
+// The driver takes each cut through number(), makes the segment durable, and only then calls publish().
+class Origin final : public Node {
+ public:
+  Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed);
+
+  // Whether a safe first number is known.
+  [[nodiscard]] bool ready() const;
+  // Only when ready().
+  [[nodiscard]] Segment number(Cut cut);
+  // In the order of their numbers.
+  void publish(Instant now, const Segment& segment);
+  // After the last publish(). The origin serves what viewers still need, and is then finished().
+  void end_event(Instant now);
+
+  void handle_datagram(Instant now, const Datagram& datagram) override;
+  void handle_wakeup(Instant now) override;
+  void handle_stop(Instant now) override;
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
+  [[nodiscard]] Instant next_wakeup() const override;
+  [[nodiscard]] bool finished() const override;
+
+  [[nodiscard]] std::optional<std::string> poll_warning();
+  [[nodiscard]] OriginStats stats() const;
+};
+
+}  // namespace mixcast

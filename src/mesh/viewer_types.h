@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/segment.h"
+#include "tracker/tracker_client.h"
+
+namespace mixcast {
+
+struct ViewerConfig {
+  ChannelId channel{};
+  std::vector<Address> trackers;
+  std::optional<Rate> max_upload;  // Zero: push nothing.
+  bool omit_media = false;         // For simulations: segments are manifests that stand for their media.
+  // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
+  Duration (*stopwatch)() = nullptr;
+};
+
+struct Decoded {
+  SegmentId segment = 0;
+};
+// To be written out now. A driver that cannot do so by `latest` reports it as skipped instead.
+struct Played {
+  Segment segment;
+  Instant latest;
+};
+struct Skipped {
+  SegmentId from = 0;
+  SegmentId to = 0;
+};
+// The event is over and all of it has been played or skipped.
+struct Ended {};
+using ViewerEvent = std::variant<Decoded, Played, Skipped, RetryLater, Ended>;
+
+struct ViewerStats {
+  // Since the start.
+  std::uint64_t coded_received = 0;
+  std::uint64_t coded_redundant = 0;
+  std::uint64_t coded_repairs = 0;  // Of those received, how many answered a repair order.
+  std::uint64_t coded_sent = 0;
+  std::uint64_t bytes_sent = 0;     // Whole IP packets.
+  std::uint64_t control_bytes = 0;  // Of those, all but coded packets.
+  std::uint64_t dropped = 0;        // Malformed, replayed and forged datagrams.
+  std::uint64_t poisoned = 0;       // Segments that failed verification.
+  std::uint64_t banned = 0;
+  std::uint64_t played = 0;
+  std::uint64_t skipped = 0;
+  // Now.
+  int neighbors = 0;
+  Rate uplink;
+  Rate stream_rate;
+  Duration decode_age{};  // Typical of recent segments.
+  Duration delay{};       // The event's playback delay; zero until known.
+  // Since the last call of take_stats(), and at most 256.
+  std::vector<Duration> schedule_times;
+};
+
+}  // namespace mixcast
