@@ -1,0 +1,15 @@
+find_package(benchmark REQUIRED)
+
+# One program for each file: bench/coding_bench.cpp becomes build/bench/coding_bench.
+# A file without a main() gets Google Benchmark's.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+
+add_custom_target(benchmarks)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(${name} PRIVATE $<TARGET_NAME_IF_EXISTS:mixcast_lab> mixcast_host benchmark::benchmark_main)
+  target_compile_definitions(${name} PRIVATE MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  add_dependencies(benchmarks ${name})
+endforeach()
