@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+// Every time in the lab is a Duration since time 0, when the source starts.
+namespace mixcast::lab {
+
+struct Span {
+  Duration from{};
+  Duration to{};
+
+  [[nodiscard]] bool contains(Duration at) const { return from <= at && at <= to; }
+};
+
+// A scenario's event, for the plots.
+struct Mark {
+  Span span;
+  std::string label;
+};
+
+enum class Mode { kProcesses, kSimulation };
+
+// What is known about a run before any viewer is judged.
+struct RunFacts {
+  Mode mode = Mode::kSimulation;
+  std::string scenario;
+  std::string strategy = "mixcast";
+  std::uint64_t seed = 0;
+  int viewers = 0;  // The nominal size.
+  Duration duration{};
+  Duration delay{};
+  Duration keyframe_interval = 1s;
+  std::optional<Span> overload;
+  int regions = 1;
+  std::vector<std::string> classes{"home"};
+  std::vector<Span> origin_outages;                    // From its kill to its next start, in order.
+  std::vector<std::vector<Span>> tracker_outages{{}};  // One list for each tracker.
+  std::vector<Mark> marks;
+};
+
+struct ViewerFacts {
+  int number = 0;  // Names it in the report.
+  int region = 0;
+  int audience_class = 0;  // An index into RunFacts::classes.
+  bool honest = true;      // Nothing is owed to the others.
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <variant>
+
+#include "lab/record/publications.h"
+#include "mesh/viewer_types.h"
+
+namespace mixcast::lab {
+
+// A segment came out of the viewer.
+struct Output {
+  SegmentId segment = 0;
+  std::size_t size = 0;
+  Fingerprint fingerprint = 0;
+};
+
+struct Retry {
+  Duration after{};
+};
+
+// What was done to a viewer, or became of it.
+enum class Change {
+  kPaused,
+  kCutOff,  // By a cut or a partition.
+  kThrottled,
+  kRecovered,  // From any of those three.
+  kStopped,    // Told to leave, or killed. What it still plays must be exact and in order.
+  kExited,     // By itself.
+};
+
+using Observation = std::variant<Decoded, Output, Skipped, Retry, Change>;
+
+}  // namespace mixcast::lab

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "lab/record/facts.h"
+#include "lab/record/publications.h"
+#include "lab/record/tally.h"
+
+namespace mixcast::lab {
+
+// What a disk held when a run of the origin ended.
+struct ArchiveListing {
+  struct Entry {
+    SegmentId segment = 0;
+    std::size_t size = 0;
+    Fingerprint fingerprint = 0;
+  };
+
+  Duration started{};                     // When that run began,
+  Duration disk_as_of = Duration::max();  // on a disk that had lost what was published after this.
+  Duration listed{};
+  std::vector<Entry> entries;
+};
+
+// What only real processes show.
+struct ProcessUsage {
+  double viewer_cpu_percent = 0;
+  double viewer_rss_mb = 0;
+};
+
+// The one record that both modes feed. A driver makes it, adds to `publications` and each thread's
+// `traffic`, shows each viewer's life to a ViewerJudge (lab/check), and hands it to conclude() (lab/report).
+struct Record {
+  Record(RunFacts run, int threads)
+      : facts(std::move(run)), publications(facts.duration), tallies(threads, Tally{facts}) {}
+
+  const RunFacts facts;
+  Publications publications;
+  std::vector<Tally> tallies;  // One for each thread.
+  std::vector<ArchiveListing> archives;
+  std::optional<ProcessUsage> usage;
+  std::vector<std::pair<std::string, double>> driver_figures;  // About the run itself, such as wall_s.
+  std::vector<std::string> warnings;                           // Printed with the verdict.
+  int victims_left_out = 0;
+};
+
+}  // namespace mixcast::lab

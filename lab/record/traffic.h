@@ -1,0 +1,66 @@
+#pragma once
+
+#include <vector>
+
+#include "lab/record/histogram.h"
+
+namespace mixcast::lab {
+
+// The hosts that one viewer exchanged coded packets with, in any window of one second.
+class NeighborCounter {
+ public:
+  // Returns how many there are if `host` is new among them, and 0 otherwise.
+  int note(Duration at, int host) {
+    const auto known = std::ranges::find(seen_, host, &Seen::host);
+    if (known != seen_.end() && at - known->at < 1s) {
+      known->at = at;
+      return 0;
+    }
+    std::erase_if(seen_, [at](const Seen& seen) { return at - seen.at >= 1s; });
+    seen_.push_back({at, host});
+    return static_cast<int>(seen_.size());
+  }
+
+ private:
+  struct Seen {
+    Duration at;
+    int host;
+  };
+  std::vector<Seen> seen_;
+};
+
+// What the network saw, in whole IP packets. Bytes that a buffer drops still count as sent.
+struct Traffic {
+  struct Second {
+    std::int64_t viewer_bytes = 0;
+    std::int64_t server_bytes = 0;  // Origin and trackers.
+  };
+
+  void viewer_sent(Duration at, std::size_t bytes) { second(at).viewer_bytes += bytes; }
+  void server_sent(Duration at, std::size_t bytes) { second(at).server_bytes += bytes; }
+  // For each coded packet that a viewer sends or receives.
+  void coded(NeighborCounter& viewer, Duration at, int other_host) {
+    neighbors_max = std::max(neighbors_max, viewer.note(at, other_host));
+  }
+  void merge(const Traffic& other) {
+    for (std::size_t i = 0; i < other.seconds.size(); ++i) {
+      viewer_sent(1s * i, other.seconds[i].viewer_bytes);
+      server_sent(1s * i, other.seconds[i].server_bytes);
+    }
+    uplink_queue.merge(other.uplink_queue);
+    neighbors_max = std::max(neighbors_max, other.neighbors_max);
+  }
+
+  std::vector<Second> seconds;
+  Histogram uplink_queue{100us, 2s};  // How long each packet waited in a viewer's uplink buffer.
+  int neighbors_max = 0;
+
+ private:
+  Second& second(Duration at) {
+    const std::size_t index = std::max(at, Duration::zero()) / 1s;
+    if (index >= seconds.size()) seconds.resize(index + 1);
+    return seconds[index];
+  }
+};
+
+}  // namespace mixcast::lab

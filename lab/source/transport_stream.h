@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "lab/source/frames.h"
+
+namespace mixcast::lab {
+
+// The frames as MPEG-TS. Each is one PES packet of noise that ends in its CRC-32, so no two are alike.
+// A keyframe follows a PAT and a PMT, and sets random_access_indicator.
+Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed);
+
+}  // namespace mixcast::lab
