@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "lab/scenario/hosts.h"
+
+namespace mixcast::lab {
+
+// A random extra delay for one sender's packets that never reorders a path.
+// Paths share a few slots instead of having one each. That may hold a packet back behind another path's, but
+// never by more than the limit, since packets leave the uplink in order.
+class Jitter {
+ public:
+  explicit Jitter(Duration limit) : limit_(limit) { latest_.fill(Duration::min()); }
+
+  [[nodiscard]] Duration delay(Duration leaves, HostId to, Random& random) {
+    Duration& latest = latest_[static_cast<std::size_t>(to) % latest_.size()];
+    latest = std::max(latest, leaves + Duration{random.below(limit_.count() + 1)});
+    return latest;
+  }
+
+ private:
+  Duration limit_;
+  std::array<Duration, 16> latest_;
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,94 @@
+#include "lab/network/network.h"
+
+#include <algorithm>
+
+namespace mixcast::lab {
+
+Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
+    : region_rtt_(scenario.network.region_rtt) {
+  lines_.reserve(hosts.size());
+  for (const Host& host : hosts) {
+    places_.push_back({.region = host.region, .access_us = static_cast<std::int32_t>(host.access.count())});
+    lines_.push_back({.upload = host.upload,
+                      .uplink{host.upload, host.queue},
+                      .loss{host.loss, host.loss_burst},
+                      .random = random_for(scenario, "line", lines_.size()),
+                      .nat = Nat{host.nat},
+                      .jitter = Jitter{scenario.network.jitter}});
+    if (host.download) lines_.back().downlink.emplace(*host.download, host.queue);
+  }
+}
+
+Sent Network::send(Duration now, HostId from, Endpoint to, int ip_bytes) {
+  Line& line = lines_[from];
+  line.sent.add(now, ip_bytes);
+  if (line.cut) return {};
+  const std::uint16_t port = line.nat.send(now, to);
+  const auto passage = line.uplink.push(now, ip_bytes);
+  if (!passage) return {};
+  if (line.loss.drops(line.random) || to.host < 0 || to.host >= host_count())
+    return {.waited = passage->waited};
+  const Duration arrives =
+      line.jitter.delay(passage->leaves, to.host, line.random) + path_delay(from, to.host);
+  return {.waited = passage->waited,
+          .flight = Flight{
+              .arrives = arrives, .from{from, port}, .to = to, .ip_bytes = ip_bytes, .side = line.side}};
+}
+
+std::optional<Duration> Network::receive(const Flight& flight) {
+  Line& line = lines_[flight.to.host];
+  if (line.cut || line.side != flight.side) return std::nullopt;
+  Duration delivered = flight.arrives;
+  if (line.downlink) {
+    const auto passage = line.downlink->push(flight.arrives, flight.ip_bytes);
+    if (!passage) return std::nullopt;
+    delivered = passage->leaves;
+  }
+  if (!line.nat.admits(flight.arrives, flight.from, flight.to.port)) return std::nullopt;
+  if (flight.from.host == kOriginHost) line.from_origin.add(flight.arrives, flight.ip_bytes);
+  return delivered;
+}
+
+void Network::apply(const Step& step) {
+  Line& line = lines_[step.host];
+  switch (step.kind) {
+    case Step::kCut:
+      line.cut = true;
+      break;
+    case Step::kPartition:
+      line.side = step.side;
+      break;
+    case Step::kReconnect:
+      line.cut = false;
+      line.side = 0;
+      break;
+    case Step::kThrottle:
+      line.uplink.set_rate(line.upload * step.factor);
+      break;
+    case Step::kUnthrottle:
+      line.uplink.set_rate(line.upload);
+      break;
+    default:
+      break;
+  }
+}
+
+Duration Network::least_delay() const {
+  Duration least = Duration::max();
+  for (const auto& row : region_rtt_) least = std::min(least, std::ranges::min(row) / 2);
+  return least;
+}
+
+std::int64_t Network::recently_sent(Duration now, HostId host) const { return lines_[host].sent.sum(now); }
+
+std::int64_t Network::recently_from_origin(Duration now, HostId host) const {
+  return lines_[host].from_origin.sum(now);
+}
+
+Duration Network::path_delay(HostId from, HostId to) const {
+  const Place a = places_[from];
+  const Place b = places_[to];
+  return region_rtt_[a.region][b.region] / 2 + Duration{a.access_us + b.access_us};
+}
+
+}  // namespace mixcast::lab

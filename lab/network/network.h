@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/network/drop_tail_queue.h"
+#include "lab/network/jitter.h"
+#include "lab/network/loss.h"
+#include "lab/network/nat.h"
+#include "lab/network/recent_bytes.h"
+#include "lab/scenario/timeline.h"
+
+namespace mixcast::lab {
+
+// A packet between its sender's uplink and its receiver's downlink.
+struct Flight {
+  Duration arrives{};  // At the downlink's buffer.
+  Endpoint from;
+  Endpoint to;
+  int ip_bytes = 0;
+  int side = 0;  // Of a partition.
+};
+
+struct Sent {
+  std::optional<Duration> waited;  // In the uplink's buffer, if it got in.
+  std::optional<Flight> flight;    // Unless it was dropped or lost.
+};
+
+// The links of docs/scenarios.md, for the simulator and the forwarder alike. It decides when packets arrive,
+// and leaves carrying them to its caller.
+//
+// A call changes the state of one host only: send() the sender's, receive() the receiver's, apply() the
+// step's. So threads that keep to their own hosts need no lock.
+class Network final : public Traffic {
+ public:
+  Network(const Scenario& scenario, const std::vector<Host>& hosts);
+
+  [[nodiscard]] Sent send(Duration now, HostId from, Endpoint to, int ip_bytes);
+  // Call in the order of Flight::arrives. Tells when the packet reaches the socket, if it does.
+  [[nodiscard]] std::optional<Duration> receive(const Flight& flight);
+  // Ignores steps that concern a process.
+  void apply(const Step& step);
+
+  // No flight arrives sooner than this after it is sent.
+  [[nodiscard]] Duration least_delay() const;
+  [[nodiscard]] int host_count() const { return static_cast<int>(places_.size()); }
+
+  [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;
+  [[nodiscard]] std::int64_t recently_from_origin(Duration now, HostId host) const override;
+
+ private:
+  // Apart from the lines, and small, because every sender reads it.
+  struct Place {
+    std::int32_t region;
+    std::int32_t access_us;
+  };
+  struct alignas(64) Line {
+    Rate upload;
+    DropTailQueue uplink;
+    std::optional<DropTailQueue> downlink;
+    Loss loss;
+    Random random;
+    Nat nat;
+    bool cut = false;
+    int side = 0;
+    RecentBytes sent;
+    RecentBytes from_origin;
+    Jitter jitter;
+  };
+
+  [[nodiscard]] Duration path_delay(HostId from, HostId to) const;
+
+  std::vector<std::vector<Duration>> region_rtt_;
+  std::vector<Place> places_;
+  std::vector<Line> lines_;
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,99 @@
+#include "lab/scenario/hosts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kServerQueue = 200ms;
+
+struct Arrival {
+  Duration at;
+  Pick pick;
+};
+
+std::vector<Arrival> arrivals(const Scenario& scenario) {
+  std::vector<Arrival> all;
+  const auto add = [&](double share, Duration start, Duration over, Pick pick) {
+    for (const Duration at : spread(scenario, share, start, over)) all.push_back({at, pick});
+  };
+  add(scenario.audience.initial_share, 0s, scenario.audience.ramp, {});
+  for (const EventSpec& event : scenario.events) {
+    if (event.action == Action::kJoin) add(event.share, event.at, event.over, event.pick);
+  }
+  std::ranges::stable_sort(all, {}, &Arrival::at);
+  return all;
+}
+
+template <typename T, typename Share = std::identity>
+int draw_index(Random& random, const std::vector<T>& choices, Share share = {}) {
+  double rest = random.unit();
+  for (std::size_t i = 0; i + 1 < choices.size(); ++i) {
+    rest -= std::invoke(share, choices[i]);
+    if (rest < 0) return static_cast<int>(i);
+  }
+  return static_cast<int>(choices.size()) - 1;
+}
+
+Rate draw_rate(Random& random, Range<Rate> range) {
+  return Rate::kbps(random.between(range.low.to_kbps(), range.high.to_kbps()));
+}
+
+Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& random) {
+  const Pick pick = arrival.pick;
+  const auto& classes = scenario.audience.classes;
+  const int index = pick.kind == Pick::kClass ? pick.index : draw_index(random, classes, &ViewerClass::share);
+  const ViewerClass& kind = classes[index];
+  return {
+      .role = Role::kViewer,
+      .arrives = arrival.at,
+      .viewer_class = index,
+      .region = pick.kind == Pick::kRegion ? pick.index : draw_index(random, scenario.network.region_shares),
+      .upload = draw_rate(random, kind.upload),
+      .download = draw_rate(random, kind.download),
+      .access = random.between(kind.access.low, kind.access.high),
+      .queue = kind.queue,
+      .loss = kind.loss,
+      .loss_burst = kind.loss_burst,
+      .clock_skew = random.between(kind.clock_skew.low, kind.clock_skew.high),
+      .nat = kind.nat,
+      .behavior = kind.behavior};
+}
+
+Host server(Role role, Rate upload) {
+  return {.role = role, .arrives = -kWarmUp, .upload = upload, .queue = kServerQueue};
+}
+
+}  // namespace
+
+std::vector<Host> draw_hosts(const Scenario& scenario) {
+  std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
+  hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
+  Random random = random_for(scenario, "hosts");
+  for (const Arrival& arrival : arrivals(scenario)) hosts.push_back(draw_viewer(scenario, arrival, random));
+  return hosts;
+}
+
+Rate origin_uplink(const Scenario& scenario) {
+  return std::max(scenario.origin.upload_per_viewer * scenario.audience.viewers, scenario.origin.min_upload);
+}
+
+std::vector<Duration> spread(const Scenario& scenario, double share, Duration start, Duration over) {
+  const std::int64_t count = std::llround(share * scenario.audience.viewers);
+  std::vector<Duration> times;
+  for (std::int64_t i = 0; i < count; ++i) {
+    const Duration at = start + over * i / count;
+    if (at < scenario.duration) times.push_back(at);
+  }
+  return times;
+}
+
+Random random_for(const Scenario& scenario, std::string_view purpose, std::uint64_t index) {
+  std::uint64_t state = Random{scenario.seed}.next();
+  for (const char letter : purpose) state = Random{state ^ static_cast<std::uint8_t>(letter)}.next();
+  return Random{Random{state ^ index}.next()};
+}
+
+}  // namespace mixcast::lab

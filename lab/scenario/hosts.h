@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "base/random.h"
+#include "lab/scenario/scenario.h"
+
+namespace mixcast::lab {
+
+// An index into draw_hosts(): the origin, then the trackers, then every viewer in the order of arrival.
+using HostId = int;
+inline constexpr HostId kOriginHost = 0;
+
+enum class Role { kOrigin, kTracker, kViewer };
+
+// The origin and the trackers start this long before the source.
+inline constexpr Duration kWarmUp = 3s;
+
+struct Host {
+  Role role = Role::kViewer;
+  Duration arrives{};
+  int viewer_class = 0;
+  int region = 0;
+  Rate upload;
+  std::optional<Rate> download;  // Servers have no limit.
+  Duration access{};
+  Duration queue{};
+  double loss = 0;
+  double loss_burst = 1;
+  Duration clock_skew{};
+  NatKind nat = NatKind::kNone;
+  Behavior behavior = Behavior::kHonest;
+};
+
+// Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.
+std::vector<Host> draw_hosts(const Scenario& scenario);
+
+inline HostId first_viewer(const Scenario& scenario) { return 1 + scenario.origin.trackers; }
+Rate origin_uplink(const Scenario& scenario);
+// When each of `share` of the audience takes its turn, spread evenly from `start` on.
+std::vector<Duration> spread(const Scenario& scenario, double share, Duration start, Duration over);
+
+// An independent generator for each purpose and index, so that one more draw here changes nothing there.
+Random random_for(const Scenario& scenario, std::string_view purpose, std::uint64_t index = 0);
+
+}  // namespace mixcast::lab

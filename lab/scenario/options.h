@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/segment.h"
+
+namespace mixcast::lab {
+
+// What the command line adds to a scenario, in either mode. --viewers and --seed change the scenario itself.
+struct Options {
+  std::filesystem::path out;
+  Duration delay = kDefaultDelay;
+  std::string strategy = "mixcast";
+};
+
+}  // namespace mixcast::lab

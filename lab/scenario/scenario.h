@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+// A scenario file, as docs/scenarios.md describes it. Throughout the lab, a time is a Duration since the
+// source started.
+namespace mixcast::lab {
+
+template <typename T>
+struct Range {
+  T low{};
+  T high{};
+};
+
+struct StreamSpec {
+  Rate bitrate = Rate::kbps(2500);
+  double fps = 30;
+  Duration keyframe_interval = 1s;
+  double keyframe_weight = 5;
+  double swing = 0;
+};
+
+struct OriginSpec {
+  Rate upload_per_viewer = Rate::kbps(5);
+  Rate min_upload = Rate::kbps(10'000);
+  int trackers = 2;
+};
+
+struct NetworkSpec {
+  std::vector<double> region_shares{0.5, 0.3, 0.2};
+  std::vector<std::vector<Duration>> region_rtt{
+      {20ms, 70ms, 110ms}, {70ms, 20ms, 150ms}, {110ms, 150ms, 20ms}};
+  Duration jitter = 2ms;
+};
+
+enum class NatKind { kNone, kPortRestricted, kSymmetric };
+enum class Behavior { kHonest, kFreeRider, kLiar, kPolluter };
+
+struct ViewerClass {
+  std::string name = "home";
+  double share = 1;
+  Range<Rate> upload{Rate::kbps(1000), Rate::kbps(8000)};
+  Range<Rate> download{Rate::kbps(20'000), Rate::kbps(100'000)};
+  Range<Duration> access{2ms, 15ms};
+  Duration queue = 200ms;
+  double loss = 0.005;
+  double loss_burst = 1;
+  Range<Duration> clock_skew;
+  NatKind nat = NatKind::kNone;
+  Behavior behavior = Behavior::kHonest;
+};
+
+struct AudienceSpec {
+  int viewers = 0;
+  double initial_share = 1;
+  Duration ramp = 20s;
+  std::vector<ViewerClass> classes{ViewerClass{}};
+};
+
+enum class Action {
+  kJoin,
+  kLeave,
+  kCrash,
+  kPause,
+  kCut,
+  kThrottle,
+  kPartition,
+  kOriginRestart,
+  kTrackerRestart
+};
+enum class Disk { kKept, kOld, kEmpty };
+
+// How much earlier an old disk was copied.
+inline constexpr Duration kOldDiskAge = 10s;
+
+struct Pick {
+  enum Kind { kRandom, kTopUploaders, kOriginFed, kRegion, kClass };
+  Kind kind = kRandom;
+  int index = 0;  // Of the region or the class.
+};
+
+struct EventSpec {
+  Duration at = 40s;
+  Duration over{};
+  Action action = Action::kCrash;
+  double share = 0.1;
+  Pick pick;
+  Range<Duration> lasts{5s, 15s};
+  double factor = 0.25;
+  Disk disk = Disk::kKept;
+  int count = 1;
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  Duration duration{};
+  std::optional<Range<Duration>> overload;
+  StreamSpec stream;
+  OriginSpec origin;
+  NetworkSpec network;
+  AudienceSpec audience;
+  std::vector<EventSpec> events;
+};
+
+// An error names the key at fault.
+Result<Scenario> parse_scenario(std::string_view toml);
+Result<Scenario> load_scenario(const std::filesystem::path& file);
+
+}  // namespace mixcast::lab

@@ -1,0 +1,108 @@
+#include "lab/scenario/timeline.h"
+
+#include <algorithm>
+
+namespace mixcast::lab {
+namespace {
+
+struct Effect {
+  Step::Kind begin;
+  std::optional<Step::Kind> end;
+};
+
+Effect effect_of(Action action) {
+  switch (action) {
+    case Action::kJoin:
+      return {Step::kStart};
+    case Action::kLeave:
+      return {Step::kStop};
+    case Action::kCrash:
+      return {Step::kKill};
+    case Action::kPause:
+      return {Step::kPause, Step::kResume};
+    case Action::kCut:
+      return {Step::kCut, Step::kReconnect};
+    case Action::kThrottle:
+      return {Step::kThrottle, Step::kUnthrottle};
+    case Action::kPartition:
+      return {Step::kPartition, Step::kReconnect};
+    case Action::kOriginRestart:
+    case Action::kTrackerRestart:
+      return {Step::kKill, Step::kStart};
+  }
+  std::abort();
+}
+
+std::vector<Duration> fault_times(const Scenario& scenario, const EventSpec& event) {
+  if (event.action == Action::kJoin || event.at >= scenario.duration) return {};
+  if (event.action == Action::kOriginRestart) return {event.at};
+  if (event.action != Action::kTrackerRestart) return spread(scenario, event.share, event.at, event.over);
+  std::vector<Duration> times;
+  for (int i = 0; i < event.count; ++i) times.push_back(event.at + event.over * i / event.count);
+  return times;
+}
+
+}  // namespace
+
+Timeline::Timeline(const Scenario& scenario, const std::vector<Host>& hosts)
+    : scenario_(scenario), random_(random_for(scenario, "lengths")), victims_(scenario, hosts) {
+  for (HostId host = 0; host < std::ssize(hosts); ++host) {
+    starts_.emplace(hosts[host].arrives, Step{.at = hosts[host].arrives, .kind = Step::kStart, .host = host});
+  }
+  for (int event = 0; event < std::ssize(scenario.events); ++event) {
+    for (const Duration at : fault_times(scenario, scenario.events[event])) faults_.push_back({at, event});
+  }
+  std::ranges::stable_sort(faults_, {}, &Fault::at);
+  std::ranges::reverse(faults_);
+}
+
+Duration Timeline::next_at() const {
+  return std::min(starts_.empty() ? Duration::max() : starts_.begin()->first,
+                  faults_.empty() ? Duration::max() : faults_.back().at);
+}
+
+std::optional<Step> Timeline::poll(Duration now, const Traffic& traffic) {
+  while (next_at() <= now && next_at() != Duration::max()) {
+    if (!starts_.empty() && starts_.begin()->first == next_at()) return release();
+    const Fault fault = faults_.back();
+    faults_.pop_back();
+    if (const auto step = begin(fault, traffic)) return step;
+    ++left_out_;
+  }
+  return std::nullopt;
+}
+
+void Timeline::note_exit(HostId host) { victims_.retire(host); }
+
+std::optional<Step> Timeline::begin(const Fault& fault, const Traffic& traffic) {
+  const EventSpec& event = scenario_.events[fault.event];
+  const auto victim = victims_.take(fault.at, event, traffic);
+  if (!victim) return std::nullopt;
+  const Effect effect = effect_of(event.action);
+  const Step step{.at = fault.at,
+                  .kind = effect.begin,
+                  .host = *victim,
+                  .side = fault.event + 1,
+                  .factor = event.factor,
+                  .disk = event.disk};
+  if (effect.end) {
+    const Duration ends = fault.at + draw_length(fault.event);
+    starts_.emplace(ends, Step{.at = ends, .kind = *effect.end, .host = *victim, .disk = event.disk});
+  }
+  return step;
+}
+
+Step Timeline::release() {
+  const Step step = starts_.extract(starts_.begin()).mapped();
+  victims_.offer(step.host);
+  return step;
+}
+
+// A partition lasts equally long for all who are in it.
+Duration Timeline::draw_length(int event) {
+  const EventSpec& spec = scenario_.events[event];
+  Random shared = random_for(scenario_, "partition", event);
+  return (spec.action == Action::kPartition ? shared : random_).between(spec.lasts.low, spec.lasts.high);
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/scenario/hosts.h"
+
+namespace mixcast::lab {
+
+// What ranked picks go by: bytes over the last 5 s.
+class Traffic {
+ public:
+  virtual ~Traffic() = default;
+
+  [[nodiscard]] virtual std::int64_t recently_sent(Duration now, HostId host) const = 0;
+  [[nodiscard]] virtual std::int64_t recently_from_origin(Duration now, HostId host) const = 0;
+};
+
+// The hosts that are running and under no fault.
+class Victims {
+ public:
+  Victims(const Scenario& scenario, const std::vector<Host>& hosts);
+
+  void offer(HostId host);
+  // For good: later offers of this host are ignored.
+  void retire(HostId host);
+  // Picks one for `event` and removes it.
+  [[nodiscard]] std::optional<HostId> take(Duration now, const EventSpec& event, const Traffic& traffic);
+
+ private:
+  static constexpr int kAbsent = -1;
+  static constexpr int kRetired = -2;
+
+  std::vector<HostId>& pool(Role role) { return pools_[static_cast<int>(role)]; }
+  std::optional<HostId> choose(Duration now, const EventSpec& event, const Traffic& traffic);
+  std::optional<HostId> draw(const std::vector<HostId>& among);
+  std::optional<HostId> draw_matching(int Host::*field, int value);
+  void remove(HostId host);
+
+  const std::vector<Host>& hosts_;
+  Random random_;
+  std::array<std::vector<HostId>, 3> pools_;
+  std::vector<int> places_;  // Each host's index in its pool.
+};
+
+}  // namespace mixcast::lab
