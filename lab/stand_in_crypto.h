@@ -1,0 +1,12 @@
+#pragma once
+
+#include "crypto/crypto.h"
+
+namespace mixcast::lab {
+
+// The sizes of real cryptography at almost no cost, for simulations and fuzzers. It keeps no secret, and
+// anyone can forge it. An altered message or another key still fails a signature; a sealed box is left in the
+// clear, and its tag depends only on the key, the nonce and the length.
+const Crypto& stand_in_crypto();
+
+}  // namespace mixcast::lab

@@ -1,0 +1,110 @@
+#include "crypto/crypto.h"
+
+#include <sodium.h>
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kTagBytes = sizeof(Tag);
+
+// As in Noise: four zero bytes, then the counter.
+std::array<std::uint8_t, 12> expand_nonce(std::uint64_t nonce) {
+  std::array<std::uint8_t, 12> bytes{};
+  Writer{ByteSpan{bytes}.last(8)}.u64(nonce);
+  return bytes;
+}
+
+// The context's length comes first, so that no two pairs of context and message look alike.
+Bytes in_context(std::string_view context, ByteView message) {
+  Bytes bytes(4 + context.size() + message.size());
+  Writer writer{bytes};
+  writer.u32(context.size());
+  writer.bytes(bytes_of(context));
+  writer.bytes(message);
+  return bytes;
+}
+
+class Sodium final : public Crypto {
+ public:
+  Sodium() { MIXCAST_CHECK(sodium_init() >= 0); }
+
+  EventKey event_key(const Seed& seed) const override {
+    EventKey key;
+    crypto_sign_seed_keypair(key.channel.data(), key.secret.data(), seed.data());
+    return key;
+  }
+
+  Signature sign(const EventKey& key, std::string_view context, ByteView message) const override {
+    const Bytes text = in_context(context, message);
+    Signature signature;
+    crypto_sign_detached(signature.data(), nullptr, text.data(), text.size(), key.secret.data());
+    return signature;
+  }
+
+  bool verify(const ChannelId& channel, std::string_view context, ByteView message,
+              const Signature& signature) const override {
+    const Bytes text = in_context(context, message);
+    return crypto_sign_verify_detached(signature.data(), text.data(), text.size(), channel.data()) == 0;
+  }
+
+  Tag mac(const Key& key, ByteView message) const override {
+    Tag tag;
+    crypto_generichash(tag.data(), tag.size(), message.data(), message.size(), key.data(), key.size());
+    return tag;
+  }
+
+  Seed derive(const Seed& seed, std::string_view purpose) const override {
+    return hmac(seed, bytes_of(purpose));
+  }
+
+  Digest hash(ByteView head, ByteView tail) const override {
+    crypto_hash_sha256_state state;
+    crypto_hash_sha256_init(&state);
+    crypto_hash_sha256_update(&state, head.data(), head.size());
+    crypto_hash_sha256_update(&state, tail.data(), tail.size());
+    Digest digest;
+    crypto_hash_sha256_final(&state, digest.data());
+    return digest;
+  }
+
+  Digest hmac(const Key& key, ByteView message) const override {
+    Digest digest;
+    crypto_auth_hmacsha256(digest.data(), message.data(), message.size(), key.data());
+    return digest;
+  }
+
+  Key public_key(const Key& secret) const override {
+    Key key;
+    crypto_scalarmult_base(key.data(), secret.data());
+    return key;
+  }
+
+  std::optional<Key> shared_secret(const Key& secret, const Key& their_public) const override {
+    Key key;
+    if (crypto_scalarmult(key.data(), secret.data(), their_public.data()) != 0) return std::nullopt;
+    return key;
+  }
+
+  void seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
+    MIXCAST_CHECK(box.size() >= kTagBytes);
+    crypto_aead_chacha20poly1305_ietf_encrypt(box.data(), nullptr, box.data(), box.size() - kTagBytes,
+                                              associated.data(), associated.size(), nullptr,
+                                              expand_nonce(nonce).data(), key.data());
+  }
+
+  bool open(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
+    return box.size() >= kTagBytes &&
+           crypto_aead_chacha20poly1305_ietf_decrypt(box.data(), nullptr, nullptr, box.data(), box.size(),
+                                                     associated.data(), associated.size(),
+                                                     expand_nonce(nonce).data(), key.data()) == 0;
+  }
+};
+
+}  // namespace
+
+const Crypto& real_crypto() {
+  static const Sodium crypto;
+  return crypto;
+}
+
+}  // namespace mixcast
