@@ -1,7 +1,10 @@
 #pragma once
 
-#include "lab/record/observation.h"
-#include "lab/record/record.h"
+#include "lab/check/exact.h"
+#include "lab/check/order.h"
+#include "lab/check/smooth.h"
+#include "lab/check/stall.h"
+#include "lab/check/viewer_figures.h"
 
 namespace mixcast::lab {
 
@@ -16,6 +19,24 @@ class ViewerJudge {
   void observe(Tally& tally, Duration at, const ViewerStats& stats);
   // Once, last: when the viewer has gone, or at the run's end.
   void finish(Tally& tally, Duration at);
+
+ private:
+  void see(const Moment& now, const Decoded& decoded);
+  void see(const Moment& now, const Output& output);
+  void see(const Moment& now, const Skipped& skip);
+  void see(const Moment& now, const Retry& retry);
+  void see(const Moment& now, Change change);
+  // Whether promises 3 and 4 still bind.
+  [[nodiscard]] bool is_owed_service() const { return running_ && viewer_.honest; }
+
+  const Record* record_;
+  ViewerFacts viewer_;
+  bool running_ = true;
+  ExactChecker exact_;
+  OrderChecker order_;
+  SmoothChecker smooth_;
+  StallChecker stall_;
+  ViewerFigures figures_;
 };
 
 }  // namespace mixcast::lab

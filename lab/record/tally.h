@@ -1,18 +1,77 @@
 #pragma once
 
+#include "lab/record/decode_ages.h"
 #include "lab/record/facts.h"
 #include "lab/record/traffic.h"
 #include "lab/record/violations.h"
 
 namespace mixcast::lab {
 
-// What one thread has learnt about a run. It holds only whole numbers, sums and extremes, so the merged
-// result does not depend on which thread saw what.
-struct Tally {
-  explicit Tally(const RunFacts&) {}
+enum class Count {
+  kJoined,
+  kGone,
+  kFaultsBegun,  // Pauses and cuts.
+  kFaultsEnded,
+  kDue,  // These two go by the segment's birth.
+  kOnTime,
+  kSkips,  // Reports, not segments.
+  kRetries,
+  kBytesPlayed,
+  kJoiners,  // Honest ones, and those of them told to retry before they played,
+  kJoinersRetried,
+  kJoinersRetriedInCalm,  // ... outside overload and outages.
+  kCodedReceived,         // From here on, by the viewers' own statistics.
+  kCodedRedundant,
+  kCodedRepairs,
+  kBytesSent,
+  kControlBytes,
+  kDropped,
+  kPoisoned,
+  kBanned,
+  kEnd,
+};
+
+class Counts {
+ public:
+  std::int64_t& operator[](Count count) { return values_[static_cast<std::size_t>(count)]; }
+  std::int64_t operator[](Count count) const { return values_[static_cast<std::size_t>(count)]; }
+  void merge(const Counts& other) {
+    for (std::size_t i = 0; i < values_.size(); ++i) values_[i] += other.values_[i];
+  }
+
+ private:
+  std::array<std::int64_t, static_cast<std::size_t>(Count::kEnd)> values_{};
+};
+
+// The stretch of 30 s or more that did worst by some measure. Higher is worse.
+struct WorstStretch {
+  double badness = -1;
+  int viewer = 0;
+  Duration from{};
+  Duration to{};
+
+  auto operator<=>(const WorstStretch&) const = default;
+};
+
+// What one thread has learnt about a run. It holds only whole sums and extremes, so the merged result does
+// not depend on which thread saw what.
+struct alignas(64) Tally {
+  explicit Tally(const RunFacts& facts);
+
+  // Times outside the run fall into its first or last second.
+  Counts& second(Duration at) { return seconds[std::clamp<std::int64_t>(at / 1s, 0, seconds.size() - 1)]; }
+  [[nodiscard]] Counts total() const;
+  void merge(const Tally& other);
 
   Traffic traffic;
   Violations violations;
+  std::vector<Counts> seconds;
+  DecodeAges decode;
+  Histogram start{1ms, 60s};
+  Histogram schedule{1us, 100ms};
+  Duration play_age_max{};
+  WorstStretch most_missed;     // The share not played on time.
+  WorstStretch slowest_decode;  // The 99th percentile of decode age, in ms.
 };
 
 }  // namespace mixcast::lab

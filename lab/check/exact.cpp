@@ -1,0 +1,84 @@
+#include "lab/check/exact.h"
+
+#include "lab/check/excuses.h"
+
+namespace mixcast::lab {
+namespace {
+
+void origin_broke(Violations& violations, Duration at, std::string cause) {
+  violations.add(Promise::kExact, {.at = at, .cause = std::move(cause)});
+}
+
+void check_segment(const Publication& segment, const Publication* before, Violations& violations) {
+  const auto broke = [&](std::string_view how) {
+    origin_broke(violations, segment.published, fmt::format("segment {} {}", segment.segment, how));
+  };
+  if (!segment.is_input) return broke("is not the input");
+  if (before && before->is_input && segment.offset != before->offset + before->size) {
+    broke("does not begin where the one before it ended");
+  }
+}
+
+void check_run(const Record& record, Span run, Violations& violations) {
+  Duration excused_until = run.from + record.facts.keyframe_interval + kOriginGrace;
+  const Publication* before = nullptr;
+  for (const Publication& segment : record.publications.all()) {
+    if (segment.published < run.from || (segment.published > run.to && run.to < record.facts.duration))
+      continue;
+    if (!before && segment.born > excused_until) {
+      origin_broke(violations, segment.published, "left out more than the wait for a keyframe");
+    }
+    check_segment(segment, before, violations);
+    before = &segment;
+    excused_until = segment.filled + kOriginGrace;
+  }
+  if (excused_until < run.to) origin_broke(violations, excused_until, "publishes nothing though it runs");
+}
+
+}  // namespace
+
+void ExactChecker::skipped(const Skipped& skip) {
+  if (!last_played_) return;
+  if (!skips_.empty() && skips_.back().to + 1 == skip.from) {
+    skips_.back().to = skip.to;
+  } else {
+    skips_.push_back(skip);
+  }
+}
+
+void ExactChecker::played(const Moment& now, const Output& output, std::optional<std::size_t> index) {
+  if (!index)
+    return now.broke(Promise::kExact, "played segment {}, which was never published", output.segment);
+  const Publication& original = now.record.publications.all()[*index];
+  if (output.size != original.size || output.fingerprint != original.fingerprint) {
+    now.broke(Promise::kExact, "played wrong bytes for segment {}", output.segment);
+  }
+  if (last_played_) {
+    check_gap(now, *last_played_ + 1, *index);
+  } else if (!original.keyframe) {
+    now.broke(Promise::kExact, "began with segment {}, which is no keyframe", output.segment);
+  }
+  last_played_ = std::max(last_played_, index);
+  skips_.clear();
+}
+
+void ExactChecker::check_gap(const Moment& now, std::size_t from, std::size_t to) const {
+  for (std::size_t index = from; index < to; ++index) {
+    const SegmentId segment = now.record.publications.all()[index].segment;
+    const auto covers = [segment](const Skipped& skip) { return skip.from <= segment && segment <= skip.to; };
+    if (std::ranges::none_of(skips_, covers)) {
+      return now.broke(Promise::kExact, "neither played segment {} nor reported it as skipped", segment);
+    }
+  }
+}
+
+void check_published_is_input(const Record& record, Violations& violations) {
+  Duration started{};
+  for (const Span& outage : record.facts.origin_outages) {
+    check_run(record, {started, outage.from}, violations);
+    started = outage.to;
+  }
+  check_run(record, {started, record.facts.duration}, violations);
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "lab/check/moment.h"
+
+namespace mixcast::lab {
+
+// Promise 1, the viewer's half: it plays what was published, from a keyframe on, and reports all it omits.
+class ExactChecker {
+ public:
+  void skipped(const Skipped& skip);
+  // `index` is the segment's place among the publications, if it has one.
+  void played(const Moment& now, const Output& output, std::optional<std::size_t> index);
+
+ private:
+  void check_gap(const Moment& now, std::size_t from, std::size_t to) const;
+
+  std::optional<std::size_t> last_played_;
+  std::vector<Skipped> skips_;  // Since then.
+};
+
+// Promise 1, the origin's half: while it runs, it publishes all of its input and nothing else.
+void check_published_is_input(const Record& record, Violations& violations);
+
+}  // namespace mixcast::lab

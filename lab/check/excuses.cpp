@@ -1,0 +1,61 @@
+#include "lab/check/excuses.h"
+
+#include <algorithm>
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kOverloadGrace = 15s;
+
+bool overlap(Span a, Span b) { return a.from <= b.to && b.from <= a.to; }
+
+Span with_aftermath(Span overload) { return {overload.from, overload.to + kOverloadGrace}; }
+
+std::vector<Span> intersect(const std::vector<Span>& first, const std::vector<Span>& second) {
+  std::vector<Span> common;
+  for (const Span& a : first) {
+    for (const Span& b : second) {
+      if (overlap(a, b)) common.push_back({std::max(a.from, b.from), std::min(a.to, b.to)});
+    }
+  }
+  return common;
+}
+
+// The times without the origin or without any tracker, in order of their beginning.
+std::vector<Span> service_outages(const RunFacts& facts) {
+  std::vector<Span> outages{{Duration::zero(), facts.duration}};
+  for (const auto& of_tracker : facts.tracker_outages) outages = intersect(outages, of_tracker);
+  outages.insert(outages.end(), facts.origin_outages.begin(), facts.origin_outages.end());
+  std::ranges::sort(outages, {}, &Span::from);
+  return outages;
+}
+
+}  // namespace
+
+bool is_excused(const RunFacts& facts, Duration born) {
+  if (facts.overload) {
+    const Span overload = with_aftermath(*facts.overload);
+    if (overload.contains(born) || overload.contains(born + facts.delay)) return true;
+  }
+  return std::ranges::any_of(facts.origin_outages, [born](Span outage) {
+    return Span{outage.from - kOriginGrace, outage.to + kOriginGrace}.contains(born);
+  });
+}
+
+bool service_was_up(const RunFacts& facts, Span span, Duration length) {
+  if (span.to - span.from < length) return false;
+  for (const Span& outage : service_outages(facts)) {
+    if (outage.from - span.from >= length) break;
+    span.from = std::max(span.from, outage.to);
+  }
+  return span.to - span.from >= length;
+}
+
+bool is_calm(const RunFacts& facts, Span span) {
+  if (facts.overload && overlap(span, with_aftermath(*facts.overload))) return false;
+  return std::ranges::none_of(service_outages(facts), [span](Span outage) {
+    return overlap(span, {outage.from, outage.to + kOriginGrace});
+  });
+}
+
+}  // namespace mixcast::lab

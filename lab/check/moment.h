@@ -1,0 +1,23 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "lab/record/observation.h"
+#include "lab/record/record.h"
+
+namespace mixcast::lab {
+
+// One instant in one viewer's life, with all that a checker may read and write.
+struct Moment {
+  const Record& record;
+  const ViewerFacts& viewer;
+  Tally& tally;
+  Duration at;
+
+  template <typename... Args>
+  void broke(Promise promise, fmt::format_string<Args...> cause, Args&&... args) const {
+    tally.violations.add(promise, {at, viewer.number, fmt::format(cause, std::forward<Args>(args)...)});
+  }
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,32 @@
+#include "lab/check/stall.h"
+
+namespace mixcast::lab {
+
+constexpr Duration kMaxSilence = 4s;
+constexpr Duration kMaxRetryAfter = 5s;
+
+void StallChecker::advance(const Moment& now) {
+  const Duration silence = paused_at_.value_or(now.at) - last_sign_;
+  if (reported_ || silence <= kMaxSilence + retry_after_) return;
+  reported_ = true;
+  now.broke(Promise::kStall, "silent for {} ms or more, where {} are allowed", silence / 1ms,
+            (kMaxSilence + retry_after_) / 1ms);
+}
+
+void StallChecker::gave_sign(const Moment& now, Duration retry_after) {
+  if (retry_after > kMaxRetryAfter)
+    now.broke(Promise::kStall, "put off its retry by {} ms", retry_after / 1ms);
+  last_sign_ = paused_at_.value_or(now.at);
+  retry_after_ = retry_after;
+  reported_ = false;
+}
+
+void StallChecker::changed(const Moment& now, Change change) {
+  if (change == Change::kPaused) paused_at_ = now.at;
+  if (change == Change::kRecovered && paused_at_) {
+    last_sign_ += now.at - *paused_at_;
+    paused_at_.reset();
+  }
+}
+
+}  // namespace mixcast::lab

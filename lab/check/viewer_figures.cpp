@@ -1,0 +1,67 @@
+#include "lab/check/viewer_figures.h"
+
+#include <utility>
+
+#include "lab/check/excuses.h"
+
+namespace mixcast::lab {
+
+constexpr Duration kEarly = 4s;
+constexpr Duration kNeverStarted = 60s;
+
+constexpr std::pair<Count, std::uint64_t ViewerStats::*> kSampled[] = {
+    {Count::kCodedReceived, &ViewerStats::coded_received},
+    {Count::kCodedRedundant, &ViewerStats::coded_redundant},
+    {Count::kCodedRepairs, &ViewerStats::coded_repairs},
+    {Count::kBytesSent, &ViewerStats::bytes_sent},
+    {Count::kControlBytes, &ViewerStats::control_bytes},
+    {Count::kDropped, &ViewerStats::dropped},
+    {Count::kPoisoned, &ViewerStats::poisoned},
+    {Count::kBanned, &ViewerStats::banned},
+};
+
+void ViewerFigures::played(const Moment& now, const Output& output) {
+  if (!first_played_) first_played_ = now.at;
+  now.tally.second(now.at)[Count::kBytesPlayed] += static_cast<std::int64_t>(output.size);
+}
+
+void ViewerFigures::retried(const Moment& now) {
+  ++now.tally.second(now.at)[Count::kRetries];
+  if (first_played_) return;
+  retried_ = true;
+  retried_in_calm_ = retried_in_calm_ || is_calm(now.record.facts, {started_, now.at});
+}
+
+void ViewerFigures::changed(const Moment& now, Change change) {
+  if (change != Change::kExited && now.at - started_ < kEarly) hit_early_ = true;
+  const bool hindered = change == Change::kPaused || change == Change::kCutOff;
+  if (hindered != std::exchange(hindered_, hindered)) {
+    ++now.tally.second(now.at)[hindered ? Count::kFaultsBegun : Count::kFaultsEnded];
+  }
+  if (change == Change::kStopped || change == Change::kExited) count_life(now);
+}
+
+void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
+  Counts& second = now.tally.second(now.at);
+  for (const auto& [count, field] : kSampled) {
+    const auto total = static_cast<std::int64_t>(stats.*field);
+    second[count] += total - std::exchange(sampled_[count], total);
+  }
+  for (const Duration time : stats.schedule_times) now.tally.schedule.add(time);
+}
+
+void ViewerFigures::count_life(const Moment& now) const {
+  ++now.tally.second(started_)[Count::kJoined];
+  ++now.tally.second(now.at)[Count::kGone];
+  if (now.viewer.honest) count_start(now);
+}
+
+void ViewerFigures::count_start(const Moment& now) const {
+  Counts& second = now.tally.second(started_);
+  ++second[Count::kJoiners];
+  second[Count::kJoinersRetried] += retried_ ? 1 : 0;
+  second[Count::kJoinersRetriedInCalm] += retried_in_calm_ ? 1 : 0;
+  if (!hit_early_) now.tally.start.add(first_played_ ? *first_played_ - started_ : kNeverStarted);
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "lab/check/moment.h"
+
+namespace mixcast::lab {
+
+// Counts what the report shows about a viewer, but no promise covers.
+class ViewerFigures {
+ public:
+  explicit ViewerFigures(Duration started) : started_(started) {}
+
+  void played(const Moment& now, const Output& output);
+  void retried(const Moment& now);
+  void changed(const Moment& now, Change change);
+  void sampled(const Moment& now, const ViewerStats& stats);
+
+ private:
+  void count_life(const Moment& now) const;
+  void count_start(const Moment& now) const;
+
+  Duration started_;
+  std::optional<Duration> first_played_;
+  bool hit_early_ = false;
+  bool retried_ = false;
+  bool retried_in_calm_ = false;
+  bool hindered_ = false;
+  Counts sampled_;  // The running totals at the last sample.
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,62 @@
+#include "lab/check/viewer_judge.h"
+
+namespace mixcast::lab {
+
+ViewerJudge::ViewerJudge(const Record& record, const ViewerFacts& viewer, Duration started)
+    : record_(&record), viewer_(viewer), smooth_(started), stall_(started), figures_(started) {}
+
+void ViewerJudge::observe(Tally& tally, Duration at, const Observation& observation) {
+  if (running_ && at > record_->facts.duration) finish(tally, at);
+  const Moment now{*record_, viewer_, tally, at};
+  if (is_owed_service()) {
+    smooth_.advance(now);
+    stall_.advance(now);
+  }
+  std::visit([&](const auto& what) { see(now, what); }, observation);
+}
+
+void ViewerJudge::observe(Tally& tally, Duration at, const ViewerStats& stats) {
+  figures_.sampled({*record_, viewer_, tally, at}, stats);
+}
+
+void ViewerJudge::finish(Tally& tally, Duration at) {
+  observe(tally, std::min(at, record_->facts.duration), Change::kStopped);
+}
+
+void ViewerJudge::see(const Moment& now, const Decoded& decoded) {
+  if (!is_owed_service()) return;
+  if (const auto index = record_->publications.find(decoded.segment)) smooth_.decoded(now, *index);
+}
+
+void ViewerJudge::see(const Moment& now, const Output& output) {
+  figures_.played(now, output);
+  if (!viewer_.honest) return;
+  const auto index = record_->publications.find(output.segment);
+  exact_.played(now, output, index);
+  stall_.gave_sign(now);
+  if (!index) return;
+  order_.played(now, record_->publications.all()[*index]);
+  if (running_) smooth_.played(now, *index);
+}
+
+void ViewerJudge::see(const Moment& now, const Skipped& skip) {
+  ++now.tally.second(now.at)[Count::kSkips];
+  exact_.skipped(skip);
+  stall_.gave_sign(now);
+}
+
+void ViewerJudge::see(const Moment& now, const Retry& retry) {
+  figures_.retried(now);
+  if (is_owed_service()) stall_.gave_sign(now, retry.after);
+}
+
+void ViewerJudge::see(const Moment& now, Change change) {
+  order_.changed(now, change);
+  if (!running_) return;
+  figures_.changed(now, change);
+  stall_.changed(now, change);
+  if (viewer_.honest) smooth_.changed(now, change);
+  running_ = change != Change::kStopped && change != Change::kExited;
+}
+
+}  // namespace mixcast::lab

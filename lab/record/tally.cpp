@@ -1,0 +1,25 @@
+#include "lab/record/tally.h"
+
+namespace mixcast::lab {
+
+Tally::Tally(const RunFacts& facts) : seconds(facts.duration / 1s + 1), decode(facts) {}
+
+Counts Tally::total() const {
+  Counts sum;
+  for (const Counts& counts : seconds) sum.merge(counts);
+  return sum;
+}
+
+void Tally::merge(const Tally& other) {
+  traffic.merge(other.traffic);
+  violations.merge(other.violations);
+  for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i].merge(other.seconds[i]);
+  decode.merge(other.decode);
+  start.merge(other.start);
+  schedule.merge(other.schedule);
+  play_age_max = std::max(play_age_max, other.play_age_max);
+  most_missed = std::max(most_missed, other.most_missed);
+  slowest_decode = std::max(slowest_decode, other.slowest_decode);
+}
+
+}  // namespace mixcast::lab

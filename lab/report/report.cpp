@@ -1,0 +1,104 @@
+#include "lab/report/report.h"
+
+#include "lab/check/durable.h"
+#include "lab/check/exact.h"
+#include "lab/report/details.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr int kMaxNeighbors = 20;
+constexpr double kMaxRetryShare = 0.01;
+
+Json what_ran(const RunFacts& facts) {
+  return {
+      {"scenario", facts.scenario},   {"mode", facts.mode == Mode::kProcesses ? "processes" : "simulation"},
+      {"strategy", facts.strategy},   {"seed", facts.seed},
+      {"viewers", facts.viewers},     {"duration_s", to_seconds(facts.duration)},
+      {"delay_ms", facts.delay / 1ms}};
+}
+
+Json promises(const Tally& tally, const Counts& total) {
+  Json counts;
+  for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
+    counts[std::string{kPromiseNames[i]}] = tally.violations.count(static_cast<Promise>(i));
+  }
+  const double calm_retries = ratio(total[Count::kJoinersRetriedInCalm], total[Count::kJoiners]);
+  return {{"violations", counts},
+          {"promises_held", tally.violations.none()},
+          {"figures_count", tally.violations.none() && tally.traffic.neighbors_max <= kMaxNeighbors &&
+                                calm_retries <= kMaxRetryShare},
+          {"retry_later_share", ratio(total[Count::kJoinersRetried], total[Count::kJoiners])},
+          {"retry_later_share_calm", calm_retries}};
+}
+
+Json playback(const Tally& tally, const Counts& total) {
+  const Histogram ages = tally.decode.all();
+  const bool any_due = total[Count::kDue] > 0;
+  const bool any_long = tally.most_missed.badness >= 0;
+  return {{"decode_p99_ms", (any_due ? ages.percentile(0.99) : kMaxAge) / 1ms},
+          {"decode_p50_ms", (any_due ? ages.percentile(0.5) : kMaxAge) / 1ms},
+          {"safe_delay_ms", any_long ? static_cast<int>(tally.slowest_decode.badness) : 0},
+          {"on_time", ratio(total[Count::kOnTime], total[Count::kDue])},
+          {"worst_on_time", any_long ? 1 - tally.most_missed.badness : 1},
+          {"due", total[Count::kDue]},
+          {"missed", total[Count::kDue] - total[Count::kOnTime]},
+          {"play_age_max_ms", std::chrono::ceil<std::chrono::milliseconds>(tally.play_age_max).count()},
+          {"start_p50_ms", tally.start.percentile(0.5) / 1ms},
+          {"start_p99_ms", tally.start.percentile(0.99) / 1ms},
+          {"start_max_ms", tally.start.percentile(1) / 1ms}};
+}
+
+Json costs(const Tally& tally, const Counts& total) {
+  Traffic::Second sent;
+  for (const Traffic::Second& second : tally.traffic.seconds) {
+    sent.viewer_bytes += second.viewer_bytes;
+    sent.server_bytes += second.server_bytes;
+  }
+  const std::int64_t played = total[Count::kBytesPlayed];
+  return {{"redundant_share", ratio(total[Count::kCodedRedundant], total[Count::kCodedReceived])},
+          {"repair_share", ratio(total[Count::kCodedRepairs], total[Count::kCodedReceived])},
+          {"control_share", ratio(total[Count::kControlBytes], total[Count::kBytesSent])},
+          {"overhead", ratio(sent.viewer_bytes + sent.server_bytes - played, played)},
+          {"origin_share", ratio(sent.server_bytes, played)},
+          {"neighbors_max", tally.traffic.neighbors_max},
+          {"uplink_queue_p95_ms", to_ms(tally.traffic.uplink_queue.percentile(0.95))},
+          {"schedule_p99_us", tally.schedule.percentile(0.99).count()},
+          {"dropped", total[Count::kDropped]},
+          {"poisoned", total[Count::kPoisoned]},
+          {"banned", total[Count::kBanned]}};
+}
+
+Json from_driver(const Record& record) {
+  Json figures{{"victims_left_out", record.victims_left_out}, {"warnings", record.warnings}};
+  if (record.usage) {
+    figures["viewer_cpu_percent"] = record.usage->viewer_cpu_percent;
+    figures["viewer_rss_mb"] = record.usage->viewer_rss_mb;
+  }
+  figures["driver"] = Json::object();
+  for (const auto& [name, value] : record.driver_figures) figures["driver"][name] = value;
+  return figures;
+}
+
+}  // namespace
+
+Tally sum_up(const Record& record) {
+  Tally sum(record.facts);
+  for (const Tally& tally : record.tallies) sum.merge(tally);
+  check_published_is_input(record, sum.violations);
+  check_durable(record, sum.violations);
+  return sum;
+}
+
+Json make_report(const Record& record, const Tally& tally) {
+  const Counts total = tally.total();
+  Json report = what_ran(record.facts);
+  report.update(promises(tally, total));
+  report.update(playback(tally, total));
+  report.update(costs(tally, total));
+  report.update(from_driver(record));
+  report.update(details(record.facts, tally));
+  return report;
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,93 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "lab/report/report.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr int kShownViolations = 4;  // For each promise.
+
+std::string text(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+std::string percent(const Json& share, int places = 1) {
+  return fmt::format("{:.{}f}%", 100 * share.get<double>(), places);
+}
+
+std::string heading(const Json& r) {
+  return fmt::format("{}: {} viewers for {:g} s, {}, {}, seed {}, delay {} ms\n", text(r["scenario"]),
+                     text(r["viewers"]), r["duration_s"].get<double>(), text(r["mode"]), text(r["strategy"]),
+                     text(r["seed"]), text(r["delay_ms"]));
+}
+
+std::string decode_lines(const Json& r) {
+  const Json& all = r["decode"]["all"];
+  std::string p99s;
+  std::string slowest;
+  for (const auto& [name, group] : r["decode"].items()) {
+    if (group["share"] == 0 || group["share"] == 1) continue;
+    p99s += fmt::format("  {} {}", name, text(group["p99_ms"]));
+    slowest += fmt::format("  {} {}", name, percent(group["slowest_share"], 0));
+  }
+  return fmt::format(
+      "  decode ms   p50 {}  p90 {}  p99 {}  p99.9 {}  safe delay {}\n  p99 of    {}\n  slowest 1%{}\n",
+      text(r["decode_p50_ms"]), text(all["p90_ms"]), text(r["decode_p99_ms"]), text(all["p999_ms"]),
+      text(r["safe_delay_ms"]), p99s, slowest);
+}
+
+std::string playback_lines(const Json& r) {
+  return fmt::format(
+      "  on time     {} ({} missed)  worst stretch {}  oldest played {} ms\n"
+      "  start ms    p50 {}  p99 {}  max {}  told to retry {}\n",
+      percent(r["on_time"], 3), text(r["missed"]), percent(r["worst_on_time"], 2), text(r["play_age_max_ms"]),
+      text(r["start_p50_ms"]), text(r["start_p99_ms"]), text(r["start_max_ms"]),
+      percent(r["retry_later_share"]));
+}
+
+std::string cost_lines(const Json& r) {
+  std::string lines = fmt::format(
+      "  traffic     overhead {}  redundant {}  repair {}  control {}  origin {}\n"
+      "  a viewer    neighbors {}  uplink queue p95 {} ms  schedule p99 {} us",
+      percent(r["overhead"]), percent(r["redundant_share"], 2), percent(r["repair_share"]),
+      percent(r["control_share"]), percent(r["origin_share"], 2), text(r["neighbors_max"]),
+      text(r["uplink_queue_p95_ms"]), text(r["schedule_p99_us"]));
+  if (r.contains("viewer_cpu_percent")) {
+    lines += fmt::format("  cpu {:.2f}%  memory {:.1f} MB", r["viewer_cpu_percent"].get<double>(),
+                         r["viewer_rss_mb"].get<double>());
+  }
+  return lines + "\n";
+}
+
+std::string trouble_lines(const Json& r) {
+  std::string lines;
+  for (const Json& warning : r["warnings"]) lines += fmt::format("  warning: {}\n", text(warning));
+  std::map<std::string, int> shown;
+  for (const Json& violation : r["first_violations"]) {
+    const std::string promise = violation["promise"];
+    if (++shown[promise] > kShownViolations) continue;
+    lines += fmt::format("  {}: {} at {:.2f} s: {}\n", promise, text(violation["who"]),
+                         violation["at_s"].get<double>(), text(violation["cause"]));
+  }
+  return lines;
+}
+
+std::string outcome(const Json& r) {
+  if (r["figures_count"]) return "Every promise held.\n";
+  if (r["promises_held"])
+    return "Every promise held, but the figures do not count: too many neighbors or retries.\n";
+  std::vector<std::string> broken;
+  for (const auto& [promise, count] : r["violations"].items()) {
+    if (count != 0) broken.push_back(fmt::format("{} {}", promise, text(count)));
+  }
+  return fmt::format("BROKEN: {}\n", fmt::join(broken, ", "));
+}
+
+}  // namespace
+
+std::string make_verdict(const Json& report) {
+  return heading(report) + decode_lines(report) + playback_lines(report) + cost_lines(report) +
+         trouble_lines(report) + outcome(report);
+}
+
+}  // namespace mixcast::lab

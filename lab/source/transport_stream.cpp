@@ -1,0 +1,96 @@
+#include "lab/source/transport_stream.h"
+
+#include <boost/crc.hpp>
+
+#include "base/random.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr int kPatPid = 0;
+constexpr int kPmtPid = 0x1000;
+constexpr int kVideoPid = 0x100;
+constexpr std::size_t kCrcBytes = 4;
+
+// One program, whose one stream is H.264 on kVideoPid.
+constexpr std::uint8_t kPat[] = {0x00, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0x00};
+constexpr std::uint8_t kPmt[] = {0x02, 0xb0, 18, 0,    1,    0xc1, 0,    0, 0xe1,
+                                 0x00, 0xf0, 0,  0x1b, 0xe1, 0x00, 0xf0, 0};
+
+void append_big_endian(Bytes& out, std::uint64_t value, int width) {
+  for (int shift = 8 * (width - 1); shift >= 0; shift -= 8) out.push_back(value >> shift);
+}
+
+// CRC-32/MPEG-2 of all from `from` on.
+void append_crc(Bytes& out, std::size_t from) {
+  boost::crc_optimal<32, 0x04c11db7, 0xffffffff> crc;
+  crc.process_bytes(out.data() + from, out.size() - from);
+  append_big_endian(out, crc.checksum(), kCrcBytes);
+}
+
+class Muxer {
+ public:
+  explicit Muxer(std::uint64_t seed) : random_(seed) {}
+
+  void add(const Frame& frame) {
+    const std::size_t end = out_.size() + frame.size;
+    if (frame.keyframe) {
+      table(kPatPid, kPat);
+      table(kPmtPid, kPmt);
+      ++table_count_;
+    }
+    const std::size_t begin = out_.size();
+    begin_picture(frame);
+    for (noise_until(end - kCrcBytes); out_.size() < end - kCrcBytes; noise_until(end - kCrcBytes)) {
+      header(kVideoPid, 0x10 | (video_count_++ % 16), false);
+    }
+    append_crc(out_, begin);
+  }
+  Bytes take() { return std::move(out_); }
+
+ private:
+  void header(int pid, int flags, bool unit_start) {
+    out_.push_back(0x47);
+    append_big_endian(out_, pid | (unit_start ? 0x4000 : 0), 2);
+    out_.push_back(flags);
+  }
+
+  void table(int pid, ByteView section) {
+    const std::size_t end = out_.size() + kTsPacketBytes;
+    header(pid, 0x10 | (table_count_ % 16), true);
+    out_.push_back(0);
+    out_.insert(out_.end(), section.begin(), section.end());
+    append_crc(out_, out_.size() - section.size());
+    out_.resize(end, 0xff);
+  }
+
+  // An adaptation field with the random access flag, and a PES header with the time stamp.
+  void begin_picture(const Frame& frame) {
+    header(kVideoPid, 0x30 | (video_count_++ % 16), true);
+    append_big_endian(out_, frame.keyframe ? 0x0140 : 0x0100, 2);
+    out_.insert(out_.end(), {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5});
+    const std::uint64_t pts = frame.due.count() * 9 / 100;
+    append_big_endian(
+        out_, 0x21'0001'0001 | (pts >> 30 & 7) << 33 | (pts >> 15 & 0x7fff) << 17 | (pts & 0x7fff) << 1, 5);
+  }
+
+  // Stops early at the end of the packet.
+  void noise_until(std::size_t end) {
+    while (out_.size() < end && out_.size() % kTsPacketBytes != 0) out_.push_back(random_.next());
+  }
+
+  Random random_;
+  Bytes out_;
+  int table_count_ = 0;
+  int video_count_ = 0;
+};
+
+}  // namespace
+
+Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed) {
+  Muxer muxer(seed);
+  for (const Frame& frame : frames) muxer.add(frame);
+  return muxer.take();
+}
+
+}  // namespace mixcast::lab
