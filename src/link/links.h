@@ -1,9 +1,13 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/node.h"
 #include "crypto/crypto.h"
+#include "link/answerer.h"
+#include "link/dialer.h"
+#include "link/puncher.h"
 
 namespace mixcast {
 
@@ -11,8 +15,8 @@ namespace mixcast {
 using LinkId = int;
 
 // A sealed datagram is a header, the plaintext and a tag.
-inline constexpr std::size_t kLinkHeaderBytes = 5;
-inline constexpr std::size_t kLinkTagBytes = 16;
+inline constexpr std::size_t kLinkHeaderBytes = linking::Header::kBytes;
+inline constexpr std::size_t kLinkTagBytes = sizeof(Tag);
 inline constexpr std::size_t kMaxPlaintext = kMaxDatagram - kLinkHeaderBytes - kLinkTagBytes;
 
 struct LinkConfig {
@@ -23,8 +27,8 @@ struct LinkConfig {
 struct LinkOpened {
   LinkId link = 0;
   Contact peer;
-  bool dialed = false;  // By us.
-  Duration round_trip{};
+  bool dialed = false;    // By us.
+  Duration round_trip{};  // Too long if a handshake datagram was lost.
 };
 
 struct LinkMessage {
@@ -38,10 +42,12 @@ struct LinkMessage {
 class Links {
  public:
   Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed);
+  Links(const Links&) = delete;  // Its parts refer to each other.
 
-  [[nodiscard]] PeerId self() const;
+  [[nodiscard]] PeerId self() const { return noise_.self(); }
 
-  // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer.
+  // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer,
+  // or if the table is full. A handshake holds a slot while it lasts.
   void dial(Instant now, const Contact& peer);
   // After an introduction: opens our NAT toward a peer that is dialing us, and shows it the port that we use.
   void punch(Instant now, const Contact& peer);
@@ -54,18 +60,54 @@ class Links {
   // Seals, in place, the plaintext that begins kLinkHeaderBytes into `buffer`.
   [[nodiscard]] Transmit seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size);
   // The counter that the next seal() will use.
-  [[nodiscard]] std::uint64_t next_counter(LinkId link) const;
+  [[nodiscard]] std::uint64_t next_counter(LinkId link) const { return table_[link].session.next_counter(); }
   // Follows the peer when its address changes.
-  [[nodiscard]] const Contact& peer(LinkId link) const;
+  [[nodiscard]] const Contact& peer(LinkId link) const { return table_[link].peer; }
 
   // Poll after each handle_datagram(), before using its message. If the link is already open, the peer has
   // dialed again: what was known of the old link is void.
-  [[nodiscard]] std::optional<LinkOpened> poll_opened();
+  [[nodiscard]] std::optional<LinkOpened> poll_opened() { return std::exchange(opened_, std::nullopt); }
   // Handshake datagrams.
-  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  [[nodiscard]] Instant next_wakeup() const;
-  // Malformed, replayed and forged datagrams.
-  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan buffer) {
+    return outbox_.poll(buffer);
+  }
+  [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
+  // Malformed, replayed, forged and refused datagrams.
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  using Slot = linking::Table::Slot;
+
+  // Each of these returns false if the datagram is to be counted as dropped.
+  bool handle_handshake(Instant now, const Datagram& datagram);
+  bool handle(Instant now, const Address& from, const linking::Knock& knock);
+  bool handle(Instant now, const Address& from, const linking::Challenge& challenge);
+  bool handle(Instant now, const Address& from, const linking::Hello& hello);
+  bool handle(Instant now, const Address& from, const linking::Welcome& welcome);
+  bool handle(Instant now, const Address& from, const linking::Punch& punch);
+  bool handle_probe(Instant now, const Address& from, Slot& slot, ByteView plaintext);
+
+  std::optional<linking::Unsealed> unseal(Instant now, const linking::Header& header, ByteSpan datagram);
+  std::optional<linking::Unsealed> unseal_first(Instant now, const linking::Header& header,
+                                                ByteSpan datagram);
+  void probe_new_address(Instant now, const Address& address, Slot& slot);
+  void end_dials(LinkId link);
+  void update_next_wakeup();
+  // When two hosts dial each other at once, the dial of the one with the lower id prevails.
+  [[nodiscard]] bool prevails_over(PeerId peer) const { return self() < peer; }
+
+  // What every datagram touches comes first.
+  const Crypto& crypto_;
+  Instant next_wakeup_ = kNever;
+  linking::Table table_;
+  linking::Outbox outbox_;
+  std::optional<LinkOpened> opened_;
+  std::uint64_t dropped_ = 0;
+  linking::Noise noise_;
+  linking::Gate gate_;
+  linking::Dialer dialer_;
+  linking::Answerer answerer_;
+  linking::Puncher puncher_;
 };
 
 }  // namespace mixcast

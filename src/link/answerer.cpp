@@ -1,0 +1,75 @@
+#include "link/answerer.h"
+
+#include "link/site.h"
+#include "link/timing.h"
+
+namespace mixcast::linking {
+
+template <typename Predicate>
+void Answerer::end_if(Predicate is_over) {
+  std::erase_if(answers_, [&](const Answer& answer) {
+    if (!is_over(answer)) return false;
+    table_.release(answer.route);
+    return true;
+  });
+  if (answers_.empty()) answers_.shrink_to_fit();
+}
+
+bool Answerer::handle_hello(Instant now, const Contact& caller, const Hello& hello) {
+  const auto earlier = std::ranges::find_if(answers_, [&](const Answer& answer) {
+    return answer.welcome.token == hello.token && answer.peer == caller;
+  });
+  if (earlier != answers_.end() && !gate_.admit_reply(now)) return false;
+  const Answer* reply = earlier != answers_.end() ? &*earlier : answer(now, caller, hello);
+  if (reply) outbox_.send(caller.address, reply->welcome);
+  return reply != nullptr;
+}
+
+Answerer::Answer* Answerer::find(Route route) {
+  if (!table_.is_reserved(route)) return nullptr;
+  const auto answer = std::ranges::find(answers_, route, &Answer::route);
+  return answer == answers_.end() ? nullptr : &*answer;
+}
+
+void Answerer::confirm(Route route) {
+  const auto answer = std::ranges::find(answers_, route, &Answer::route);
+  table_.open(route, answer->peer, answer->session);
+  answers_.erase(answer);
+  if (answers_.empty()) answers_.shrink_to_fit();
+}
+
+void Answerer::cancel(int slot) {
+  end_if([&](const Answer& answer) { return answer.route.slot == slot; });
+}
+
+void Answerer::handle_wakeup(Instant now) {
+  end_if([&](const Answer& answer) { return now >= answer.sent + kAnswerLifetime; });
+}
+
+Instant Answerer::next_wakeup() const {
+  return answers_.empty() ? kNever : answers_.front().sent + kAnswerLifetime;
+}
+
+const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, const Hello& hello) {
+  if (!gate_.admit_hello(now, caller.address) || !has_room_at_site(caller.address)) return nullptr;
+  const auto route = table_.reserve(caller);
+  if (!route) return nullptr;
+  const auto agreed = noise_.answer(hello.greeting, *route);
+  if (!agreed) {
+    table_.release(*route);
+    return nullptr;
+  }
+  answers_.push_back({.peer = caller,
+                      .route = *route,
+                      .sent = now,
+                      .welcome = {hello.token, agreed->reply},
+                      .session = Session{agreed->keys}});
+  return &answers_.back();
+}
+
+bool Answerer::has_room_at_site(const Address& address) const {
+  const auto site = [](const Answer& answer) { return site_of(answer.peer.address); };
+  return std::ranges::count(answers_, site_of(address), site) < kMaxPerSite;
+}
+
+}  // namespace mixcast::linking

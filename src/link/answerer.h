@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "link/gate.h"
+#include "link/noise.h"
+#include "link/outbox.h"
+#include "link/table.h"
+
+namespace mixcast::linking {
+
+// The called side of handshakes. A hello may be replayed, or name somebody else, so an answer disturbs no
+// link: it waits beside it until a datagram comes that is sealed with the new keys.
+class Answerer {
+ public:
+  struct Answer {
+    Contact peer;
+    Route route;
+    Instant sent;
+    Welcome welcome;
+    Session session;
+  };
+
+  Answerer(Noise& noise, Gate& gate, Table& table, Outbox& outbox)
+      : noise_(noise), gate_(gate), table_(table), outbox_(outbox) {}
+
+  // For a hello whose cookie is good. False if it is refused.
+  bool handle_hello(Instant now, const Contact& caller, const Hello& hello);
+
+  [[nodiscard]] Answer* find(Route route);
+  // Makes that answer its slot's link.
+  void confirm(Route route);
+  void cancel(int slot);
+
+  void handle_wakeup(Instant now);
+  [[nodiscard]] Instant next_wakeup() const;
+
+ private:
+  const Answer* answer(Instant now, const Contact& caller, const Hello& hello);
+  [[nodiscard]] bool has_room_at_site(const Address& address) const;
+  template <typename Predicate>
+  void end_if(Predicate is_over);
+
+  Noise& noise_;
+  Gate& gate_;
+  Table& table_;
+  Outbox& outbox_;
+  std::vector<Answer> answers_;  // Oldest first. The gate's rate and their lifetime bound their number.
+};
+
+}  // namespace mixcast::linking

@@ -1,0 +1,71 @@
+#include "link/table.h"
+
+#include "link/site.h"
+
+namespace mixcast::linking {
+namespace {
+
+constexpr std::uint32_t bit(int generation) { return std::uint32_t{1} << generation; }
+
+// They are taken in turn, so that datagrams of a link just gone are dropped without being deciphered.
+std::optional<std::uint8_t> take_generation(Table::Slot& slot) {
+  if (slot.generations == ~std::uint32_t{0}) return std::nullopt;
+  do {
+    slot.last_reserved = (slot.last_reserved + 1) % Route::kGenerations;
+  } while (slot.generations & bit(slot.last_reserved));
+  slot.generations |= bit(slot.last_reserved);
+  return slot.last_reserved;
+}
+
+}  // namespace
+
+Table::Table(int size) : slots_(size) { MIXCAST_CHECK(size <= 1 << 16); }
+
+std::optional<Route> Table::reserve(const Contact& peer) {
+  auto slot =
+      std::ranges::find_if(slots_, [&](const Slot& s) { return s.generations != 0 && s.peer.id == peer.id; });
+  if (slot == slots_.end()) slot = std::ranges::find(slots_, 0u, &Slot::generations);
+  if (slot == slots_.end() || !has_room_at_site(peer)) return std::nullopt;
+
+  if (slot->generations == 0) slot->peer = peer;
+  const auto generation = take_generation(*slot);
+  if (!generation) return std::nullopt;
+  return Route{.slot = static_cast<std::uint16_t>(slot - slots_.begin()), .generation = *generation};
+}
+
+void Table::release(Route route) { slots_[route.slot].generations &= ~bit(route.generation); }
+
+Table::Slot& Table::open(Route route, const Contact& peer, const Session& session) {
+  close(route.slot);
+  Slot& slot = slots_[route.slot];
+  slot.generation = route.generation;
+  slot.open = true;
+  slot.peer = peer;
+  slot.session = session;
+  return slot;
+}
+
+void Table::close(int index) {
+  Slot& slot = slots_[index];
+  if (!slot.open) return;
+  slot.generations &= ~bit(slot.generation);
+  slot.open = slot.awaits_peer = false;
+  slot.session = {};
+}
+
+bool Table::is_reserved(Route route) const {
+  return route.slot < slots_.size() && (slots_[route.slot].generations & bit(route.generation)) != 0;
+}
+
+bool Table::is_linked(PeerId peer) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.open && slot.peer.id == peer; });
+}
+
+bool Table::has_room_at_site(const Contact& peer) const {
+  const Address site = site_of(peer.address);
+  return std::ranges::count_if(slots_, [&](const Slot& slot) {
+           return slot.generations != 0 && slot.peer.id != peer.id && site_of(slot.peer.address) == site;
+         }) < kMaxPerSite;
+}
+
+}  // namespace mixcast::linking

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "link/session.h"
+
+namespace mixcast::linking {
+
+// One slot for each peer that we have a link or a handshake with.
+// Only handshakes search it; a sealed datagram names its slot.
+class Table {
+ public:
+  struct Slot {
+    std::uint32_t generations = 0;  // A bit for the link and for each handshake. None: the slot is free.
+    std::uint8_t generation = 0;    // The link's.
+    std::uint8_t last_reserved = 0;
+    bool open = false;
+    bool awaits_peer = false;  // We dialed, and nothing has shown yet that the peer has the link too.
+    Contact peer;
+    Session session;
+    Instant next_probe = kLongAgo;
+  };
+
+  explicit Table(int size);
+
+  // A route for a handshake, unless the table is full or the peer's site has its share.
+  [[nodiscard]] std::optional<Route> reserve(const Contact& peer);
+  void release(Route route);
+  // Turns a reservation into the slot's link, in place of any other.
+  Slot& open(Route route, const Contact& peer, const Session& session);
+  void close(int slot);
+
+  [[nodiscard]] bool is_reserved(Route route) const;
+  [[nodiscard]] bool is_linked(PeerId peer) const;
+  [[nodiscard]] bool has_room_at_site(const Contact& peer) const;
+
+  // The open link that a route names, if any.
+  [[nodiscard]] Slot* find(Route route) {
+    if (route.slot >= slots_.size()) return nullptr;
+    Slot& slot = slots_[route.slot];
+    return slot.open && slot.generation == route.generation ? &slot : nullptr;
+  }
+  [[nodiscard]] Slot& operator[](int slot) { return slots_[slot]; }
+  [[nodiscard]] const Slot& operator[](int slot) const { return slots_[slot]; }
+
+ private:
+  std::vector<Slot> slots_;
+};
+
+}  // namespace mixcast::linking

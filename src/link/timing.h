@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace mixcast::linking {
+
+// No backoff: handshake datagrams are tiny and few, and a joiner is waiting.
+inline constexpr Duration kResendInterval = 200ms;
+// For each of a dial's three steps.
+inline constexpr Duration kStepTimeout = 6 * kResendInterval;
+// An answer outlives the two steps that rest on it, so a dial never gets two different ones.
+inline constexpr Duration kAnswerLifetime = 2 * kStepTimeout + kResendInterval;
+
+}  // namespace mixcast::linking
