@@ -1,0 +1,62 @@
+#include "crypto/crypto.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/stand_in_crypto.h"
+
+namespace mixcast {
+namespace {
+
+// What the protocol relies on, and so what the stand-in must share with the real thing.
+struct Primitives : testing::TestWithParam<bool> {
+  const Crypto& crypto = GetParam() ? real_crypto() : lab::stand_in_crypto();
+};
+
+TEST_P(Primitives, ASignatureHoldsForOneKeyContextAndMessage) {
+  const EventKey key = crypto.event_key({1});
+  Bytes message(45, 7);
+  const Signature signature = crypto.sign(key, "manifest", message);
+
+  EXPECT_TRUE(crypto.verify(key.channel, "manifest", message, signature));
+  EXPECT_FALSE(crypto.verify(crypto.event_key({2}).channel, "manifest", message, signature));
+  EXPECT_FALSE(crypto.verify(key.channel, "time", message, signature));
+  for (std::uint8_t& byte : message) {
+    byte ^= 0x80;
+    EXPECT_FALSE(crypto.verify(key.channel, "manifest", message, signature));
+    byte ^= 0x80;
+  }
+}
+
+TEST_P(Primitives, AContextCannotBorrowFromTheMessage) {
+  const EventKey key = crypto.event_key({1});
+  EXPECT_FALSE(crypto.verify(key.channel, "a", bytes_of("bc"), crypto.sign(key, "ab", bytes_of("c"))));
+}
+
+TEST_P(Primitives, BothSidesGetTheSameSecret) {
+  const Key ann = crypto.derive({}, "ann");
+  const Key bob = crypto.derive({}, "bob");
+  EXPECT_EQ(crypto.shared_secret(ann, crypto.public_key(bob)).value(),
+            crypto.shared_secret(bob, crypto.public_key(ann)));
+  EXPECT_NE(crypto.shared_secret(ann, crypto.public_key(bob)),
+            crypto.shared_secret(ann, crypto.public_key(ann)));
+}
+
+TEST_P(Primitives, ABoxOpensWithItsKeyAndNonceOnly) {
+  Bytes box(40, 7);
+  crypto.seal({1}, 5, {}, box);
+  const auto opens = [&](Bytes copy, const Key& key, std::uint64_t nonce) {
+    return crypto.open(key, nonce, {}, copy);
+  };
+
+  EXPECT_FALSE(opens(box, {2}, 5));
+  EXPECT_FALSE(opens(box, {1}, 6));
+  EXPECT_FALSE(opens(Bytes(15), {1}, 5));
+  ASSERT_TRUE(crypto.open({1}, 5, {}, box));
+  EXPECT_EQ(Bytes(box.begin(), box.begin() + 24), Bytes(24, 7));
+}
+
+INSTANTIATE_TEST_SUITE_P(Both, Primitives, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Real" : "StandIn"; });
+
+}  // namespace
+}  // namespace mixcast
