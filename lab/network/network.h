@@ -31,7 +31,7 @@ struct Sent {
 //
 // A call changes the state of one host only: send() the sender's, receive() the receiver's, apply() the
 // step's. So threads that keep to their own hosts need no lock.
-class Network final : public Traffic {
+class Network final : public RecentTraffic {
  public:
   Network(const Scenario& scenario, const std::vector<Host>& hosts);
 

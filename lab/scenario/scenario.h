@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -9,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "lab/source/frames.h"
 
 // A scenario file, as docs/scenarios.md describes it. Throughout the lab, a time is a Duration since the
 // source started.
@@ -18,14 +20,6 @@ template <typename T>
 struct Range {
   T low{};
   T high{};
-};
-
-struct StreamSpec {
-  Rate bitrate = Rate::kbps(2500);
-  double fps = 30;
-  Duration keyframe_interval = 1s;
-  double keyframe_weight = 5;
-  double swing = 0;
 };
 
 struct OriginSpec {
@@ -42,7 +36,10 @@ struct NetworkSpec {
 };
 
 enum class NatKind { kNone, kPortRestricted, kSymmetric };
+inline constexpr std::array<std::string_view, 3> kNatNames{"none", "port_restricted", "symmetric"};
+
 enum class Behavior { kHonest, kFreeRider, kLiar, kPolluter };
+inline constexpr std::array<std::string_view, 4> kBehaviorNames{"honest", "free_rider", "liar", "polluter"};
 
 struct ViewerClass {
   std::string name = "home";
@@ -76,7 +73,11 @@ enum class Action {
   kOriginRestart,
   kTrackerRestart
 };
+inline constexpr std::array<std::string_view, 9> kActionNames{
+    "join", "leave", "crash", "pause", "cut", "throttle", "partition", "origin_restart", "tracker_restart"};
+
 enum class Disk { kKept, kOld, kEmpty };
+inline constexpr std::array<std::string_view, 3> kDiskNames{"kept", "old", "empty"};
 
 // How much earlier an old disk was copied.
 inline constexpr Duration kOldDiskAge = 10s;
@@ -100,15 +101,18 @@ struct EventSpec {
 };
 
 struct Scenario {
+  std::string name;
   std::uint64_t seed = 1;
   Duration duration{};
   std::optional<Range<Duration>> overload;
-  StreamSpec stream;
+  StreamShape stream;
   OriginSpec origin;
   NetworkSpec network;
   AudienceSpec audience;
   std::vector<EventSpec> events;
 };
+
+inline constexpr int kMaxViewers = 10'000'000;
 
 // An error names the key at fault.
 Result<Scenario> parse_scenario(std::string_view toml);

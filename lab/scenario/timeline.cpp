@@ -45,12 +45,14 @@ std::vector<Duration> fault_times(const Scenario& scenario, const EventSpec& eve
 }  // namespace
 
 Timeline::Timeline(const Scenario& scenario, const std::vector<Host>& hosts)
-    : scenario_(scenario), random_(random_for(scenario, "lengths")), victims_(scenario, hosts) {
+    : scenario_(scenario), victims_(scenario, hosts) {
   for (HostId host = 0; host < std::ssize(hosts); ++host) {
     starts_.emplace(hosts[host].arrives, Step{.at = hosts[host].arrives, .kind = Step::kStart, .host = host});
   }
   for (int event = 0; event < std::ssize(scenario.events); ++event) {
-    for (const Duration at : fault_times(scenario, scenario.events[event])) faults_.push_back({at, event});
+    int turn = 0;
+    for (const Duration at : fault_times(scenario, scenario.events[event]))
+      faults_.push_back({at, event, turn++});
   }
   std::ranges::stable_sort(faults_, {}, &Fault::at);
   std::ranges::reverse(faults_);
@@ -61,7 +63,7 @@ Duration Timeline::next_at() const {
                   faults_.empty() ? Duration::max() : faults_.back().at);
 }
 
-std::optional<Step> Timeline::poll(Duration now, const Traffic& traffic) {
+std::optional<Step> Timeline::poll(Duration now, const RecentTraffic& traffic) {
   while (next_at() <= now && next_at() != Duration::max()) {
     if (!starts_.empty() && starts_.begin()->first == next_at()) return release();
     const Fault fault = faults_.back();
@@ -74,7 +76,7 @@ std::optional<Step> Timeline::poll(Duration now, const Traffic& traffic) {
 
 void Timeline::note_exit(HostId host) { victims_.retire(host); }
 
-std::optional<Step> Timeline::begin(const Fault& fault, const Traffic& traffic) {
+std::optional<Step> Timeline::begin(const Fault& fault, const RecentTraffic& traffic) {
   const EventSpec& event = scenario_.events[fault.event];
   const auto victim = victims_.take(fault.at, event, traffic);
   if (!victim) return std::nullopt;
@@ -86,7 +88,7 @@ std::optional<Step> Timeline::begin(const Fault& fault, const Traffic& traffic) 
                   .factor = event.factor,
                   .disk = event.disk};
   if (effect.end) {
-    const Duration ends = fault.at + draw_length(fault.event);
+    const Duration ends = fault.at + draw_length(fault);
     starts_.emplace(ends, Step{.at = ends, .kind = *effect.end, .host = *victim, .disk = event.disk});
   }
   return step;
@@ -99,10 +101,10 @@ Step Timeline::release() {
 }
 
 // A partition lasts equally long for all who are in it.
-Duration Timeline::draw_length(int event) {
-  const EventSpec& spec = scenario_.events[event];
-  Random shared = random_for(scenario_, "partition", event);
-  return (spec.action == Action::kPartition ? shared : random_).between(spec.lasts.low, spec.lasts.high);
+Duration Timeline::draw_length(const Fault& fault) const {
+  const EventSpec& event = scenario_.events[fault.event];
+  const std::uint64_t turn = event.action == Action::kPartition ? 0 : fault.turn;
+  return random_for(scenario_, "length", turn << 32 | fault.event).between(event.lasts.low, event.lasts.high);
 }
 
 }  // namespace mixcast::lab

@@ -42,7 +42,7 @@ class Timeline {
   // Duration::max() when nothing is left.
   [[nodiscard]] Duration next_at() const;
   // The next step that is due by `now`. It carries the time that it was due.
-  [[nodiscard]] std::optional<Step> poll(Duration now, const Traffic& traffic);
+  [[nodiscard]] std::optional<Step> poll(Duration now, const RecentTraffic& traffic);
   // A viewer has exited by itself, and can be nobody's victim.
   void note_exit(HostId host);
 
@@ -53,14 +53,14 @@ class Timeline {
   struct Fault {
     Duration at;
     int event;
+    int turn;  // Within its event.
   };
 
-  std::optional<Step> begin(const Fault& fault, const Traffic& traffic);
+  std::optional<Step> begin(const Fault& fault, const RecentTraffic& traffic);
   Step release();
-  Duration draw_length(int event);
+  [[nodiscard]] Duration draw_length(const Fault& fault) const;
 
   const Scenario& scenario_;
-  Random random_;
   Victims victims_;
   std::vector<Fault> faults_;             // Without victims yet, the latest first.
   std::multimap<Duration, Step> starts_;  // Starts, and the ends of faults: each makes its host fair game.

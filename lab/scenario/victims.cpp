@@ -5,6 +5,11 @@
 namespace mixcast::lab {
 namespace {
 
+std::optional<HostId> draw(Random& random, const std::vector<HostId>& among) {
+  if (among.empty()) return std::nullopt;
+  return among[random.below(among.size())];
+}
+
 template <typename Score>
 std::optional<HostId> highest(const std::vector<HostId>& among, Score score) {
   std::optional<HostId> best;
@@ -21,7 +26,10 @@ std::optional<HostId> highest(const std::vector<HostId>& among, Score score) {
 }  // namespace
 
 Victims::Victims(const Scenario& scenario, const std::vector<Host>& hosts)
-    : hosts_(hosts), random_(random_for(scenario, "victims")), places_(hosts.size(), kAbsent) {}
+    : hosts_(hosts),
+      random_(random_for(scenario, "victims")),
+      server_random_(random_for(scenario, "servers")),
+      places_(hosts.size(), kAbsent) {}
 
 void Victims::offer(HostId host) {
   if (places_[host] != kAbsent) return;
@@ -35,15 +43,15 @@ void Victims::retire(HostId host) {
   places_[host] = kRetired;
 }
 
-std::optional<HostId> Victims::take(Duration now, const EventSpec& event, const Traffic& traffic) {
+std::optional<HostId> Victims::take(Duration now, const EventSpec& event, const RecentTraffic& traffic) {
   const auto victim = choose(now, event, traffic);
   if (victim) remove(*victim);
   return victim;
 }
 
-std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, const Traffic& traffic) {
-  if (event.action == Action::kOriginRestart) return draw(pool(Role::kOrigin));
-  if (event.action == Action::kTrackerRestart) return draw(pool(Role::kTracker));
+std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, const RecentTraffic& traffic) {
+  if (event.action == Action::kOriginRestart) return draw(server_random_, pool(Role::kOrigin));
+  if (event.action == Action::kTrackerRestart) return draw(server_random_, pool(Role::kTracker));
   const std::vector<HostId>& viewers = pool(Role::kViewer);
   switch (event.pick.kind) {
     case Pick::kTopUploaders:
@@ -55,13 +63,8 @@ std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, cons
     case Pick::kClass:
       return draw_matching(&Host::viewer_class, event.pick.index);
     default:
-      return draw(viewers);
+      return draw(random_, viewers);
   }
-}
-
-std::optional<HostId> Victims::draw(const std::vector<HostId>& among) {
-  if (among.empty()) return std::nullopt;
-  return among[random_.below(among.size())];
 }
 
 // A few blind draws nearly always spare the scan of a large audience.
@@ -69,11 +72,11 @@ std::optional<HostId> Victims::draw_matching(int Host::*field, int value) {
   constexpr int kBlindDraws = 64;
   const auto matches = [&](HostId host) { return hosts_[host].*field == value; };
   for (int i = 0; i < kBlindDraws; ++i) {
-    if (const auto host = draw(pool(Role::kViewer)); !host || matches(*host)) return host;
+    if (const auto host = draw(random_, pool(Role::kViewer)); !host || matches(*host)) return host;
   }
   std::vector<HostId> matching;
   std::ranges::copy_if(pool(Role::kViewer), std::back_inserter(matching), matches);
-  return draw(matching);
+  return draw(random_, matching);
 }
 
 void Victims::remove(HostId host) {

@@ -1,0 +1,61 @@
+#include "lab/scenario/facts_of.h"
+
+#include "lab/scenario/timeline.h"
+
+namespace mixcast::lab {
+namespace {
+
+struct NoTraffic final : RecentTraffic {
+  [[nodiscard]] std::int64_t recently_sent(Duration, HostId) const override { return 0; }
+  [[nodiscard]] std::int64_t recently_from_origin(Duration, HostId) const override { return 0; }
+};
+
+// For each server, from a rehearsal without viewers.
+std::vector<std::vector<Span>> outages(const Scenario& scenario) {
+  std::vector<Host> servers = draw_hosts(scenario);
+  servers.resize(first_viewer(scenario));
+  std::vector<std::vector<Span>> spans(servers.size());
+  Timeline timeline(scenario, servers);
+  while (const auto step = timeline.poll(Duration::max(), NoTraffic{})) {
+    std::vector<Span>& own = spans[step->host];
+    if (step->kind == Step::kKill) own.push_back({.from = step->at});
+    if (step->kind == Step::kStart && !own.empty()) own.back().to = step->at;
+  }
+  return spans;
+}
+
+Mark mark_of(const EventSpec& event) {
+  return {.span{event.at, event.at + event.over},
+          .label = std::string{kActionNames[static_cast<std::size_t>(event.action)]}};
+}
+
+}  // namespace
+
+RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode) {
+  const auto down = outages(scenario);
+  RunFacts facts{.mode = mode,
+                 .scenario = scenario.name,
+                 .strategy = options.strategy,
+                 .seed = scenario.seed,
+                 .viewers = scenario.audience.viewers,
+                 .duration = scenario.duration,
+                 .delay = options.delay,
+                 .keyframe_interval = scenario.stream.keyframe_interval,
+                 .regions = static_cast<int>(scenario.network.region_shares.size()),
+                 .classes = {},
+                 .origin_outages = down.front(),
+                 .tracker_outages{down.begin() + 1, down.end()}};
+  if (scenario.overload) facts.overload = Span{scenario.overload->low, scenario.overload->high};
+  for (const ViewerClass& kind : scenario.audience.classes) facts.classes.push_back(kind.name);
+  for (const EventSpec& event : scenario.events) facts.marks.push_back(mark_of(event));
+  return facts;
+}
+
+ViewerFacts facts_of(HostId id, const Host& viewer) {
+  return {.number = id,
+          .region = viewer.region,
+          .audience_class = viewer.viewer_class,
+          .honest = viewer.behavior == Behavior::kHonest};
+}
+
+}  // namespace mixcast::lab

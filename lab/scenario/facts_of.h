@@ -1,0 +1,13 @@
+#pragma once
+
+#include "lab/record/facts.h"
+#include "lab/scenario/hosts.h"
+#include "lab/scenario/options.h"
+
+namespace mixcast::lab {
+
+// The outages in it are those that a Timeline of this scenario will bring about.
+RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode);
+ViewerFacts facts_of(HostId id, const Host& viewer);
+
+}  // namespace mixcast::lab

@@ -1,0 +1,172 @@
+#include "lab/scenario/scenario.h"
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <numeric>
+#include <sstream>
+
+#include "lab/scenario/section.h"
+
+namespace mixcast::lab {
+namespace {
+
+using Bounds = Section::Bounds;
+constexpr double kDaySeconds = 86'400;
+constexpr Bounds kSeconds{0, kDaySeconds};
+constexpr Bounds kMilliseconds{0, 10'000};
+constexpr Bounds kKbps{1, 1e8};
+constexpr Bounds kShare{0, 1};
+
+bool is_whole(double total_share) { return std::abs(total_share - 1) < 1e-6; }
+
+void read_stream(Section section, StreamShape& stream) {
+  section.read("bitrate_kbps", stream.bitrate, {10, 100'000});
+  section.read("fps", stream.fps, {1, 240});
+  section.read("keyframe_interval_s", stream.keyframe_interval, {0.001, 60});
+  section.read("keyframe_weight", stream.keyframe_weight, {1, 1000});
+  section.read("swing", stream.swing, {0, 0.99});
+  section.reject_unknown_keys();
+}
+
+void read_origin(Section section, OriginSpec& origin) {
+  section.read("upload_kbps_per_viewer", origin.upload_per_viewer, {0, 100'000});
+  section.read("min_upload_kbps", origin.min_upload, kKbps);
+  section.read("trackers", origin.trackers, {1, 8});
+  section.reject_unknown_keys();
+}
+
+void read_network(Section section, NetworkSpec& network) {
+  section.read("region_shares", network.region_shares, kShare);
+  section.read("region_rtt_ms", network.region_rtt, kMilliseconds);
+  section.read("jitter_ms", network.jitter, kMilliseconds);
+  section.reject_unknown_keys();
+  const auto& shares = network.region_shares;
+  const auto one_a_region = [&](const auto& list) { return list.size() == shares.size(); };
+  if (!is_whole(std::reduce(shares.begin(), shares.end())))
+    section.reject("region_shares", "must add up to 1");
+  if (!one_a_region(network.region_rtt) || !std::ranges::all_of(network.region_rtt, one_a_region)) {
+    section.reject("region_rtt_ms", "must have a row and a column for each of region_shares");
+  }
+}
+
+ViewerClass read_class(Section& section) {
+  ViewerClass kind;
+  section.read("name", kind.name);
+  section.read("share", kind.share, kShare);
+  section.read("upload_kbps", kind.upload, kKbps);
+  section.read("download_kbps", kind.download, kKbps);
+  section.read("access_ms", kind.access, kMilliseconds);
+  section.read("queue_ms", kind.queue, kMilliseconds);
+  section.read("loss", kind.loss, kShare);
+  section.read("loss_burst", kind.loss_burst, {1, 10'000});
+  section.read("clock_skew_s", kind.clock_skew, {-1e9, 1e9});
+  section.choose("nat", kind.nat, kNatNames);
+  section.choose("behavior", kind.behavior, kBehaviorNames);
+  section.reject_unknown_keys();
+  return kind;
+}
+
+void read_classes(Section& audience, std::vector<ViewerClass>& classes) {
+  if (!audience.has("class")) return;
+  classes.clear();
+  double total = 0;
+  for (Section& section : audience.tables("class")) {
+    const ViewerClass kind = read_class(section);
+    if (std::ranges::count(classes, kind.name, &ViewerClass::name) > 0)
+      section.reject("name", "is used twice");
+    classes.push_back(kind);
+    total += kind.share;
+  }
+  if (!is_whole(total)) audience.reject("class.share", "must add up to 1");
+}
+
+void read_audience(Section section, AudienceSpec& audience) {
+  section.read("viewers", audience.viewers, {1, kMaxViewers});
+  section.read("initial_share", audience.initial_share, {0, 10});
+  section.read("ramp_s", audience.ramp, kSeconds);
+  read_classes(section, audience.classes);
+  section.reject_unknown_keys();
+  section.require("viewers");
+}
+
+std::optional<Pick> pick_named(const std::string& name, const Scenario& scenario) {
+  if (name == "random") return Pick{Pick::kRandom};
+  if (name == "top_uploaders") return Pick{Pick::kTopUploaders};
+  if (name == "origin_fed") return Pick{Pick::kOriginFed};
+  for (int i = 0; i < std::ssize(scenario.network.region_shares); ++i) {
+    if (name == fmt::format("region:{}", i)) return Pick{Pick::kRegion, i};
+  }
+  for (int i = 0; i < std::ssize(scenario.audience.classes); ++i) {
+    if (name == "class:" + scenario.audience.classes[i].name) return Pick{Pick::kClass, i};
+  }
+  return std::nullopt;
+}
+
+void read_pick(Section& section, const Scenario& scenario, EventSpec& event) {
+  std::string name = "random";
+  section.read("pick", name);
+  const auto pick = pick_named(name, scenario);
+  if (!pick) {
+    return section.reject(
+        "pick", "must be random, top_uploaders, origin_fed, or region:N or class:NAME of this file");
+  }
+  const bool ranked = pick->kind == Pick::kTopUploaders || pick->kind == Pick::kOriginFed;
+  if (ranked && event.action == Action::kJoin)
+    section.reject("pick", "cannot rank viewers that have yet to join");
+  event.pick = *pick;
+}
+
+EventSpec read_event(Section& section, const Scenario& scenario) {
+  EventSpec event;
+  section.read("at_s", event.at, kSeconds);
+  section.read("over_s", event.over, kSeconds);
+  section.choose("action", event.action, kActionNames);
+  section.read("share", event.share, {0, 10});
+  read_pick(section, scenario, event);
+  section.read("for_s", event.lasts, kSeconds);
+  section.read("factor", event.factor, {0.0001, 1});
+  section.choose("disk", event.disk, kDiskNames);
+  section.read("count", event.count, {1, static_cast<double>(scenario.origin.trackers)});
+  section.reject_unknown_keys();
+  return event;
+}
+
+Result<Scenario> read_scenario(const toml::table& table) {
+  Scenario scenario;
+  std::string error;
+  Section top(table, "", error);
+  top.read("seed", scenario.seed, {0, 0x1p63});
+  top.read("duration_s", scenario.duration, {1, kDaySeconds});
+  if (top.has("overload_s")) top.read("overload_s", scenario.overload.emplace(), kSeconds);
+  read_stream(top.table("stream"), scenario.stream);
+  read_origin(top.table("origin"), scenario.origin);
+  read_network(top.table("network"), scenario.network);
+  read_audience(top.table("audience"), scenario.audience);
+  for (Section& section : top.tables("event")) scenario.events.push_back(read_event(section, scenario));
+  top.reject_unknown_keys();
+  top.require("duration_s");
+  if (!error.empty()) return fail("{}", error);
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view toml) {
+  try {
+    return read_scenario(toml::parse(toml));
+  } catch (const toml::parse_error& error) {
+    return fail("line {}: {}", error.source().begin.line, error.description());
+  }
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& file) {
+  std::ostringstream text;
+  if (!(text << std::ifstream(file).rdbuf())) return fail("{}: cannot be read, or is empty", file.string());
+  auto scenario = parse_scenario(text.str());
+  if (!scenario) return fail("{}: {}", file.string(), scenario.error());
+  scenario->name = file.stem();
+  return scenario;
+}
+
+}  // namespace mixcast::lab
