@@ -1,11 +1,15 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/node.h"
 #include "crypto/crypto.h"
+#include "tracker/exchange.h"
+#include "tracker/messages.h"
+#include "tracker/run_start.h"
 
 namespace mixcast {
 
@@ -35,13 +39,52 @@ class Announcer {
   // Something that the operator should know: why we wait, or that another origin uses our key.
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  [[nodiscard]] Instant next_wakeup() const;
+  [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
   // Known once it is safe to publish.
   [[nodiscard]] std::optional<SegmentId> first_segment() const;
   // Only once first_segment() is known.
   [[nodiscard]] EventTime event_time(Instant now) const;
-  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  // From the tracker that knows the most viewers, among those that answer.
+  [[nodiscard]] std::optional<AudienceSummary> audience(Instant now) const;
+
+ private:
+  struct Session {
+    Address address;
+    tracking::Exchange exchange;
+    Instant due;
+    tracking::Cookie cookie;
+    Instant heard = kLongAgo;
+    bool echoing = false;
+    std::optional<tracking::Testimony> testimony;
+    std::optional<AudienceSummary> audience;
+  };
+
+  [[nodiscard]] bool handle_status(Instant now, Instant arrived, Session& session,
+                                   const tracking::Status& status);
+  void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
+  void try_to_start(Instant now);
+  void watch_for_rival(Instant now, const Session& session, const tracking::Status& status);
+  void publish_beacon(Instant now, const Beacon& beacon);
+  [[nodiscard]] tracking::Announce announcement(Instant now, Session& session);
+  void warn(Instant now, std::string warning);
+  void reschedule();
+
+  const Crypto* crypto_;
+  AnnouncerConfig config_;
+  PeerId self_;
+  Instant created_;
+  std::vector<Session> sessions_;
+  int spare_lanes_ = 0;
+  Instant decide_at_ = kNever;  // When to stop waiting for the slower trackers.
+  std::optional<SignedBeacon> beacon_;
+  Duration clock_offset_{};
+  std::deque<Contact> introductions_;
+  std::optional<std::string> warning_;
+  Instant may_warn_;
+  Instant next_wakeup_;
+  std::uint64_t dropped_ = 0;
 };
 
 }  // namespace mixcast

@@ -2,14 +2,34 @@
 
 #include "base/node.h"
 #include "crypto/crypto.h"
+#include "tracker/cookie_jar.h"
+#include "tracker/origin_record.h"
+#include "tracker/outbox.h"
+#include "tracker/roster.h"
 
 namespace mixcast {
 
 struct TrackerConfig {
   ChannelId channel{};
   EventTime wall_clock;  // This host's wall clock at `now`. It may be wrong.
+  // Past either limit, joiners are told to retry.
+  int joins_per_second = 25'000;
+  int max_viewers = 500'000;
 };
 
+// Counts since the start.
+struct TrackerStats {
+  std::uint64_t requests = 0;
+  std::uint64_t joins = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t introductions = 0;
+  std::uint64_t bytes_sent = 0;  // Whole IP packets.
+  std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
+  bool knows_origin = false;
+};
+
+// Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
+// soon tell it again. docs/tracker.md describes the protocol.
 class Tracker final : public Node {
  public:
   Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed);
@@ -20,6 +40,40 @@ class Tracker final : public Node {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override;
+
+  [[nodiscard]] AudienceSummary audience() const;
+  [[nodiscard]] TrackerStats stats() const;
+
+ private:
+  using Request = tracking::Request;
+  using Reply = tracking::Reply;
+
+  void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
+  void handle_request(Instant now, const Address& from, const Request& request);
+  void serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply);
+  void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
+  void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
+  void refuse(tracking::Refusal refusal, Reply& reply);
+  [[nodiscard]] bool admit(Instant now, const Request& request);
+  [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from);
+  [[nodiscard]] tracking::Batch introduced_batch(Instant now, const Contact& caller, const Request& request,
+                                                 std::size_t count);
+  [[nodiscard]] bool offers_origin();
+  void introduce(const Address& to, std::uint32_t token, const Contact& caller);
+  void send(const Address& to, const tracking::Message& message);
+
+  TrackerConfig config_;
+  Random random_;
+  tracking::CookieJar cookies_;
+  tracking::OriginRecord origin_;
+  tracking::Roster roster_;
+  tracking::Outbox outbox_;
+  tracking::TokenBucket joins_;
+  tracking::TokenBucket repeat_bytes_;  // Spent on members that ask for candidates again.
+  std::optional<Address> newest_member_;
+  TrackerStats stats_;
+  Instant next_sweep_;
+  bool stopped_ = false;
 };
 
 }  // namespace mixcast

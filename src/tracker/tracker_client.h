@@ -7,27 +7,13 @@
 
 #include "base/node.h"
 #include "crypto/crypto.h"
+#include "tracker/beacon.h"
+#include "tracker/clock_bounds.h"
+#include "tracker/nat_detector.h"
+#include "tracker/presence.h"
+#include "tracker/tracker_session.h"
 
 namespace mixcast {
-
-// What the origin has signed about its present run.
-struct Beacon {
-  SegmentId first_segment = 0;
-  Duration delay{};
-  PeerId origin{};
-  std::optional<SegmentId> end;  // Once the event is over: one past its last segment.
-};
-
-// What a viewer tells the trackers about itself.
-struct Presence {
-  bool receiving = false;  // It has the stream, so others may be sent to it.
-  int spare_lanes = 0;     // How many more standing orders it could take.
-  // For the control room; all over the last few seconds.
-  Rate upload_capacity;
-  Rate upload_used;
-  Duration decode_age{};
-  double on_time_share = 1;
-};
 
 // Hosts to dial. Each has been told to punch toward us, if it needs to.
 struct Candidates {
@@ -37,6 +23,7 @@ struct Candidates {
 struct Introduction {
   Contact caller;
 };
+// Only a joiner that has had no candidates yet is told this. It is repeated for as long as that lasts.
 struct RetryLater {
   Duration after{};
   std::string reason;
@@ -61,14 +48,65 @@ class TrackerClient {
   void handle_wakeup(Instant now);
   [[nodiscard]] std::optional<TrackerNews> poll_news();
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  [[nodiscard]] Instant next_wakeup() const;
+  [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
   // Both are known before the first Candidates, and stay known.
-  [[nodiscard]] const std::optional<Beacon>& beacon() const;
-  [[nodiscard]] std::optional<EventTime> event_time(Instant now) const;
+  [[nodiscard]] const std::optional<Beacon>& beacon() const { return beacon_; }
+  [[nodiscard]] std::optional<EventTime> event_time(Instant now) const {
+    return clock_.known() ? std::optional{clock_.estimate(now)} : std::nullopt;
+  }
   // Where the trackers last saw the origin.
   [[nodiscard]] std::optional<Contact> origin() const;
-  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  [[nodiscard]] Reach reach() const;
+
+ private:
+  using Reply = tracking::Reply;
+
+  [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
+  [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,
+                                  Reply& reply);
+  void learn_event(Instant sent, Instant arrived, const Reply& reply);
+  void take_batch(Instant now, Reply& reply);
+  void note_knock(PeerId caller);
+  void ask(Instant now);
+  [[nodiscard]] Instant next_ask() const;
+  void report_refusal(Instant now);
+  [[nodiscard]] tracking::Request request_for(Instant now, tracking::TrackerSession& session);
+  [[nodiscard]] Edition edition() const { return beacon_ ? edition_of(*beacon_) : 0; }
+  void push_news(TrackerNews news);
+  void reschedule(Instant now);
+
+  const Crypto* crypto_;
+  ChannelId channel_;
+  PeerId self_;
+  Random random_;
+  std::vector<tracking::TrackerSession> sessions_;
+  Presence presence_;
+  tracking::NatDetector nat_;
+
+  std::optional<Beacon> beacon_;
+  Signature beacon_signature_{};
+  std::optional<Address> origin_;
+  tracking::ClockBounds clock_;
+  SegmentId clock_run_ = 0;
+  Instant last_birth_ = kLongAgo;
+
+  // The present wish for candidates.
+  bool wanting_ = true;
+  int asks_ = 0;
+  bool echo_asks_ = false;  // The echo of some tracker's cookie is asking for them.
+  Instant last_ask_ = kLongAgo;
+  Instant may_ask_;
+  bool joined_ = false;  // We have had candidates.
+  Instant patience_ends_;
+  bool leaving_ = false;
+
+  std::vector<TrackerNews> news_;
+  std::vector<Address> knocks_;
+  Instant next_wakeup_;
+  Instant rescheduled_;
+  std::uint64_t dropped_ = 0;
 };
 
 }  // namespace mixcast

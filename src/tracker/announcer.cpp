@@ -1,0 +1,193 @@
+#include "tracker/announcer.h"
+
+#include "tracker/cookie_jar.h"
+
+namespace mixcast {
+namespace {
+
+using namespace tracking;
+
+// Short, so that a restarted tracker can serve joiners again before they lose patience.
+constexpr Duration kAnnounceInterval = 250ms;
+constexpr Duration kAskInterval = 100ms;
+// How long the first answer waits for the other trackers, which may know more: briefly if it has the clock.
+constexpr Duration kWaitIfKnown = 30ms;
+constexpr Duration kWaitIfUnknown = 250ms;
+constexpr Duration kFirstWarning = 1s;
+constexpr Duration kWarningInterval = 10s;
+constexpr Duration kAudienceGoesStale = 2s;
+constexpr std::size_t kMostIntroductions = 4096;
+
+}  // namespace
+
+Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, PeerId self, const Seed& seed)
+    : crypto_(&crypto),
+      config_(std::move(config)),
+      self_(self),
+      created_(now),
+      may_warn_(now + kFirstWarning) {
+  for (const Address& address : config_.trackers) {
+    const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
+    sessions_.push_back(
+        {.address = address, .exchange = Exchange{static_cast<std::uint32_t>(token)}, .due = now});
+  }
+  reschedule();
+}
+
+void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
+
+void Announcer::end_event(Instant now, SegmentId end) {
+  if (!beacon_) return;
+  Beacon ended = beacon_->beacon;
+  ended.end = end;
+  publish_beacon(now, ended);
+  reschedule();
+}
+
+void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
+  const auto session = std::ranges::find(sessions_, datagram.from, &Session::address);
+  const auto message =
+      session == sessions_.end() ? std::nullopt : decode(config_.key.channel, datagram.bytes);
+  const auto* introduce = message ? std::get_if<Introduce>(&*message) : nullptr;
+  const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
+  if (introduce && introduce->token == session->exchange.token()) {
+    if (introductions_.size() < kMostIntroductions) introductions_.push_back(introduce->caller);
+  } else if (status && handle_status(now, datagram.arrived, *session, *status)) {
+    reschedule();
+  } else {
+    ++dropped_;
+  }
+}
+
+void Announcer::handle_wakeup(Instant now) {
+  if (beacon_ || now < next_wakeup_) return;
+  try_to_start(now);
+  reschedule();
+}
+
+std::optional<Contact> Announcer::poll_introduction() {
+  if (introductions_.empty()) return std::nullopt;
+  const Contact caller = introductions_.front();
+  introductions_.pop_front();
+  return caller;
+}
+
+std::optional<std::string> Announcer::poll_warning() { return std::exchange(warning_, std::nullopt); }
+
+std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
+  if (now < next_wakeup_) return std::nullopt;
+  const auto session = std::ranges::find_if(sessions_, [&](const Session& each) { return now >= each.due; });
+  if (session == sessions_.end()) return std::nullopt;
+  session->due = now + (beacon_ ? kAnnounceInterval : kAskInterval);
+  reschedule();
+  return Transmit{.to = session->address,
+                  .size = encode(config_.key.channel, announcement(now, *session), buffer)};
+}
+
+std::optional<SegmentId> Announcer::first_segment() const {
+  if (!beacon_) return std::nullopt;
+  return beacon_->beacon.first_segment;
+}
+
+EventTime Announcer::event_time(Instant now) const {
+  return EventTime{now.time_since_epoch() + clock_offset_};
+}
+
+std::optional<AudienceSummary> Announcer::audience(Instant now) const {
+  std::optional<AudienceSummary> largest;
+  for (const Session& session : sessions_) {
+    if (!session.audience || now - session.heard > kAudienceGoesStale) continue;
+    if (!largest || session.audience->viewers > largest->viewers) largest = session.audience;
+  }
+  return largest;
+}
+
+bool Announcer::handle_status(Instant now, Instant arrived, Session& session, const Status& status) {
+  const std::optional<Instant> sent = session.exchange.match(status.token, status.sent_us);
+  if (!sent) return false;
+  const bool foreign = status.beacon && status.beacon->beacon.origin != self_;
+  if (foreign && !is_authentic(*crypto_, config_.key.channel, *status.beacon)) return false;
+
+  session.cookie = status.cookie;
+  session.heard = arrived;
+  session.audience = status.audience;
+  if (!beacon_) {
+    take_testimony(now, *sent, session, status);
+    return true;
+  }
+  watch_for_rival(now, session, status);
+  // A tracker that has restarted gets its new cookie back at once.
+  if (!status.accepted && !session.echoing) session.due = now;
+  session.echoing = !status.accepted;
+  return true;
+}
+
+void Announcer::take_testimony(Instant now, Instant sent, Session& session, const Status& status) {
+  // The tracker read its clocks after `sent`, so dating them then can only err forward.
+  session.testimony = {.at = sent,
+                       .wall_clock = status.wall_clock,
+                       .running_clock = status.running_clock,
+                       .retold_clock = status.retold_clock};
+  if (status.beacon) session.testimony->beacon = status.beacon->beacon;
+  const Duration wait = (now - sent) + (status.running_clock ? kWaitIfKnown : kWaitIfUnknown);
+  decide_at_ = std::min(decide_at_, now + wait);
+  try_to_start(now);
+}
+
+void Announcer::try_to_start(Instant now) {
+  std::vector<Testimony> testimonies;
+  for (const Session& session : sessions_) {
+    if (session.testimony) testimonies.push_back(*session.testimony);
+  }
+  if (!testimonies.empty() && testimonies.size() < sessions_.size() && now < decide_at_) return;
+  decide_at_ = kNever;
+
+  const EventTime wall_clock = config_.wall_clock + (now - created_);
+  const Result<EventTime> start = choose_run_start(now, testimonies, wall_clock, config_.last_stored);
+  if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
+  clock_offset_ = start->time_since_epoch() - now.time_since_epoch();
+  may_warn_ = now;
+  publish_beacon(now,
+                 {.first_segment = start->time_since_epoch() / 1ms, .delay = config_.delay, .origin = self_});
+}
+
+void Announcer::watch_for_rival(Instant now, const Session& session, const Status& status) {
+  const bool superseded = status.beacon && status.beacon->beacon.origin != self_ &&
+                          status.beacon->beacon.first_segment >= beacon_->beacon.first_segment;
+  if (!superseded && !status.rival) return;
+  warn(now, fmt::format("another origin is using this key; tracker {} sends viewers to {}",
+                        session.address.to_string(), superseded ? "the other one" : "this one"));
+}
+
+void Announcer::publish_beacon(Instant now, const Beacon& beacon) {
+  beacon_ = sign_beacon(*crypto_, config_.key, beacon);
+  decide_at_ = kNever;
+  for (Session& session : sessions_) session.due = now;
+}
+
+Announce Announcer::announcement(Instant now, Session& session) {
+  Announce announce{.token = session.exchange.token(), .sent_us = session.exchange.stamp(now)};
+  if (beacon_ && now - session.heard < CookieJar::kLifetime) {
+    announce.signed_claim = sign_claim(*crypto_, config_.key,
+                                       {.cookie = session.cookie,
+                                        .cookie_held = now - session.heard,
+                                        .time = event_time(now),
+                                        .token = announce.token,
+                                        .spare_lanes = spare_lanes_,
+                                        .beacon = *beacon_});
+  }
+  return announce;
+}
+
+void Announcer::warn(Instant now, std::string warning) {
+  if (now < may_warn_) return;
+  warning_ = std::move(warning);
+  may_warn_ = now + kWarningInterval;
+}
+
+void Announcer::reschedule() {
+  next_wakeup_ = decide_at_;
+  for (const Session& session : sessions_) next_wakeup_ = std::min(next_wakeup_, session.due);
+}
+
+}  // namespace mixcast

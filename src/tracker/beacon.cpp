@@ -1,0 +1,41 @@
+#include "tracker/beacon.h"
+
+#include "base/node.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::string_view kContext = "mixcast beacon";
+
+auto signed_bytes(const Beacon& beacon) {
+  std::array<std::uint8_t, 25> bytes{};
+  Writer out{bytes};
+  out.u8(kProtocolVersion);
+  write_beacon(out, beacon);
+  return bytes;
+}
+
+}  // namespace
+
+void write_beacon(Writer& out, const Beacon& beacon) {
+  out.u48(beacon.first_segment);
+  out.u32(beacon.delay.count());
+  out.u64(static_cast<std::uint64_t>(beacon.origin));
+  out.u48(beacon.end.value_or(0));
+}
+
+Beacon read_beacon(Reader& in) {
+  Beacon beacon{.first_segment = in.u48(), .delay = Duration{in.u32()}, .origin = PeerId{in.u64()}};
+  if (const SegmentId end = in.u48(); end != 0) beacon.end = end;
+  return beacon;
+}
+
+SignedBeacon sign_beacon(const Crypto& crypto, const EventKey& key, const Beacon& beacon) {
+  return {beacon, crypto.sign(key, kContext, signed_bytes(beacon))};
+}
+
+bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedBeacon& held) {
+  return crypto.verify(channel, kContext, signed_bytes(held.beacon), held.signature);
+}
+
+}  // namespace mixcast

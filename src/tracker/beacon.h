@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "crypto/crypto.h"
+
+namespace mixcast {
+
+// What the origin has signed about its present run.
+struct Beacon {
+  SegmentId first_segment = 0;
+  Duration delay{};
+  PeerId origin{};
+  std::optional<SegmentId> end;  // Once the event is over: one past its last segment.
+
+  bool operator==(const Beacon&) const = default;
+};
+
+struct SignedBeacon {
+  Beacon beacon;
+  Signature signature{};
+};
+
+// Orders beacons: a later run is newer, and so is a run's end. 0 stands for no beacon.
+using Edition = std::int64_t;
+
+constexpr Edition edition_of(const Beacon& beacon) { return 2 * beacon.first_segment + (beacon.end ? 1 : 0); }
+constexpr Edition edition_of(const std::optional<SignedBeacon>& held) {
+  return held ? edition_of(held->beacon) : 0;
+}
+// The first segment of an edition's run.
+constexpr SegmentId run_of(Edition edition) { return edition / 2; }
+
+void write_beacon(Writer& out, const Beacon& beacon);
+[[nodiscard]] Beacon read_beacon(Reader& in);
+
+[[nodiscard]] SignedBeacon sign_beacon(const Crypto& crypto, const EventKey& key, const Beacon& beacon);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedBeacon& held);
+
+}  // namespace mixcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "tracker/presence.h"
+
+namespace mixcast::tracking {
+
+// Running totals of the receiving viewers' latest reports. Each viewer has one vote and every figure is
+// capped, so a liar moves a percentile by one place and a total by one fast home line.
+class Census {
+ public:
+  void add(const Presence& presence) { count(presence, +1); }
+  void remove(const Presence& presence) { count(presence, -1); }
+
+  [[nodiscard]] int receiving() const { return receiving_; }
+  [[nodiscard]] AudienceSummary summary(int viewers) const;
+
+ private:
+  static constexpr Duration kAgeStep = 10ms;
+  static constexpr Duration kOldestAge = 6s;
+
+  void count(const Presence& presence, int sign);
+  [[nodiscard]] Duration age_percentile(double share) const;
+
+  int receiving_ = 0;
+  std::array<int, kOldestAge / kAgeStep + 1> ages_{};
+  std::int64_t on_time_ppm_ = 0;
+  Rate capacity_;
+  Rate used_;
+};
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/units.h"
+
+namespace mixcast::tracking {
+
+// Matches a tracker's answers to our requests. Trackers have no key: an answer is believed if it comes from
+// the tracker's address and echoes our secret token. The echoed stamp says which request it answers.
+class Exchange {
+ public:
+  explicit Exchange(std::uint32_t token) : token_(token) {}
+
+  // The stamp for a request that leaves now.
+  std::uint32_t stamp(Instant now) {
+    last_sent_ = std::max(now, last_sent_ + 1us);
+    return low_bits(last_sent_);
+  }
+  // When the answered request left, unless the answer is forged, repeated or overtaken.
+  std::optional<Instant> match(std::uint32_t token, std::uint32_t stamp) {
+    const Instant sent = last_sent_ - Duration{low_bits(last_sent_) - stamp};
+    if (token != token_ || sent <= last_answered_ || last_sent_ - sent > kLongestTrip) return std::nullopt;
+    return last_answered_ = sent;
+  }
+
+  [[nodiscard]] std::uint32_t token() const { return token_; }
+  [[nodiscard]] Instant last_sent() const { return last_sent_; }
+  // Whether the last request has had its answer.
+  [[nodiscard]] bool answered() const { return last_answered_ == last_sent_; }
+
+ private:
+  static constexpr Duration kLongestTrip = 10s;
+  static std::uint32_t low_bits(Instant at) {
+    return static_cast<std::uint32_t>(at.time_since_epoch().count());
+  }
+
+  std::uint32_t token_;
+  Instant last_sent_ = kLongAgo;
+  Instant last_answered_ = kLongAgo;
+};
+
+}  // namespace mixcast::tracking

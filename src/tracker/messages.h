@@ -1,0 +1,129 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/node.h"
+#include "tracker/beacon.h"
+#include "tracker/presence.h"
+
+// The tracker protocol's datagrams. docs/tracker.md has their layout.
+namespace mixcast::tracking {
+
+// A tracker never sends an unproven address more than it got. A request this long pays for any answer.
+inline constexpr std::size_t kPaddedBytes = 512;
+inline constexpr std::size_t kMaxCandidates = 10;
+inline constexpr std::size_t kMaxStrangers = 3;
+
+// Whoever echoes it can receive at its address.
+struct Cookie {
+  std::uint32_t issued_ms = 0;  // On the tracker's clock.
+  std::uint64_t mac = 0;
+};
+
+// What a viewer hands to a tracker that has lost it.
+struct Retelling {
+  SignedBeacon beacon;
+  EventTime latest;  // The event clock reads no more than this.
+};
+
+// Viewer to tracker: joins, keeps alive, asks for candidates or leaves.
+struct Request {
+  std::uint32_t token = 0;    // A secret between the two, which the tracker's datagrams must show.
+  std::uint32_t sent_us = 0;  // Echoed, to time the round trip.
+  Cookie cookie;
+  PeerId id{};
+  Edition edition = 0;
+  bool wants_candidates = false;
+  bool leaving = false;
+  bool padded = false;
+  Reach reach = Reach::kGuarded;
+  Duration round_trip{};
+  Presence presence;
+  std::optional<Retelling> retelling;
+};
+
+enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy };
+
+struct Batch {
+  std::vector<Contact> candidates;
+  std::vector<Address> strangers;  // Hosts to knock at.
+};
+
+// Tracker to viewer. With no optional part it is shorter than any request.
+struct Reply {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  Cookie cookie;
+  Edition edition = 0;
+  bool proven = false;  // The request's cookie was good.
+  Refusal refusal = Refusal::kNone;
+  Duration heartbeat{};
+  Duration wait{};  // Before the next request if refused, else before asking for candidates again.
+  std::optional<EventTime> time;
+  std::optional<Address> seen_as;
+  std::optional<SignedBeacon> beacon;
+  std::optional<Address> origin;
+  std::optional<Batch> batch;
+};
+
+// Tracker to viewer or origin: `caller` is about to dial you.
+struct Introduce {
+  std::uint32_t token = 0;
+  Contact caller;
+};
+
+// Joiner to a viewer that has never heard of it. If it gets through, that viewer is open.
+struct Knock {
+  PeerId caller{};
+};
+
+// The signed part of an announcement.
+struct Claim {
+  Cookie cookie;
+  Duration cookie_held{};  // From the cookie's arrival until `time`.
+  EventTime time;
+  std::uint32_t token = 0;
+  int spare_lanes = 0;
+  SignedBeacon beacon;
+};
+
+struct SignedClaim {
+  Claim claim;
+  Signature signature{};
+};
+
+// Origin to tracker, always padded. Until the origin has a run and a cookie it only asks.
+struct Announce {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  std::optional<SignedClaim> signed_claim;
+};
+
+// Tracker to origin.
+struct Status {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  Cookie cookie;
+  bool accepted = false;  // The claim was.
+  bool rival = false;     // Another origin is announcing too.
+  EventTime wall_clock;
+  std::optional<SignedBeacon> beacon;
+  // Upper bounds on the event clock: as learned from that beacon's origin, and as viewers tell it.
+  std::optional<EventTime> running_clock;
+  std::optional<EventTime> retold_clock;
+  std::optional<AudienceSummary> audience;  // Only if accepted.
+};
+
+using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status>;
+
+// Returns the datagram's size. `buffer` holds at least kPaddedBytes.
+[[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);
+// Nothing if it is malformed, or of another version or channel.
+[[nodiscard]] std::optional<Message> decode(const ChannelId& channel, ByteView datagram);
+
+[[nodiscard]] SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& claim);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held);
+
+}  // namespace mixcast::tracking

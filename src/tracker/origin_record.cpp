@@ -1,0 +1,83 @@
+#include "tracker/origin_record.h"
+
+namespace mixcast::tracking {
+namespace {
+
+// A twentieth of a core, however many forgeries arrive.
+constexpr double kVerificationsPerSecond = 1000;
+constexpr Duration kRivalRemembered = 2s;
+// A viewer's word can only move the next run forward, which is safe. This bounds how far a liar moves it.
+constexpr Duration kFurthestRetold = 24h;
+
+}  // namespace
+
+OriginRecord::OriginRecord(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock)
+    : crypto_(crypto),
+      channel_(channel),
+      wall_offset_(wall_clock.time_since_epoch() - now.time_since_epoch()) {}
+
+bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Instant issued) {
+  const Claim& claim = held.claim;
+  const bool familiar = run_ && run_->address == datagram.from;
+  if (!(familiar || may_verify(datagram.arrived)) || !is_authentic(crypto_, channel_, held)) return false;
+
+  adopt(claim.beacon);
+  if (claim.beacon.beacon.origin != beacon_->beacon.origin) {
+    // An origin that died before its successor began cannot hold a later cookie.
+    if (run_ && issued > run_->adopted) rival_heard_ = datagram.arrived;
+    return false;
+  }
+  if (!run_) run_ = Run{.adopted = datagram.arrived};
+  if (claim.time <= run_->last_claim) return false;
+
+  run_->address = datagram.from;
+  run_->token = claim.token;
+  run_->last_claim = claim.time;
+  run_->clock.observe(issued + claim.cookie_held, claim.time, datagram.arrived);
+  // One more than it has room for, so that a strong viewer can bid for a place.
+  run_->offers_left = std::min(claim.spare_lanes, 1'000'000) + 1;
+  return true;
+}
+
+void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
+  const SignedBeacon& told = retelling.beacon;
+  if (edition_of(told.beacon) > edition_of(beacon_)) {
+    if (!may_verify(now) || !is_authentic(crypto_, channel_, told)) return;
+    adopt(told);
+  }
+  if (!beacon_ || told.beacon.first_segment != beacon_->beacon.first_segment) return;
+
+  const Duration known =
+      std::max<Duration>(now.time_since_epoch() + wall_offset_, told.beacon.first_segment * 1ms);
+  if (retelling.latest.time_since_epoch() > known + kFurthestRetold) return;
+  const Duration offset = retelling.latest.time_since_epoch() - now.time_since_epoch();
+  retold_offset_ = std::max(offset, retold_offset_.value_or(offset));
+}
+
+bool OriginRecord::take_offer() {
+  if (run_->offers_left == 0) return false;
+  --run_->offers_left;
+  return true;
+}
+
+Status OriginRecord::status(Instant now) const {
+  Status status{.rival = now - rival_heard_ < kRivalRemembered,
+                .wall_clock = EventTime{now.time_since_epoch() + wall_offset_},
+                .beacon = beacon_};
+  if (run_) status.running_clock = run_->clock.latest(now);
+  if (retold_offset_) status.retold_clock = EventTime{now.time_since_epoch() + *retold_offset_};
+  return status;
+}
+
+bool OriginRecord::may_verify(Instant now) { return verifications_.take(now, 1, kVerificationsPerSecond); }
+
+void OriginRecord::adopt(const SignedBeacon& beacon) {
+  if (edition_of(beacon.beacon) <= edition_of(beacon_)) return;
+  if (!beacon_ || beacon.beacon.origin != beacon_->beacon.origin) {
+    run_.reset();
+    retold_offset_.reset();
+  }
+  beacon_ = beacon;
+}
+
+}  // namespace mixcast::tracking

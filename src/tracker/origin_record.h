@@ -1,0 +1,52 @@
+#pragma once
+
+#include "tracker/clock_bounds.h"
+#include "tracker/messages.h"
+#include "tracker/token_bucket.h"
+
+namespace mixcast::tracking {
+
+// What a tracker knows of the event: the newest beacon, and that run's clock and origin.
+class OriginRecord {
+ public:
+  // What only the origin itself can tell us.
+  struct Run {
+    Address address;
+    std::uint32_t token = 0;
+    ClockBounds clock;
+    EventTime last_claim;
+    Instant adopted;
+    int offers_left = 0;
+  };
+
+  OriginRecord(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock);
+
+  // The claim's cookie, issued at `issued`, has proved its address. False if it is forged, old or a rival's.
+  bool accept(const Datagram& datagram, const SignedClaim& held, Instant issued);
+  // From a viewer at a proven address.
+  void hear_retelling(Instant now, const Retelling& retelling);
+  // Whether the origin may be offered once more before its next announcement.
+  bool take_offer();
+
+  // All but the exchange's own fields and the audience.
+  [[nodiscard]] Status status(Instant now) const;
+  [[nodiscard]] const std::optional<SignedBeacon>& beacon() const { return beacon_; }
+  [[nodiscard]] const std::optional<Run>& run() const { return run_; }
+  // Only if run() is known.
+  [[nodiscard]] Contact contact() const { return {run_->address, beacon_->beacon.origin}; }
+
+ private:
+  bool may_verify(Instant now);
+  void adopt(const SignedBeacon& beacon);
+
+  const Crypto& crypto_;
+  ChannelId channel_;
+  Duration wall_offset_;
+  std::optional<SignedBeacon> beacon_;
+  std::optional<Run> run_;
+  std::optional<Duration> retold_offset_;
+  Instant rival_heard_ = kLongAgo;
+  TokenBucket verifications_;
+};
+
+}  // namespace mixcast::tracking

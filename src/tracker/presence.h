@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace mixcast {
+
+// What a viewer tells the trackers about itself.
+struct Presence {
+  bool receiving = false;  // It has the stream, so others may be sent to it.
+  int spare_lanes = 0;     // How many more standing orders it could take.
+  // For the control room; all over the last few seconds.
+  Rate upload_capacity;
+  Rate upload_used;
+  Duration decode_age{};
+  double on_time_share = 1;
+};
+
+// What a viewer has found out about its NAT.
+enum class Reach : std::uint8_t {
+  kOpen,       // A stranger's datagram has reached it.
+  kGuarded,    // It may need to punch.
+  kSymmetric,  // Two trackers see it at different addresses, so it can talk only to open hosts.
+};
+
+// The whole audience, as one tracker sees it. All but `viewers` is over those that are receiving.
+struct AudienceSummary {
+  int viewers = 0;
+  int receiving = 0;
+  // Percentiles over the viewers, of the age that each reports.
+  Duration decode_age_p50{};
+  Duration decode_age_p90{};
+  Duration decode_age_p99{};
+  double on_time_share = 1;
+  Rate upload_capacity;  // In all.
+  Rate upload_used;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,170 @@
+#include "tracker/roster.h"
+
+namespace mixcast::tracking {
+namespace {
+
+constexpr Duration kBandWidth = 16ms;
+// A neighborhood widens until it holds this many, so that its few members are not offered to everybody.
+constexpr std::size_t kLeastNeighborhood = 20;
+// Most offers lead to no order, so a spare lane is offered more than once.
+constexpr int kOffersPerLane = 2;
+// A boast buys no more than this until the next report.
+constexpr int kMostOffers = 24;
+
+}  // namespace
+
+std::size_t Roster::AddressHash::operator()(const Address& address) const noexcept {
+  Reader in{address.ip};
+  std::uint64_t hash = key;
+  for (const std::uint64_t word : {in.u64(), in.u64(), std::uint64_t{address.port}}) {
+    hash = Random{hash ^ word}.next();
+  }
+  return hash;
+}
+
+Roster::Roster(Random random) : random_(random), index_(0, AddressHash{random_.next()}) {}
+
+Member* Roster::find(const Address& address) {
+  const auto found = index_.find(address);
+  return found == index_.end() ? nullptr : &entries_[found->second];
+}
+
+Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat) {
+  const auto [found, is_new] = index_.try_emplace(from, entries_.size());
+  Entry& entry = is_new ? entries_.emplace_back() : entries_[found->second];
+  leave_pool(entry);
+  census_.remove(entry.presence);
+  census_.add(request.presence);
+
+  entry.contact = {from, request.id};
+  entry.token = request.token;
+  entry.reach = request.reach;
+  entry.presence = request.presence;
+  entry.overdue = now + heartbeat + 300ms;
+  entry.expires = now + 3 * heartbeat;
+  entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
+  entry.band = band_of(request.round_trip);
+  if (entry.presence.receiving) join_pool(found->second);
+  return entry;
+}
+
+void Roster::remove(const Address& address) {
+  if (const auto found = index_.find(address); found != index_.end()) remove_at(found->second);
+}
+
+void Roster::sweep(Instant now, int count) {
+  for (; count > 0 && !entries_.empty(); --count) {
+    if (sweep_cursor_ >= entries_.size()) sweep_cursor_ = 0;
+    if (now >= entries_[sweep_cursor_].expires) {
+      remove_at(sweep_cursor_);
+    } else {
+      ++sweep_cursor_;
+    }
+  }
+}
+
+std::vector<Member*> Roster::draw(Instant now, const Asker& asker, std::size_t count) {
+  const Choice spare{true, static_cast<int>(asker.lowest), static_cast<int>(asker.highest)};
+  const Choice full{false, spare.lowest_reach, spare.highest_reach};
+  std::vector<Member*> drawn;
+  drawn.reserve(count);
+  // Seven in ten near, two anywhere, and one that is full: it may still trade a weaker receiver for us.
+  draw_from(now, narrowed(spare, asker), asker, (count * 7 + 5) / 10, drawn);
+  draw_from(now, spare, asker, count - (count + 5) / 10, drawn);
+  draw_from(now, narrowed(full, asker), asker, drawn.size() + ((count - drawn.size()) * 7 + 5) / 10, drawn);
+  draw_from(now, full, asker, count, drawn);
+  draw_from(now, spare, asker, count, drawn);
+  return drawn;
+}
+
+void Roster::note_offered(Member& member) {
+  auto& entry = static_cast<Entry&>(member);
+  if (entry.offers_left == 0 || --entry.offers_left > 0) return;
+  leave_pool(entry);
+  join_pool(static_cast<Index>(&entry - entries_.data()));
+}
+
+int Roster::band_of(Duration round_trip) {
+  return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
+}
+
+void Roster::join_pool(Index index) {
+  Entry& entry = entries_[index];
+  entry.pool = pool_of(entry.offers_left > 0, static_cast<int>(entry.reach), entry.band);
+  entry.place = static_cast<Index>(pools_[entry.pool].size());
+  pools_[entry.pool].push_back(index);
+}
+
+void Roster::leave_pool(Entry& entry) {
+  if (entry.pool == kNoPool) return;
+  std::vector<Index>& pool = pools_[entry.pool];
+  entries_[pool.back()].place = entry.place;
+  pool[entry.place] = pool.back();
+  pool.pop_back();
+  entry.pool = kNoPool;
+}
+
+// The last entry fills the hole.
+void Roster::remove_at(Index index) {
+  Entry& entry = entries_[index];
+  leave_pool(entry);
+  census_.remove(entry.presence);
+  index_.erase(entry.contact.address);
+  if (&entry != &entries_.back()) {
+    entry = entries_.back();
+    index_[entry.contact.address] = index;
+    if (entry.pool != kNoPool) pools_[entry.pool][entry.place] = index;
+  }
+  entries_.pop_back();
+}
+
+std::size_t Roster::population(const Choice& choice) const {
+  std::size_t total = 0;
+  for (int reach = choice.lowest_reach; reach <= choice.highest_reach; ++reach) {
+    for (int band = choice.first_band; band <= choice.last_band; ++band) {
+      total += pools_[pool_of(choice.spare, reach, band)].size();
+    }
+  }
+  return total;
+}
+
+Roster::Choice Roster::narrowed(Choice choice, const Asker& asker) const {
+  if (!asker.round_trip) return choice;
+  const int band = band_of(*asker.round_trip);
+  for (int radius = 1; radius <= kBands; radius *= 2) {
+    choice.first_band = std::max(band - radius, 0);
+    choice.last_band = std::min(band + radius, kBands - 1);
+    if (population(choice) >= kLeastNeighborhood) break;
+  }
+  return choice;
+}
+
+Roster::Entry& Roster::member_at(const Choice& choice, std::size_t position) {
+  for (int reach = choice.lowest_reach;; ++reach) {
+    for (int band = choice.first_band; band <= choice.last_band; ++band) {
+      const std::vector<Index>& pool = pools_[pool_of(choice.spare, reach, band)];
+      if (position < pool.size()) return entries_[pool[position]];
+      position -= pool.size();
+    }
+  }
+}
+
+// Tops `drawn` up to `total`, in a bounded number of tries. A small population is walked, so none is missed.
+void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
+                       std::vector<Member*>& drawn) {
+  if (drawn.size() >= total) return;
+  std::size_t size = population(choice);
+  std::size_t position = random_.below(size);
+  for (std::size_t tries = std::min(size, kLeastNeighborhood); tries > 0 && drawn.size() < total; --tries) {
+    position = size <= kLeastNeighborhood ? (position + 1) % size : random_.below(size);
+    Entry& entry = member_at(choice, position);
+    if (now > entry.overdue) {
+      leave_pool(entry);
+      --size;
+    } else if (entry.contact.address != asker.address && std::ranges::find(drawn, &entry) == drawn.end()) {
+      drawn.push_back(&entry);
+    }
+  }
+}
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "base/random.h"
+#include "tracker/census.h"
+#include "tracker/messages.h"
+
+namespace mixcast::tracking {
+
+struct Member {
+  Contact contact;
+  std::uint32_t token = 0;
+  Reach reach = Reach::kGuarded;
+  Presence presence;
+  Instant overdue;  // It is not offered after this, and forgotten at `expires`.
+  Instant expires;
+  Instant last_batch = kLongAgo;  // When it last got candidates.
+  int offers_left = 0;            // Until it counts as full, or reports again.
+};
+
+// Who wants candidates.
+struct Asker {
+  Address address;
+  std::optional<Duration> round_trip;  // To the tracker. Hosts with like round trips tend to be near.
+  Reach lowest = Reach::kOpen;         // Candidates have a reach from `lowest` to `highest`.
+  Reach highest = Reach::kOpen;
+};
+
+// The viewers that have proved their address. Every operation takes constant time.
+//
+// Those that are receiving stand in pools by spare upload, reach and round trip, to be drawn at random.
+class Roster {
+ public:
+  explicit Roster(Random random);
+
+  [[nodiscard]] Member* find(const Address& address);
+  // Adds or updates a member, which is to be heard again within `heartbeat`.
+  Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat);
+  void remove(const Address& address);
+  // Looks at the next `count` members in turn, and forgets the expired ones.
+  void sweep(Instant now, int count);
+
+  // Up to `count` different members. The pointers last until the next hear(), remove() or sweep().
+  [[nodiscard]] std::vector<Member*> draw(Instant now, const Asker& asker, std::size_t count);
+  // Counts a drawn member's spare upload down, so that askers do not all flock to it.
+  void note_offered(Member& member);
+
+  [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
+  [[nodiscard]] const Census& census() const { return census_; }
+
+ private:
+  static constexpr int kBands = 16;
+  static constexpr int kReaches = 3;
+  static constexpr int kNoPool = -1;
+  using Index = std::uint32_t;
+
+  struct Entry : Member {
+    int band = 0;
+    int pool = kNoPool;
+    Index place = 0;  // In its pool.
+  };
+  // A box of pools.
+  struct Choice {
+    bool spare = false;
+    int lowest_reach = 0;
+    int highest_reach = 0;
+    int first_band = 0;
+    int last_band = kBands - 1;
+  };
+  // Keyed, so that nobody can choose addresses that collide.
+  struct AddressHash {
+    std::uint64_t key = 0;
+    std::size_t operator()(const Address& address) const noexcept;
+  };
+
+  static int band_of(Duration round_trip);
+  static int pool_of(bool spare, int reach, int band) { return (spare * kReaches + reach) * kBands + band; }
+  void join_pool(Index index);
+  void leave_pool(Entry& entry);
+  void remove_at(Index index);
+  [[nodiscard]] std::size_t population(const Choice& choice) const;
+  [[nodiscard]] Choice narrowed(Choice choice, const Asker& asker) const;
+  [[nodiscard]] Entry& member_at(const Choice& choice, std::size_t position);
+  void draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
+                 std::vector<Member*>& drawn);
+
+  Random random_;
+  std::vector<Entry> entries_;
+  std::unordered_map<Address, Index, AddressHash> index_;
+  std::array<std::vector<Index>, 2 * kReaches * kBands> pools_;
+  Census census_;
+  Index sweep_cursor_ = 0;
+};
+
+}  // namespace mixcast::tracking

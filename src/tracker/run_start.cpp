@@ -1,0 +1,79 @@
+#include "tracker/run_start.h"
+
+#include <algorithm>
+
+namespace mixcast::tracking {
+namespace {
+
+constexpr Duration kAgreement = 2s;
+// A reading this little behind what is proved is only imprecise.
+constexpr Duration kImprecision = 250ms;
+
+using Reading = std::optional<EventTime>;
+
+Reading advanced(Instant now, const Testimony& testimony, Reading reading) {
+  return reading ? Reading{*reading + (now - testimony.at)} : std::nullopt;
+}
+
+// The latest time that the event clock is known to have reached.
+EventTime proved_floor(std::span<const Testimony> testimonies, Reading last_stored) {
+  EventTime floor = last_stored.value_or(EventTime{});
+  for (const Testimony& each : testimonies) {
+    if (each.beacon)
+      floor = std::max(floor, EventTime{each.beacon->end.value_or(each.beacon->first_segment) * 1ms});
+  }
+  return floor;
+}
+
+Reading clock_of_newest_run(Instant now, std::span<const Testimony> testimonies, Reading Testimony::*clock) {
+  SegmentId newest = 0;
+  for (const Testimony& each : testimonies) {
+    if (each.beacon) newest = std::max(newest, each.beacon->first_segment);
+  }
+  Reading latest;
+  for (const Testimony& each : testimonies) {
+    if (each.beacon && each.beacon->first_segment == newest)
+      latest = std::max(latest, advanced(now, each, each.*clock));
+  }
+  return latest;
+}
+
+Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies, EventTime ours) {
+  Reading latest;
+  for (const Testimony& each : testimonies) {
+    const EventTime theirs = *advanced(now, each, each.wall_clock);
+    const auto agrees = [&](EventTime other) { return std::chrono::abs(other - theirs) <= kAgreement; };
+    const auto confirms = [&](const Testimony& other) {
+      return &other != &each && agrees(*advanced(now, other, other.wall_clock));
+    };
+    if (agrees(ours) || std::ranges::any_of(testimonies, confirms))
+      latest = std::max(latest, Reading{theirs});
+  }
+  return latest;
+}
+
+}  // namespace
+
+Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies, EventTime wall_clock,
+                                   std::optional<EventTime> last_stored) {
+  if (testimonies.empty()) return fail("no tracker answers; check their addresses and their channel");
+  const EventTime floor = proved_floor(testimonies, last_stored);
+  const Reading running = clock_of_newest_run(now, testimonies, &Testimony::running_clock);
+  const Reading retold = clock_of_newest_run(now, testimonies, &Testimony::retold_clock);
+  const Reading wall = confirmed_wall_clock(now, testimonies, wall_clock);
+  const Reading first_wall = advanced(now, testimonies[0], testimonies[0].wall_clock);
+
+  for (const Reading& reading : {running, retold ? std::max(retold, wall ? wall : first_wall) : wall}) {
+    if (reading && *reading + kImprecision >= floor) return std::max(*reading, floor) + 1ms;
+  }
+  if (wall) {
+    return fail(
+        "the trackers' clocks are {:.0f} s behind what this event has already published; set them right",
+        to_seconds(floor - *wall));
+  }
+  return fail(
+      "no tracker knows this event, and our clock is {:+.0f} s from a tracker's; set the wrong one right",
+      to_seconds(wall_clock - *first_wall));
+}
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/result.h"
+#include "tracker/beacon.h"
+
+namespace mixcast::tracking {
+
+// What one tracker told an origin that is about to begin. Clocks are upper bounds.
+struct Testimony {
+  Instant at;
+  EventTime wall_clock;
+  std::optional<Beacon> beacon;
+  std::optional<EventTime> running_clock;
+  std::optional<EventTime> retold_clock;
+};
+
+// What the event clock may safely read at `now`, or why that cannot be told. In order of preference:
+//  1. the running clock of a tracker that heard the newest known run;
+//  2. the clock that viewers of that run tell, or a tracker's wall clock if that is later;
+//  3. a tracker's wall clock that a second host confirms.
+// None is believed if it is behind the disk or a beacon: these may be old, so they can refute a reading but
+// never supply one. Nor is our own wall clock more than a witness, so setting it back changes nothing.
+[[nodiscard]] Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
+                                                 EventTime wall_clock, std::optional<EventTime> last_stored);
+
+}  // namespace mixcast::tracking

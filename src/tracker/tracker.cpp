@@ -1,0 +1,222 @@
+#include "tracker/tracker.h"
+
+#include <cmath>
+
+namespace mixcast {
+namespace {
+
+using namespace tracking;
+
+// While fewer viewers than this have the stream, everybody is sent to the origin too.
+constexpr int kSmallAudience = 30;
+constexpr Duration kSweepInterval = 100ms;
+constexpr int kSweepsPerRound = 20;
+// A member that asks faster than any client does gets no candidates, and so causes no introductions.
+constexpr Duration kLeastBatchGap = 100ms;
+
+// 2 s for a small audience and 10 s for 200,000. Two in a row fit in a NAT mapping's 30 s.
+Duration heartbeat_for(int viewers) { return std::min<Duration>(2s + viewers * 40us, 14s); }
+
+// Bytes a second for members that ask again: a third of the least uplink that a tracker is given.
+double repeat_budget(int viewers) { return std::max(100'000.0, 50.0 * viewers); }
+
+// Grows as that budget runs out, so that an audience that is starved all at once slows itself down.
+Duration gap_between_asks(double budget_left) {
+  return 300ms + from_seconds(4.5 * std::pow(1 - budget_left, 2));
+}
+
+Reach highest_reachable_from(Reach reach) {
+  return reach == Reach::kOpen      ? Reach::kSymmetric
+         : reach == Reach::kGuarded ? Reach::kGuarded
+                                    : Reach::kOpen;
+}
+
+}  // namespace
+
+Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed)
+    : config_(config),
+      random_(derive_random(crypto, seed, "tracker")),
+      cookies_(crypto, crypto.derive(seed, "tracker cookies")),
+      origin_(now, crypto, config.channel, config.wall_clock),
+      roster_(derive_random(crypto, seed, "tracker roster")),
+      outbox_(config.channel),
+      next_sweep_(now + kSweepInterval) {}
+
+void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
+  const std::optional<Message> message = decode(config_.channel, datagram.bytes);
+  if (message && std::holds_alternative<Request>(*message)) {
+    handle_request(now, datagram.from, std::get<Request>(*message));
+  } else if (message && std::holds_alternative<Announce>(*message)) {
+    handle_announce(now, datagram, std::get<Announce>(*message));
+  } else {
+    ++stats_.dropped;
+  }
+}
+
+void Tracker::handle_wakeup(Instant now) {
+  if (now < next_sweep_) return;
+  roster_.sweep(now, roster_.size() / kSweepsPerRound + kSmallAudience);
+  next_sweep_ = now + kSweepInterval;
+}
+
+void Tracker::handle_stop(Instant) { stopped_ = true; }
+
+std::optional<Transmit> Tracker::poll_transmit(Instant, ByteSpan buffer) { return outbox_.poll(buffer); }
+
+Instant Tracker::next_wakeup() const { return next_sweep_; }
+
+bool Tracker::finished() const { return stopped_; }
+
+AudienceSummary Tracker::audience() const { return roster_.census().summary(roster_.size()); }
+
+TrackerStats Tracker::stats() const {
+  TrackerStats stats = stats_;
+  stats.knows_origin = origin_.run().has_value();
+  return stats;
+}
+
+void Tracker::handle_announce(Instant now, const Datagram& datagram, const Announce& announce) {
+  bool accepted = false;
+  if (const auto& held = announce.signed_claim) {
+    const std::optional<Instant> issued = cookies_.check(now, datagram.from, held->claim.cookie);
+    accepted = issued && origin_.accept(datagram, *held, *issued);
+    if (!accepted) ++stats_.dropped;
+  }
+  Status status = origin_.status(now);
+  status.token = announce.token;
+  status.sent_us = announce.sent_us;
+  status.cookie = cookies_.issue(now, datagram.from);
+  status.accepted = accepted;
+  if (accepted) status.audience = audience();
+  send(datagram.from, status);
+}
+
+void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
+  ++stats_.requests;
+  const bool proven = cookies_.check(now, from, request.cookie).has_value();
+  if (request.leaving) {
+    if (proven) roster_.remove(from);
+    return;
+  }
+  if (proven && request.retelling) origin_.hear_retelling(now, *request.retelling);
+
+  Reply reply{.token = request.token,
+              .sent_us = request.sent_us,
+              .cookie = cookies_.issue(now, from),
+              .edition = edition_of(origin_.beacon()),
+              .proven = proven,
+              .heartbeat = heartbeat_for(roster_.size())};
+  if (!origin_.run() && request.edition == 0) {
+    refuse(Refusal::kNoOrigin, reply);
+  } else if (proven) {
+    serve_member(now, from, request, reply);
+  } else if (request.padded) {
+    serve_stranger(now, from, request, reply);
+  }
+  send(from, std::move(reply));
+}
+
+// The address may be forged, so this changes nothing and troubles nobody else.
+void Tracker::serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply) {
+  // The last tenth of the allowance is kept for those whose echo is on its way.
+  if (!request.presence.receiving && (joins_.level(now) < 0.1 || roster_.size() >= config_.max_viewers)) {
+    return refuse(Refusal::kBusy, reply);
+  }
+  if (request.wants_candidates) reply.batch = first_batch(now, from);
+  describe_event(now, from, request, reply);
+}
+
+void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if (!roster_.find(from)) {
+    if (!admit(now, request)) return refuse(Refusal::kBusy, reply);
+    newest_member_ = from;
+    ++stats_.joins;
+  }
+  Member& member = roster_.hear(now, from, request, reply.heartbeat);
+  const double budget_left = repeat_bytes_.level(now);
+  reply.wait = gap_between_asks(budget_left);
+
+  if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
+    const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
+    const std::uint64_t sent_before = stats_.bytes_sent;
+    const std::size_t count = repeat && budget_left < 0.5 ? kMaxCandidates / 2 : kMaxCandidates;
+    reply.batch = introduced_batch(now, member.contact, request, count);
+    const auto cost = static_cast<double>(stats_.bytes_sent - sent_before + 80 + 15 * count);
+    if (repeat) repeat_bytes_.take(now, cost, repeat_budget(roster_.size()));
+  }
+  describe_event(now, from, request, reply);
+}
+
+void Tracker::describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const {
+  reply.seen_as = from;
+  if (reply.edition > request.edition) reply.beacon = origin_.beacon();
+  if (!origin_.run()) return;
+  reply.time = origin_.run()->clock.estimate(now);
+  if (reply.beacon || reply.batch) reply.origin = origin_.run()->address;
+}
+
+void Tracker::refuse(Refusal refusal, Reply& reply) {
+  reply.refusal = refusal;
+  reply.wait = refusal == Refusal::kBusy ? random_.between(500ms, 5000ms) : random_.between(150ms, 350ms);
+  ++stats_.refusals;
+}
+
+// A viewer that has the stream is no burden on the mesh: it is only new to a tracker that has restarted.
+bool Tracker::admit(Instant now, const Request& request) {
+  if (roster_.size() >= config_.max_viewers) return false;
+  return request.presence.receiving || joins_.take(now, 1, config_.joins_per_second);
+}
+
+// Only hosts that need no introduction.
+Batch Tracker::first_batch(Instant now, const Address& from) {
+  Batch batch;
+  if (offers_origin()) batch.candidates.push_back(origin_.contact());
+  for (const Member* member :
+       roster_.draw(now, {.address = from}, kMaxCandidates - batch.candidates.size())) {
+    batch.candidates.push_back(member->contact);
+  }
+  const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers - 1)) {
+    batch.strangers.push_back(member->contact.address);
+  }
+  if (newest_member_ && newest_member_ != from) batch.strangers.push_back(*newest_member_);
+  return batch;
+}
+
+Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
+                                std::size_t count) {
+  Batch batch;
+  if (offers_origin()) {
+    batch.candidates.push_back(origin_.contact());
+    introduce(origin_.run()->address, origin_.run()->token, caller);
+  }
+  Asker asker{caller.address, request.round_trip, Reach::kOpen, highest_reachable_from(request.reach)};
+  count -= batch.candidates.size();
+  std::vector<Member*> drawn = roster_.draw(now, asker, count);
+  // Some hosts are open and do not know it yet.
+  if (request.reach == Reach::kSymmetric && drawn.size() < count) {
+    asker.lowest = asker.highest = Reach::kGuarded;
+    std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
+  }
+  for (Member* member : drawn) {
+    batch.candidates.push_back(member->contact);
+    roster_.note_offered(*member);
+    if (member->reach != Reach::kOpen) introduce(member->contact.address, member->token, caller);
+  }
+  return batch;
+}
+
+bool Tracker::offers_origin() {
+  return origin_.run() && (roster_.census().receiving() < kSmallAudience || origin_.take_offer());
+}
+
+void Tracker::introduce(const Address& to, std::uint32_t token, const Contact& caller) {
+  send(to, Introduce{token, caller});
+  ++stats_.introductions;
+}
+
+void Tracker::send(const Address& to, const Message& message) {
+  stats_.bytes_sent += outbox_.push(to, message);
+}
+
+}  // namespace mixcast

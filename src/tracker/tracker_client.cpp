@@ -1,0 +1,266 @@
+#include "tracker/tracker_client.h"
+
+namespace mixcast {
+namespace {
+
+using namespace tracking;
+
+// A joiner waits this long before it reports a delay: a tracker may only be a moment behind the origin.
+constexpr Duration kPatience = 1500ms;
+constexpr Duration kQuickRetry = 200ms;
+// Quick retries outlast an ordinary network cut. Then they slow down.
+constexpr int kQuickAsks = 100;
+constexpr int kQuickAsksWhileFed = 3;
+constexpr Duration kFedFor = 500ms;
+constexpr std::size_t kMostNews = 64;
+
+std::string reason_for(Refusal refusal) {
+  if (refusal == Refusal::kBusy) return "too many viewers are joining";
+  return refusal == Refusal::kNoOrigin ? "the broadcast has not begun" : "no tracker answers";
+}
+
+}  // namespace
+
+TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
+                             std::vector<Address> trackers, PeerId self, const Seed& seed)
+    : crypto_(&crypto),
+      channel_(channel),
+      self_(self),
+      random_(derive_random(crypto, seed, "tracker client")),
+      may_ask_(now),
+      patience_ends_(now + kPatience) {
+  // Tokens come from the seed itself, so that one tracker's gives no other's away.
+  sessions_.reserve(trackers.size());
+  for (const Address& address : trackers) {
+    const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
+    sessions_.emplace_back(address, static_cast<std::uint32_t>(token));
+  }
+  reschedule(now);
+}
+
+void TrackerClient::set_presence(const Presence& presence) {
+  const bool began = presence.receiving && !presence_.receiving;
+  const bool changed =
+      presence.receiving != presence_.receiving || (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
+  presence_ = presence;
+  if (!changed || leaving_) return;
+  for (TrackerSession& session : sessions_) began ? session.report_now() : session.report_soon();
+  reschedule(rescheduled_);
+}
+
+void TrackerClient::want_candidates(Instant now) {
+  wanting_ = true;
+  reschedule(now);
+}
+
+void TrackerClient::note_birth(Instant now, EventTime born) {
+  last_birth_ = now;
+  if (clock_.known()) clock_.observe_reached(now, born);
+}
+
+void TrackerClient::leave(Instant now) {
+  leaving_ = true;
+  std::erase_if(sessions_, [](const TrackerSession& session) { return !session.has_cookie(); });
+  knocks_.clear();
+  reschedule(now);
+}
+
+void TrackerClient::handle_datagram(Instant now, const Datagram& datagram) {
+  if (leaving_) return;
+  std::optional<Message> message = decode(channel_, datagram.bytes);
+  if (!message || !handle_message(now, datagram, *message)) ++dropped_;
+  reschedule(now);
+}
+
+void TrackerClient::handle_wakeup(Instant now) {
+  if (now < next_wakeup_ || leaving_) return;
+  if (!joined_ && now >= patience_ends_) report_refusal(now);
+  if (now >= next_ask()) ask(now);
+  reschedule(now);
+}
+
+std::optional<TrackerNews> TrackerClient::poll_news() {
+  if (news_.empty()) return std::nullopt;
+  TrackerNews news = std::move(news_.front());
+  news_.erase(news_.begin());
+  return news;
+}
+
+std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffer) {
+  if (now < next_wakeup_) return std::nullopt;
+  handle_wakeup(now);
+  std::optional<Transmit> transmit;
+  const auto due =
+      std::ranges::find_if(sessions_, [&](const auto& session) { return leaving_ || now >= session.due(); });
+  if (!knocks_.empty()) {
+    transmit = {.to = knocks_.back(), .size = encode(channel_, Knock{self_}, buffer)};
+    knocks_.pop_back();
+  } else if (due != sessions_.end()) {
+    transmit = {.to = due->address(), .size = encode(channel_, request_for(now, *due), buffer)};
+    if (leaving_) sessions_.erase(due);
+  }
+  reschedule(now);
+  return transmit;
+}
+
+std::optional<Contact> TrackerClient::origin() const {
+  if (!origin_) return std::nullopt;
+  return Contact{*origin_, beacon_->origin};
+}
+
+Reach TrackerClient::reach() const {
+  if (nat_.open()) return Reach::kOpen;
+  const Address* first = nullptr;
+  for (const TrackerSession& session : sessions_) {
+    const std::optional<Address>& seen = session.seen_as();
+    if (!seen) continue;
+    if (first && first->ip == seen->ip && first->port != seen->port) return Reach::kSymmetric;
+    first = &*seen;
+  }
+  return Reach::kGuarded;
+}
+
+bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Message& message) {
+  if (const auto* knock = std::get_if<Knock>(&message)) {
+    note_knock(knock->caller);
+    return true;
+  }
+  const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
+  if (session == sessions_.end()) return false;
+  if (auto* reply = std::get_if<Reply>(&message))
+    return handle_reply(now, datagram.arrived, *session, *reply);
+
+  const auto* introduce = std::get_if<Introduce>(&message);
+  if (!introduce || introduce->token != session->token()) return false;
+  nat_.note_introduction(introduce->caller.id);
+  // After a pause, the caller has long given up.
+  if (now - datagram.arrived < 1s) push_news(Introduction{introduce->caller});
+  return true;
+}
+
+bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& session, Reply& reply) {
+  const std::optional<Address> seen_before = session.seen_as();
+  const std::optional<Instant> sent = session.accept(arrived, reply);
+  if (!sent) return false;
+  if (seen_before && seen_before != session.seen_as()) nat_.note_move();
+
+  if (reply.refusal != Refusal::kNone) {
+    const auto busy = [](const TrackerSession& each) { return each.refusal() == Refusal::kBusy; };
+    if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
+    return true;
+  }
+  learn_event(*sent, arrived, reply);
+  if (reply.proven && reply.edition < edition()) session.report_soon();
+  if (reply.batch && clock_.known()) take_batch(now, reply);
+  // The echo of a new cookie asks for the batch that comes with introductions.
+  if (!reply.proven && wanting_ && !echo_asks_) {
+    session.ask_for_candidates();
+    echo_asks_ = true;
+    last_ask_ = now;
+  }
+  return true;
+}
+
+void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& reply) {
+  const bool usable = reply.beacon && (reply.time || clock_.known());
+  if (usable && edition_of(reply.beacon) > edition() && is_authentic(*crypto_, channel_, *reply.beacon)) {
+    if (run_of(edition_of(reply.beacon)) != run_of(edition())) origin_.reset();
+    beacon_ = reply.beacon->beacon;
+    beacon_signature_ = reply.beacon->signature;
+  }
+  // A tracker that is still on an older run has an older clock and origin.
+  if (!beacon_ || run_of(reply.edition) != beacon_->first_segment) return;
+  if (reply.origin) origin_ = reply.origin;
+  if (!reply.time) return;
+  if (std::exchange(clock_run_, beacon_->first_segment) != beacon_->first_segment) clock_ = {};
+  clock_.observe(sent, *reply.time, arrived);
+}
+
+void TrackerClient::take_batch(Instant now, Reply& reply) {
+  // Only a host that nobody has sent to yet can knock as a stranger.
+  if (!reply.proven && now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
+  if (!reply.batch->candidates.empty() && (reply.proven || !joined_)) {
+    push_news(Candidates{std::move(reply.batch->candidates)});
+    joined_ = true;
+  }
+  if (!reply.proven) return;
+  wanting_ = !joined_;
+  asks_ = 0;
+  echo_asks_ = false;
+  const Duration wait = std::clamp<Duration>(reply.wait, kQuickRetry, 5s);
+  may_ask_ = now + random_.between(wait * 3 / 4, wait);
+  for (TrackerSession& session : sessions_) session.stop_asking();
+}
+
+void TrackerClient::note_knock(PeerId caller) {
+  const bool was_open = nat_.open();
+  nat_.note_knock(caller);
+  if (was_open == nat_.open()) return;
+  for (TrackerSession& session : sessions_) session.report_soon();
+}
+
+// One tracker is enough while it answers. After that, all are asked.
+void TrackerClient::ask(Instant now) {
+  const std::size_t start = random_.below(sessions_.size());
+  TrackerSession* chosen = nullptr;
+  for (std::size_t i = 0; i < sessions_.size() && !chosen && asks_ == 0 && joined_; ++i) {
+    TrackerSession& session = sessions_[(start + i) % sessions_.size()];
+    if (session.responsive()) chosen = &session;
+  }
+  for (TrackerSession& session : sessions_) {
+    if (!chosen || chosen == &session) session.ask_for_candidates();
+  }
+  ++asks_;
+  last_ask_ = now;
+  echo_asks_ = false;
+}
+
+Instant TrackerClient::next_ask() const {
+  if (!wanting_) return kNever;
+  if (asks_ == 0) return may_ask_;
+  Duration quick = kQuickRetry;
+  Duration slow = 1s;
+  for (const TrackerSession& session : sessions_) {
+    quick = std::max(quick, std::min<Duration>(session.round_trip() * 5 / 4, 1s));
+    slow = std::max(slow, session.heartbeat() / 2);
+  }
+  // If the stream still comes, it is the trackers that are gone, and the whole audience is waiting for them.
+  const bool fed = rescheduled_ - last_birth_ < kFedFor;
+  return last_ask_ + (asks_ < (fed ? kQuickAsksWhileFed : kQuickAsks) ? quick : slow);
+}
+
+void TrackerClient::report_refusal(Instant now) {
+  Refusal refusal = Refusal::kNone;
+  Instant retry = kNever;
+  for (const TrackerSession& session : sessions_) {
+    refusal = std::max(refusal, session.refusal());
+    if (session.refusal() == Refusal::kBusy) retry = std::min(retry, session.refused_until());
+  }
+  const Duration after = retry > now && retry != kNever ? retry - now : kPatience;
+  push_news(RetryLater{after, reason_for(refusal)});
+  patience_ends_ = now + std::max(after, kPatience) + 500ms;
+}
+
+Request TrackerClient::request_for(Instant now, TrackerSession& session) {
+  Request request{
+      .id = self_, .edition = edition(), .leaving = leaving_, .reach = reach(), .presence = presence_};
+  if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {
+    request.retelling = {{*beacon_, beacon_signature_}, clock_.latest(now)};
+  }
+  session.complete(now, request);
+  return request;
+}
+
+void TrackerClient::push_news(TrackerNews news) {
+  if (news_.size() < kMostNews) news_.push_back(std::move(news));
+}
+
+void TrackerClient::reschedule(Instant now) {
+  rescheduled_ = now;
+  Instant next = std::min(next_ask(), joined_ ? kNever : patience_ends_);
+  for (const TrackerSession& session : sessions_) next = std::min(next, session.due());
+  if (leaving_) next = sessions_.empty() ? kNever : now;
+  next_wakeup_ = knocks_.empty() ? std::max(next, now) : now;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,44 @@
+#include "tracker/tracker_session.h"
+
+#include "tracker/cookie_jar.h"
+
+namespace mixcast::tracking {
+
+void TrackerSession::complete(Instant now, Request& request) {
+  request.token = exchange_.token();
+  request.sent_us = exchange_.stamp(now);
+  request.cookie = cookie_;
+  request.wants_candidates = asking_;
+  request.padded = asking_ && now - cookie_arrived_ > CookieJar::kLifetime - 5s;
+  request.round_trip = round_trip_;
+  asking_ = urgent_ = changed_ = false;
+}
+
+std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& reply) {
+  const std::optional<Instant> sent = exchange_.match(reply.token, reply.sent_us);
+  if (!sent) return std::nullopt;
+
+  const Duration round_trip = std::max(arrived - *sent, Duration{});
+  const bool moved = seen_as_ && reply.seen_as && seen_as_ != reply.seen_as;
+  round_trip_ = has_cookie() && !moved ? std::min(round_trip_, round_trip) : round_trip;
+  if (reply.seen_as) seen_as_ = reply.seen_as;
+  cookie_ = reply.cookie;
+  cookie_arrived_ = arrived;
+  heartbeat_ = std::clamp<Duration>(reply.heartbeat, 1s, 20s);
+  edition_ = reply.edition;
+  lacks_clock_ = !reply.time;
+  refusal_ = reply.refusal;
+  refused_until_ = refusal_ == Refusal::kNone ? kLongAgo : arrived + std::min<Duration>(reply.wait, 5s);
+  // A new cookie is echoed at once, but not twice in a row: an address that never holds must not spin us.
+  urgent_ |= refusal_ != Refusal::kNone || (!reply.proven && !echoing_);
+  echoing_ = !reply.proven;
+  return sent;
+}
+
+Instant TrackerSession::due() const {
+  if (asking_ || urgent_) return refused_until_;
+  const bool early = changed_ || !exchange_.answered();
+  return std::max(refused_until_, exchange_.last_sent() + (early ? heartbeat_ / 2 : heartbeat_));
+}
+
+}  // namespace mixcast::tracking

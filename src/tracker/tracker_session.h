@@ -1,0 +1,55 @@
+#pragma once
+
+#include "tracker/exchange.h"
+#include "tracker/messages.h"
+
+namespace mixcast::tracking {
+
+// A viewer's dealings with one tracker: when the next request is due, and what it must echo.
+class TrackerSession {
+ public:
+  TrackerSession(const Address& address, std::uint32_t token) : address_(address), exchange_(token) {}
+
+  void ask_for_candidates() { asking_ = true; }
+  void stop_asking() { asking_ = false; }
+  void report_now() { urgent_ = true; }
+  void report_soon() { changed_ = true; }
+
+  // Fills in our part of a request that leaves now.
+  void complete(Instant now, Request& request);
+  // When the answered request left, if the reply is genuine.
+  std::optional<Instant> accept(Instant arrived, const Reply& reply);
+
+  [[nodiscard]] Instant due() const;
+  [[nodiscard]] const Address& address() const { return address_; }
+  [[nodiscard]] std::uint32_t token() const { return exchange_.token(); }
+  [[nodiscard]] bool responsive() const { return exchange_.answered() && refusal_ == Refusal::kNone; }
+  [[nodiscard]] bool has_cookie() const { return cookie_arrived_ != kLongAgo; }
+  // Whether it lacked the event clock when it last answered.
+  [[nodiscard]] bool lacks_clock() const { return lacks_clock_; }
+  [[nodiscard]] Edition edition() const { return edition_; }
+  [[nodiscard]] Refusal refusal() const { return refusal_; }
+  [[nodiscard]] Instant refused_until() const { return refused_until_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration heartbeat() const { return heartbeat_; }
+  [[nodiscard]] const std::optional<Address>& seen_as() const { return seen_as_; }
+
+ private:
+  Address address_;
+  std::optional<Address> seen_as_;
+  Exchange exchange_;
+  Cookie cookie_;
+  Instant cookie_arrived_ = kLongAgo;
+  Instant refused_until_ = kLongAgo;
+  Duration heartbeat_ = 2s;
+  Duration round_trip_{};  // The least seen.
+  Edition edition_ = 0;
+  Refusal refusal_ = Refusal::kNone;
+  bool asking_ = false;
+  bool urgent_ = false;
+  bool changed_ = false;
+  bool echoing_ = false;
+  bool lacks_clock_ = false;
+};
+
+}  // namespace mixcast::tracking
