@@ -1,0 +1,111 @@
+#include "media/cutter.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kQuiet = 1ms;
+constexpr Duration kMaxOpen = 30ms;  // For a source that is never quiet.
+constexpr Duration kMaxWaitForVideo =
+    45ms;  // Sound comes in many small writes. It rides with the next frame.
+constexpr Duration kMeanSpacing = 25ms;
+constexpr Duration kSpacingCredit = 3 * kMeanSpacing;  // So that frames that come unevenly need not wait.
+constexpr Duration kMaxTablesWait = 250ms;
+constexpr std::size_t kMaxTablesBytes = 16 * kTsPacketBytes;
+// Half a second. It keeps a segment under the contract's 1 s when input comes faster than real time.
+constexpr std::int64_t kMaxPtsSpan = 45'000;
+
+static_assert(kMaxSegmentBytes % kTsPacketBytes == 0 && kMaxTablesBytes < kMaxSegmentBytes);
+
+}  // namespace
+
+void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
+  last_input_ = now;
+  video_.observe(packet);
+  if (video_.is_video(packet)) {
+    add_video(born, packet);
+  } else if (packet.pid() == kPatPid || !tables_.media.empty()) {
+    add_tables(born, packet);
+  } else {
+    append(born, packet.bytes());
+  }
+}
+
+void Cutter::handle_wakeup(Instant now) {
+  if (now < next_wakeup()) return;
+  if (open_.media.empty()) release_tables();
+  cut();
+  next_cut_allowed_ = std::max(next_cut_allowed_, now - kSpacingCredit) + kMeanSpacing;
+}
+
+void Cutter::handle_end() {
+  release_tables();
+  cut();
+}
+
+std::optional<Cut> Cutter::poll_cut() {
+  if (cuts_.empty()) return std::nullopt;
+  Cut next = std::move(cuts_.front());
+  cuts_.pop_front();
+  return next;
+}
+
+Instant Cutter::next_wakeup() const {
+  if (open_.media.empty()) return tables_.media.empty() ? kNever : tables_.born + kMaxTablesWait;
+  if (!open_has_video_) return std::max(next_cut_allowed_, open_.born + kMaxWaitForVideo);
+  return std::max(next_cut_allowed_, std::min(last_input_ + kQuiet, open_.born + kMaxOpen));
+}
+
+void Cutter::add_video(Instant born, const TsPacket& packet) {
+  if (packet.random_access()) begin_keyframe();
+  limit_media_time(packet);
+  release_tables();
+  append(born, packet.bytes());
+  open_has_video_ = saw_keyframe_;
+}
+
+void Cutter::add_tables(Instant born, const TsPacket& packet) {
+  if (packet.pid() == kPatPid && packet.starts_unit()) release_tables();
+  if (tables_.media.empty()) tables_.born = born;
+  tables_.media.insert(tables_.media.end(), packet.bytes().begin(), packet.bytes().end());
+  if (tables_.media.size() >= kMaxTablesBytes) release_tables();
+}
+
+void Cutter::begin_keyframe() {
+  cut();
+  // Input that began between the tables and their keyframe gives a player nothing to start from.
+  open_.keyframe = saw_keyframe_ || !tables_.media.empty();
+  saw_keyframe_ = true;
+}
+
+void Cutter::limit_media_time(const TsPacket& packet) {
+  const auto pts = packet.pts();
+  if (!pts) return;
+  if (open_pts_ && std::abs(*pts - *open_pts_) > kMaxPtsSpan) cut();
+  if (!open_pts_) open_pts_ = pts;
+}
+
+void Cutter::release_tables() {
+  append(tables_.born, tables_.media);
+  tables_.media.clear();
+}
+
+void Cutter::append(Instant born, ByteView packets) {
+  if (!saw_keyframe_ || packets.empty()) return;
+  if (open_.media.size() + packets.size() > kMaxSegmentBytes) cut();
+  if (open_.media.empty()) open_.born = born;
+  open_.media.insert(open_.media.end(), packets.begin(), packets.end());
+}
+
+void Cutter::cut() {
+  open_pts_.reset();
+  open_has_video_ = false;
+  if (open_.media.empty()) return;
+  open_.size = open_.media.size();
+  cuts_.push_back(std::exchange(open_, {}));
+}
+
+}  // namespace mixcast

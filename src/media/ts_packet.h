@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace mixcast {
+
+inline constexpr std::size_t kTsPacketBytes = 188;
+inline constexpr std::uint8_t kTsSyncByte = 0x47;
+inline constexpr int kPatPid = 0;
+
+// The few fields of an MPEG-TS packet (ISO/IEC 13818-1) that decide where a segment begins.
+class TsPacket {
+ public:
+  explicit TsPacket(ByteView bytes) : bytes_(bytes) { MIXCAST_CHECK(bytes.size() == kTsPacketBytes); }
+
+  [[nodiscard]] ByteView bytes() const { return bytes_; }
+  [[nodiscard]] int pid() const { return (bytes_[1] & 0x1f) << 8 | bytes_[2]; }
+  [[nodiscard]] bool starts_unit() const { return (bytes_[1] & 0x40) != 0; }
+  [[nodiscard]] bool random_access() const { return adapted() && bytes_[4] > 0 && (bytes_[5] & 0x40) != 0; }
+
+  [[nodiscard]] ByteView payload() const {
+    const std::size_t start = adapted() ? 5 + bytes_[4] : 4;
+    return (bytes_[3] & 0x10) != 0 && start < kTsPacketBytes ? bytes_.subspan(start) : ByteView{};
+  }
+
+  // The stream id, if a PES packet begins here.
+  [[nodiscard]] std::optional<int> pes_stream() const {
+    const ByteView pes = payload();
+    if (!starts_unit() || pes.size() < 4 || pes[0] != 0 || pes[1] != 0 || pes[2] != 1) return std::nullopt;
+    return pes[3];
+  }
+
+  // The presentation time in ticks of 90 kHz, if a PES packet that has one begins here.
+  [[nodiscard]] std::optional<std::int64_t> pts() const {
+    const ByteView pes = payload();
+    if (!pes_stream() || pes.size() < 14 || (pes[6] & 0xc0) != 0x80 || (pes[7] & 0x80) == 0)
+      return std::nullopt;
+    return std::int64_t{pes[9] & 0x0e} << 29 | pes[10] << 22 | (pes[11] & 0xfe) << 14 | pes[12] << 7 |
+           pes[13] >> 1;
+  }
+
+ private:
+  [[nodiscard]] bool adapted() const { return (bytes_[3] & 0x20) != 0; }
+
+  ByteView bytes_;
+};
+
+}  // namespace mixcast
