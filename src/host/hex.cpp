@@ -1,0 +1,28 @@
+#include "host/hex.h"
+
+#include <sodium.h>
+
+namespace mixcast {
+
+std::string to_hex(ByteView bytes) {
+  std::string text(2 * bytes.size(), '\0');
+  sodium_bin2hex(text.data(), text.size() + 1, bytes.data(), bytes.size());
+  return text;
+}
+
+std::optional<std::array<std::uint8_t, 32>> from_hex(std::string_view text) {
+  std::array<std::uint8_t, 32> bytes{};
+  if (text.size() != 2 * bytes.size()) return std::nullopt;
+  if (sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, nullptr, nullptr) != 0) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+std::string sha256_hex(ByteView bytes) {
+  std::array<std::uint8_t, crypto_hash_sha256_BYTES> digest{};
+  crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
+  return to_hex(digest);
+}
+
+}  // namespace mixcast

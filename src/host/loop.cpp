@@ -1,0 +1,78 @@
+#include "host/loop.h"
+
+#include <algorithm>
+
+#include "host/stop.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxOthers = 4;
+constexpr std::size_t kMaxSendsPerTurn = 2 * UdpSocket::kBatch;
+// A timer waits for the socket to be read empty, since the answer that it gives up on may be in there.
+// Under a flood that never happens.
+constexpr Duration kMaxWakeupHold = 10ms;
+
+timespec time_until(Instant deadline) {
+  const Instant now = host_now();
+  const Duration wait = std::clamp(deadline, now, now + 1s) - now;
+  return {.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count() * 1000};
+}
+
+}  // namespace
+
+void Loop::turn(Instant deadline, std::span<pollfd> others) {
+  const bool readable = sleep(more_to_send_ ? kLongAgo : std::min(deadline, node_.next_wakeup()), others);
+  const bool socket_empty = !readable || receive();
+  wake(socket_empty);
+  if (stop_requested()) stop();
+  transmit();
+}
+
+void Loop::transmit() {
+  const Instant now = host_now();
+  std::size_t count = 0;
+  for (; count < kMaxSendsPerTurn; ++count) {
+    const auto transmit = node_.poll_transmit(now, socket_.send_buffer());
+    if (!transmit) break;
+    socket_.queue(transmit->to, transmit->size);
+  }
+  socket_.flush();
+  more_to_send_ = count == kMaxSendsPerTurn;
+}
+
+void Loop::stop() {
+  if (std::exchange(stopping_, true)) return;
+  node_.handle_stop(host_now());
+  transmit();
+}
+
+// Returns whether the socket is worth reading.
+bool Loop::sleep(Instant deadline, std::span<pollfd> others) {
+  MIXCAST_CHECK(others.size() <= kMaxOthers);
+  std::array<pollfd, 2 + kMaxOthers> fds{{{socket_.fd(), POLLIN}, {stopping_ ? -1 : stop_fd(), POLLIN}}};
+  std::ranges::copy(others, fds.begin() + 2);
+  const timespec timeout = time_until(deadline);
+  const bool interrupted = ppoll(fds.data(), 2 + others.size(), &timeout, nullptr) < 0;
+  std::copy_n(fds.begin() + 2, others.size(), others.begin());
+  return interrupted || fds[0].revents != 0;
+}
+
+// Returns whether that emptied the socket.
+bool Loop::receive() {
+  const auto datagrams = socket_.receive();
+  const Instant now = host_now();
+  for (const Datagram& datagram : datagrams) node_.handle_datagram(now, datagram);
+  return datagrams.size() < UdpSocket::kBatch;
+}
+
+void Loop::wake(bool socket_empty) {
+  const Instant now = host_now();
+  const bool due = now >= node_.next_wakeup();
+  wakeup_held_since_ = std::min(wakeup_held_since_, now);
+  if (due && !socket_empty && now - wakeup_held_since_ < kMaxWakeupHold) return;
+  wakeup_held_since_ = kNever;
+  if (due) node_.handle_wakeup(now);
+}
+
+}  // namespace mixcast

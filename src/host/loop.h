@@ -1,0 +1,54 @@
+#pragma once
+
+#include <poll.h>
+
+#include <span>
+
+#include "base/node.h"
+#include "host/udp_socket.h"
+
+namespace mixcast {
+
+// Drives a Node with a socket and the host's clock. Its owner calls turn() until done, and tends its other
+// inputs and outputs in between. Every turn is short, whatever is flooding the socket.
+class Loop {
+ public:
+  Loop(UdpSocket& socket, Node& node) : socket_(socket), node_(node) {}
+
+  // Sleeps until the node has work, one of `others` is ready (see their revents) or `deadline` comes.
+  // Then it hands the node what came, and sends what the node has to say.
+  void turn(Instant deadline, std::span<pollfd> others = {});
+  // For an owner that has given the node something between turns.
+  void transmit();
+  // Also happens by itself, after request_stop().
+  void stop();
+
+  [[nodiscard]] bool stopping() const { return stopping_; }
+
+ private:
+  bool sleep(Instant deadline, std::span<pollfd> others);
+  bool receive();
+  void wake(bool socket_empty);
+
+  UdpSocket& socket_;
+  Node& node_;
+  bool stopping_ = false;
+  bool more_to_send_ = true;
+  Instant wakeup_held_since_ = kNever;
+};
+
+// Comes due once a second.
+class SecondTicker {
+ public:
+  [[nodiscard]] Instant next() const { return next_; }
+  [[nodiscard]] bool take(Instant now) {
+    if (now < next_) return false;
+    next_ = now + 1s;
+    return true;
+  }
+
+ private:
+  Instant next_ = host_now() + 1s;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,130 @@
+#include "host/run_origin.h"
+
+#include "host/archive_thread.h"
+#include "host/event_log.h"
+#include "host/ingest.h"
+#include "host/loop.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxPendingBytes = 8 << 20;
+// An origin with nothing left to publish waits this long for the trackers, to tell them that the event is
+// over.
+constexpr Duration kMaxWaitToEnd = 5s;
+
+// A segment's way is input -> number -> disk -> `published` -> the mesh.
+class OriginHost {
+ public:
+  OriginHost(const OriginOptions& options, OriginConfig config, UdpSocket& socket, EventLog& events,
+             Archive archive)
+      : options_(options),
+        events_(events),
+        origin_(host_now(), real_crypto(), std::move(config), fresh_seed()),
+        loop_(socket, origin_),
+        ingest_(host_now(), options.input),
+        archive_(std::move(archive), options.keep_bytes) {}
+
+  Result<> run() {
+    while (!origin_.finished()) {
+      if (over_ || loop_.stopping()) {
+        std::array others{events_.interest()};
+        loop_.turn(ticker_.next(), others);
+      } else {
+        broadcast();
+      }
+      while (const auto warning = origin_.poll_warning()) warn(*warning);
+      if (ticker_.take(host_now())) report_stats();
+      events_.flush();
+    }
+    report_stats();
+    events_.drain();
+    return outcome_;
+  }
+
+ private:
+  void broadcast() {
+    std::array others{ingest_.interest(), archive_.interest(), events_.interest()};
+    loop_.turn(std::min({ticker_.next(), ingest_.next_wakeup(), next_numbering()}), others);
+    if (loop_.stopping()) return;
+    if (others[1].revents != 0) publish();
+    if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
+    number_cuts();
+    const bool all_published = ingest_.ended() && !ingest_.has_cut() && archive_.pending_bytes() == 0;
+    if (!loop_.stopping() && (all_published || (!outcome_ && !origin_.ready()))) end();
+  }
+
+  void number_cuts() {
+    if (!origin_.ready()) return ingest_.drop_stale();
+    const Instant now = host_now();
+    if (next_number_at_ == kNever) next_number_at_ = now + 1ms;
+    for (; now >= next_numbering(); next_number_at_ += 1ms)
+      archive_.store(origin_.number(*ingest_.poll_cut()));
+  }
+
+  // Numbers must not run ahead of the event clock's milliseconds, however fast the input comes (see
+  // SegmentId).
+  [[nodiscard]] Instant next_numbering() const {
+    return ingest_.has_cut() && archive_.pending_bytes() < kMaxPendingBytes ? next_number_at_ : kNever;
+  }
+
+  void publish() {
+    const auto stored = archive_.take_stored();
+    if (!stored) {
+      outcome_ = fail("{}", stored.error());
+      return loop_.stop();
+    }
+    for (const auto& [segment, sha256] : *stored) {
+      events_.published(segment, sha256);
+      origin_.publish(host_now(), segment);
+      if (options_.on_published) options_.on_published(segment);
+    }
+    events_.flush();
+    loop_.transmit();
+  }
+
+  void end() {
+    if (outcome_ && origin_.ready()) {
+      over_ = true;
+      origin_.end_event(host_now());
+      loop_.transmit();
+    } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
+      loop_.stop();
+    }
+  }
+
+  void report_stats() {
+    const OriginStats stats = origin_.stats();
+    events_.add(stats);
+    if (options_.on_stats) options_.on_stats(stats);
+  }
+
+  const OriginOptions& options_;
+  EventLog& events_;
+  Origin origin_;
+  Loop loop_;
+  Ingest ingest_;
+  ArchiveThread archive_;
+  SecondTicker ticker_;
+  const Instant started_ = host_now();
+  Instant next_number_at_ = kNever;
+  bool over_ = false;
+  Result<> outcome_;
+};
+
+}  // namespace
+
+Result<> run_origin(const OriginOptions& options, OriginConfig config) {
+  Disk disk;
+  auto archive = Archive::open(options.data, disk);
+  if (!archive) return fail("{}", archive.error());
+  auto socket = UdpSocket::bind(options.listen);
+  if (!socket) return fail("{}", socket.error());
+  auto events = EventLog::open(options.events);
+  if (!events) return fail("{}", events.error());
+  config.event.last_stored = archive->last_stored();
+  config.event.wall_clock = wall_clock();
+  return OriginHost{options, std::move(config), *socket, *events, std::move(*archive)}.run();
+}
+
+}  // namespace mixcast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+#include "tracker/tracker.h"
+
+namespace mixcast {
+
+struct TrackerOptions {
+  ChannelId channel{};
+  Address listen;
+  // Optional. It is called on the loop's thread, and must not block.
+  std::function<void(Instant, Tracker&)> each_second;
+};
+
+// Runs a tracker on this thread until a stop is requested.
+Result<> run_tracker(const TrackerOptions& options);
+
+}  // namespace mixcast

@@ -1,0 +1,15 @@
+#pragma once
+
+namespace mixcast {
+
+// Makes SIGTERM and SIGINT request a stop, and end the process 1.5 s later if something is still blocked.
+// A closed pipe and a file size limit become errors instead of signals.
+void handle_signals();
+
+// Asks every loop in the process to stop. Safe from any thread.
+void request_stop();
+[[nodiscard]] bool stop_requested();
+// Readable from the request on.
+[[nodiscard]] int stop_fd();
+
+}  // namespace mixcast

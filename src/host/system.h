@@ -1,0 +1,58 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <string>
+#include <system_error>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/random.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace mixcast {
+
+using Path = std::filesystem::path;
+
+// Counts through suspend, so that a laptop that wakes knows how old its video is.
+Instant host_now();
+EventTime wall_clock();
+Seed fresh_seed();
+
+// Tells the operator something, on stderr.
+void warn(std::string_view message);
+
+// A failure that ends with what errno says.
+template <typename... Args>
+tl::unexpected<std::string> fail_errno(fmt::format_string<Args...> format, Args&&... args) {
+  const std::string cause = std::generic_category().message(errno);
+  return fail("{}: {}", fmt::format(format, std::forward<Args>(args)...), cause);
+}
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd() {
+    if (fd_ >= 0) ::close(fd_);
+  }
+
+  [[nodiscard]] int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+Result<Bytes> read_file(const Path& path, std::size_t max_bytes);
+
+}  // namespace mixcast
