@@ -48,6 +48,12 @@ mixcast_layer(mixcast_mesh src/mesh DEPENDS mixcast_coding mixcast_schedule mixc
 mixcast_layer(mixcast_host src/host DEPENDS mixcast_mesh mixcast_media Threads::Threads)
 mixcast_layer(mixcast_cli src/cli DEPENDS mixcast_host)
 
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/mesh/origin.cpp AND EXISTS ${PROJECT_SOURCE_DIR}/src/tracker/tracker.cpp)
+  add_executable(mixcast src/cli/main.cpp)
+  target_link_libraries(mixcast PRIVATE mixcast_cli)
+  target_compile_definitions(mixcast PRIVATE MIXCAST_VERSION="${PROJECT_VERSION}")
+endif()
+
 if(EXISTS ${PROJECT_SOURCE_DIR}/lab/CMakeLists.txt)
   add_subdirectory(lab)
 endif()

@@ -1,0 +1,69 @@
+// The commands that only touch files: keygen and archive.
+
+#include "cli/command.h"
+#include "host/archive_reader.h"
+#include "host/hex.h"
+#include "host/key_file.h"
+
+namespace mixcast {
+namespace {
+
+struct ArchiveFlags {
+  Path data;
+  std::uint64_t keep_mb = 0;
+};
+
+Result<> print(std::span<const std::byte> bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0)
+    return {};
+  return fail_errno("cannot write to stdout");
+}
+
+Result<> print_line(const std::string& line) {
+  return print(std::as_bytes(std::span<const char>{line + '\n'}));
+}
+
+Result<> print_entry(const Segment& segment) {
+  return print_line(fmt::format(R"({{"segment":{},"bytes":{},"sha256":"{}"}})", segment.id, segment.size,
+                                sha256_hex(segment.media)));
+}
+
+Result<> print_media(const Segment& segment) { return print(std::as_bytes(std::span{segment.media})); }
+
+}  // namespace
+
+void add_keygen_command(CLI::App& app) {
+  const auto out = std::make_shared<Path>();
+  CLI::App& command = *app.add_subcommand("keygen", "Make an event's secret key, and print its channel id");
+  command.add_option("--out", *out, "Where the key goes; one that is there is never replaced")
+      ->type_name("FILE")
+      ->required();
+  set_action(command, [out] {
+    return create_key_file(*out).and_then(
+        [](const EventKey& key) { return print_line(to_hex(key.channel)); });
+  });
+}
+
+void add_archive_command(CLI::App& app) {
+  const auto flags = std::make_shared<ArchiveFlags>();
+  CLI::App& archive =
+      *app.add_subcommand("archive", "Read or prune what an origin has stored, even while it runs");
+  archive.require_subcommand(1);
+  const auto add = [&](const char* name, const char* purpose) -> CLI::App& {
+    CLI::App& command = *archive.add_subcommand(name, purpose);
+    command.add_option("--data", flags->data, "The archive's folder")->type_name("DIR")->required();
+    return command;
+  };
+  set_action(add("list", "Print one JSON line for each segment"),
+             [flags] { return read_archive(flags->data, print_entry); });
+  set_action(add("export", "Write the stream to stdout"),
+             [flags] { return read_archive(flags->data, print_media); });
+  CLI::App& prune = add("prune", "Remove the oldest segments");
+  prune.add_option("--keep-mb", flags->keep_mb, "How much may stay")
+      ->type_name("N")
+      ->check(CLI::Range(0, 1'000'000'000).description(""))
+      ->required();
+  set_action(prune, [flags] { return prune_archive(flags->data, flags->keep_mb * 1'000'000); });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,34 @@
+#include "base/segment.h"
+#include "cli/command.h"
+#include "host/system.h"
+
+int main(int argc, char** argv) {
+  using namespace mixcast;
+  CLI::App app{"Live video from one small origin to a large audience, carried by the audience.", "mixcast"};
+  app.set_version_flag("--version", "mixcast " MIXCAST_VERSION);
+  app.footer(fmt::format("Viewers play {} ms behind live, unless the origin is given another --delay-ms.",
+                         kDefaultDelay / 1ms));
+  app.require_subcommand(0, 1);
+  add_keygen_command(app);
+  add_tracker_command(app);
+  add_origin_command(app);
+  add_view_command(app);
+  add_archive_command(app);
+
+  try {
+    app.parse(argc, argv);
+    if (app.get_subcommands().empty()) throw CLI::RequiredError{"A command"};
+    return 0;
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::RuntimeError& failure) {
+    warn(failure.what());
+    return 1;
+  } catch (const CLI::ParseError& misuse) {
+    // A misspelt flag also leaves a required one missing, but the spelling is what needs mending.
+    const auto unknown = app.remaining(true);
+    warn(fmt::format("{} (see --help)",
+                     unknown.empty() ? misuse.what() : "unknown argument " + unknown.front()));
+    return 2;
+  }
+}
