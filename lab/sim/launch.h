@@ -1,0 +1,19 @@
+#pragma once
+
+#include "lab/sim/process.h"
+
+namespace mixcast::lab {
+
+std::unique_ptr<Process> start_origin(World& world, const Tick& now, const Seed& seed);
+std::unique_ptr<Process> start_tracker(World& world, HostId host, const Tick& now, const Seed& seed);
+std::unique_ptr<Process> start_viewer(World& world, HostId host, const Tick& now, const Seed& seed);
+
+// The Launcher of the real Origin, Tracker and Viewer.
+inline std::unique_ptr<Process> launch_mixcast(World& world, HostId host, const Tick& now, const Seed& seed) {
+  const Role role = world.hosts[host].role;
+  if (role == Role::kOrigin) return start_origin(world, now, seed);
+  return role == Role::kTracker ? start_tracker(world, host, now, seed)
+                                : start_viewer(world, host, now, seed);
+}
+
+}  // namespace mixcast::lab

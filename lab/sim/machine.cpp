@@ -1,0 +1,169 @@
+#include "lab/sim/machine.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Linux's default receive buffer, which charges each packet for the kernel's memory around it too.
+constexpr int kSocketBufferBytes = 212'992;
+constexpr int kSocketBytesPerPacket = 832;
+
+// Past these, a real driver would spin for ever.
+constexpr int kMaxIdleWakeups = 1000;
+constexpr int kMaxTransmitsAtOnce = 1'000'000;
+
+std::optional<Change> change_of(Step::Kind kind) {
+  switch (kind) {
+    case Step::kStart:
+      return std::nullopt;
+    case Step::kStop:
+    case Step::kKill:
+      return Change::kStopped;
+    case Step::kPause:
+      return Change::kPaused;
+    case Step::kCut:
+    case Step::kPartition:
+      return Change::kCutOff;
+    case Step::kThrottle:
+      return Change::kThrottled;
+    default:
+      return Change::kRecovered;
+  }
+}
+
+}  // namespace
+
+Machine::Machine(const World& world, HostId id)
+    : id_(id), role_(world.hosts[id].role), random_(random_for(world.scenario, "machine", id)) {
+  zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
+}
+
+void Machine::schedule(const Step& step) { steps_.push_back(step); }
+
+void Machine::advance(Desk& desk, Duration until) {
+  while (next_due() <= until) {
+    now_ = std::max(now_, next_due());
+    if (steps_.empty() || steps_.front().at > wakes_) {
+      wake(desk);
+      continue;
+    }
+    const Step step = steps_.front();
+    steps_.erase(steps_.begin());
+    take(desk, step);
+  }
+}
+
+void Machine::deliver(Desk& desk, Parcel& parcel) {
+  if (!process_) return;
+  now_ = std::max(now_, parcel.due());
+  if (parcel.coded) process_->note_coded(tick(desk), parcel.flight.from.host);
+  paused_ ? hold(parcel) : read(desk, parcel);
+}
+
+void Machine::finish(Desk& desk, Duration now) {
+  now_ = now;
+  if (process_) end(desk);
+}
+
+void Machine::take(Desk& desk, const Step& step) {
+  desk.world.network.apply(step);
+  if (step.kind == Step::kStart) return start(desk);
+  if (!process_) return;
+  process_->note(tick(desk), *change_of(step.kind));
+  if (step.kind == Step::kStop) {
+    stopping_ = true;
+    node_->handle_stop(tick(desk).local);
+    settle(desk);
+  } else if (step.kind == Step::kKill) {
+    if (role_ == Role::kOrigin) desk.world.disk.swap_for(step.disk, now_);
+    end(desk);
+  } else if (step.kind == Step::kPause) {
+    paused_ = true;
+    wakes_ = Duration::max();
+  } else if (step.kind == Step::kResume) {
+    resume(desk);
+  }
+}
+
+void Machine::start(Desk& desk) {
+  process_ = desk.launch(desk.world, id_, tick(desk), draw_seed(random_));
+  node_ = &process_->node();
+  settle(desk);
+}
+
+void Machine::resume(Desk& desk) {
+  paused_ = false;
+  socket_buffer_used_ = 0;
+  std::exchange(socket_buffer_, {}).for_each([&](Parcel& parcel) {
+    if (process_) read(desk, parcel);
+  });
+  if (process_) settle(desk);
+}
+
+void Machine::end(Desk& desk) {
+  process_->finish(tick(desk));
+  process_.reset();
+  wakes_ = Duration::max();
+}
+
+void Machine::wake(Desk& desk) {
+  const Tick now = tick(desk);
+  process_->next_chore() <= now_ ? process_->do_chore(now) : node_->handle_wakeup(now.local);
+  settle(desk);
+  idle_wakeups_ = wakes_ <= now_ ? idle_wakeups_ + 1 : 0;
+  if (idle_wakeups_ > kMaxIdleWakeups) give_up(desk, "next_wakeup() does not advance");
+}
+
+void Machine::hold(Parcel& parcel) {
+  if (socket_buffer_used_ >= kSocketBufferBytes) return;
+  socket_buffer_used_ += parcel.flight.ip_bytes + kSocketBytesPerPacket;
+  socket_buffer_.add(parcel, parcel.bytes());
+}
+
+void Machine::read(Desk& desk, Parcel& parcel) {
+  node_->handle_datagram(
+      zero_ + now_,
+      {.from = address_of(parcel.flight.from), .bytes = parcel.bytes(), .arrived = zero_ + parcel.due()});
+  settle(desk);
+}
+
+void Machine::settle(Desk& desk) {
+  const Tick now = tick(desk);
+  for (int count = 0; const auto transmit = node_->poll_transmit(now.local, desk.buffer); ++count) {
+    if (count == kMaxTransmitsAtOnce) return give_up(desk, "poll_transmit() never runs dry");
+    send(desk, *transmit);
+  }
+  process_->drain(now);
+  if (node_->finished()) {
+    if (!stopping_) process_->note(now, Change::kExited);
+    desk.exited.push_back(id_);
+    return end(desk);
+  }
+  const Instant wakeup = std::max(node_->next_wakeup(), now.local);
+  wakes_ = std::min(wakeup - zero_, process_->next_chore());
+}
+
+void Machine::send(Desk& desk, const Transmit& transmit) {
+  MIXCAST_CHECK(transmit.size + transmit.omitted <= kMaxDatagram);
+  const int ip_bytes = static_cast<int>(transmit.size + transmit.omitted) + transmit.to.header_bytes();
+  const Endpoint to = endpoint_of(transmit.to);
+  const Sent sent = desk.world.network.send(now_, id_, to, ip_bytes);
+  ++desk.packets;
+  Traffic& traffic = desk.tally.traffic;
+  role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
+  if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
+  if (transmit.coded) process_->note_coded(tick(desk), to.host);
+  if (!sent.flight) return;
+  Parcel parcel{
+      .flight = *sent.flight, .size = static_cast<std::uint16_t>(transmit.size), .coded = transmit.coded};
+  parcel.flight.arrives = std::max(parcel.flight.arrives, now_ + desk.least_flight);
+  desk.post.send(desk.thread, parcel, ByteView{desk.buffer}.first(transmit.size));
+}
+
+void Machine::give_up(Desk& desk, std::string_view why) {
+  constexpr std::array kRoleNames{"origin", "tracker", "viewer"};
+  desk.failure = fmt::format("{} {} is stuck at {:.6f} s: {}", kRoleNames[static_cast<int>(role_)], id_,
+                             to_seconds(now_), why);
+  end(desk);
+}
+
+}  // namespace mixcast::lab

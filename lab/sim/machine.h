@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lab/sim/desk.h"
+#include "lab/sim/process.h"
+
+namespace mixcast::lab {
+
+// A simulated host: its clock, its socket, and the process that runs on it, if one does.
+class Machine {
+ public:
+  Machine(const World& world, HostId id);
+
+  // In the order of their times.
+  void schedule(const Step& step);
+  // Does all that is due up to and including `until`.
+  void advance(Desk& desk, Duration until);
+  // Hands the socket a parcel that is past the downlink. Advance to its time first.
+  void deliver(Desk& desk, Parcel& parcel);
+  // At the run's end.
+  void finish(Desk& desk, Duration now);
+
+  [[nodiscard]] Duration next_due() const {
+    return steps_.empty() ? wakes_ : std::min(wakes_, steps_.front().at);
+  }
+  [[nodiscard]] HostId id() const { return id_; }
+  [[nodiscard]] Process* process() const { return process_.get(); }
+
+ private:
+  [[nodiscard]] Tick tick(Desk& desk) const { return {now_, zero_ + now_, desk.tally}; }
+  void take(Desk& desk, const Step& step);
+  void start(Desk& desk);
+  void resume(Desk& desk);
+  void end(Desk& desk);
+  void wake(Desk& desk);
+  void hold(Parcel& parcel);
+  void read(Desk& desk, Parcel& parcel);
+  void settle(Desk& desk);
+  void send(Desk& desk, const Transmit& transmit);
+  void give_up(Desk& desk, std::string_view why);
+
+  std::unique_ptr<Process> process_;
+  Node* node_ = nullptr;
+  Duration now_ = -kWarmUp;
+  Duration wakes_ = Duration::max();
+  Instant zero_;  // What the host's clock reads at time 0.
+  HostId id_;
+  Role role_;
+  bool paused_ = false;
+  bool stopping_ = false;
+  int idle_wakeups_ = 0;  // In a row, without asking for a later one.
+  std::vector<Step> steps_;
+  Crate socket_buffer_;  // Fills only while paused.
+  int socket_buffer_used_ = 0;
+  Random random_;
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,96 @@
+#include <deque>
+
+#include "lab/sim/launch.h"
+#include "mesh/origin.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kQuietInput = 1ms;  // From a frame's arrival to its cut.
+constexpr Duration kDiskSync = 1500us;
+
+OriginConfig config_of(const World& world, Duration now) {
+  return {.event{.key = world.key,
+                 .trackers = world.trackers,
+                 .delay = world.record.facts.delay,
+                 .wall_clock = world.wall_clock(kOriginHost, now),
+                 .last_stored = world.disk.last_stored()},
+          .uplink = world.hosts[kOriginHost].upload,
+          .omit_media = true};
+}
+
+// Reads the source, cuts it, and publishes each segment once it is on disk.
+class OriginProcess final : public Process {
+ public:
+  OriginProcess(World& world, const Tick& now, const Seed& seed)
+      : world_(world),
+        origin_(now.local, world.crypto, config_of(world, now.at), seed),
+        frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {}
+
+  Node& node() override { return origin_; }
+
+  void drain(const Tick& now) override {
+    while (const auto warning = origin_.poll_warning()) {
+      world_.record.warnings.push_back(fmt::format("origin at {:.1f} s: {}", to_seconds(now.at), *warning));
+    }
+  }
+
+  [[nodiscard]] Duration next_chore() const override { return std::min(next_cut(), next_sync()); }
+  void do_chore(const Tick& now) override { next_sync() <= next_cut() ? publish(now) : read_frame(now); }
+
+ private:
+  struct Write {
+    Segment segment;
+    Publication publication;
+  };
+
+  [[nodiscard]] Duration next_cut() const {
+    return frames_.empty() ? Duration::max() : frames_.front().due + kQuietInput;
+  }
+  [[nodiscard]] Duration next_sync() const {
+    return writes_.empty() ? Duration::max() : writes_.front().publication.published;
+  }
+
+  void read_frame(const Tick& now) {
+    const Frame& frame = frames_.front();
+    frames_ = frames_.subspan(1);
+    live_ = origin_.ready() && (live_ || frame.keyframe);
+    for (std::size_t done = 0; live_ && done < frame.size; done += kMaxSegmentBytes) cut(now, frame, done);
+  }
+
+  void cut(const Tick& now, const Frame& frame, std::size_t from) {
+    const Segment segment = origin_.number({.born = now.local - kQuietInput,
+                                            .keyframe = frame.keyframe && from == 0,
+                                            .size = std::min(frame.size - from, kMaxSegmentBytes)});
+    writes_.push_back({segment,
+                       {.segment = segment.id,
+                        .born = frame.due,
+                        .filled = frame.due,
+                        .published = now.at + kDiskSync,
+                        .offset = frame.offset + from,
+                        .size = segment.size,
+                        .keyframe = segment.keyframe}});
+  }
+
+  void publish(const Tick& now) {
+    const Write& write = writes_.front();
+    world_.disk.store(now.at, write.segment.born);
+    world_.just_published.push_back(write.publication);
+    origin_.publish(now.local, write.segment);
+    writes_.pop_front();
+  }
+
+  World& world_;
+  Origin origin_;
+  std::span<const Frame> frames_;  // Still to come.
+  bool live_ = false;              // It is ready, and has seen a keyframe since.
+  std::deque<Write> writes_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> start_origin(World& world, const Tick& now, const Seed& seed) {
+  return std::make_unique<OriginProcess>(world, now, seed);
+}
+
+}  // namespace mixcast::lab

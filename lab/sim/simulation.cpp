@@ -1,0 +1,95 @@
+#include "lab/sim/simulation.h"
+
+#include <algorithm>
+
+namespace mixcast::lab {
+namespace {
+
+// Shorter paths are stretched to this, or a network without delay would never get anywhere.
+constexpr Duration kShortestWindow = 250us;
+
+// Several for each thread, so that the work can be evened out; and small enough for a window's parcels to
+// stay in the cache while they are sorted.
+int shards_for_each(int threads, std::size_t hosts) {
+  constexpr int kHostsInShard = 512;
+  return std::clamp(static_cast<int>(hosts) / threads / kHostsInShard, threads == 1 ? 1 : 4, 64);
+}
+
+}  // namespace
+
+Simulation::Simulation(Scenario scenario, const Options& options, int threads, Launcher launch)
+    : world_(std::move(scenario), options, threads),
+      launch_(std::move(launch)),
+      timeline_(world_.scenario, world_.hosts),
+      window_(std::max(world_.network.least_delay(), kShortestWindow)),
+      shards_each_(shards_for_each(threads, world_.hosts.size())),
+      post_(threads, threads * shards_each_),
+      crew_(threads, shards_each_,
+            [this](int thread, int shard) { shards_[shard].run_window(desks_[thread], now_); }) {
+  for (int thread = 0; thread < threads; ++thread) {
+    desks_.push_back({.world = world_,
+                      .launch = launch_,
+                      .post = post_,
+                      .thread = thread,
+                      .least_flight = window_,
+                      .tally = world_.record.tallies[thread]});
+  }
+  const int count = threads * shards_each_;
+  for (int index = 0; index < count; ++index) shards_.emplace_back(world_, index, count, window_);
+}
+
+Result<> Simulation::run_until(Duration until) {
+  while (now_ < std::min(until, world_.scenario.duration)) {
+    now_ = std::min(now_ + window_, world_.scenario.duration);
+    while (const auto step = timeline_.poll(now_ - 1us, world_.network)) schedule(*step);
+    crew_.run_round();
+    if (auto closed = close_window(); !closed) return closed;
+  }
+  return {};
+}
+
+void Simulation::inject(Step step) {
+  step.at = now_;
+  timeline_.note_exit(step.host);
+  schedule(step);
+}
+
+Record& Simulation::finish() {
+  for (Shard& shard : shards_) shard.finish(desks_.front(), now_);
+  world_.record.victims_left_out = timeline_.left_out();
+  return world_.record;
+}
+
+std::int64_t Simulation::packets() const {
+  std::int64_t total = 0;
+  for (const Desk& desk : desks_) total += desk.packets;
+  return total;
+}
+
+std::optional<ViewerStats> Simulation::viewer_stats(HostId host) {
+  Process* process = shard_of(host).machine(host).process();
+  return process ? process->viewer_stats() : std::nullopt;
+}
+
+void Simulation::schedule(const Step& step) {
+  shard_of(step.host).schedule(step);
+  if (world_.hosts[step.host].role != Role::kViewer) return;
+  if (step.kind == Step::kStart) ++audience_;
+  if (step.kind == Step::kStop || step.kind == Step::kKill) --audience_;
+}
+
+Result<> Simulation::close_window() {
+  post_.next_round();
+  for (const Publication& publication : world_.just_published) world_.record.publications.add(publication);
+  world_.just_published.clear();
+  std::vector<HostId> exited;
+  for (Desk& desk : desks_) {
+    if (!desk.failure.empty()) return fail("{}", desk.failure);
+    if (!desk.exited.empty()) std::ranges::copy(std::exchange(desk.exited, {}), std::back_inserter(exited));
+  }
+  std::ranges::sort(exited);
+  for (const HostId host : exited) timeline_.note_exit(host);
+  return {};
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,83 @@
+#include "lab/check/viewer_judge.h"
+#include "lab/scenario/facts_of.h"
+#include "lab/sim/launch.h"
+#include "mesh/viewer.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kStatsInterval = 1s;
+
+Duration stopwatch() {
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+// Behaviors and strategies other than the shipped one belong here.
+Viewer make_viewer(const World& world, Instant now, const Seed& seed) {
+  return {
+      now,
+      world.crypto,
+      {.channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch},
+      seed};
+}
+
+// Shows all that a viewer does to its judge.
+class ViewerProcess final : public Process {
+ public:
+  ViewerProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
+      : next_stats_(now.at + kStatsInterval),
+        viewer_(make_viewer(world, now.local, seed)),
+        judge_(world.record, facts_of(host, world.hosts[host]), now.at) {}
+
+  Node& node() override { return viewer_; }
+
+  void drain(const Tick& now) override {
+    while (const auto event = viewer_.poll_event()) {
+      std::visit([&](const auto& what) { report(now, what); }, *event);
+    }
+  }
+
+  [[nodiscard]] Duration next_chore() const override { return next_stats_; }
+  void do_chore(const Tick& now) override {
+    judge_.observe(now.tally, now.at, viewer_.take_stats());
+    next_stats_ = now.at + kStatsInterval;
+  }
+
+  void note(const Tick& now, Change change) override { observe(now, change); }
+  void note_coded(const Tick& now, HostId other) override {
+    now.tally.traffic.coded(neighbors_, now.at, other);
+  }
+  void finish(const Tick& now) override {
+    do_chore(now);
+    judge_.finish(now.tally, now.at);
+  }
+  std::optional<ViewerStats> viewer_stats() override { return viewer_.take_stats(); }
+
+ private:
+  void observe(const Tick& now, const Observation& observation) {
+    judge_.observe(now.tally, now.at, observation);
+  }
+
+  void report(const Tick& now, const Decoded& decoded) { observe(now, decoded); }
+  void report(const Tick& now, const Skipped& skipped) { observe(now, skipped); }
+  void report(const Tick& now, const RetryLater& retry) { observe(now, Retry{retry.after}); }
+  void report(const Tick&, const Ended&) {}
+  void report(const Tick& now, const Played& played) {
+    const Segment& segment = played.segment;
+    if (now.local > played.latest) return observe(now, Skipped{segment.id, segment.id});
+    observe(now, Output{.segment = segment.id, .size = segment.size});
+  }
+
+  Duration next_stats_;
+  NeighborCounter neighbors_;
+  Viewer viewer_;
+  ViewerJudge judge_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> start_viewer(World& world, HostId host, const Tick& now, const Seed& seed) {
+  return std::make_unique<ViewerProcess>(world, host, now, seed);
+}
+
+}  // namespace mixcast::lab

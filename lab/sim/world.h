@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "crypto/crypto.h"
+#include "lab/network/network.h"
+#include "lab/record/record.h"
+#include "lab/scenario/options.h"
+#include "lab/sim/origin_disk.h"
+
+namespace mixcast::lab {
+
+// Each host has a /24 of its own.
+inline constexpr std::uint32_t kFirstIp = 0x0b000001;
+inline Address address_of(Endpoint endpoint) {
+  return Address::v4(kFirstIp + (static_cast<std::uint32_t>(endpoint.host) << 8), endpoint.port);
+}
+inline Endpoint endpoint_of(const Address& address) {
+  const std::uint32_t offset = address.v4_ip() - kFirstIp;
+  const bool exists = address.is_v4() && offset % 256 == 0;
+  return {.host = exists ? static_cast<HostId>(offset >> 8) : -1, .port = address.port};
+}
+
+// What all simulated hosts have in common.
+struct World {
+  World(Scenario plan, const Options& options, int threads);
+
+  [[nodiscard]] EventTime wall_clock(HostId host, Duration now) const;
+
+  const Scenario scenario;
+  const std::vector<Host> hosts;
+  const std::vector<Frame> frames;
+  const Crypto& crypto;
+  const EventKey key;
+  const std::vector<Address> trackers;
+  Network network;
+  Record record;
+
+  // Only the origin touches these during a window.
+  OriginDisk disk;
+  std::vector<Publication> just_published;  // Added to the record between windows, when no judge is reading.
+};
+
+Seed draw_seed(Random& random);
+
+}  // namespace mixcast::lab
