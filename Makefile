@@ -1,9 +1,10 @@
 # A front for CMake. `make` builds the programs into build/bin/.
 BUILD ?= build
 JOBS ?= $(shell tools/jobs)
+FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test sanitize bench demo format format-check clean
+.PHONY: all packages test sanitize fuzz bench demo format format-check clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -21,6 +22,13 @@ test: all
 
 sanitize:
 	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
+
+# Debian's default clang, 14, cannot compile libstdc++'s ranges.
+fuzz: | packages
+	@tools/install-packages fuzz
+	cmake -B $(BUILD)-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DMIXCAST_FUZZ=ON $(CMAKE_FLAGS)
+	cmake --build $(BUILD)-fuzz -j $(JOBS) --target fuzzers
+	fuzz/run $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
 
 bench: all
 	cmake --build $(BUILD) -j $(JOBS) --target benchmarks
@@ -40,4 +48,4 @@ format-check:
 	@clang-format --dry-run --Werror $(SOURCES)
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz

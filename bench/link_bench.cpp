@@ -10,8 +10,7 @@ namespace {
 constexpr LinkConfig kViewer{.max_links = 32};
 
 struct Pair {
-  explicit Pair(const Crypto& crypto)
-      : caller(crypto, kViewer, {1}), callee(crypto, kViewer, {2}) {}
+  explicit Pair(const Crypto& crypto) : caller(crypto, kViewer, {1}), callee(crypto, kViewer, {2}) {}
 
   bool relay(Links& from, Links& to) {
     const auto transmit = from.poll_transmit(now, buffer);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace mixcast::fuzz {
+
+struct Packet {
+  Address from;
+  Address to;
+  Bytes bytes;
+};
+
+// Reads a fuzzer's input as a script of what to do to honest traffic. Starting from true datagrams gets it
+// past tokens and cookies. The stand-in cipher protects no content, so to the receiver of a changed datagram
+// it is an authenticated neighbor that has turned hostile.
+class Meddler {
+ public:
+  explicit Meddler(ByteView script) : script_(script.data(), script.size()), spared_(next_gap()) {}
+
+  // What travels instead of that packet.
+  [[nodiscard]] std::vector<Packet> meddle(Packet packet);
+  [[nodiscard]] bool is_done() { return script_.remaining_bytes() == 0; }
+
+ private:
+  enum class Act { kPatch, kNudge, kRewrite, kLose, kRepeat, kHold, kMove, kMaxValue = kMove };
+
+  std::vector<Packet> act(Packet packet);
+  void patch(Bytes& bytes);
+  void nudge(Bytes& bytes);
+  void rewrite(Bytes& bytes);
+  std::size_t pick_offset(const Bytes& bytes);
+  int next_gap();
+
+  FuzzedDataProvider script_;
+  int spared_;  // How many more packets pass untouched.
+  std::optional<Packet> held_;
+};
+
+}  // namespace mixcast::fuzz
