@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+
+#include "tests/tracker/harness.h"
+
+namespace mixcast::tracker_test {
+namespace {
+
+using namespace tracking;
+
+Bytes encoded(const World& world, const Message& message) {
+  Bytes bytes(kMaxDatagram);
+  bytes.resize(encode(world.key().channel, message, bytes));
+  return bytes;
+}
+
+// A host that speaks to tracker 0 by hand.
+struct Attacker {
+  World& world;
+  Host& host = world.add_host();
+
+  void send(const Message& message) {
+    world.inject({host.contact.address, world.tracker(0).contact.address, encoded(world, message)});
+  }
+  Cookie fetch_cookie() {
+    send(Request{});
+    world.run_for(50ms);
+    return std::get<Reply>(*decode(world.key().channel, host.inbox.back().bytes)).cookie;
+  }
+};
+
+std::vector<Packet> record(World& world, const std::function<void()>& story) {
+  std::vector<Packet> packets;
+  world.wiretap = [&](const Packet& packet) { packets.push_back(packet); };
+  story();
+  world.wiretap = nullptr;
+  return packets;
+}
+
+TEST(Attack, AnUnprovenAddressGetsNoMoreThanItSentAndLeavesNoTrace) {
+  World world(1);
+  world.start_event();
+  world.add_audience(30);
+  world.add_audience(30, {.nat = NatKind::kPortRestricted});
+  const TrackerStats before = world.tracker(0).tracker->stats();
+  Attacker attacker{world};
+  const Cookie borrowed = Attacker{world}.fetch_cookie();
+
+  for (const Message& message : {Message{Request{.cookie = borrowed, .wants_candidates = true}},
+                                 {Request{.wants_candidates = true, .padded = true}},
+                                 {Announce{}}}) {
+    attacker.host.inbox.clear();
+    attacker.send(message);
+    world.run_for(1s);
+    ASSERT_EQ(attacker.host.inbox.size(), 1);
+    EXPECT_LE(attacker.host.inbox[0].bytes.size(), encoded(world, message).size());
+  }
+  EXPECT_EQ(world.tracker(0).tracker->stats().introductions, before.introductions);
+  EXPECT_EQ(world.tracker(0).tracker->stats().joins, before.joins);
+}
+
+TEST(Attack, TheLargestAnswerFitsInThePadding) {
+  const Address v6 = *Address::parse("[2001:db8::1]:7000");
+  const Batch batch{std::vector(kMaxCandidates, Contact{v6}), std::vector(kMaxStrangers, v6)};
+  const Reply reply{.time = kEpoch, .seen_as = v6, .beacon = SignedBeacon{}, .origin = v6, .batch = batch};
+  const World world;
+  const auto decoded = decode(world.key().channel, encoded(world, reply));
+  EXPECT_EQ(std::get<Reply>(decoded.value()).batch->candidates, batch.candidates);
+}
+
+TEST(Attack, ReplayedAnnouncementsMoveNeitherTheOriginNorTheClock) {
+  World world(1);
+  const Host& origin = world.start_event();
+  auto packets = record(world, [&] { world.run_for(1s); });
+  std::erase_if(packets, [&](const Packet& packet) { return packet.from != origin.contact.address; });
+  world.run_for(5s);
+
+  const Host& attacker = world.add_host();
+  for (const Packet& packet : packets) {
+    world.inject(packet);
+    world.inject({attacker.contact.address, packet.to, packet.bytes});
+  }
+  const Host& joiner = world.add_viewer({.delay = 1ms});
+  world.run_until([&] { return !joiner.batches.empty(); });
+  EXPECT_EQ(world.tracker(0).tracker->stats().dropped, 2 * packets.size());
+  EXPECT_EQ(joiner.viewer->origin(), origin.contact);
+  EXPECT_LT(std::chrono::abs(world.event_time(joiner) - world.event_time(origin)), 2ms);
+}
+
+TEST(Attack, AnotherKeyCannotAnnounceOrBeRetold) {
+  World world(1);
+  const Host& origin = world.start_event();
+  Attacker attacker{world};
+  const Cookie cookie = attacker.fetch_cookie();
+  const EventKey wrong = real_crypto().event_key(Seed{8});
+  const SignedBeacon beacon = sign_beacon(real_crypto(), wrong, {*origin.origin->first_segment() + 1000});
+  attacker.send(
+      Announce{.signed_claim = sign_claim(real_crypto(), wrong, {.cookie = cookie, .beacon = beacon})});
+  attacker.send(Request{.cookie = cookie, .retelling = Retelling{beacon, kEpoch}});
+
+  const Host& joiner = world.add_viewer();
+  world.run_for(40ms);
+  EXPECT_EQ(joiner.viewer->origin(), origin.contact);
+}
+
+TEST(Attack, AFalseRetellingCannotSetTheNextRunBackOrFarAhead) {
+  World world(1);
+  Host& origin = world.start_event();
+  const SignedBeacon beacon =
+      sign_beacon(real_crypto(), world.key(), *world.add_audience(1)[0]->viewer->beacon());
+  world.kill(origin);
+  world.restart_trackers(-1h);
+  world.run_for(3s);
+  Attacker attacker{world};
+  const Cookie cookie = attacker.fetch_cookie();
+  attacker.send(Request{.cookie = cookie, .retelling = Retelling{beacon, kEpoch + 10'000h}});
+  attacker.send(Request{.cookie = cookie, .retelling = Retelling{beacon, kEpoch}});
+
+  const Host& next = world.start_event();
+  EXPECT_NEAR(to_seconds(world.event_time(next) - kEpoch), 6.6, 0.2);
+}
+
+TEST(Attack, AViewerDropsReplayedAndForgedAnswers) {
+  World world(1);
+  world.start_event();
+  Host* viewer = nullptr;
+  auto packets = record(world, [&] { viewer = world.add_audience(1)[0]; });
+  std::erase_if(packets, [&](const Packet& packet) { return packet.to != viewer->contact.address; });
+  const Address tracker = world.tracker(0).contact.address;
+  packets.push_back({tracker, viewer->contact.address, encoded(world, Introduce{.token = 1})});
+  viewer->batches.clear();
+
+  for (const Packet& packet : packets) world.inject(packet);
+  world.run_for(1ms);
+  EXPECT_EQ(viewer->viewer->dropped(), packets.size());
+  EXPECT_TRUE(viewer->batches.empty());
+  EXPECT_TRUE(viewer->callers.empty());
+}
+
+TEST(Attack, AMemberCannotTurnTheTrackerIntoAFloodOfIntroductions) {
+  World world(1);
+  world.start_event();
+  world.add_audience(40, {.nat = NatKind::kPortRestricted});
+  Attacker attacker{world};
+  const Cookie cookie = attacker.fetch_cookie();
+  const std::uint64_t before = world.tracker(0).tracker->stats().introductions;
+  for (int i = 0; i < 100; ++i) attacker.send(Request{.cookie = cookie, .wants_candidates = true});
+  world.run_for(50ms);
+  EXPECT_LE(world.tracker(0).tracker->stats().introductions - before, kMaxCandidates);
+}
+
+TEST(Attack, TruncatedDatagramsAndOtherVersionsAndChannelsDoNotParse) {
+  World world;
+  const auto packets = record(world, [&] {
+    world.start_event();
+    world.add_audience(3);
+  });
+  const ChannelId& channel = world.key().channel;
+  for (Packet packet : packets) {
+    ASSERT_TRUE(is_tracker_datagram(packet.bytes));
+    ASSERT_EQ(encoded(world, decode(channel, packet.bytes).value()), packet.bytes);
+    for (std::size_t size = 0; size < packet.bytes.size(); ++size) {
+      ASSERT_FALSE(decode(channel, ByteView{packet.bytes}.first(size)));
+    }
+    ASSERT_FALSE(decode(ChannelId{}, packet.bytes));
+    ++packet.bytes[1];
+    ASSERT_FALSE(decode(channel, packet.bytes));
+  }
+}
+
+}  // namespace
+}  // namespace mixcast::tracker_test

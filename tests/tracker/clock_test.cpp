@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "tests/tracker/harness.h"
+
+namespace mixcast::tracker_test {
+namespace {
+
+double error_ms(const World& world, const Host& viewer, const Host& origin) {
+  return std::abs(to_ms(world.event_time(viewer) - world.event_time(origin)));
+}
+
+TEST(Clock, IsRightFromTheFirstAnswer) {
+  World world;
+  const Host& origin = world.start_event();
+  const Host& viewer = world.add_viewer({.delay = 70ms});
+  world.run_until([&] { return !viewer.batches.empty(); });
+  EXPECT_LT(error_ms(world, viewer, origin), 2);
+}
+
+TEST(Clock, BloatedUplinksDoNotMoveIt) {
+  World world;
+  Host& origin = world.start_event();
+  Host& viewer = *world.add_audience(1)[0];
+  viewer.line.uplink_queue = 800ms;
+  origin.line.uplink_queue = 200ms;
+  world.run_for(120s);
+  EXPECT_LT(error_ms(world, viewer, origin), 15);
+}
+
+TEST(Clock, FollowsDrift) {
+  World world;
+  const Host& origin = world.start_event();
+  const Host& fast = world.add_viewer({.drift = 90e-6});
+  const Host& broken = world.add_viewer({.drift = -2000e-6});
+  world.run_for(10min);
+  EXPECT_LT(error_ms(world, fast, origin), 5);
+  EXPECT_LT(error_ms(world, broken, origin), 35);
+}
+
+TEST(Clock, OutlivesTheTrackers) {
+  World world;
+  const Host& origin = world.start_event();
+  const Host& viewer = *world.add_audience(1)[0];
+  world.kill(world.tracker(0));
+  world.kill(world.tracker(1));
+  world.run_for(60s);
+  EXPECT_LT(error_ms(world, viewer, origin), 2);
+}
+
+TEST(Clock, IgnoresTheWallClockOfARestartedTracker) {
+  World world;
+  const Host& origin = world.start_event();
+  const Host& viewer = *world.add_audience(1)[0];
+  world.restart_trackers(3h);
+  for (int step = 0; step < 100; ++step) {
+    world.run_for(50ms);
+    ASSERT_LT(error_ms(world, viewer, origin), 2);
+  }
+}
+
+TEST(Clock, IsNeverBehindAVerifiedBirth) {
+  World world;
+  world.start_event();
+  Host& viewer = *world.add_audience(1)[0];
+  const EventTime before = world.event_time(viewer);
+  viewer.viewer->note_birth(world.clock_of(viewer), before - 300ms);
+  EXPECT_EQ(world.event_time(viewer), before);
+
+  viewer.viewer->note_birth(world.clock_of(viewer), before + 1h);
+  EXPECT_GE(world.event_time(viewer), before + 1h);
+  EXPECT_LE(world.event_time(viewer), before + 1h + 200ms);
+}
+
+}  // namespace
+}  // namespace mixcast::tracker_test

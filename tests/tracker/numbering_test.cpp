@@ -1,0 +1,191 @@
+#include <gmock/gmock.h>
+
+#include "tests/tracker/harness.h"
+
+namespace mixcast::tracker_test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+Duration time_to_ready(World& world, const Host& origin) {
+  return world.run_until([&] { return origin.origin->first_segment().has_value(); }, 30s);
+}
+
+// An event that has run for a minute, whose origin has just been killed.
+class Restart : public testing::Test {
+ protected:
+  void run_event(int viewers = 0) {
+    Host& origin = world.start_event();
+    audience = world.add_audience(viewers);
+    world.run_for(60s);
+    last_birth = world.event_time(origin);
+    world.kill(origin);
+  }
+  // How far the new run's clock is ahead of where the old one's would be.
+  Duration jump_of(const OriginOptions& options) {
+    origin = &world.add_origin(options);
+    waited = time_to_ready(world, *origin);
+    EXPECT_GT(origin->origin->first_segment(), last_birth.time_since_epoch() / 1ms);
+    return world.event_time(*origin) - (last_birth + waited);
+  }
+  void expect_waiting(const OriginOptions& options, const std::string& reason) {
+    origin = &world.add_origin(options);
+    world.run_for(20s);
+    EXPECT_FALSE(origin->origin->first_segment());
+    EXPECT_THAT(origin->warnings, Contains(HasSubstr(reason)));
+  }
+
+  World world;
+  std::vector<Host*> audience;
+  EventTime last_birth;
+  Host* origin = nullptr;
+  Duration waited{};
+};
+
+TEST(FirstStart, TakesOneRoundTrip) {
+  World world;
+  const Host& origin = world.add_origin();
+  EXPECT_EQ(time_to_ready(world, origin), 20ms);
+  EXPECT_NEAR(*origin.origin->first_segment(), kEpoch.time_since_epoch() / 1ms, 50);
+  world.run_for(30s);
+  EXPECT_TRUE(origin.warnings.empty());
+}
+
+TEST(FirstStart, WaitsOnlyBrieflyForADeadTracker) {
+  World world;
+  world.kill(world.tracker(0));
+  EXPECT_LT(time_to_ready(world, world.add_origin()), 300ms);
+}
+
+TEST_F(Restart, ContinuesTheClockWhateverTheDiskAndTheWallClockSay) {
+  run_event();
+  for (const Duration error : {0h, -1h, 1h}) {
+    for (const auto stored : {std::optional{last_birth}, {last_birth - 10s}, {}}) {
+      const Duration jump = jump_of({error, stored});
+      EXPECT_GE(jump, 0ms);
+      EXPECT_LT(jump, 30ms);
+      EXPECT_EQ(waited, 20ms);
+      world.run_for(1s);
+      EXPECT_TRUE(origin->warnings.empty());
+      last_birth = world.event_time(*origin);
+      world.kill(*origin);
+    }
+  }
+}
+
+TEST_F(Restart, IsQuickWithATrackerDown) {
+  run_event();
+  world.kill(world.tracker(1));
+  EXPECT_GE(jump_of({.wall_clock_error = -1h}), 0ms);
+  EXPECT_LT(waited, 100ms);
+}
+
+TEST_F(Restart, WaitsForTheDistantTrackerThatKnowsMore) {
+  run_event();
+  world.restart_tracker(0, -1h);
+  world.tracker(1).line.delay = 100ms;
+  EXPECT_GE(jump_of({.wall_clock_error = -1h}), 0ms);
+}
+
+TEST_F(Restart, TwoFreshTrackersOutvoteAClockSetBack) {
+  run_event();
+  world.restart_trackers();
+  world.run_for(100ms);
+  last_birth += 100ms;
+  EXPECT_GE(jump_of({.wall_clock_error = -1h}), -20ms);
+}
+
+TEST_F(Restart, ViewersVouchForTheClockWhenEveryWallClockIsSetBack) {
+  run_event(3);
+  world.restart_trackers(-1h);
+  world.run_for(2500ms);
+  last_birth += 2500ms;
+  const Duration jump = jump_of({.wall_clock_error = -1h});
+  EXPECT_GE(jump, 0ms);
+  EXPECT_LT(jump, 100ms);
+}
+
+TEST_F(Restart, WaitsWhileOneFreshTrackerDisagreesAndGoesOnWhenViewersReturn) {
+  run_event(1);
+  audience[0]->line.cut = true;
+  world.kill(world.tracker(1));
+  world.restart_tracker(0);
+  expect_waiting({.wall_clock_error = -1h}, "-3600 s");
+
+  audience[0]->line.cut = false;
+  EXPECT_LT(time_to_ready(world, *origin), 3s);
+  EXPECT_GT(world.event_time(*origin), last_birth + 20s);
+}
+
+TEST_F(Restart, WaitsWhenAllClocksAreBehindTheDisk) {
+  run_event();
+  world.restart_trackers(-1h);
+  expect_waiting({-1h, last_birth - 10s}, "behind what this event has already published");
+}
+
+TEST_F(Restart, WaitsWhileNoTrackerAnswersEvenWithADisk) {
+  run_event();
+  world.kill(world.tracker(0));
+  world.kill(world.tracker(1));
+  expect_waiting({.last_stored = last_birth}, "no tracker answers");
+  world.restart_tracker(1);
+  EXPECT_LT(time_to_ready(world, *origin), 500ms);
+}
+
+TEST_F(Restart, ViewersLearnTheNewRunAndItsOrigin) {
+  run_event(3);
+  jump_of({});
+  world.run_for(2200ms);
+  for (const Host* viewer : audience) {
+    EXPECT_EQ(viewer->viewer->beacon()->first_segment, origin->origin->first_segment());
+    EXPECT_EQ(viewer->viewer->origin(), origin->contact);
+    EXPECT_LT(std::chrono::abs(world.event_time(*viewer) - world.event_time(*origin)), 2ms);
+  }
+}
+
+TEST_F(Restart, ATrackerThatMissedItLearnsFromViewersAndMisleadsNobody) {
+  run_event(1);
+  world.tracker(1).line.cut = true;
+  jump_of({});
+  world.run_for(3s);
+  const Contact current = origin->contact;
+  world.kill(*origin);
+  world.kill(world.tracker(0));
+  world.tracker(1).line.cut = false;
+  world.run_for(4s);
+  EXPECT_EQ(audience[0]->viewer->origin(), current);
+  EXPECT_TRUE(world.ask(*audience[0]).empty());
+}
+
+TEST(Rivals, BothOriginsReportTheOther) {
+  World world;
+  const Host& first = world.start_event();
+  const Host& second = world.start_event();
+  world.run_for(1s);
+  EXPECT_THAT(first.warnings, Contains(HasSubstr("another origin")));
+  EXPECT_THAT(second.warnings, Contains(HasSubstr("another origin")));
+  EXPECT_EQ(world.add_audience(1)[0]->viewer->origin(), second.contact);
+}
+
+TEST(End, ReachesViewersAndANewRunFollows) {
+  World world;
+  Host& origin = world.start_event();
+  const auto audience = world.add_audience(2);
+  const SegmentId end = *origin.origin->first_segment() + 90;
+  world.call(origin, [&](Instant now) { origin.origin->end_event(now, end); });
+  world.run_for(20ms);
+  world.ask(*audience[0]);
+  EXPECT_EQ(audience[0]->viewer->beacon()->end, end);
+  world.run_for(2100ms);
+  EXPECT_EQ(audience[1]->viewer->beacon()->end, end);
+
+  world.kill(origin);
+  const Host& next = world.start_event();
+  EXPECT_GT(next.origin->first_segment(), end);
+  EXPECT_FALSE(world.add_audience(1)[0]->viewer->beacon()->end);
+  EXPECT_FALSE(audience[0]->viewer->beacon()->end);
+}
+
+}  // namespace
+}  // namespace mixcast::tracker_test
