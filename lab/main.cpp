@@ -3,6 +3,7 @@
 #include "lab/report/conclude.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
+#include "lab/sweep/sweep.h"
 
 namespace mixcast::lab {
 namespace {
@@ -32,6 +33,34 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
   return mode;
 }
 
+CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
+  CLI::App& sim = add_mode(app, "sim", "The protocol on a simulated network", arguments);
+  sim.add_option("--threads", options.threads, "Changes the speed, never the result")
+      ->check(CLI::Range(1, 256));
+  sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
+      ->delimiter(',');
+  return sim;
+}
+
+CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
+  CLI::App& sweep = *app.add_subcommand("sweep", "Simulates random scenarios in which upload suffices");
+  sweep.option_defaults()->always_capture_default();
+  sweep.add_option("--out", options.out, "Gets a folder for each one that fails")->required();
+  sweep.add_option("--seed", options.seed, "Of the first; the others count up from it");
+  sweep.add_option("--count", options.count, "How many")->check(CLI::PositiveNumber);
+  sweep.add_option("--max-viewers", options.max_viewers, "The largest audience")
+      ->check(CLI::Range(1, kMaxViewers));
+  sweep.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
+  return sweep;
+}
+
+Result<> make_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) return fail("{}: {}", folder.string(), error.message());
+  return {};
+}
+
 Result<Scenario> prepare(Arguments& arguments) {
   auto scenario = load_scenario(arguments.scenario);
   if (!scenario) return scenario;
@@ -42,24 +71,17 @@ Result<Scenario> prepare(Arguments& arguments) {
     if (kind.behavior != Behavior::kHonest)
       return fail("class {}: only behavior = \"honest\" can run yet", kind.name);
   }
-  std::error_code error;
-  std::filesystem::create_directories(arguments.options.out, error);
-  if (error) return fail("{}: {}", arguments.options.out.string(), error.message());
-  return scenario;
+  return make_folder(arguments.options.out).map([&] { return *scenario; });
 }
 
 Result<int> run(int argc, char** argv) {
-  CLI::App app{
-      "Runs a scenario and checks mixcast's promises. Exits 0 if all held, 1 if one broke, 2 if it could not "
-      "run."};
+  CLI::App app{"Checks mixcast's promises. Exits 0 if all held, 1 if one broke, 2 if it could not run."};
   app.require_subcommand(1);
   Arguments arguments;
   SimOptions sim_options;
-  CLI::App& sim = add_mode(app, "sim", "The protocol on a simulated network", arguments);
-  sim.add_option("--threads", sim_options.threads, "Changes the speed, never the result")
-      ->check(CLI::Range(1, 256));
-  sim.add_option("--dump-at-s", sim_options.dump_at_s, "Writes a table of all viewers at these seconds")
-      ->delimiter(',');
+  SweepOptions sweep_options{.jobs = available_cores()};
+  add_sim(app, arguments, sim_options);
+  const CLI::App& sweep = add_sweep(app, sweep_options);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {
@@ -67,8 +89,10 @@ Result<int> run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return fail("{}", error.what());
   }
-  return prepare(arguments).and_then(
-      [&](const Scenario& scenario) { return run_simulation(scenario, arguments.options, sim_options); });
+  if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
+  const auto scenario = prepare(arguments);
+  if (!scenario) return fail("{}", scenario.error());
+  return run_simulation(*scenario, arguments.options, sim_options);
 }
 
 }  // namespace

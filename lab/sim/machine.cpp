@@ -3,9 +3,9 @@
 namespace mixcast::lab {
 namespace {
 
-// Linux's default receive buffer, which charges each packet for the kernel's memory around it too.
-constexpr int kSocketBufferBytes = 212'992;
-constexpr int kSocketBytesPerPacket = 832;
+// What the real driver asks for, doubled by Linux, which charges each packet for its own overhead too.
+constexpr int kSocketBufferBytes = 8 << 20;
+constexpr int kSocketBytesPerPacket = 1044;
 
 // Past these, a real driver would spin for ever.
 constexpr int kMaxIdleWakeups = 1000;

@@ -1,0 +1,135 @@
+#include "lab/sweep/random_scenario.h"
+
+#include <fmt/format.h>
+
+#include "base/random.h"
+#include "lab/sweep/supply.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr int kRegions = 3;
+
+// Writes one candidate. Each line draws at most once: the order in which arguments are evaluated differs
+// between compilers.
+class Draft {
+ public:
+  Draft(Random& random, std::uint64_t seed, int viewers) : random_(random) {
+    line("seed = {}", seed);
+    line("duration_s = {}", duration_s_);
+    stream();
+    origin();
+    network();
+    audience(viewers);
+    for (int count = whole(0, 7); count > 0; --count) event();
+  }
+
+  std::string text;
+
+ private:
+  template <typename... Args>
+  void line(fmt::format_string<Args...> format, Args&&... args) {
+    text += fmt::format(format, std::forward<Args>(args)...) + '\n';
+  }
+  void range(std::string_view key, double low, double widest) {
+    line("{} = [{:.0f}, {:.0f}]", key, low, low * random_.between(1, widest));
+  }
+  int whole(int low, int high) { return low + static_cast<int>(random_.below(high - low + 1)); }
+  template <typename T>
+  T one_of(std::initializer_list<T> choices) {
+    return choices.begin()[random_.below(choices.size())];
+  }
+
+  void stream() {
+    line("\n[stream]\nbitrate_kbps = {}", kbps_);
+    line("fps = {}", one_of({24, 30, 30, 60}));
+    line("keyframe_interval_s = {}", one_of({0.5, 1.0, 1.0, 2.0}));
+    line("keyframe_weight = {}", whole(2, 10));
+    line("swing = {}", one_of({0.0, 0.0, 0.1, 0.2}));
+  }
+
+  void origin() {
+    line("\n[origin]\nmin_upload_kbps = {}", kbps_ * whole(4, 10));
+    line("trackers = {}", trackers_);
+  }
+
+  void network() {
+    const int near = whole(4, 40);
+    const int far = near + whole(0, 80);
+    const int farthest = far + whole(0, 120);
+    line("\n[network]\nregion_rtt_ms = [[{0}, {1}, {2}], [{1}, {0}, {2}], [{2}, {2}, {0}]]", near, far,
+         farthest);
+    line("region_shares = {}", one_of({"[0.5, 0.3, 0.2]", "[0.1, 0.3, 0.6]", "[0.9, 0.05, 0.05]"}));
+    line("jitter_ms = {}", one_of({0, 2, 2, 5, 10}));
+  }
+
+  void audience(int viewers) {
+    line("\n[audience]\nviewers = {}", viewers);
+    line("initial_share = {}", one_of({0.5, 1.0, 1.0}));
+    line("ramp_s = {}", whole(2, 15));
+    int percent_left = 100;
+    for (int index = classes_ - 1; index >= 0; --index) {
+      const int percent = index == 0 ? percent_left : whole(5, 40);
+      percent_left -= percent;
+      viewer_class(index, percent);
+    }
+  }
+
+  // Class 0 has no NAT, so that everyone has somebody to reach.
+  void viewer_class(int index, int percent) {
+    line("\n[[audience.class]]\nname = \"c{}\"\nshare = {}", index, percent / 100.0);
+    range("upload_kbps", std::max(kbps_ * random_.between(0.4, 3), 500.0), 6);
+    range("download_kbps", kbps_ * random_.between(3, 20), 4);
+    range("access_ms", whole(1, 20), 3);
+    line("queue_ms = {}", one_of({50, 200, 200, 500}));
+    line("loss = {}", one_of({0.0, 0.001, 0.005, 0.01, 0.03}));
+    line("loss_burst = {}", one_of({1, 1, 2, 4}));
+    line("clock_skew_s = [-{0}, {0}]", one_of({0, 30, 4000}));
+    if (index > 0) line("nat = \"{}\"", one_of({"none", "port_restricted", "port_restricted", "symmetric"}));
+  }
+
+  void event() {
+    const std::size_t index = random_.below(kActionNames.size());
+    const auto action = static_cast<Action>(index);
+    line("\n[[event]]\naction = \"{}\"", kActionNames[index]);
+    line("at_s = {:.1f}", random_.between(5, duration_s_ - 15));
+    if (action != Action::kJoin && action != Action::kLeave && action != Action::kCrash)
+      range("for_s", whole(1, 8), 2);
+    if (action == Action::kOriginRestart) return line("disk = \"{}\"", kDiskNames[whole(0, 2)]);
+    if (action == Action::kTrackerRestart) return line("count = {}", whole(1, trackers_));
+    if (action == Action::kThrottle) line("factor = {:.2f}", random_.between(0.25, 0.8));
+    line("over_s = {}", one_of({0, 2, 10, 30}));
+    line("share = {:.2f}", random_.between(0.02, action == Action::kJoin ? 0.6 : 0.3));
+    pick(action);
+  }
+
+  void pick(Action action) {
+    const int kind = whole(0, 5);
+    if (kind == 0) line("pick = \"region:{}\"", whole(0, kRegions - 1));
+    if (kind == 1) line("pick = \"class:c{}\"", whole(0, classes_ - 1));
+    if (kind == 2 && action != Action::kJoin) line("pick = \"{}\"", one_of({"top_uploaders", "origin_fed"}));
+  }
+
+  Random& random_;
+  int duration_s_ = whole(55, 80);
+  int kbps_ = one_of({500, 1000, 2500, 2500, 4000, 8000});
+  int trackers_ = whole(1, 3);
+  int classes_ = whole(1, 3);
+};
+
+}  // namespace
+
+// The size is drawn once, or the small audiences that the origin feeds alone would crowd out the rest.
+std::string random_scenario(std::uint64_t seed, int max_viewers) {
+  Random random(Random{seed}.next());
+  const double fraction = random.unit();
+  const int viewers = 1 + static_cast<int>(fraction * fraction * fraction * max_viewers);
+  for (;;) {
+    const Draft draft(random, seed, viewers);
+    const double supply = least_supply(parse_scenario(draft.text).value());
+    if (supply >= kSufficientSupply)
+      return fmt::format("# Upload is at least {:.2f} x the need.\n{}", supply, draft.text);
+  }
+}
+
+}  // namespace mixcast::lab

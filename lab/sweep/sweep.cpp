@@ -1,0 +1,90 @@
+#include "lab/sweep/sweep.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "base/result.h"
+#include "lab/report/conclude.h"
+#include "lab/report/report.h"
+#include "lab/sweep/random_scenario.h"
+
+namespace mixcast::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Runs this program again. Returns its wait status.
+Result<int> run_self(std::vector<std::string> words, const fs::path& log) {
+  std::vector<char*> argv;
+  for (std::string& word : words) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  pid_t child = 0;
+  const int error = posix_spawn(&child, "/proc/self/exe", &files, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return fail("could not start: {}", std::generic_category().message(error));
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+Result<> simulate(const fs::path& folder) {
+  const auto status =
+      run_self({"mixcast-lab", "sim", folder / "scenario.toml", "--out", folder, "--threads", "1"},
+               folder / "log.txt");
+  if (!status) return fail("{}", status.error());
+  if (WIFSIGNALED(*status)) return fail("died of signal {}: see log.txt", WTERMSIG(*status));
+  if (WEXITSTATUS(*status) == kPromisesHeld) return {};
+  if (WEXITSTATUS(*status) != kPromiseBroken) return fail("could not run: see log.txt");
+  const Json report = Json::parse(std::ifstream(folder / "report.json"));
+  return fail("{} viewers, violations {}", report["viewers"].dump(), report["violations"].dump());
+}
+
+bool passes(const SweepOptions& options, std::uint64_t seed) {
+  const fs::path folder = options.out / fmt::format("seed-{}", seed);
+  std::error_code shows_in_the_run;
+  fs::create_directory(folder, shows_in_the_run);
+  std::ofstream(folder / "scenario.toml") << random_scenario(seed, options.max_viewers);
+  const Result<> outcome = simulate(folder);
+  if (outcome) {
+    fs::remove_all(folder, shows_in_the_run);
+  } else {
+    fmt::print("seed {0}: {1}\n  replay: mixcast-lab sim {2}/scenario.toml --out {2}\n", seed,
+               outcome.error(), folder.string());
+    std::fflush(stdout);
+  }
+  return outcome.has_value();
+}
+
+}  // namespace
+
+int run_sweep(const SweepOptions& options) {
+  constexpr int kProgressEvery = 25;
+  std::atomic<int> started = 0;
+  std::atomic<int> done = 0;
+  std::atomic<int> failed = 0;
+  const auto work = [&] {
+    for (int index = started++; index < options.count; index = started++) {
+      if (!passes(options, options.seed + index)) ++failed;
+      if (const int count = ++done; count % kProgressEvery == 0) {
+        fmt::print(stderr, "{} of {} done, {} failed\n", count, options.count, failed.load());
+      }
+    }
+  };
+  std::vector<std::jthread> jobs(options.jobs);
+  for (std::jthread& job : jobs) job = std::jthread(work);
+  jobs.clear();
+  fmt::print("{} of {} scenarios kept every promise\n", options.count - failed, options.count);
+  return failed == 0 ? kPromisesHeld : kPromiseBroken;
+}
+
+}  // namespace mixcast::lab
