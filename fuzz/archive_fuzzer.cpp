@@ -1,0 +1,58 @@
+// A chunk is written, then partly overwritten and perhaps cut short. Nothing is made up, and nothing that
+// lies before the damage is lost.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/random.h"
+#include "host/archive_chunk.h"
+
+using namespace mixcast;
+
+namespace {
+
+struct Written {
+  Bytes bytes;
+  std::vector<Segment> segments;  // Numbered from 0.
+  std::vector<std::pair<std::size_t, std::size_t>> commits{
+      {0, 0}};  // The bytes and segments so far, after each.
+};
+
+Bytes some_bytes(FuzzedDataProvider& input) {
+  return input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange<std::size_t>(0, 64));
+}
+
+Written write_chunk(FuzzedDataProvider& input) {
+  Written written;
+  while (input.ConsumeBool()) {
+    const std::size_t first = written.segments.size();
+    do written.segments.push_back({.id = std::ssize(written.segments), .media = some_bytes(input)});
+    while (input.ConsumeBool());
+    const Bytes records = encode_commit(std::span{written.segments}.subspan(first), written.bytes.size());
+    written.bytes.insert(written.bytes.end(), records.begin(), records.end());
+    written.commits.emplace_back(written.bytes.size(), written.segments.size());
+  }
+  return written;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  MIXCAST_CHECK(parse_chunk({data, size}).end <= size);
+
+  FuzzedDataProvider input{data, size};
+  Written written = write_chunk(input);
+  const auto damage_at = input.ConsumeIntegralInRange<std::size_t>(0, written.bytes.size());
+  // Damage is noise, not forgery: a fuzzer that watches comparisons would learn a record's CRC.
+  Random noise{input.ConsumeIntegral<std::uint8_t>()};
+  const auto damage_end = input.ConsumeIntegralInRange(damage_at, written.bytes.size());
+  const bool zeros = input.ConsumeBool();
+  for (std::size_t i = damage_at; i < damage_end; ++i) written.bytes[i] = zeros ? 0 : noise.below(256);
+  written.bytes.resize(input.ConsumeIntegralInRange(damage_at, written.bytes.size() + 64));
+
+  const Chunk chunk = parse_chunk(written.bytes);
+  for (const Segment& segment : chunk.segments)
+    MIXCAST_CHECK(segment.media == written.segments.at(segment.id).media);
+  for (const auto& [bytes, segments] : written.commits)
+    MIXCAST_CHECK(bytes > damage_at || segments <= chunk.segments.size());
+  MIXCAST_CHECK(std::ranges::is_sorted(chunk.segments, {}, &Segment::id));
+  return 0;
+}
