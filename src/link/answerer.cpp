@@ -42,6 +42,12 @@ void Answerer::cancel(int slot) {
   end_if([&](const Answer& answer) { return answer.route.slot == slot; });
 }
 
+void Answerer::make_room(Instant now) {
+  const auto oldest =
+      std::ranges::find_if(answers_, [&](const Answer& answer) { return !table_[answer.route.slot].open; });
+  if (oldest != answers_.end() && now - oldest->sent > 2 * kResendInterval) cancel(oldest->route.slot);
+}
+
 void Answerer::handle_wakeup(Instant now) {
   end_if([&](const Answer& answer) { return now >= answer.sent + kAnswerLifetime; });
 }

@@ -31,6 +31,9 @@ class Answerer {
   // Makes that answer its slot's link.
   void confirm(Route route);
   void cancel(int slot);
+  // Gives up the slot of the oldest answer, if that is overdue. Our owner cannot close what it does not know
+  // of, so callers that never finish could otherwise keep it from dialing.
+  void make_room(Instant now);
 
   void handle_wakeup(Instant now);
   [[nodiscard]] Instant next_wakeup() const;

@@ -7,6 +7,7 @@
 namespace mixcast::linking {
 namespace {
 
+// In all, not at a time: others suggest addresses, and could otherwise keep us dialing for ever.
 constexpr int kMaxAddressesPerPeer = 3;
 
 }  // namespace
@@ -30,12 +31,14 @@ void Dialer::end_if(Predicate is_over) {
 
 void Dialer::dial(Instant now, const Contact& peer) {
   if (table_.is_linked(peer.id) || std::ranges::count(dials_, peer, &Dial::peer) > 0) return;
-  if (std::ranges::count(dials_, peer.id, [](const Dial& dial) { return dial.peer.id; }) >=
-      kMaxAddressesPerPeer)
-    return;
-  const auto route = table_.reserve(peer);
+  const auto sibling = std::ranges::find(dials_, peer.id, [](const Dial& dial) { return dial.peer.id; });
+  const int tried = sibling == dials_.end() ? 0 : sibling->addresses_tried;
+  const auto route = tried < kMaxAddressesPerPeer ? table_.reserve(peer) : std::nullopt;
   if (!route) return;
   dials_.push_back({.peer = peer, .route = *route, .token = next_token()});
+  for (Dial& dial : dials_) {
+    if (dial.peer.id == peer.id) dial.addresses_tried = tried + 1;
+  }
   begin(now, dials_.back(), Step::kKnock);
 }
 

@@ -46,6 +46,7 @@ class Dialer {
     Step step{};
     Instant step_began;
     Instant resend_at;
+    int addresses_tried = 0;  // By all dials to this peer.
     bool punched = false;
     Cookie cookie{};
     Noise::Offer offer;

@@ -22,6 +22,7 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
 
 void Links::dial(Instant now, const Contact& peer) {
   if (peer.id == self() || dialer_.is_dialing(peer.id)) return;
+  if (table_.is_full()) answerer_.make_room(now);
   dialer_.dial(now, peer);
   update_next_wakeup();
 }

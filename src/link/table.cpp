@@ -53,6 +53,8 @@ void Table::close(int index) {
   slot.session = {};
 }
 
+bool Table::is_full() const { return std::ranges::find(slots_, 0u, &Slot::generations) == slots_.end(); }
+
 bool Table::is_reserved(Route route) const {
   return route.slot < slots_.size() && (slots_[route.slot].generations & bit(route.generation)) != 0;
 }

@@ -31,6 +31,7 @@ class Table {
   Slot& open(Route route, const Contact& peer, const Session& session);
   void close(int slot);
 
+  [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_reserved(Route route) const;
   [[nodiscard]] bool is_linked(PeerId peer) const;
   [[nodiscard]] bool has_room_at_site(const Contact& peer) const;

@@ -53,6 +53,20 @@ TEST(Limits, AnUnfinishedHandshakeGivesItsSlotBack) {
   EXPECT_TRUE(net.can_talk(next, callee));
 }
 
+TEST(Limits, UnfinishedHandshakesLeaveRoomForOurOwnDials) {
+  Net net;
+  Host& target = net.add(at("192.0.2.1:7000"));
+  Host& other = net.add(at("192.0.2.2:7000"));
+  net.filter = [&](Packet& packet) {
+    return packet.from != target.address || !packet.is<linking::Welcome>();
+  };
+  for (int n = 1; n <= 40; ++n) net.dial(net.add(at(fmt::format("198.51.100.{}:7000", n))), target);
+  net.run_for(500ms);
+
+  net.connect(target, other);
+  EXPECT_TRUE(net.can_talk(target, other));
+}
+
 TEST(Limits, AClosedSlotIsUsedAgain) {
   Net net;
   Host& callee = net.add(at("192.0.2.1:7000"), {.max_links = 1});

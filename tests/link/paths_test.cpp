@@ -63,6 +63,16 @@ TEST_F(Paths, AForgedPunchNeitherDivertsNorSpoilsADial) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+TEST_F(Paths, ForgedPunchesCannotKeepADialGoing) {
+  net.filter = [](Packet&) { return false; };
+  net.dial(ann, bob);
+  for (std::uint16_t port = 1; port < 10; ++port) {
+    net.run_for(500ms);
+    net.deliver(packet_of({bob.address.ip, port}, ann.address, Punch{bob.links.self()}));
+  }
+  EXPECT_EQ(ann.links.next_wakeup(), kNever);
+}
+
 TEST_F(Paths, ALinkFollowsAPeerThatMovesAfterOneRoundTrip) {
   net.connect(ann, bob);
   ann.address = at("198.51.100.7:1234");
