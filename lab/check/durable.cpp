@@ -24,7 +24,7 @@ void check_archive(const ArchiveListing& archive, std::span<const Publication> o
     const bool missing = found == stored.end();
     if (missing || found->second.size != segment.size || found->second.fingerprint != segment.fingerprint) {
       violations.add(Promise::kDurable,
-                     {.at = archive.listed,
+                     {.at = segment.published,
                       .cause = fmt::format("the archive has {} segment {}", missing ? "lost" : "changed",
                                            segment.segment)});
     }

@@ -1,0 +1,80 @@
+#include "lab/run/disks.h"
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "lab/run/fingerprint.h"
+
+namespace mixcast::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+// There is nothing to copy before the origin has made its folder.
+void copy_folder(const fs::path& from, const fs::path& to) {
+  if (fs::exists(from))
+    fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+}
+
+// An entry gets a fingerprint only if the listing and the exported bytes agree.
+std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const fs::path& data) {
+  const std::string exported = output_of(commands.archive("export", data)).value_or("");
+  std::istringstream listing(output_of(commands.archive("list", data)).value_or(""));
+  Reader stream(as_bytes(exported));
+  std::vector<ArchiveListing::Entry> entries;
+  for (std::string line; std::getline(listing, line);) {
+    const auto entry = nlohmann::json::parse(line, nullptr, false);
+    if (!entry.is_object()) continue;
+    const ByteView bytes = stream.bytes(entry.value("bytes", std::size_t{0}));
+    const bool agree = sha256_of(bytes) == entry.value("sha256", "");
+    entries.push_back(
+        {entry.value("segment", SegmentId{-1}), bytes.size(), agree ? fingerprint_of(bytes) : 0});
+  }
+  return entries;
+}
+
+}  // namespace
+
+Disks::Disks(const Scenario& scenario, fs::path folder) : folder_(std::move(folder)) {
+  runs_.push_back({.listed = Duration::max()});
+  for (const EventSpec& event : scenario.events) {
+    if (event.action == Action::kOriginRestart && event.disk == Disk::kOld) backups_.push_back({event.at});
+  }
+}
+
+void Disks::back_up(Duration now) {
+  for (Backup& backup : backups_) {
+    if (backup.taken || now < backup.restart - kOldDiskAge) continue;
+    backup.taken = now;
+    copy_folder(data(), backup_path(backup.restart));
+  }
+}
+
+void Disks::end_run(Duration at, Disk next) {
+  copy_folder(data(), run_path(runs_.size() - 1));
+  runs_.back().listed = at;
+  runs_.push_back({.started = Duration::max(), .listed = Duration::max()});
+  if (next == Disk::kKept) return;
+  fs::remove_all(data());
+  runs_.back().disk_as_of = Duration::min();
+  if (next == Disk::kEmpty) return;
+  copy_folder(backup_path(at), data());
+  runs_.back().disk_as_of = *std::ranges::find(backups_, at, &Backup::restart)->taken;
+}
+
+std::vector<ArchiveListing> Disks::list(const Commands& commands) const {
+  std::vector<ArchiveListing> listings = runs_;
+  for (std::size_t run = 0; run < listings.size(); ++run) {
+    const fs::path folder = run + 1 < listings.size() ? run_path(run) : data();
+    if (fs::exists(folder)) listings[run].entries = read_archive(commands, folder);
+  }
+  return listings;
+}
+
+fs::path Disks::backup_path(Duration restart) const {
+  return folder_ / fmt::format("old-{}", restart.count());
+}
+
+fs::path Disks::run_path(std::size_t run) const { return folder_ / fmt::format("run-{}", run); }
+
+}  // namespace mixcast::lab

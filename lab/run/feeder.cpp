@@ -1,0 +1,21 @@
+#include "lab/run/feeder.h"
+
+#include <fcntl.h>
+
+namespace mixcast::lab {
+
+std::jthread feed(const SourceStream& source, Descriptor pipe, RunClock clock, Duration from,
+                  Duration until) {
+  fcntl(pipe.get(), F_SETPIPE_SZ, 1 << 20);  // So that any keyframe goes in at once.
+  return std::jthread([&source, pipe = std::move(pipe), clock, from, until] {
+    make_thread_urgent();
+    for (const Frame& frame : source.frames) {
+      if (frame.due < from) continue;
+      clock.sleep_until(frame.due);
+      if (write(pipe.get(), &source.bytes[frame.offset], frame.size) < 0) return;
+    }
+    clock.sleep_until(until);
+  });
+}
+
+}  // namespace mixcast::lab

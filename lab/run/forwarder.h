@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "lab/network/network.h"
+#include "lab/record/traffic.h"
+#include "lab/run/clock.h"
+#include "lab/run/descriptor.h"
+#include "lab/run/ip_packet.h"
+
+namespace mixcast::lab {
+
+// Carries the hosts' packets over the scenario's links, with one thread for each TUN device. A thread keeps
+// both directions of its own hosts' lines, and hands a packet to the receiver's thread while it is in flight.
+class Forwarder final : public RecentTraffic {
+ public:
+  struct Outcome {
+    Traffic traffic;
+    // The forwarder's own error: the most that a packet can have lain unread, and how late it was delivered.
+    Histogram unread{100us, 1s};
+    Histogram late{100us, 1s};
+  };
+
+  Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Descriptor> devices,
+            RunClock clock);
+  ~Forwarder() override { halt(); }
+
+  void apply(const Step& step);
+  [[nodiscard]] Outcome stop();
+
+  [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;
+  [[nodiscard]] std::int64_t recently_from_origin(Duration now, HostId host) const override;
+
+ private:
+  struct Parcel {
+    Duration due;  // At the receiver's downlink, and once past it, at its socket.
+    Flight flight;
+    std::unique_ptr<IpPacket> packet;
+  };
+
+  // The earliest due comes first, and among equals the first added.
+  class Schedule {
+   public:
+    void add(Parcel parcel);
+    std::optional<Parcel> take_due(Duration now);
+
+   private:
+    using Key = std::pair<Duration, std::uint64_t>;
+    std::vector<std::pair<Key, Parcel>> heap_;
+    std::uint64_t added_ = 0;
+  };
+
+  struct Worker {
+    Descriptor device;
+    std::mutex inbox_mutex;
+    std::vector<Parcel> inbox;
+    std::mutex lines_mutex;  // Guards its hosts' state in the network.
+    Schedule in_flight;
+    Schedule in_downlink;
+    Duration seen_empty{};
+    Outcome outcome;
+    std::jthread thread;
+  };
+
+  void work(const std::stop_token& stop, Worker& worker);
+  void read_packets(Worker& worker);
+  void send(Worker& worker, Duration now, std::unique_ptr<IpPacket> packet);
+  void land_flights(Worker& worker);
+  void deliver(Worker& worker);
+  void count_coded(Worker& worker, Duration now, HostId host, HostId other, int ip_bytes);
+  void halt();
+  [[nodiscard]] Worker& worker_of(HostId host) const;
+
+  RunClock clock_;
+  Network network_;
+  HostId first_viewer_;
+  int least_coded_bytes_;
+  std::vector<NeighborCounter> neighbors_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,66 @@
+#include "lab/run/origin_log.h"
+
+#include <nlohmann/json.hpp>
+
+#include "lab/run/fingerprint.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kSearchedPast = 10s;
+
+const Frame& frame_at(const SourceStream& source, std::size_t offset) {
+  return *std::prev(std::ranges::upper_bound(source.frames, offset, {}, &Frame::offset));
+}
+
+void place(Publication& segment, std::size_t offset, const SourceStream& source) {
+  const Frame& first = frame_at(source, offset);
+  segment.born = first.due;
+  segment.filled = frame_at(source, offset + segment.size - 1).due;
+  segment.offset = offset;
+  segment.keyframe = first.keyframe && first.offset == offset;
+  segment.fingerprint = fingerprint_of(ByteView{source.bytes}.subspan(offset, segment.size));
+}
+
+}  // namespace
+
+void OriginLog::add_event(Duration at, std::string_view line) {
+  const auto event = nlohmann::json::parse(line, nullptr, false);
+  if (!event.is_object() || event.value("event", "") != "published") return;
+  lines_.push_back({.at = std::min(at, life_.to),
+                    .segment = event.value("segment", SegmentId{-1}),
+                    .size = event.value("bytes", std::size_t{0}),
+                    .sha256 = event.value("sha256", "")});
+}
+
+void OriginLog::publish_into(Publications& publications, const SourceStream& source) const {
+  std::size_t expected = 0;
+  for (const Line& line : lines_) {
+    const auto offset = locate(line, expected, source);
+    Publication segment{.segment = line.segment,
+                        .born = std::min(line.at, source.frames.back().due),
+                        .filled = line.at,
+                        .published = line.at,
+                        .size = line.size,
+                        .is_input = offset.has_value()};
+    if (offset) place(segment, *offset, source);
+    expected = offset.value_or(expected) + line.size;
+    publications.add(segment);
+  }
+}
+
+std::optional<std::size_t> OriginLog::locate(const Line& line, std::size_t expected,
+                                             const SourceStream& source) const {
+  const auto lies_at = [&](std::size_t offset) {
+    return line.size > 0 && offset + line.size <= source.bytes.size() &&
+           sha256_of(ByteView{source.bytes}.subspan(offset, line.size)) == line.sha256;
+  };
+  if (lies_at(expected)) return expected;
+  const Span searched{std::max(life_.from, line.at - kSearchedPast), line.at};
+  for (const Frame& frame : source.frames) {
+    if (searched.contains(frame.due) && lies_at(frame.offset)) return frame.offset;
+  }
+  return std::nullopt;
+}
+
+}  // namespace mixcast::lab

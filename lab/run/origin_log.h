@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "lab/record/facts.h"
+#include "lab/record/publications.h"
+#include "lab/run/feeder.h"
+
+namespace mixcast::lab {
+
+// What one process of the origin said that it published.
+class OriginLog {
+ public:
+  // It was fed the frames due in `life`, which ends when it was killed, if it was.
+  explicit OriginLog(Span life) : life_(life) {}
+
+  void add_event(Duration at, std::string_view line);
+  // Finds each segment in the source by its SHA-256, which tells when it was born.
+  void publish_into(Publications& publications, const SourceStream& source) const;
+
+ private:
+  struct Line {
+    Duration at;
+    SegmentId segment;
+    std::size_t size;
+    std::string sha256;
+  };
+
+  [[nodiscard]] std::optional<std::size_t> locate(const Line& line, std::size_t expected,
+                                                  const SourceStream& source) const;
+
+  Span life_;
+  std::vector<Line> lines_;
+};
+
+}  // namespace mixcast::lab

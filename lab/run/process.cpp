@@ -1,0 +1,88 @@
+#include "lab/run/process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "base/check.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Runs in the child of vfork(), so it makes only system calls.
+[[noreturn]] void become(char* const* arguments, const std::array<int, 4>& streams, pid_t parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(127);
+  signal(SIGPIPE, SIG_DFL);
+  for (int fd = 0; fd < std::ssize(streams); ++fd) {
+    if (streams[fd] >= 0) dup2(streams[fd], fd);
+  }
+  execvp(arguments[0], arguments);
+  _exit(127);
+}
+
+// fork() would stall the forwarder while it copies our page tables.
+[[gnu::noinline]] pid_t start_child(char* const* arguments, const std::array<int, 4>& streams) {
+  const pid_t parent = getpid();
+  const pid_t child = vfork();
+  if (child == 0) become(arguments, streams, parent);
+  return child;
+}
+
+std::string read_all(const Descriptor& from) {
+  std::string all;
+  std::array<char, 1 << 16> chunk;
+  for (ssize_t size; (size = read(from.get(), chunk.data(), chunk.size())) > 0;)
+    all.append(chunk.data(), size);
+  return all;
+}
+
+}  // namespace
+
+Pipe make_pipe() {
+  int ends[2];
+  MIXCAST_CHECK(pipe2(ends, O_CLOEXEC) == 0);
+  return {Descriptor{ends[0]}, Descriptor{ends[1]}};
+}
+
+Result<pid_t> spawn(const Command& command, const Streams& streams) {
+  std::vector<char*> arguments;
+  for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  const pid_t child = start_child(arguments.data(), {streams.input.get(), streams.output.get(),
+                                                     streams.errors.get(), streams.events.get()});
+  if (child < 0) return fail("cannot start {}: {}", command[0], std::strerror(errno));
+  return child;
+}
+
+Result<std::string> output_of(const Command& command) {
+  Pipe pipe = make_pipe();
+  const auto child = spawn(command, {.output = std::move(pipe.write)});
+  if (!child) return tl::unexpected{child.error()};
+  std::string output = read_all(pipe.read);
+  int status = 0;
+  waitpid(*child, &status, 0);
+  if (status != 0) return fail("`{}` failed", fmt::join(command, " "));
+  return output;
+}
+
+// Peak memory comes from /proc, because ru_maxrss is inherited across exec.
+ProcessLoad load_of(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  double peak_kib = 0;
+  for (std::string word; status >> word && word != "VmHWM:";) continue;
+  status >> peak_kib;
+
+  std::ifstream schedule(fmt::format("/proc/{}/schedstat", pid));
+  std::int64_t ran_ns = 0, waited_ns = 0, turns = 0;
+  schedule >> ran_ns >> waited_ns >> turns;
+  return {.peak_rss_mb = peak_kib / 1024, .waited = Duration{waited_ns / 1000}, .turns = turns};
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "lab/run/descriptor.h"
+
+namespace mixcast::lab {
+
+using Command = std::vector<std::string>;
+
+struct Pipe {
+  Descriptor read;
+  Descriptor write;
+};
+Pipe make_pipe();
+
+// What a child gets as its descriptors 0 to 3. It shares ours where one is left empty.
+struct Streams {
+  Descriptor input;
+  Descriptor output;
+  Descriptor errors;
+  Descriptor events;
+};
+inline constexpr const char* kEventsPath = "/dev/fd/3";
+
+// The kernel kills the child when the calling thread ends, however that comes about.
+Result<pid_t> spawn(const Command& command, const Streams& streams);
+
+// Runs a command to its end, and returns its output if it succeeds.
+Result<std::string> output_of(const Command& command);
+
+// What the kernel says about a live process.
+struct ProcessLoad {
+  double peak_rss_mb = 0;
+  Duration waited{};       // For a core,
+  std::int64_t turns = 0;  // before this many turns on one.
+};
+ProcessLoad load_of(pid_t pid);
+
+}  // namespace mixcast::lab

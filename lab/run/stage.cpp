@@ -1,0 +1,150 @@
+#include "lab/run/stage.h"
+
+#include <csignal>
+
+#include "lab/scenario/facts_of.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr int kViewersPerReader = 250;
+constexpr int kMaxComplaints = 5;
+constexpr Duration kEndGrace = 4s;
+
+std::optional<Change> change_of(Step::Kind kind) {
+  switch (kind) {
+    case Step::kStart:
+      return std::nullopt;
+    case Step::kStop:
+    case Step::kKill:
+      return Change::kStopped;
+    case Step::kPause:
+      return Change::kPaused;
+    case Step::kCut:
+    case Step::kPartition:
+      return Change::kCutOff;
+    case Step::kThrottle:
+      return Change::kThrottled;
+    default:
+      return Change::kRecovered;
+  }
+}
+
+}  // namespace
+
+Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const SourceStream& source,
+             const Commands& commands, const std::filesystem::path& work, const std::filesystem::path& logs,
+             RunClock clock, Record& record)
+    : hosts_(hosts),
+      source_(source),
+      commands_(commands),
+      clock_(clock),
+      record_(record),
+      disks_(scenario, work),
+      hindered_(hosts.size()),
+      processes_(hosts, logs, clock) {
+  const int pairs = 1 + scenario.audience.viewers / kViewersPerReader;
+  for (int i = 0; i < 2 * pairs; ++i) readers_.emplace_back(clock);
+}
+
+Result<> Stage::perform(const Step& step) {
+  if (const auto change = change_of(step.kind)) note(step.host, *change);
+  if (step.kind == Step::kStop) processes_.signal(step.host, SIGTERM);
+  if (step.kind == Step::kPause) processes_.signal(step.host, SIGSTOP);
+  if (step.kind == Step::kResume) processes_.signal(step.host, SIGCONT);
+  if (step.kind == Step::kKill) processes_.kill_and_wait(step.host);
+  if (step.kind == Step::kKill && step.host == kOriginHost) disks_.end_run(step.at, step.disk);
+  if (step.kind != Step::kStart) return {};
+
+  const Role role = hosts_[step.host].role;
+  if (role == Role::kTracker) return processes_.start(step.host, commands_.tracker(step.host), {});
+  return role == Role::kOrigin ? start_origin(step.at) : start_viewer(step.host);
+}
+
+Result<> Stage::start_origin(Duration at) {
+  const auto& outages = record_.facts.origin_outages;
+  const Duration killed =
+      origin_logs_.size() < outages.size() ? outages[origin_logs_.size()].from : Duration::max();
+  OriginLog& log = origin_logs_.emplace_back(Span{at, killed});
+  Pipe input = make_pipe();
+  Pipe events = make_pipe();
+  reader_for(kOriginHost, false)
+      .watch(std::move(events.read), by_line(std::bind_front(&OriginLog::add_event, &log)));
+  feeders_.push_back(feed(source_, std::move(input.write), clock_, at, record_.facts.duration));
+  disks_.begin_run(at);
+  return processes_.start(kOriginHost, commands_.origin(hosts_[kOriginHost], disks_.data()),
+                          {.input = std::move(input.read), .events = std::move(events.write)});
+}
+
+Result<> Stage::start_viewer(HostId host) {
+  ViewerLog& log = viewer_logs_.try_emplace(host, clock_.now()).first->second;
+  Pipe output = make_pipe();
+  Pipe events = make_pipe();
+  reader_for(host, true).watch(std::move(output.read), std::bind_front(&ViewerLog::add_output, &log));
+  reader_for(host, false)
+      .watch(std::move(events.read), by_line(std::bind_front(&ViewerLog::add_event, &log)));
+  return processes_.start(host, commands_.viewer(host),
+                          {.output = std::move(output.write), .events = std::move(events.write)});
+}
+
+Result<> Stage::tend(Timeline& timeline) {
+  disks_.back_up(clock_.now());
+  processes_.sample_some();
+  while (const auto exit = processes_.poll_exit()) {
+    const bool early = exit->by_itself && clock_.now() < record_.facts.duration;
+    const std::string trouble = early && exit->trouble.empty() ? "exited before the end" : exit->trouble;
+    if (clock_.now() < 0s) return fail("host {} {} at its start: see its log", exit->host, trouble);
+    if (!trouble.empty()) complain(exit->host, trouble);
+    if (!early || hosts_[exit->host].role != Role::kViewer) continue;
+    note(exit->host, Change::kExited);
+    timeline.note_exit(exit->host);
+  }
+  return {};
+}
+
+void Stage::close(Timeline& timeline) {
+  await_end(timeline);
+  for (HostId host = 0; host < std::ssize(hosts_); ++host) {
+    if (processes_.runs(host) && hosts_[host].role != Role::kTracker) complain(host, "outlived the event");
+    processes_.kill_and_wait(host);
+  }
+  for (PipeReader& reader : readers_) reader.stop();
+  if (complaints_ > kMaxComplaints)
+    record_.warnings.push_back(fmt::format("and {} more", complaints_ - kMaxComplaints));
+
+  for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
+  for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]));
+  record_.archives = disks_.list(commands_);
+  record_.usage = processes_.viewer_usage();
+}
+
+// Those who are paused or cut off cannot learn of the end.
+void Stage::await_end(Timeline& timeline) {
+  for (HostId host = 0; host < std::ssize(hosts_); ++host) {
+    if (hindered_[host]) processes_.kill_and_wait(host);
+  }
+  const Duration deadline = record_.facts.duration + record_.facts.delay + kEndGrace;
+  while ((processes_.viewers_running() > 0 || processes_.runs(kOriginHost)) && clock_.now() < deadline) {
+    std::ignore = tend(timeline);
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+void Stage::note(HostId host, Change change) {
+  if (hosts_[host].role != Role::kViewer) return;
+  hindered_[host] = change == Change::kPaused || change == Change::kCutOff;
+  viewer_logs_.at(host).add_change(clock_.now(), change);
+}
+
+void Stage::complain(HostId host, std::string_view trouble) {
+  if (++complaints_ > kMaxComplaints) return;
+  const std::string who = host == kOriginHost ? "the origin" : fmt::format("host {}", host);
+  record_.warnings.push_back(fmt::format("{} {} at {:.2f} s", who, trouble, to_seconds(clock_.now())));
+}
+
+// All viewers play at the same instant. Threads of their own keep that burst from delaying events.
+PipeReader& Stage::reader_for(HostId host, bool output) {
+  return readers_[2 * (host % (readers_.size() / 2)) + (output ? 1 : 0)];
+}
+
+}  // namespace mixcast::lab
