@@ -9,3 +9,10 @@ target_link_libraries(mixcast-lab PRIVATE mixcast_lab)
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/mesh/viewer.cpp)
   set_target_properties(mixcast-lab PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/page.html)
+file(READ report/page.html page)
+file(CONFIGURE OUTPUT page_template.cpp @ONLY CONTENT [[#include <string_view>
+namespace mixcast::lab { extern const std::string_view kPageTemplate = R"page(@page@)page"; }
+]])
+target_sources(mixcast_lab PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/page_template.cpp)

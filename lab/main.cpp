@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/report/conclude.h"
+#include "lab/run/run.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
 #include "lab/sweep/sweep.h"
@@ -80,6 +81,7 @@ Result<int> run(int argc, char** argv) {
   Arguments arguments;
   SimOptions sim_options;
   SweepOptions sweep_options{.jobs = available_cores()};
+  const CLI::App& processes = add_mode(app, "run", "Real processes on shaped links", arguments);
   add_sim(app, arguments, sim_options);
   const CLI::App& sweep = add_sweep(app, sweep_options);
   try {
@@ -92,6 +94,7 @@ Result<int> run(int argc, char** argv) {
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
   const auto scenario = prepare(arguments);
   if (!scenario) return fail("{}", scenario.error());
+  if (processes.parsed()) return run_processes(*scenario, arguments.options);
   return run_simulation(*scenario, arguments.options, sim_options);
 }
 

@@ -34,6 +34,7 @@ int conclude(const Record& record, const std::filesystem::path& out) {
   std::error_code reported_by_write;
   std::filesystem::create_directories(out, reported_by_write);
   if (!write_file(out / "report.json", one_key_a_line(report))) return kCouldNotRun;
+  if (!write_file(out / "report.html", make_page(report))) return kCouldNotRun;
   return tally.violations.none() ? kPromisesHeld : kPromiseBroken;
 }
 

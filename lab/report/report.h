@@ -18,4 +18,7 @@ Json make_report(const Record& record, const Tally& tally);
 // A few lines for the terminal.
 std::string make_verdict(const Json& report);
 
+// report.html, which needs no other file.
+std::string make_page(const Json& report);
+
 }  // namespace mixcast::lab

@@ -9,10 +9,29 @@ namespace {
 
 std::string endpoint(std::uint32_t ip) { return Address::v4(ip, kListenPort).to_string(); }
 
+// Processes of one machine share its wall clock, so libfaketime bends what this one reads.
+Command with_clock_skew(Duration skew, Command command) {
+  if (skew == 0s) return command;
+  command.insert(command.begin(), {"env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
+                                   fmt::format("FAKETIME={:+f}", to_seconds(skew)),
+                                   "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"});
+  return command;
+}
+
+bool can_skew_clocks() {
+  const auto seconds = output_of(with_clock_skew(24h, {"date", "+%s"}));
+  return seconds && std::stoll(*seconds) > std::time(nullptr);
+}
+
+bool has_skew(const ViewerClass& kind) { return kind.clock_skew.low != 0s || kind.clock_skew.high != 0s; }
+
 }  // namespace
 
 Result<Commands> Commands::make(const Scenario& scenario, const Options& options,
                                 const std::filesystem::path& folder) {
+  if (std::ranges::any_of(scenario.audience.classes, has_skew) && !can_skew_clocks()) {
+    return fail("clock_skew_s needs the package libfaketime");
+  }
   Commands commands;
   commands.program_ = std::filesystem::read_symlink("/proc/self/exe").replace_filename("mixcast");
   commands.key_ = folder / "event.key";
@@ -35,9 +54,10 @@ Command Commands::tracker(HostId id) const {
   return {program_, "tracker", "--channel", channel_, "--listen", endpoint(private_ip(id))};
 }
 
-Command Commands::viewer(HostId id) const {
-  return with_trackers({program_, "view", "--channel", channel_, "--listen", endpoint(private_ip(id)),
-                        "--output", "-", "--events", kEventsPath});
+Command Commands::viewer(HostId id, const Host& host) const {
+  return with_clock_skew(host.clock_skew,
+                         with_trackers({program_, "view", "--channel", channel_, "--listen",
+                                        endpoint(private_ip(id)), "--output", "-", "--events", kEventsPath}));
 }
 
 Command Commands::archive(const std::string& verb, const std::filesystem::path& data) const {

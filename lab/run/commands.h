@@ -17,7 +17,7 @@ class Commands {
 
   [[nodiscard]] Command origin(const Host& host, const std::filesystem::path& data) const;
   [[nodiscard]] Command tracker(HostId id) const;
-  [[nodiscard]] Command viewer(HostId id) const;
+  [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;
 
  private:

@@ -4,8 +4,7 @@
 
 namespace mixcast::lab {
 
-std::jthread feed(const SourceStream& source, Descriptor pipe, RunClock clock, Duration from,
-                  Duration until) {
+std::jthread feed(const SourceStream& source, Fd pipe, RunClock clock, Duration from, Duration until) {
   fcntl(pipe.get(), F_SETPIPE_SZ, 1 << 20);  // So that any keyframe goes in at once.
   return std::jthread([&source, pipe = std::move(pipe), clock, from, until] {
     make_thread_urgent();

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "host/system.h"
 #include "lab/run/clock.h"
-#include "lab/run/descriptor.h"
 #include "lab/source/frames.h"
 
 namespace mixcast::lab {
@@ -16,6 +16,6 @@ struct SourceStream {
 
 // A thread that writes each frame due from `from` on into `pipe`, at its time, until the origin dies.
 // At `until` it closes the pipe, which ends the event.
-std::jthread feed(const SourceStream& source, Descriptor pipe, RunClock clock, Duration from, Duration until);
+std::jthread feed(const SourceStream& source, Fd pipe, RunClock clock, Duration from, Duration until);
 
 }  // namespace mixcast::lab

@@ -32,15 +32,14 @@ std::optional<Forwarder::Parcel> Forwarder::Schedule::take_due(Duration now) {
   return parcel;
 }
 
-Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts,
-                     std::vector<Descriptor> devices, RunClock clock)
+Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
+                     RunClock clock)
     : clock_(clock),
       network_(scenario, hosts),
       first_viewer_(first_viewer(scenario)),
       least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate)),
       neighbors_(hosts.size()) {
-  for (Descriptor& device : devices)
-    workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);
+  for (Fd& device : devices) workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);
   for (const auto& worker : workers_) {
     worker->thread = std::jthread([this, &own = *worker](const std::stop_token& stop) { work(stop, own); });
   }

@@ -4,10 +4,10 @@
 #include <mutex>
 #include <thread>
 
+#include "host/system.h"
 #include "lab/network/network.h"
 #include "lab/record/traffic.h"
 #include "lab/run/clock.h"
-#include "lab/run/descriptor.h"
 #include "lab/run/ip_packet.h"
 
 namespace mixcast::lab {
@@ -23,7 +23,7 @@ class Forwarder final : public RecentTraffic {
     Histogram late{100us, 1s};
   };
 
-  Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Descriptor> devices,
+  Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
             RunClock clock);
   ~Forwarder() override { halt(); }
 
@@ -53,7 +53,7 @@ class Forwarder final : public RecentTraffic {
   };
 
   struct Worker {
-    Descriptor device;
+    Fd device;
     std::mutex inbox_mutex;
     std::vector<Parcel> inbox;
     std::mutex lines_mutex;  // Guards its hosts' state in the network.

@@ -33,12 +33,12 @@ bool become_root_in_namespace() {
          write_setting("/proc/self/uid_map", user) && write_setting("/proc/self/gid_map", group);
 }
 
-Descriptor open_device(int index) {
-  Descriptor device{open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
+Fd open_device(int index) {
+  Fd device{open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)};
   ifreq request{};
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   fmt::format_to(request.ifr_name, "tun{}", index);
-  return device && ioctl(device.get(), TUNSETIFF, &request) == 0 ? std::move(device) : Descriptor{};
+  return device && ioctl(device.get(), TUNSETIFF, &request) == 0 ? std::move(device) : Fd{};
 }
 
 // The rule for local addresses moves last, or a packet to 10.1.x.y would bypass the forwarder.
@@ -57,12 +57,12 @@ std::string routing_script(int devices) {
 
 }  // namespace
 
-Result<std::vector<Descriptor>> enter_namespace(int devices) {
+Result<std::vector<Fd>> enter_namespace(int devices) {
   if (unshare(CLONE_NEWNET) != 0 && !become_root_in_namespace()) return refusal("unshare");
   for (const char* scope : {"all", "default"}) {
     write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", scope), "0");
   }
-  std::vector<Descriptor> opened;
+  std::vector<Fd> opened;
   for (int device = 0; device < devices; ++device) {
     if (!opened.emplace_back(open_device(device))) return refusal("/dev/net/tun");
   }

@@ -3,13 +3,13 @@
 #include <vector>
 
 #include "base/result.h"
-#include "lab/run/descriptor.h"
+#include "host/system.h"
 
 namespace mixcast::lab {
 
 // Moves this process, which must have no other thread yet, into a network namespace of its own. There, all
 // that a host of block b sends comes out of the non-blocking TUN device `b % devices`.
-Result<std::vector<Descriptor>> enter_namespace(int devices);
+Result<std::vector<Fd>> enter_namespace(int devices);
 
 // Packets that those devices dropped because nobody read them in time.
 std::int64_t device_drops();

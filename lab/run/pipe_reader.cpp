@@ -14,7 +14,7 @@ PipeReader::PipeReader(RunClock clock)
       poller_(epoll_create1(EPOLL_CLOEXEC)),
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
-void PipeReader::watch(Descriptor pipe, Sink sink) {
+void PipeReader::watch(Fd pipe, Sink sink) {
   Source& source = sources_.emplace_back(Source{std::move(pipe), std::move(sink)});
   epoll_event interest{.events = EPOLLIN, .data{.ptr = &source}};
   MIXCAST_CHECK(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, source.pipe.get(), &interest) == 0);

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <thread>
 
+#include "host/system.h"
 #include "lab/run/clock.h"
-#include "lab/run/descriptor.h"
 
 namespace mixcast::lab {
 
@@ -18,13 +18,13 @@ class PipeReader {
   explicit PipeReader(RunClock clock);
 
   // `sink` is called on the reader's thread, until the pipe ends.
-  void watch(Descriptor pipe, Sink sink);
+  void watch(Fd pipe, Sink sink);
   // Reads what the pipes still hold, and stops.
   void stop() { thread_ = {}; }
 
  private:
   struct Source {
-    Descriptor pipe;
+    Fd pipe;
     Sink sink;
   };
 
@@ -32,7 +32,7 @@ class PipeReader {
   void read_from(Source& source);
 
   RunClock clock_;
-  Descriptor poller_;
+  Fd poller_;
   std::list<Source> sources_;  // The thread reaches them only through the poller.
   std::jthread thread_;
 };

@@ -35,7 +35,7 @@ namespace {
   return child;
 }
 
-std::string read_all(const Descriptor& from) {
+std::string read_all(const Fd& from) {
   std::string all;
   std::array<char, 1 << 16> chunk;
   for (ssize_t size; (size = read(from.get(), chunk.data(), chunk.size())) > 0;)
@@ -48,7 +48,7 @@ std::string read_all(const Descriptor& from) {
 Pipe make_pipe() {
   int ends[2];
   MIXCAST_CHECK(pipe2(ends, O_CLOEXEC) == 0);
-  return {Descriptor{ends[0]}, Descriptor{ends[1]}};
+  return {Fd{ends[0]}, Fd{ends[1]}};
 }
 
 Result<pid_t> spawn(const Command& command, const Streams& streams) {

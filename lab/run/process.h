@@ -7,24 +7,24 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "lab/run/descriptor.h"
+#include "host/system.h"
 
 namespace mixcast::lab {
 
 using Command = std::vector<std::string>;
 
 struct Pipe {
-  Descriptor read;
-  Descriptor write;
+  Fd read;
+  Fd write;
 };
 Pipe make_pipe();
 
 // What a child gets as its descriptors 0 to 3. It shares ours where one is left empty.
 struct Streams {
-  Descriptor input;
-  Descriptor output;
-  Descriptor errors;
-  Descriptor events;
+  Fd input;
+  Fd output;
+  Fd errors;
+  Fd events;
 };
 inline constexpr const char* kEventsPath = "/dev/fd/3";
 

@@ -30,7 +30,7 @@ Processes::~Processes() {
 }
 
 Result<> Processes::start(HostId host, const Command& command, Streams streams) {
-  streams.errors = Descriptor{open(log_of(host).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+  streams.errors = Fd{open(log_of(host).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
   const Duration now = clock_.now();
   return spawn(command, streams).map([&](pid_t pid) { processes_[host] = {.pid = pid, .started = now}; });
 }

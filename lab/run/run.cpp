@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "lab/report/conclude.h"
 #include "lab/report/progress.h"
 #include "lab/run/addresses.h"
 #include "lab/run/forwarder.h"
@@ -111,14 +112,14 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
 
 }  // namespace
 
-Result<std::unique_ptr<Record>> run_processes(const Scenario& scenario, const Options& options) {
+Result<int> run_processes(const Scenario& scenario, const Options& options) {
   std::signal(SIGPIPE, SIG_IGN);  // A feeder learns from its write that the origin has died.
-  auto record = std::make_unique<Record>(facts_of(scenario, options, Mode::kProcesses), 1);
+  Record record(facts_of(scenario, options, Mode::kProcesses), 1);
   const fs::path work = options.out / "origin-disks";
-  const Result<> ran = run_in(work, scenario, options, *record);
+  const Result<> ran = run_in(work, scenario, options, record);
   std::error_code ignored;
   fs::remove_all(work, ignored);
-  return ran.map([&] { return std::move(record); });
+  return ran.map([&] { return conclude(record, options.out); });
 }
 
 }  // namespace mixcast::lab

@@ -83,7 +83,7 @@ Result<> Stage::start_viewer(HostId host) {
   reader_for(host, true).watch(std::move(output.read), std::bind_front(&ViewerLog::add_output, &log));
   reader_for(host, false)
       .watch(std::move(events.read), by_line(std::bind_front(&ViewerLog::add_event, &log)));
-  return processes_.start(host, commands_.viewer(host),
+  return processes_.start(host, commands_.viewer(host, hosts_[host]),
                           {.output = std::move(output.write), .events = std::move(events.write)});
 }
 

@@ -1,0 +1,328 @@
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "lab/check/viewer_judge.h"
+#include "lab/report/report.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr SegmentId kLastSegment = 599;
+
+// One minute of ten segments a second, numbered from 0, and one viewer who does all right until a test
+// changes its story.
+class Story {
+ public:
+  Story() {
+    for (SegmentId id = 0; id <= kLastSegment; ++id) {
+      published.push_back({.segment = id,
+                           .born = born(id),
+                           .filled = born(id),
+                           .published = born(id) + 5ms,
+                           .offset = 188 * static_cast<std::size_t>(id),
+                           .size = 188,
+                           .keyframe = id % 10 == 0,
+                           .fingerprint = output(id).fingerprint});
+      add(born(id) + 300ms, Decoded{id});
+      add(born(id) + facts.delay, output(id));
+    }
+  }
+
+  static Duration born(SegmentId id) { return id * 100ms; }
+  static Output output(SegmentId id) { return {id, 188, static_cast<Fingerprint>(id + 1000)}; }
+
+  void add(Duration at, const Observation& observation) { seen.emplace(at, observation); }
+  void omit(SegmentId from, SegmentId to) {
+    const auto among = [=](const auto* event) {
+      return event && from <= event->segment && event->segment <= to;
+    };
+    std::erase_if(seen, [&](const auto& entry) {
+      return among(std::get_if<Output>(&entry.second)) || among(std::get_if<Decoded>(&entry.second));
+    });
+  }
+  void skip(SegmentId from, SegmentId to) {
+    omit(from, to);
+    for (SegmentId id = from; id <= to; ++id) add(born(id) + facts.delay, Skipped{id, id});
+  }
+  void play_at_age(SegmentId from, SegmentId to, Duration age) {
+    omit(from, to);
+    for (SegmentId id = from; id <= to; ++id) add(born(id) + age, output(id));
+  }
+  // The viewer says nothing meanwhile, and then skips what it has missed.
+  void pause(Span span) {
+    const Skipped missed{(span.from - facts.delay) / 100ms, span.to / 100ms};
+    omit(missed.from, missed.to);
+    add(span.from, Change::kPaused);
+    add(span.to, Change::kRecovered);
+    add(span.to + 1ms, missed);
+  }
+
+  [[nodiscard]] Json report() const {
+    Record record(facts, 1);
+    for (const Publication& segment : published) record.publications.add(segment);
+    record.archives = archives;
+    ViewerJudge judge(record, viewer, 0s);
+    for (const auto& [at, observation] : seen) judge.observe(record.tallies[0], at, observation);
+    judge.finish(record.tallies[0], facts.duration);
+    return make_report(record, sum_up(record));
+  }
+  // The names of the broken promises.
+  [[nodiscard]] std::string broken() const {
+    std::string names;
+    const Json counts = report()["violations"];
+    for (const auto& [name, count] : counts.items()) {
+      if (count != 0) names += (names.empty() ? "" : " ") + name;
+    }
+    return names;
+  }
+  [[nodiscard]] ArchiveListing archive(Span run, SegmentId from, SegmentId to) const {
+    ArchiveListing listing{.started = run.from, .listed = run.to};
+    for (SegmentId id = from; id <= to; ++id) listing.entries.push_back({id, 188, output(id).fingerprint});
+    return listing;
+  }
+
+  RunFacts facts{.mode = Mode::kProcesses, .viewers = 1, .duration = 60s, .delay = 1s};
+  ViewerFacts viewer;
+  std::vector<Publication> published;
+  std::multimap<Duration, Observation> seen;
+  std::vector<ArchiveListing> archives;
+};
+
+struct Checker : testing::Test, Story {};
+using Exact = Checker;
+using Order = Checker;
+using Smooth = Checker;
+using Stall = Checker;
+using Durable = Checker;
+using Figures = Checker;
+
+TEST_F(Figures, OfAFlawlessRun) {
+  const Json figures = report();
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(figures["due"], 541);  // Born from 0 to 54 s.
+  EXPECT_EQ(figures["decode_p99_ms"], 300);
+  EXPECT_EQ(figures["safe_delay_ms"], 300);
+  EXPECT_EQ(figures["on_time"], 1);
+  EXPECT_EQ(figures["play_age_max_ms"], 1000);
+  EXPECT_EQ(figures["start_p99_ms"], 1000);
+  EXPECT_EQ(figures["slowest_parts_ms"]["disk"], 5);
+  EXPECT_THAT(make_verdict(figures), testing::EndsWith("Every promise held.\n"));
+  EXPECT_THAT(make_page(figures), testing::HasSubstr(R"("decode_p99_ms":300)"));
+}
+
+TEST_F(Figures, CountWhatWasNeverDecodedAsSixSeconds) {
+  skip(100, 104);
+  EXPECT_EQ(report()["decode_p99_ms"], 300);
+  skip(105, 105);
+  EXPECT_EQ(report()["decode_p99_ms"], 6000);
+  EXPECT_EQ(report()["safe_delay_ms"], 6000);
+}
+
+TEST_F(Figures, LeaveOutTheStartOfAViewerHitEarly) {
+  pause({3s, 5s});
+  EXPECT_EQ(report()["start_p99_ms"], 0);
+}
+
+TEST_F(Figures, DoNotCountIfJoinersHadToRetry) {
+  add(100ms, Retry{500ms});
+  EXPECT_EQ(report()["retry_later_share"], 1);
+  EXPECT_EQ(report()["figures_count"], false);
+}
+
+TEST(Neighbors, AreCountedOverAnyOneSecond) {
+  Traffic traffic;
+  NeighborCounter viewer;
+  for (int host = 0; host < 30; ++host) traffic.coded(viewer, host * 100ms, host);
+  EXPECT_EQ(traffic.neighbors_max, 10);
+}
+
+TEST_F(Exact, CatchesWrongBytes) {
+  omit(50, 50);
+  add(6s, Output{50, 188, 1});
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesASegmentThatWasNeverPublished) {
+  add(61s, output(9999));
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesASkipThatIsNotReportedBeforeTheNextPlay) {
+  omit(50, 50);
+  add(6150ms, Skipped{50, 50});
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesAStartWithoutAKeyframe) {
+  omit(0, 2);
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesAnOriginThatChangesItsInput) {
+  published[70].is_input = false;
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesAnOriginThatLeavesInputOut) {
+  published.erase(published.begin() + 70);
+  omit(70, 70);
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, CatchesAnOriginThatFallsSilent) {
+  published.resize(570);
+  omit(570, kLastSegment);
+  EXPECT_EQ(broken(), "exact");
+}
+
+TEST_F(Exact, OwesNothingToAHostileViewer) {
+  viewer.honest = false;
+  omit(50, 400);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Order, CatchesARepeat) {
+  add(6050ms, output(50));
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Order, CatchesOldVideo) {
+  play_at_age(kLastSegment, kLastSegment, 6s);
+  EXPECT_EQ(broken(), "");
+  play_at_age(kLastSegment, kLastSegment, 6001ms);
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Order, ExcusesOnlyTheOneWriteThatAPauseInterrupts) {
+  pause({10s, 20s});
+  add(20s, output(90));
+  EXPECT_EQ(broken(), "");
+  add(20s, output(91));
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Order, DoesNotExcuseAWriteBegunAfterThePause) {
+  pause({10s, 20s});
+  add(20001ms, output(110));
+  EXPECT_EQ(broken(), "order");
+}
+
+TEST_F(Smooth, AllowsOnePercent) {
+  skip(100, 104);
+  EXPECT_EQ(broken(), "");
+  skip(105, 105);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, CatchesLatePlay) {
+  play_at_age(300, kLastSegment, 1250ms);
+  EXPECT_EQ(broken(), "");
+  play_at_age(300, kLastSegment, 1251ms);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, JudgesAStretchOfThirtySecondsButNoShorter) {
+  skip(100, 120);
+  Story shorter = *this;
+  shorter.add(30999ms, Change::kStopped);
+  EXPECT_EQ(shorter.broken(), "");
+  add(31s, Change::kStopped);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, OwesAllThatIsBornAfterAFault) {
+  pause({10s, 20s});
+  EXPECT_EQ(broken(), "");
+  skip(201, 204);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, DoesNotEndAStretchAtAThrottle) {
+  add(20s, Change::kThrottled);
+  add(40s, Change::kRecovered);
+  skip(300, 310);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, CatchesAViewerThatDoesNotStartWhileATrackerIsUp) {
+  skip(0, 149);
+  facts.tracker_outages = {{{5s, 8s}}, {{9s, 12s}}};
+  EXPECT_EQ(broken(), "smooth");
+  facts.tracker_outages = {{{5s, 10s}}, {{9s, 12s}}};
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Smooth, CatchesAViewerThatExits) {
+  add(5s, Change::kExited);
+  EXPECT_EQ(broken(), "smooth");
+}
+
+TEST_F(Smooth, ExcusesTwoSecondsAroundAnOutage) {
+  facts.origin_outages = {{20s, 21s}};
+  skip(180, 234);
+  EXPECT_EQ(report()["missed"], 4);
+}
+
+TEST_F(Smooth, ExcusesWhatIsBornOrDueInOverloadAndItsAftermath) {
+  facts.overload = Span{20s, 25s};
+  skip(189, 401);
+  EXPECT_EQ(report()["missed"], 2);
+}
+
+TEST_F(Stall, CatchesSilenceFromTheStart) {
+  omit(0, 29);
+  EXPECT_EQ(broken(), "");
+  omit(0, 39);
+  EXPECT_EQ(broken(), "stall");
+}
+
+TEST_F(Stall, CatchesSilenceUpToTheEnd) {
+  omit(545, kLastSegment);
+  EXPECT_EQ(broken(), "stall");
+}
+
+TEST_F(Stall, AddsTheTimeOfARetry) {
+  omit(0, 79);
+  Story hasty = *this;
+  hasty.add(1s, Retry{3999ms});
+  EXPECT_EQ(hasty.broken(), "stall");
+  add(1s, Retry{4s});
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Stall, CatchesARetryPutOffTooLong) {
+  add(100ms, Retry{5001ms});
+  EXPECT_EQ(broken(), "stall");
+}
+
+TEST_F(Stall, KeepsCountingThroughACut) {
+  omit(90, 200);
+  add(10s, Change::kCutOff);
+  add(20s, Change::kRecovered);
+  add(20s, Skipped{90, 200});
+  EXPECT_EQ(broken(), "stall");
+}
+
+TEST_F(Durable, CatchesANumberUsedTwice) {
+  omit(kLastSegment - 1, kLastSegment);
+  published.back().segment = kLastSegment - 1;
+  EXPECT_EQ(broken(), "durable");
+}
+
+TEST_F(Durable, CatchesAChangedSegment) {
+  archives = {archive({0s, 60s}, 0, kLastSegment)};
+  EXPECT_EQ(broken(), "");
+  archives[0].entries[7].fingerprint = 0;
+  EXPECT_EQ(broken(), "durable");
+}
+
+TEST_F(Durable, ExcusesWhatAnEmptyDiskLostButNotAKeptOne) {
+  archives = {archive({0s, 30s}, 0, 299), archive({30s, 60s}, 300, kLastSegment)};
+  EXPECT_EQ(broken(), "durable");
+  archives[1].disk_as_of = Duration::min();
+  EXPECT_EQ(broken(), "");
+}
+
+}  // namespace
+}  // namespace mixcast::lab

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "lab/report/report.h"
+#include "lab/run/process.h"
+
+namespace mixcast::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ProcessMode : public testing::Test {
+ protected:
+  void SetUp() override {
+    fs::create_directories(folder_);
+    const bool allowed = access("/dev/net/tun", R_OK | W_OK) == 0 &&
+                         (output_of({"unshare", "-n", "true"}) || output_of({"unshare", "-Urn", "true"}));
+    const char* ci = std::getenv("CI");
+    if (!allowed && !(ci && ci == std::string{"true"}))
+      GTEST_SKIP() << "needs /dev/net/tun and a network namespace";
+  }
+  void TearDown() override { fs::remove_all(folder_); }
+
+  pid_t start(const std::string& scenario) {
+    std::ofstream(folder_ / "test.toml") << scenario;
+    return spawn({MIXCAST_BIN_DIR "/mixcast-lab", "run", folder_ / "test.toml", "--out", folder_}, {})
+        .value();
+  }
+  Json run(const std::string& scenario) {
+    int status = 0;
+    waitpid(start(scenario), &status, 0);
+    EXPECT_EQ(status, 0);
+    return Json::parse(std::ifstream(folder_ / "report.json"));
+  }
+
+  const fs::path folder_ = fs::temp_directory_path() / fmt::format("mixcast-lab-test-{}", getpid());
+};
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> children;
+  for (const auto& entry : fs::directory_iterator("/proc")) {
+    std::ifstream stat(entry.path() / "stat");
+    pid_t pid = 0, its_parent = 0;
+    std::string name, state;
+    if (stat >> pid >> name >> state >> its_parent && its_parent == parent) children.push_back(pid);
+  }
+  return children;
+}
+
+TEST_F(ProcessMode, ASmallMeshKeepsEveryPromiseThroughFaults) {
+  const Json report = run(R"(
+    duration_s = 38
+    audience = {viewers = 16, ramp_s = 2}
+    event = [{at_s = 8, action = "crash", share = 0.0625},
+             {at_s = 10, action = "pause", share = 0.0625, for_s = [7, 7]},
+             {at_s = 12, action = "cut", share = 0.0625, for_s = [5, 5]},
+             {at_s = 14, action = "leave", share = 0.0625},
+             {at_s = 16, action = "join", share = 0.125},
+             {at_s = 24, action = "origin_restart", disk = "old", for_s = [1, 1]}])");
+
+  EXPECT_EQ(report["promises_held"], true);
+  EXPECT_GT(report["due"], 8000);
+  EXPECT_GT(report["decode_p50_ms"], 20);  // The links were shaped.
+  EXPECT_GT(report["overhead"], 0);
+  EXPECT_GT(report["neighbors_max"], 1);
+  EXPECT_GT(report["viewer_rss_mb"], 1);
+}
+
+TEST_F(ProcessMode, LeavesNoProcessBehindWhenKilled) {
+  constexpr std::size_t kHosts = 8;
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that we can wait for the orphans.
+  const pid_t lab = start("duration_s = 60\naudience = {viewers = 5, ramp_s = 0}");
+  while (children_of(lab).size() < kHosts) {
+    ASSERT_EQ(waitpid(lab, nullptr, WNOHANG), 0);
+    std::this_thread::sleep_for(50ms);
+  }
+  const std::vector<pid_t> hosts = children_of(lab);
+  kill(hosts.back(), SIGSTOP);
+
+  kill(lab, SIGKILL);
+
+  waitpid(lab, nullptr, 0);
+  for (const pid_t host : hosts) EXPECT_EQ(waitpid(host, nullptr, 0), host);
+}
+
+}  // namespace
+}  // namespace mixcast::lab

@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "lab/source/transport_stream.h"
+
+namespace mixcast::lab {
+namespace {
+
+TEST(Source, KeepsItsMeanRateAndWeighsKeyframes) {
+  const auto frames = plan_frames({}, 10s, 1);
+  ASSERT_EQ(frames.size(), 300U);
+  EXPECT_NEAR(frames.back().offset + frames.back().size, 3'125'000, kTsPacketBytes);
+  EXPECT_TRUE(frames[30].keyframe);
+  EXPECT_EQ(frames[30].due, 1s);
+  EXPECT_NEAR(frames[30].size, 5 * frames[31].size, 5 * kTsPacketBytes);
+}
+
+TEST(Source, SwingsWithinItsBounds) {
+  const auto frames = plan_frames({.swing = 0.4}, 101s, 1);
+  std::vector<double> rates;
+  for (std::size_t i = 150; i < frames.size(); i += 150) {
+    rates.push_back((frames[i].offset - frames[i - 150].offset) / 1'562'500.0);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(rates);
+  EXPECT_TRUE(lowest > 0.6 && lowest < 0.8) << lowest;
+  EXPECT_TRUE(highest > 1.2 && highest < 1.4) << highest;
+}
+
+TEST(Source, RendersWholePacketsWithTablesBeforeEachKeyframe) {
+  const auto frames = plan_frames({.bitrate = Rate::kbps(100)}, 3s, 1);
+  const Bytes stream = render_stream(frames, 1);
+  ASSERT_EQ(stream.size(), frames.back().offset + frames.back().size);
+  for (std::size_t at = 0; at < stream.size(); at += kTsPacketBytes) ASSERT_EQ(stream[at], 0x47);
+  for (const Frame& frame : frames) {
+    const std::size_t picture = frame.offset + (frame.keyframe ? 2 * kTsPacketBytes : 0);
+    EXPECT_EQ(stream[frame.offset + 1], frame.keyframe ? 0x40 : 0x41);  // PID 0, or the video's.
+    EXPECT_EQ(stream[picture + 5], frame.keyframe ? 0x40 : 0);          // random_access_indicator.
+  }
+}
+
+}  // namespace
+}  // namespace mixcast::lab
