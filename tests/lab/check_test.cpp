@@ -205,6 +205,7 @@ TEST_F(Order, ExcusesOnlyTheOneWriteThatAPauseInterrupts) {
 TEST_F(Order, DoesNotExcuseAWriteBegunAfterThePause) {
   pause({10s, 20s});
   add(20001ms, output(110));
+  add(20002ms, Skipped{111, 200});
   EXPECT_EQ(broken(), "order");
 }
 
