@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "crypto/crypto.h"
+
 namespace mixcast {
 
 std::string to_hex(ByteView bytes) {
@@ -19,10 +21,6 @@ std::optional<std::array<std::uint8_t, 32>> from_hex(std::string_view text) {
   return bytes;
 }
 
-std::string sha256_hex(ByteView bytes) {
-  std::array<std::uint8_t, crypto_hash_sha256_BYTES> digest{};
-  crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
-  return to_hex(digest);
-}
+std::string sha256_hex(ByteView bytes) { return to_hex(real_crypto().hash(bytes, {})); }
 
 }  // namespace mixcast

@@ -1,0 +1,66 @@
+#include "host/ingest.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/packets.h"
+#include "tests/support/scratch.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Ingesting : public ::testing::Test {
+ protected:
+  // A tenth of a second's input, for an origin that is not ready.
+  void write(const Bytes& bytes) {
+    ASSERT_EQ(::write(source.writer.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+    outcome = ingest.advance(now, true).and_then([&] { return ingest.advance(now += 100ms, false); });
+    ingest.drop_stale();
+  }
+  void close() {
+    source.writer = Fd{};
+    outcome = ingest.advance(now, true);
+  }
+
+  Pipe source;
+  Instant now{1h};
+  Ingest ingest{now, source.reader.get()};
+  Result<> outcome;
+};
+
+TEST_F(Ingesting, TheFirstSecondWaitsForTheOrigin) {
+  write(keyframe(3));
+  for (int i = 0; i < 9; ++i) write(frame(1));
+  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+}
+
+TEST_F(Ingesting, OlderInputIsDroppedUpToAKeyframe) {
+  write(keyframe(3));
+  for (int i = 0; i < 15; ++i) write(frame(1));
+  EXPECT_FALSE(ingest.has_cut());
+
+  write(keyframe(4));
+  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(4));
+}
+
+TEST_F(Ingesting, AFewBytesOfTextAreNotTs) {
+  write({'h', 'i'});
+  close();
+  EXPECT_THAT(outcome.error(), HasSubstr("not MPEG-TS"));
+}
+
+TEST_F(Ingesting, InputWithoutAKeyframeIsAnError) {
+  write(join({tables(), frame(5)}));
+  close();
+  EXPECT_THAT(outcome.error(), HasSubstr("no keyframe"));
+}
+
+TEST_F(Ingesting, WhatCameBeforeBadInputIsKept) {
+  write(join({keyframe(3), noise(5'000, 1)}));
+  EXPECT_THAT(outcome.error(), HasSubstr("not MPEG-TS"));
+  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+}
+
+}  // namespace
+}  // namespace mixcast::testing

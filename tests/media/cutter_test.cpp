@@ -1,0 +1,191 @@
+#include "media/cutter.h"
+
+#include <gmock/gmock.h>
+
+#include "media/input_dater.h"
+#include "media/ts_framer.h"
+#include "tests/support/packets.h"
+#include "tests/support/scratch.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+class Cutting : public ::testing::Test {
+ protected:
+  // Then time passes with no more input.
+  void write(ByteView bytes, Duration then = 33ms) {
+    framer.feed(now, bytes);
+    while (const auto framed = framer.poll_packet()) cutter.handle_packet(now, framed->born, framed->packet);
+    const Instant until = now + then;
+    for (collect(); cutter.next_wakeup() < until; collect()) {
+      now = std::max(now, cutter.next_wakeup());
+      cutter.handle_wakeup(now);
+    }
+    now = until;
+  }
+  void end() {
+    cutter.handle_end();
+    collect();
+  }
+  void collect() {
+    while (auto cut = cutter.poll_cut()) {
+      waits.push_back(now - cut->born);
+      keyframes.push_back(cut->keyframe);
+      segments.push_back(cut->media);
+      all.insert(all.end(), cut->media.begin(), cut->media.end());
+    }
+  }
+
+  Instant now{1h};
+  TsFramer framer;
+  Cutter cutter;
+  std::vector<Bytes> segments;
+  std::vector<Duration> waits;
+  std::vector<bool> keyframes;
+  Bytes all;
+};
+
+TEST_F(Cutting, EachFrameIsASegmentOneMillisecondAfterItCame) {
+  write(keyframe(50), 50ms);
+  write(frame(10), 16ms);
+  write(frame(11));
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(50), frame(10), frame(11)));
+  EXPECT_THAT(keyframes, ElementsAre(true, false, false));
+  EXPECT_THAT(waits, ElementsAre(1ms, 1ms, 1ms));
+}
+
+TEST_F(Cutting, StartsAtAKeyframeFromTheMiddleOfAPacket) {
+  write(ByteView{join({frame(9), sound(), tables(), frame(5), sound()})}.subspan(77));
+  write(keyframe(5));
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(5)));
+  EXPECT_EQ(framer.junk_bytes(), 0);
+}
+
+TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {
+  write(keyframe(5));
+  write(join({frame(4), tables()}));
+  write(frame(6, true));
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(5), frame(4), keyframe(6)));
+  EXPECT_THAT(waits, ElementsAre(1ms, 1ms, 34ms));
+}
+
+TEST_F(Cutting, TablesThatLeadNowhereAreNotHeldForever) {
+  write(join({keyframe(5), tables()}), 1s);
+  EXPECT_THAT(segments, ElementsAre(keyframe(5), tables()));
+}
+
+TEST_F(Cutting, SoundIsNoKeyframeAndRidesWithTheNextFrame) {
+  write(keyframe(5), 10ms);
+  write(sound(), 21ms);
+  write(sound(), 2ms);
+  write(frame(3));
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(5), join({sound(), sound(), frame(3)})));
+}
+
+TEST_F(Cutting, AKeyframeWhoseTablesWereMissedIsNoPlaceToStartPlaying) {
+  write(frame(5, true));
+  write(keyframe(5));
+  EXPECT_THAT(keyframes, ElementsAre(false, true));
+}
+
+TEST_F(Cutting, FindsKeyframesBehindTablesThatSayNothing) {
+  const Bytes start = join({packet(kPatPid, {0xff}), packet(kPmtPid, {0xff}), frame(3, true)});
+  write(join({sound(), start, frame(2), sound(), start}));
+
+  EXPECT_THAT(segments, ElementsAre(join({start, frame(2), sound()}), start));
+  EXPECT_THAT(keyframes, ElementsAre(true, true));
+}
+
+TEST_F(Cutting, ALargeKeyframeIsSplit) {
+  write(keyframe(700));
+
+  EXPECT_EQ(all, keyframe(700));
+  EXPECT_THAT(keyframes, ElementsAre(true, false, false));
+  EXPECT_EQ(segments[0].size(), kMaxSegmentBytes);
+}
+
+TEST_F(Cutting, InputThatComesAllAtOnceIsStillCutEverySecond) {
+  write(join({keyframe(2), frame(2, false, 1), frame(2, false, 2)}));
+  EXPECT_EQ(segments.size(), 3);
+}
+
+TEST_F(Cutting, ASourceThatTricklesGivesAboutFortySegmentsASecond) {
+  write(keyframe(3));
+  for (const Duration gap : {600us, 1'500us, 4'000us, 16'667us}) {
+    waits.clear();
+    for (int i = 0; i < 10s / gap; ++i) write(packet(kVideoPid), gap);
+
+    EXPECT_GE(waits.size(), 300) << gap.count();
+    EXPECT_LE(waits.size(), 405) << gap.count();
+    EXPECT_LE(std::ranges::max(waits), 30ms) << gap.count();
+  }
+}
+
+TEST_F(Cutting, NothingIsLeftOutHoweverTheInputIsSplit) {
+  Random random{1};
+  Bytes input = keyframe(3);
+  for (int i = 0; i < 400; ++i) {
+    const int packets = 1 + static_cast<int>(random.below(400));
+    const Bytes part = std::array{tables(), sound(), frame(packets / 20), keyframe(packets)}[random.below(4)];
+    input.insert(input.end(), part.begin(), part.end());
+  }
+  for (ByteView rest = input; !rest.empty();) {
+    const std::size_t size = std::min<std::size_t>(rest.size(), 1 + random.below(1 << random.below(16)));
+    write(rest.first(size), random.between(0ms, 5ms));
+    rest = rest.subspan(size);
+  }
+  end();
+
+  EXPECT_EQ(all, input);
+  for (std::size_t i = 0; i < segments.size(); ++i) {
+    ASSERT_LE(segments[i].size(), kMaxSegmentBytes);
+    for (std::size_t at = 0; at < segments[i].size(); at += kTsPacketBytes) {
+      const TsPacket packet{ByteView{segments[i]}.subspan(at, kTsPacketBytes)};
+      if (packet.pid() != kVideoPid || !packet.random_access()) continue;
+      EXPECT_TRUE(keyframes[i] && at == tables().size()) << "segment " << i;
+    }
+  }
+}
+
+TEST_F(Cutting, GoesOnAfterJunkBetweenPackets) {
+  write(join({keyframe(5), Bytes(100, 1), keyframe(6)}));
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(5), keyframe(6)));
+  EXPECT_EQ(framer.junk_bytes(), 100);
+}
+
+TEST_F(Cutting, NoiseIsNotTs) {
+  write(noise(2'000, 1));
+  EXPECT_TRUE(framer.lost());
+}
+
+TEST_F(Cutting, SurvivesPacketsFullOfNoise) {
+  for (int seed = 0; seed < 20'000; ++seed) {
+    Bytes bytes = noise(kTsPacketBytes, seed);
+    std::ranges::copy(ByteView{tables()}.subspan(seed % 2 * kTsPacketBytes, 3 + seed % 23), bytes.begin());
+    write(bytes, 1ms);
+  }
+  EXPECT_EQ(framer.packets(), 20'000);
+}
+
+TEST(InputDater, WhatPiledUpInAPauseIsAsOldAsThePause) {
+  const Instant start{1h};
+  InputDater dater{start};
+  EXPECT_EQ(dater.look(start + 33ms, true), start + 33ms);
+
+  EXPECT_EQ(dater.look(start + 5s, true), start + 33ms);
+  dater.look(start + 5s + 1ms, false);
+  EXPECT_EQ(dater.look(start + 5s + 2ms, true), start + 33ms);
+
+  dater.look(dater.next_look(), false);
+  EXPECT_EQ(dater.look(start + 5s + 33ms, true), start + 5s + 33ms);
+}
+
+}  // namespace
+}  // namespace mixcast::testing

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <initializer_list>
+
+#include "media/ts_packet.h"
+
+// Hand-made MPEG-TS, for the odd cases that no encoder produces on request.
+namespace mixcast::testing {
+
+inline constexpr int kPmtPid = 0x1000;
+inline constexpr int kVideoPid = 0x100;
+inline constexpr int kSoundPid = 0x101;
+
+inline Bytes join(std::initializer_list<Bytes> parts) {
+  Bytes joined;
+  for (const Bytes& part : parts) joined.insert(joined.end(), part.begin(), part.end());
+  return joined;
+}
+
+// A payload starts a unit.
+inline Bytes packet(int pid, const Bytes& payload = {}, bool random_access = false) {
+  const auto byte = [](int value) { return static_cast<std::uint8_t>(value); };
+  const Bytes header{kTsSyncByte, byte(pid >> 8 | (payload.empty() ? 0 : 0x40)),
+                     byte(pid),   0x30,
+                     1,           byte(random_access ? 0x40 : 0)};
+  Bytes bytes = join({header, payload});
+  bytes.resize(kTsPacketBytes, 0xff);
+  return bytes;
+}
+
+// The PAT, and a PMT that lists the sound first.
+inline Bytes tables() {
+  return join({packet(kPatPid, {0, 0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0}),
+               packet(kPmtPid, {0,    2,    0xb0, 23,   0, 1,    0xc1, 0, 0,    0xe1, 0, 0xf0, 0,  //
+                                0x0f, 0xe1, 1,    0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0})});
+}
+
+inline Bytes frame(int packets, bool keyframe = false, int pts_seconds = 0) {
+  const int ticks = pts_seconds * 90'000;
+  const auto bits = [&](int shift, int marker) { return static_cast<std::uint8_t>(ticks >> shift | marker); };
+  Bytes bytes =
+      packet(kVideoPid, {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, bits(22, 0), bits(14, 1), bits(7, 0), 1},
+             keyframe);
+  for (int i = 1; i < packets; ++i) bytes = join({bytes, packet(kVideoPid)});
+  return bytes;
+}
+
+inline Bytes keyframe(int packets) { return join({tables(), frame(packets, true)}); }
+
+// Encoders mark every sound frame as a random access point.
+inline Bytes sound() { return packet(kSoundPid, {0, 0, 1, 0xc0}, true); }
+
+}  // namespace mixcast::testing

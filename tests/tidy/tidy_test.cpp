@@ -1,0 +1,105 @@
+// The conventions that are too tedious to check in review. They read the source, as text.
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <regex>
+#include <set>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// What each folder of src/ may include, besides itself.
+const std::map<std::string, std::set<std::string>> kLayers = {
+    {"base", {}},
+    {"coding", {"base"}},
+    {"crypto", {"base"}},
+    {"media", {"base"}},
+    {"schedule", {"base"}},
+    {"wire", {"base"}},
+    {"link", {"base", "crypto"}},
+    {"tracker", {"base", "crypto"}},
+    {"mesh", {"base", "coding", "crypto", "link", "schedule", "tracker", "wire"}},
+    {"host", {"base", "crypto", "media", "mesh", "tracker"}},
+    {"cli", {"base", "crypto", "host", "media", "mesh", "tracker"}},
+};
+const std::set<std::string> kProtocol = {"base", "coding", "crypto",  "media", "schedule",
+                                         "wire", "link",   "tracker", "mesh"};
+
+struct Line {
+  std::string layer;
+  std::string place;
+  std::string code;  // Without its comment.
+};
+
+std::vector<fs::path> sources(const char* folder) {
+  std::vector<fs::path> paths;
+  for (const auto& entry : fs::recursive_directory_iterator{fs::path{MIXCAST_SOURCE_DIR} / folder}) {
+    if (entry.path().extension() == ".cpp" || entry.path().extension() == ".h") paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+std::vector<Line> lines_of_src() {
+  std::vector<Line> lines;
+  for (const fs::path& path : sources("src")) {
+    const fs::path name = path.lexically_relative(fs::path{MIXCAST_SOURCE_DIR} / "src");
+    std::ifstream file{path};
+    int number = 0;
+    for (std::string text; std::getline(file, text);) {
+      lines.push_back(
+          {*name.begin(), name.string() + ":" + std::to_string(++number), text.substr(0, text.find("//"))});
+    }
+  }
+  return lines;
+}
+
+void expect_none_in_protocol(const char* pattern) {
+  const std::regex banned{pattern};
+  for (const Line& line : lines_of_src()) {
+    if (!kProtocol.contains(line.layer) || line.place.starts_with("base/check.h")) continue;
+    EXPECT_FALSE(std::regex_search(line.code, banned)) << line.place << ": " << line.code;
+  }
+}
+
+TEST(Tidy, IncludesPointOnlyDown) {
+  const std::regex include{R"(#include "(\w+)/)"};
+  int includes = 0;
+  for (const Line& line : lines_of_src()) {
+    ASSERT_TRUE(kLayers.contains(line.layer)) << "src/" << line.layer << " has no place among the layers";
+    std::smatch match;
+    if (!std::regex_search(line.code, match, include) || match[1] == line.layer) continue;
+    EXPECT_TRUE(kLayers.at(line.layer).contains(match[1])) << line.place << ": " << line.code;
+    ++includes;
+  }
+  EXPECT_GT(includes, 50);
+}
+
+TEST(Tidy, TheProtocolOwnsNoSocketThreadOrFile) {
+  expect_none_in_protocol(
+      R"(<(sys/|netinet/|boost/asio|unistd|fcntl|poll|pthread|thread|mutex|future|filesystem|fstream|iostream|cstdio|stdio))"
+      R"(|\b(fopen|f?printf|fmt::print|getenv|sendto|recvfrom)\()");
+}
+
+TEST(Tidy, TheProtocolReadsNoClock) {
+  expect_none_in_protocol(
+      R"(<ctime>|<time\.h>|(system|steady|resolution)_clock|clock_gettime|gettimeofday|rdtsc)");
+}
+
+TEST(Tidy, TheProtocolsOnlyRandomnessIsItsSeed) {
+  expect_none_in_protocol(R"(<random>|\b(s?rand|getrandom|getentropy|randombytes_(buf|random|uniform))\()");
+}
+
+TEST(Tidy, NoFileHasSwollen) {
+  for (const char* folder : {"src", "lab", "tests", "bench"}) {
+    for (const fs::path& path : sources(folder)) {
+      std::ifstream file{path};
+      EXPECT_LE(std::count(std::istreambuf_iterator{file}, {}, '\n'), 500) << path;
+    }
+  }
+}
+
+}  // namespace
