@@ -26,7 +26,7 @@ void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   last_input_ = now;
   video_.observe(packet);
   if (video_.is_video(packet)) {
-    add_video(born, packet);
+    add_video(now, born, packet);
   } else if (packet.pid() == kPatPid || !tables_.media.empty()) {
     add_tables(born, packet);
   } else {
@@ -55,16 +55,16 @@ std::optional<Cut> Cutter::poll_cut() {
 
 Instant Cutter::next_wakeup() const {
   if (open_.media.empty()) return tables_.media.empty() ? kNever : tables_.born + kMaxTablesWait;
-  if (!open_has_video_) return std::max(next_cut_allowed_, open_.born + kMaxWaitForVideo);
-  return std::max(next_cut_allowed_, std::min(last_input_ + kQuiet, open_.born + kMaxOpen));
+  if (!open_video_since_) return std::max(next_cut_allowed_, open_.born + kMaxWaitForVideo);
+  return std::max(next_cut_allowed_, std::min(last_input_ + kQuiet, *open_video_since_ + kMaxOpen));
 }
 
-void Cutter::add_video(Instant born, const TsPacket& packet) {
+void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
   if (packet.random_access()) begin_keyframe();
   limit_media_time(packet);
   release_tables();
   append(born, packet.bytes());
-  open_has_video_ = saw_keyframe_;
+  if (saw_keyframe_ && !open_video_since_) open_video_since_ = now;
 }
 
 void Cutter::add_tables(Instant born, const TsPacket& packet) {
@@ -102,7 +102,7 @@ void Cutter::append(Instant born, ByteView packets) {
 
 void Cutter::cut() {
   open_pts_.reset();
-  open_has_video_ = false;
+  open_video_since_.reset();
   if (open_.media.empty()) return;
   open_.size = open_.media.size();
   cuts_.push_back(std::exchange(open_, {}));

@@ -27,7 +27,7 @@ class Cutter {
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
 
  private:
-  void add_video(Instant born, const TsPacket& packet);
+  void add_video(Instant now, Instant born, const TsPacket& packet);
   void add_tables(Instant born, const TsPacket& packet);
   void begin_keyframe();
   void limit_media_time(const TsPacket& packet);
@@ -37,7 +37,7 @@ class Cutter {
 
   VideoFinder video_;
   Cut open_;
-  bool open_has_video_ = false;
+  std::optional<Instant> open_video_since_;
   std::optional<std::int64_t> open_pts_;
   // The latest PAT and what has followed it, held back until the next video shows whether they lead a
   // keyframe.

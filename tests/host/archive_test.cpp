@@ -123,7 +123,7 @@ class Archiving : public ::testing::Test {
     }
     EXPECT_TRUE(commit(archive, {99}));
     const Listing listing = list(folder);
-    EXPECT_EQ(listing.outcome, Result<>{});
+    EXPECT_TRUE(listing.outcome) << listing.outcome.error();
     EXPECT_TRUE(std::ranges::includes(listing.ids, published));
     EXPECT_EQ(listing.ids.back(), 99);
   }
@@ -226,7 +226,7 @@ TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
   for (SegmentId id = 0; id < 600 || stored < 600;) {
     for (int i = 0; i < 150 && id < 600; ++i) thread.store(noise_segment(id++, kMaxSegmentBytes));
     const Listing listing = list(folder);
-    ASSERT_EQ(listing.outcome, Result<>{});
+    ASSERT_TRUE(listing.outcome) << listing.outcome.error();
     ASSERT_GE(listing.ids.size(), stored);
     ASSERT_TRUE(listing.ids.empty() || listing.ids.back() + 1 == std::ssize(listing.ids));
     stored += thread.take_stored().value().size();
