@@ -11,9 +11,6 @@
 namespace mixcast {
 namespace {
 
-constexpr std::size_t kZerosLow = 2 * kMaxSegmentBytes;
-constexpr std::size_t kZerosStep = 512 << 10;
-
 bool create_folders(const Path& folder, Disk& disk) {
   Path partial;
   for (const Path& name : folder) {
@@ -55,20 +52,13 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   }
   const Bytes records = encode_commit(segments, end_);
   if (!disk_.write(chunk_, end_, records) || !disk_.sync(chunk_)) {
-    return fail_errno("cannot store segment {} in {}", first, folder_.string());
+    auto failure = fail_errno("cannot store segment {} in {}", first, folder_.string());
+    // Or the next run would read back, from memory, records that the disk may never have got.
+    std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
+    return failure;
   }
   end_ += records.size();
   for (const Segment& segment : segments) note_stored(segment);
-  return {};
-}
-
-Result<> Archive::write_zeros_ahead() {
-  if (!chunk_ || zeros_end_ >= end_ + kZerosLow) return {};
-  const std::size_t start = std::max(zeros_end_, end_);
-  zeros_end_ = start + kZerosStep;
-  // If the disk is nearly full, what is left is better spent on segments.
-  if (!disk_.write(chunk_, start, Bytes(kZerosStep))) return {};
-  if (!disk_.sync(chunk_)) return fail_errno("cannot sync {}", folder_.string());
   return {};
 }
 
@@ -101,16 +91,10 @@ Result<> Archive::recover_chunk(const Path& path) {
 }
 
 bool Archive::open_chunk(SegmentId first) {
-  close_chunk();
   const Path path = chunk_path(folder_, first);
   chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
-  end_ = zeros_end_ = 0;
+  end_ = 0;
   return chunk_ && disk_.sync_entry(path);
-}
-
-// Drops the zeros, and whatever a failed commit left in memory that the disk may not have.
-void Archive::close_chunk() {
-  if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
 }
 
 void Archive::note_stored(const Segment& segment) {

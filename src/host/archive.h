@@ -14,13 +14,9 @@ class Archive {
  public:
   // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
   static Result<Archive> open(const Path& folder, Disk& disk);
-  Archive(Archive&&) = default;
-  ~Archive() { close_chunk(); }
 
   // They are durable when it returns.
   Result<> commit(std::span<const Segment> segments);
-  // For idle moments. Syncing blocks that the file already has needs no commit of the file system's journal.
-  Result<> write_zeros_ahead();
 
   [[nodiscard]] const Path& folder() const { return folder_; }
   // A time that neither the birth nor the number, read as milliseconds, of any stored segment is beyond.
@@ -33,7 +29,6 @@ class Archive {
   Result<> recover();
   Result<> recover_chunk(const Path& path);
   bool open_chunk(SegmentId first);
-  void close_chunk();
   void note_stored(const Segment& segment);
 
   Path folder_;
@@ -41,7 +36,6 @@ class Archive {
   Disk& disk_;
   Fd chunk_;
   std::size_t end_ = 0;
-  std::size_t zeros_end_ = 0;
   SegmentId last_segment_ = -1;
   std::optional<EventTime> last_stored_;
 };

@@ -82,7 +82,7 @@ Chunk parse_chunk(ByteView bytes) {
     doubtful.clear();
     chunk.end = offset;
   }
-  chunk.torn = std::ranges::any_of(bytes.subspan(chunk.end), [](std::uint8_t byte) { return byte != 0; });
+  chunk.torn = chunk.end < bytes.size();
   return chunk;
 }
 

@@ -42,7 +42,8 @@ void ArchiveThread::run(const std::stop_token& stop) {
   while (outcome) {
     auto batch = wait_for_batch(stop);
     if (stop.stop_requested()) return;
-    outcome = commit(std::move(batch)).and_then([&] { return tidy(); });
+    outcome = commit(std::move(batch));
+    prune();
   }
   const std::lock_guard lock{mutex_};
   health_ = outcome;
@@ -69,14 +70,10 @@ Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   return {};
 }
 
-// Between one frame and the next. A disk that is too slow to be idle has no time for zeros.
-Result<> ArchiveThread::tidy() {
-  if (keep_bytes_ && host_now() >= next_prune_) {
-    next_prune_ = host_now() + kPruneInterval;
-    prune_archive(archive_.folder(), *keep_bytes_).or_else(warn);
-  }
-  if (const std::lock_guard lock{mutex_}; !waiting_.empty()) return {};
-  return archive_.write_zeros_ahead();
+void ArchiveThread::prune() {
+  if (!keep_bytes_ || host_now() < next_prune_) return;
+  next_prune_ = host_now() + kPruneInterval;
+  prune_archive(archive_.folder(), *keep_bytes_).or_else(warn);
 }
 
 }  // namespace mixcast

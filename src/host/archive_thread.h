@@ -36,7 +36,7 @@ class ArchiveThread {
   void run(const std::stop_token& stop);
   std::vector<Segment> wait_for_batch(const std::stop_token& stop);
   Result<> commit(std::vector<Segment> batch);
-  Result<> tidy();
+  void prune();
 
   // The thread's own.
   Archive archive_;
