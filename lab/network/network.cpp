@@ -8,7 +8,8 @@ Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
     : region_rtt_(scenario.network.region_rtt) {
   lines_.reserve(hosts.size());
   for (const Host& host : hosts) {
-    places_.push_back({.region = host.region, .access_us = static_cast<std::int32_t>(host.access.count())});
+    places_.push_back({.region = static_cast<std::uint8_t>(host.region),
+                       .access_us = static_cast<std::uint32_t>(host.access.count())});
     lines_.push_back({.upload = host.upload,
                       .uplink{host.upload, host.queue},
                       .loss{host.loss, host.loss_burst},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "lab/network/drop_tail_queue.h"
@@ -43,6 +44,10 @@ class Network final : public RecentTraffic {
 
   // No flight arrives sooner than this after it is sent.
   [[nodiscard]] Duration least_delay() const;
+  // What send() and receive() will touch, for prefetching.
+  [[nodiscard]] std::span<const std::byte> state_of(HostId host) const {
+    return std::as_bytes(std::span{&lines_[host], 1});
+  }
   [[nodiscard]] int host_count() const { return static_cast<int>(places_.size()); }
 
   [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;
@@ -51,8 +56,8 @@ class Network final : public RecentTraffic {
  private:
   // Apart from the lines, and small, because every sender reads it.
   struct Place {
-    std::int32_t region;
-    std::int32_t access_us;
+    std::uint32_t region : 8;
+    std::uint32_t access_us : 24;
   };
   struct alignas(64) Line {
     Rate upload;

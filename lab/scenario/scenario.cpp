@@ -45,6 +45,7 @@ void read_network(Section section, NetworkSpec& network) {
   const auto one_a_region = [&](const auto& list) { return list.size() == shares.size(); };
   if (!is_whole(std::reduce(shares.begin(), shares.end())))
     section.reject("region_shares", "must add up to 1");
+  if (shares.size() > kMaxRegions) section.reject("region_shares", "names too many regions");
   if (!one_a_region(network.region_rtt) || !std::ranges::all_of(network.region_rtt, one_a_region)) {
     section.reject("region_rtt_ms", "must have a row and a column for each of region_shares");
   }

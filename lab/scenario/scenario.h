@@ -112,6 +112,7 @@ struct Scenario {
   std::vector<EventSpec> events;
 };
 
+inline constexpr std::size_t kMaxRegions = 256;
 inline constexpr int kMaxViewers = 10'000'000;
 
 // An error names the key at fault.

@@ -5,12 +5,8 @@
 #include "base/node.h"
 
 namespace mixcast::lab {
-namespace {
 
-constexpr std::size_t kCrateBytes = 4096;
-static_assert(kCrateBytes >= sizeof(Parcel) + kMaxDatagram);
-
-}  // namespace
+static_assert(Crate::kTypicalBytes >= sizeof(Parcel) + kMaxDatagram);
 
 void Calendar::file(Parcel& parcel) {
   MIXCAST_CHECK(parcel.due() >= start_);
@@ -31,7 +27,7 @@ std::span<Crate> Calendar::take_window() {
 }
 
 Crate Calendar::empty_crate() {
-  if (spare_.empty()) spare_.emplace_back().reserve(kCrateBytes);
+  if (spare_.empty()) spare_.emplace_back().reserve(Crate::kTypicalBytes);
   Crate crate = std::move(spare_.back());
   spare_.pop_back();
   crate.clear();

@@ -8,6 +8,13 @@
 
 namespace mixcast::lab {
 
+// The simulator waits for memory more than for anything else, so it asks ahead.
+inline void prefetch(const void* start, std::size_t size) {
+  constexpr std::size_t kCacheLine = 64;
+  for (std::size_t at = 0; at < size; at += kCacheLine)
+    __builtin_prefetch(static_cast<const char*>(start) + at);
+}
+
 // A datagram on its way. In memory its bytes follow it directly, and the next parcel follows them.
 struct Parcel {
   Flight flight;
@@ -27,6 +34,8 @@ struct Parcel {
 // Parcels packed end to end.
 class Crate {
  public:
+  static constexpr std::size_t kTypicalBytes = 4096;
+
   // Grows if it must.
   void add(const Parcel& parcel, ByteView bytes) {
     if (!fits(parcel)) reserve(2 * (used_ + parcel.footprint()));
@@ -43,6 +52,9 @@ class Crate {
   void clear() { used_ = 0; }
 
   [[nodiscard]] bool fits(const Parcel& parcel) const { return used_ + parcel.footprint() <= capacity_; }
+
+  // Finding each parcel takes reading the one before it, so without this the cache misses come one by one.
+  void warm() const { prefetch(memory_.get(), std::min<std::size_t>(used_, kTypicalBytes)); }
 
   template <typename Visit>
   void for_each(Visit visit) {

@@ -25,10 +25,8 @@ class Post {
   // What was sent in the last round. Each sender's parcels come in their order.
   template <typename Visit>
   void collect(int shard, Visit visit) {
-    for (int thread = 0; thread < threads_; ++thread) {
-      Box& box = box_of(round_ - 1, thread, shard);
-      if (box.round == round_ - 1) box.crate.for_each(visit);
-    }
+    for_each_crate(shard, [](Crate& crate) { crate.warm(); });
+    for_each_crate(shard, [&](Crate& crate) { crate.for_each(visit); });
   }
 
  private:
@@ -37,6 +35,13 @@ class Post {
     std::int64_t round = 0;
     Crate crate;
   };
+
+  template <typename Visit>
+  void for_each_crate(int shard, Visit visit) {
+    for (int thread = 0; thread < threads_; ++thread) {
+      if (Box& box = box_of(round_ - 1, thread, shard); box.round == round_ - 1) visit(box.crate);
+    }
+  }
 
   Box& box_of(std::int64_t round, int thread, int shard) {
     return boxes_[((round % 2) * threads_ + thread) * shards_ + shard];

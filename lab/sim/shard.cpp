@@ -22,6 +22,7 @@ void Shard::run_window(Desk& desk, Duration end) {
   group_by_host(calendar_.take_window());
   std::uint32_t begin = 0;
   for (std::size_t slot = 0; slot < machines_.size(); begin = inbox_ends_[slot++]) {
+    warm_after(desk, slot);
     const auto inbox = std::span{arrivals_}.subspan(begin, inbox_ends_[slot] - begin);
     if (inbox.empty() && next_due_[slot] >= end) continue;
     run_host(desk, machines_[slot], inbox, end);
@@ -33,10 +34,23 @@ void Shard::finish(Desk& desk, Duration now) {
   for (Machine& machine : machines_) machine.finish(desk, now);
 }
 
+// Two hosts ahead, a machine; one ahead, what that machine points to.
+void Shard::warm_after(const Desk& desk, std::size_t slot) const {
+  if (slot + 2 >= machines_.size()) return;
+  prefetch(&machines_[slot + 2], sizeof(Machine));
+  if (const Machine& next = machines_[slot + 1]; next.process()) {
+    constexpr std::size_t kHeadOfProcess = 256;
+    prefetch(next.process(), kHeadOfProcess);
+    const auto line = desk.world.network.state_of(next.id());
+    prefetch(line.data(), line.size());
+  }
+}
+
 // A counting sort.
 void Shard::group_by_host(std::span<Crate> crates) {
   inbox_ends_.assign(machines_.size() + 1, 0);
   for (Crate& crate : crates) {
+    crate.warm();
     crate.for_each([this](Parcel& parcel) { ++inbox_ends_[slot_of(parcel.flight.to.host) + 1]; });
   }
   std::partial_sum(inbox_ends_.begin(), inbox_ends_.end(), inbox_ends_.begin());

@@ -32,6 +32,7 @@ class alignas(64) Shard {
 
   [[nodiscard]] std::size_t slot_of(HostId host) const { return static_cast<unsigned>(host) / count_; }
   void group_by_host(std::span<Crate> crates);
+  void warm_after(const Desk& desk, std::size_t slot) const;
   void run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end);
 
   int index_;

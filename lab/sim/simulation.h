@@ -18,7 +18,8 @@ class Simulation {
 
   // Stops at the first window's edge from `until` on, or at the scenario's end. Fails if a node is stuck.
   [[nodiscard]] Result<> run_until(Duration until);
-  // Something that the scenario does not hold, to a viewer that has started. It happens now().
+  // Something that the scenario does not hold, to a viewer that has started. It happens now(), and the
+  // scenario's own events spare that viewer from then on.
   void inject(Step step);
   // Once, last.
   [[nodiscard]] Record& finish();
