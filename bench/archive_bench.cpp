@@ -10,7 +10,7 @@
 namespace mixcast {
 namespace {
 
-void commit_a_frame(benchmark::State& state, bool zeros_ahead) {
+void commit_a_frame(benchmark::State& state) {
   const testing::Scratch scratch;
   Disk disk;
   Archive archive = Archive::open(scratch / "archive", disk).value();
@@ -23,24 +23,15 @@ void commit_a_frame(benchmark::State& state, bool zeros_ahead) {
     due += 33ms;
     std::this_thread::sleep_for(due - host_now());
     MIXCAST_CHECK(archive.commit(frame));
-    ages_ms.push_back(
-        to_ms(host_now() - due));  // So that time spent on zeros counts, if a frame waited for it.
+    ages_ms.push_back(to_ms(host_now() - due));
     state.SetIterationTime(ages_ms.back() / 1e3);
-    if (zeros_ahead) MIXCAST_CHECK(archive.write_zeros_ahead());
   }
   std::ranges::sort(ages_ms);
   state.counters["p50_ms"] = ages_ms[ages_ms.size() / 2];
   state.counters["p99_ms"] = ages_ms[ages_ms.size() * 99 / 100];
 }
 
-BENCHMARK_CAPTURE(commit_a_frame, appending, false)
-    ->Iterations(300)
-    ->UseManualTime()
-    ->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(commit_a_frame, over_zeros, true)
-    ->Iterations(300)
-    ->UseManualTime()
-    ->Unit(benchmark::kMillisecond);
+BENCHMARK(commit_a_frame)->Iterations(300)->UseManualTime()->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace mixcast

@@ -7,8 +7,8 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named for its first segment. A chunk is a run of records, and may
-// end in zeros. A record, little-endian:
+// An archive is a folder of chunks, each named for its first segment. A chunk is a run of records.
+// A record, little-endian:
 //
 //   "MXSG" | CRC-32C of the rest (4) | media size (4) | segment (6) | birth in µs (8) | flags (1) | media
 //
@@ -22,7 +22,7 @@ struct Chunk {
   std::vector<Segment> segments;
   std::vector<std::size_t> damage;  // Where unreadable bytes begin that had been synced.
   std::size_t end = 0;              // Of the last of `segments`.
-  bool torn = false;                // More than zeros follow `end`.
+  bool torn = false;                // Something follows `end`.
 };
 
 // The records of one commit, to be written at `offset`.

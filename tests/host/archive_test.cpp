@@ -16,12 +16,14 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 namespace fs = std::filesystem;
 
+constexpr int kCallsInTwoRuns = 17;  // Two folders, two files, six commits of two calls, and one recovery.
+
 Segment segment(SegmentId id) { return noise_segment(id, 9'400); }
 
 Result<> commit(Archive& archive, std::initializer_list<SegmentId> ids) {
   std::vector<Segment> segments;
   for (const SegmentId id : ids) segments.push_back(segment(id));
-  return archive.commit(segments).and_then([&] { return archive.write_zeros_ahead(); });
+  return archive.commit(segments);
 }
 
 struct Listing {
@@ -110,7 +112,6 @@ class Archiving : public ::testing::Test {
         if (!archive || !archive->commit(std::array{segment(id), segment(id + 1), segment(id + 2)}))
           return published;
         published.insert(published.end(), {id, id + 1, id + 2});
-        if (!archive->write_zeros_ahead()) return published;
       }
     }
     return published;
@@ -147,11 +148,11 @@ TEST_F(Archiving, NothingPublishedIsLostWhereverThePowerIsCut) {
       died = dying.died();
     }
   }
-  EXPECT_GT(step, 20);
+  EXPECT_GT(step, kCallsInTwoRuns);
 }
 
 TEST_F(Archiving, AFailedWriteOrSyncIsAnErrorAndLeavesOnlyWhatWasPublished) {
-  for (int step = 4; step < 20; ++step) {
+  for (int step = 3; step < kCallsInTwoRuns; ++step) {
     fs::remove_all(scratch / "new");
     DyingDisk dying{step};
     const auto published = broadcast_until_failure(dying);
@@ -235,7 +236,7 @@ TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
 }
 
 TEST_F(Archiving, TheThreadHandsBackWhatIsDurableAndThenTheFailure) {
-  DyingDisk dying{6};  // Two folders, a file, a write, its sync, and the zeros.
+  DyingDisk dying{5};  // Two folders, a file, a write and its sync.
   ArchiveThread thread{Archive::open(folder, dying).value(), std::nullopt};
   const auto wait = [&] {
     pollfd news = thread.interest();
