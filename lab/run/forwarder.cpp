@@ -14,23 +14,7 @@ int least_coded_bytes(Rate bitrate) {
   return std::clamp(static_cast<int>(bitrate.to_kbps() / 2), 250, 400) + 28;
 }
 
-constexpr auto kKey = [](const auto& entry) { return entry.first; };
-
 }  // namespace
-
-void Forwarder::Schedule::add(Parcel parcel) {
-  const Key key{parcel.due, added_++};
-  heap_.emplace_back(key, std::move(parcel));
-  std::ranges::push_heap(heap_, std::greater{}, kKey);
-}
-
-std::optional<Forwarder::Parcel> Forwarder::Schedule::take_due(Duration now) {
-  if (heap_.empty() || heap_.front().second.due > now) return std::nullopt;
-  std::ranges::pop_heap(heap_, std::greater{}, kKey);
-  Parcel parcel = std::move(heap_.back().second);
-  heap_.pop_back();
-  return parcel;
-}
 
 Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
                      RunClock clock)
@@ -84,66 +68,66 @@ void Forwarder::work(const std::stop_token& stop, Worker& worker) {
 }
 
 void Forwarder::read_packets(Worker& worker) {
+  IpPacket packet;
   for (int i = 0; i < kReadsPerPoll; ++i) {
-    auto packet = std::make_unique_for_overwrite<IpPacket>();
-    const bool empty = read(worker.device.get(), packet.get(), sizeof *packet) <= 0;
+    const bool empty = read(worker.device.get(), &packet, sizeof packet) <= 0;
     const Duration now = clock_.now();
     if (empty) {
       worker.seen_empty = now;
       return;
     }
     worker.outcome.unread.add(now - worker.seen_empty);
-    if (packet->is_whole_udp()) send(worker, now, std::move(packet));
+    if (packet.is_whole_udp()) send(worker, now, packet);
   }
 }
 
-void Forwarder::send(Worker& worker, Duration now, std::unique_ptr<IpPacket> packet) {
+void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   const auto known = [&](std::int64_t host) { return host >= 0 && host < network_.host_count() ? host : -1; };
-  const HostId from = known(host_of_private(ntohl(packet->ip.saddr)));
-  const HostId to = known(host_of_public(ntohl(packet->ip.daddr)));
+  const HostId from = known(host_of_private(ntohl(packet.ip.saddr)));
+  const HostId to = known(host_of_public(ntohl(packet.ip.daddr)));
   if (from < 0) return;
   std::unique_lock lines(worker.lines_mutex);
-  const Sent sent = network_.send(now, from, {to, ntohs(packet->udp.dest)}, packet->size());
+  const Sent sent = network_.send(now, from, {to, ntohs(packet.udp.dest)}, packet.size());
   lines.unlock();
 
   Traffic& traffic = worker.outcome.traffic;
   if (from < first_viewer_) {
-    traffic.server_sent(now, packet->size());
+    traffic.server_sent(now, packet.size());
   } else {
-    traffic.viewer_sent(now, packet->size());
+    traffic.viewer_sent(now, packet.size());
     if (sent.waited) traffic.uplink_queue.add(*sent.waited);
   }
-  count_coded(worker, now, from, to, packet->size());
+  count_coded(worker, now, from, to, packet.size());
   if (!sent.flight) return;
 
-  packet->readdress(public_ip(from), sent.flight->from.port, private_ip(to), kListenPort);
+  packet.readdress(public_ip(from), sent.flight->from.port, private_ip(to), kListenPort);
   Worker& receiver = worker_of(to);
   const std::lock_guard inbox(receiver.inbox_mutex);
-  receiver.inbox.push_back({sent.flight->arrives, *sent.flight, std::move(packet)});
+  receiver.inbox.push_back({*sent.flight, packet});
 }
 
 void Forwarder::land_flights(Worker& worker) {
   std::unique_lock inbox(worker.inbox_mutex);
-  std::vector<Parcel> handed_over = std::exchange(worker.inbox, {});
+  worker.handed_over.swap(worker.inbox);
   inbox.unlock();
-  for (Parcel& parcel : handed_over) worker.in_flight.add(std::move(parcel));
+  for (const Parcel& parcel : worker.handed_over)
+    worker.in_flight.add(parcel.flight.arrives, std::make_unique<Parcel>(parcel));
+  worker.handed_over.clear();
 
   const Duration now = clock_.now();
   const std::lock_guard lines(worker.lines_mutex);
-  while (auto parcel = worker.in_flight.take_due(now)) {
-    const auto delivered = network_.receive(parcel->flight);
-    if (!delivered) continue;
-    parcel->due = *delivered;
-    worker.in_downlink.add(std::move(*parcel));
+  while (auto landed = worker.in_flight.take_due(now)) {
+    const auto delivered = network_.receive(landed->item->flight);
+    if (delivered) worker.in_downlink.add(*delivered, std::move(landed->item));
   }
 }
 
 void Forwarder::deliver(Worker& worker) {
   const Duration now = clock_.now();
-  while (const auto parcel = worker.in_downlink.take_due(now)) {
-    const Flight& flight = parcel->flight;
-    if (write(worker.device.get(), parcel->packet.get(), flight.ip_bytes) < 0) continue;
-    worker.outcome.late.add(clock_.now() - parcel->due);
+  while (const auto entry = worker.in_downlink.take_due(now)) {
+    const auto& [flight, packet] = *entry->item;
+    if (write(worker.device.get(), &packet, flight.ip_bytes) < 0) continue;
+    worker.outcome.late.add(clock_.now() - entry->due);
     count_coded(worker, now, flight.to.host, flight.from.host, flight.ip_bytes);
   }
 }

@@ -8,6 +8,7 @@
 #include "lab/network/network.h"
 #include "lab/record/traffic.h"
 #include "lab/run/clock.h"
+#include "lab/run/due_queue.h"
 #include "lab/run/ip_packet.h"
 
 namespace mixcast::lab {
@@ -35,30 +36,18 @@ class Forwarder final : public RecentTraffic {
 
  private:
   struct Parcel {
-    Duration due;  // At the receiver's downlink, and once past it, at its socket.
     Flight flight;
-    std::unique_ptr<IpPacket> packet;
-  };
-
-  // The earliest due comes first, and among equals the first added.
-  class Schedule {
-   public:
-    void add(Parcel parcel);
-    std::optional<Parcel> take_due(Duration now);
-
-   private:
-    using Key = std::pair<Duration, std::uint64_t>;
-    std::vector<std::pair<Key, Parcel>> heap_;
-    std::uint64_t added_ = 0;
+    IpPacket packet;
   };
 
   struct Worker {
     Fd device;
     std::mutex inbox_mutex;
-    std::vector<Parcel> inbox;
+    std::vector<Parcel> inbox;  // Copies, since freeing another thread's memory contends for its heap.
+    std::vector<Parcel> handed_over;
     std::mutex lines_mutex;  // Guards its hosts' state in the network.
-    Schedule in_flight;
-    Schedule in_downlink;
+    DueQueue<Parcel> in_flight;
+    DueQueue<Parcel> in_downlink;
     Duration seen_empty{};
     Outcome outcome;
     std::jthread thread;
@@ -66,7 +55,7 @@ class Forwarder final : public RecentTraffic {
 
   void work(const std::stop_token& stop, Worker& worker);
   void read_packets(Worker& worker);
-  void send(Worker& worker, Duration now, std::unique_ptr<IpPacket> packet);
+  void send(Worker& worker, Duration now, IpPacket& packet);
   void land_flights(Worker& worker);
   void deliver(Worker& worker);
   void count_coded(Worker& worker, Duration now, HostId host, HostId other, int ip_bytes);

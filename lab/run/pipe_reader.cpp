@@ -27,6 +27,8 @@ void PipeReader::work(const std::stop_token& stop) {
   for (int count = 0; count > 0 || !stop.stop_requested();) {
     count = epoll_wait(poller_.get(), ready.data(), ready.size(), kStopCheckMs);
     for (int i = 0; i < count; ++i) read_from(*static_cast<Source*>(ready[i].data.ptr));
+    // Waking us for each line would cost the writers more than this costs the stamps.
+    if (count < std::ssize(ready)) std::this_thread::sleep_for(200us);
   }
 }
 
