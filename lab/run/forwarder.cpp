@@ -6,7 +6,7 @@ namespace mixcast::lab {
 namespace {
 
 // Polling at a fixed pace costs far less than a wakeup for each packet, and adds about this much to a hop.
-constexpr Duration kPollPause = 120us;
+constexpr Duration kPollPeriod = 250us;
 constexpr int kReadsPerPoll = 256;
 
 // Datagrams are encrypted, so only its size tells a coded packet. A thin stream has smaller blocks.
@@ -63,7 +63,7 @@ void Forwarder::work(const std::stop_token& stop, Worker& worker) {
     read_packets(worker);
     land_flights(worker);
     deliver(worker);
-    clock_.sleep_until(began + kPollPause);
+    clock_.sleep_until(began + kPollPeriod);
   }
 }
 
