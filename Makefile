@@ -1,5 +1,7 @@
 # A front for CMake. `make` builds the programs into build/bin/.
 BUILD ?= build
+SCENARIO ?= scenarios/finals.toml
+SEED ?= 1
 JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
@@ -33,7 +35,8 @@ fuzz: | packages
 bench: all
 	cmake --build $(BUILD) -j $(JOBS) --target benchmarks
 	set -e; for program in $(basename $(wildcard bench/*.cpp)); do $(BUILD)/$$program; done
-	$(BUILD)/bin/mixcast-lab run scenarios/finals.toml --out out/bench
+	$(BUILD)/bin/mixcast-lab run $(SCENARIO) --seed $(SEED) --out out/bench
+	@tools/figures out/bench/report.json
 
 demo: all
 	@tools/install-packages demo
