@@ -28,4 +28,8 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+// What one party can fill with endpoints for free, and so what limits apply to: an IPv4 address or an IPv6
+// /64. On loopback each port is a site, so that a whole mesh can run on one machine.
+[[nodiscard]] Address site_of(Address address);
+
 }  // namespace mixcast
