@@ -45,8 +45,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Network network{{data, size}};
   const Instant start = network.now();
 
-  Tracker first{start, crypto, {key.channel, kWallClock}, {1}};
-  Tracker second{start, crypto, {key.channel, kWallClock}, {2}};
+  Tracker first{start, crypto, {.channel = key.channel, .wall_clock = kWallClock, .max_viewers = 64}, {1}};
+  Tracker second{start, crypto, {.channel = key.channel, .wall_clock = kWallClock, .max_viewers = 64}, {2}};
   Driven<Announcer> announcer{start, crypto, AnnouncerConfig{key, trackers, 1s, kWallClock}, kOrigin,
                               Seed{3}};
   for (Node* node : std::initializer_list<Node*>{&first, &second, &announcer}) network.add(*node);

@@ -20,7 +20,9 @@ Address Address::v4(std::uint32_t ip, std::uint16_t port) {
 }
 
 Result<Address> Address::parse(std::string_view text) {
-  const auto bad = [&] { return fail("'{}' is not an address like 192.0.2.1:7000 or [2001:db8::1]:7000", text); };
+  const auto bad = [&] {
+    return fail("'{}' is not an address like 192.0.2.1:7000 or [2001:db8::1]:7000", text);
+  };
   const auto colon = text.rfind(':');
   if (colon == std::string_view::npos) return bad();
 

@@ -156,7 +156,8 @@ void Announcer::watch_for_rival(Instant now, const Session& session, const Statu
                           status.beacon->beacon.first_segment >= beacon_->beacon.first_segment;
   if (!superseded && !status.rival) return;
   warn(now, fmt::format("another origin is using this key; tracker {} sends viewers to {}",
-                        session.address.to_string(), superseded ? "the other one" : "this one"));
+                        session.address.to_string(),
+                        superseded ? "the other one (if that is gone, restart this one)" : "this one"));
 }
 
 void Announcer::publish_beacon(Instant now, const Beacon& beacon) {

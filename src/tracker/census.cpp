@@ -11,7 +11,6 @@ constexpr Rate kHighestBelievedUpload = Rate::kbps(100'000);
 }  // namespace
 
 void Census::count(const Presence& presence, int sign) {
-  if (!presence.receiving) return;
   receiving_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
   on_time_ppm_ += sign * std::lround(presence.on_time_share * 1e6);

@@ -54,12 +54,6 @@ void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
   retold_offset_ = std::max(offset, retold_offset_.value_or(offset));
 }
 
-bool OriginRecord::take_offer() {
-  if (run_->offers_left == 0) return false;
-  --run_->offers_left;
-  return true;
-}
-
 Status OriginRecord::status(Instant now) const {
   Status status{.rival = now - rival_heard_ < kRivalRemembered,
                 .wall_clock = EventTime{now.time_since_epoch() + wall_offset_},

@@ -25,8 +25,8 @@ class OriginRecord {
   bool accept(const Datagram& datagram, const SignedClaim& held, Instant issued);
   // From a viewer at a proven address.
   void hear_retelling(Instant now, const Retelling& retelling);
-  // Whether the origin may be offered once more before its next announcement.
-  bool take_offer();
+  // Counts the origin's spare lanes down until its next announcement. Only if run() is known.
+  void note_offered() { run_->offers_left = std::max(run_->offers_left - 1, 0); }
 
   // All but the exchange's own fields and the audience.
   [[nodiscard]] Status status(Instant now) const;

@@ -12,30 +12,33 @@ class Outbox {
   explicit Outbox(const ChannelId& channel) : channel_(channel) {}
 
   // Returns the size of the IP packet, or 0 if the driver is so far behind that it is dropped.
-  std::size_t push(const Address& to, const Message& message) {
+  std::size_t push(Instant now, const Address& to, const Message& message) {
     if (queue_.size() >= kMostWaiting) return 0;
-    Waiting& waiting = queue_.emplace_back(to);
-    waiting.size = encode(channel_, message, waiting.bytes);
-    return waiting.size + to.header_bytes();
+    std::array<std::uint8_t, kPaddedBytes> buffer;
+    const std::size_t size = encode(channel_, message, buffer);
+    queue_.push_back({now, to, {buffer.begin(), buffer.begin() + size}});
+    return size + to.header_bytes();
   }
   std::optional<Transmit> poll(ByteSpan buffer) {
     if (queue_.empty()) return std::nullopt;
-    const Waiting& waiting = queue_.front();
-    std::copy_n(waiting.bytes.begin(), waiting.size, buffer.begin());
-    const Transmit transmit{.to = waiting.to, .size = waiting.size};
+    const Waiting waiting = std::move(queue_.front());
     queue_.pop_front();
-    return transmit;
+    std::ranges::copy(waiting.bytes, buffer.begin());
+    return Transmit{.to = waiting.to, .size = waiting.bytes.size()};
+  }
+
+  // How long the oldest has waited.
+  [[nodiscard]] Duration lag(Instant now) const {
+    return queue_.empty() ? Duration{} : now - queue_.front().since;
   }
 
  private:
   static constexpr std::size_t kMostWaiting = 65'536;
 
   struct Waiting {
-    explicit Waiting(const Address& address) : to(address) {}
-
+    Instant since;
     Address to;
-    std::size_t size = 0;
-    std::array<std::uint8_t, kPaddedBytes> bytes;
+    Bytes bytes;
   };
 
   ChannelId channel_;

@@ -10,6 +10,9 @@ constexpr std::size_t kLeastNeighborhood = 20;
 constexpr int kOffersPerLane = 2;
 // A boast buys no more than this until the next report.
 constexpr int kMostOffers = 24;
+// A carrier's NAT may hide a thousand honest viewers, but one liar must not fill the table or the pools.
+constexpr int kMostMembersPerSite = 1000;
+constexpr int kMostListedPerSite = 8;
 
 }  // namespace
 
@@ -22,19 +25,32 @@ std::size_t Roster::AddressHash::operator()(const Address& address) const noexce
   return hash;
 }
 
-Roster::Roster(Random random) : random_(random), index_(0, AddressHash{random_.next()}) {}
+// Growing a full table would hold up every answer behind it.
+Roster::Roster(Random random, int capacity)
+    : random_(random),
+      index_(capacity, AddressHash{random_.next()}),
+      sites_(capacity, AddressHash{random_.next()}) {
+  entries_.reserve(capacity);
+}
 
 Member* Roster::find(const Address& address) {
   const auto found = index_.find(address);
   return found == index_.end() ? nullptr : &entries_[found->second];
 }
 
+bool Roster::has_room_at(const Address& address) const {
+  const auto found = sites_.find(site_of(address));
+  return found == sites_.end() || found->second.members < kMostMembersPerSite;
+}
+
 Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat) {
   const auto [found, is_new] = index_.try_emplace(from, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back() : entries_[found->second];
-  leave_pool(entry);
-  census_.remove(entry.presence);
-  census_.add(request.presence);
+  if (is_new) {
+    entry.site = &sites_[site_of(from)];
+    ++entry.site->members;
+  }
+  unlist(entry);
 
   entry.contact = {from, request.id};
   entry.token = request.token;
@@ -44,7 +60,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
   entry.band = band_of(request.round_trip);
-  if (entry.presence.receiving) join_pool(found->second);
+  if (entry.presence.receiving && entry.site->listed < kMostListedPerSite) list(found->second);
   return entry;
 }
 
@@ -88,6 +104,20 @@ int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
 }
 
+void Roster::list(Index index) {
+  entries_[index].listed = true;
+  ++entries_[index].site->listed;
+  census_.add(entries_[index].presence);
+  join_pool(index);
+}
+
+void Roster::unlist(Entry& entry) {
+  if (!std::exchange(entry.listed, false)) return;
+  --entry.site->listed;
+  census_.remove(entry.presence);
+  leave_pool(entry);
+}
+
 void Roster::join_pool(Index index) {
   Entry& entry = entries_[index];
   entry.pool = pool_of(entry.offers_left > 0, static_cast<int>(entry.reach), entry.band);
@@ -107,8 +137,8 @@ void Roster::leave_pool(Entry& entry) {
 // The last entry fills the hole.
 void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
-  leave_pool(entry);
-  census_.remove(entry.presence);
+  unlist(entry);
+  if (--entry.site->members == 0) sites_.erase(site_of(entry.contact.address));
   index_.erase(entry.contact.address);
   if (&entry != &entries_.back()) {
     entry = entries_.back();

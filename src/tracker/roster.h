@@ -31,11 +31,14 @@ struct Asker {
 // The viewers that have proved their address. Every operation takes constant time.
 //
 // Those that are receiving stand in pools by spare upload, reach and round trip, to be drawn at random.
+// Only a few from one site are listed: the rest are served, but neither offered nor counted in the census.
 class Roster {
  public:
-  explicit Roster(Random random);
+  Roster(Random random, int capacity);
 
   [[nodiscard]] Member* find(const Address& address);
+  // Whether the address's site may have one more member.
+  [[nodiscard]] bool has_room_at(const Address& address) const;
   // Adds or updates a member, which is to be heard again within `heartbeat`.
   Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat);
   void remove(const Address& address);
@@ -56,7 +59,13 @@ class Roster {
   static constexpr int kNoPool = -1;
   using Index = std::uint32_t;
 
+  struct Site {
+    int members = 0;
+    int listed = 0;
+  };
   struct Entry : Member {
+    Site* site = nullptr;
+    bool listed = false;
     int band = 0;
     int pool = kNoPool;
     Index place = 0;  // In its pool.
@@ -77,6 +86,8 @@ class Roster {
 
   static int band_of(Duration round_trip);
   static int pool_of(bool spare, int reach, int band) { return (spare * kReaches + reach) * kBands + band; }
+  void list(Index index);
+  void unlist(Entry& entry);
   void join_pool(Index index);
   void leave_pool(Entry& entry);
   void remove_at(Index index);
@@ -89,6 +100,7 @@ class Roster {
   Random random_;
   std::vector<Entry> entries_;
   std::unordered_map<Address, Index, AddressHash> index_;
+  std::unordered_map<Address, Site, AddressHash> sites_;
   std::array<std::vector<Index>, 2 * kReaches * kBands> pools_;
   Census census_;
   Index sweep_cursor_ = 0;

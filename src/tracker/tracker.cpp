@@ -1,7 +1,5 @@
 #include "tracker/tracker.h"
 
-#include <cmath>
-
 namespace mixcast {
 namespace {
 
@@ -14,16 +12,8 @@ constexpr int kSweepsPerRound = 20;
 // A member that asks faster than any client does gets no candidates, and so causes no introductions.
 constexpr Duration kLeastBatchGap = 100ms;
 
-// 2 s for a small audience and 10 s for 200,000. Two in a row fit in a NAT mapping's 30 s.
-Duration heartbeat_for(int viewers) { return std::min<Duration>(2s + viewers * 40us, 14s); }
-
-// Bytes a second for members that ask again: a third of the least uplink that a tracker is given.
-double repeat_budget(int viewers) { return std::max(100'000.0, 50.0 * viewers); }
-
-// Grows as that budget runs out, so that an audience that is starved all at once slows itself down.
-Duration gap_between_asks(double budget_left) {
-  return 300ms + from_seconds(4.5 * std::pow(1 - budget_left, 2));
-}
+// About, as an IPv4 packet.
+std::size_t reply_bytes(std::size_t candidates) { return 90 + 15 * candidates; }
 
 Reach highest_reachable_from(Reach reach) {
   return reach == Reach::kOpen      ? Reach::kSymmetric
@@ -38,13 +28,15 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       random_(derive_random(crypto, seed, "tracker")),
       cookies_(crypto, crypto.derive(seed, "tracker cookies")),
       origin_(now, crypto, config.channel, config.wall_clock),
-      roster_(derive_random(crypto, seed, "tracker roster")),
+      roster_(derive_random(crypto, seed, "tracker roster"), config.max_viewers),
       outbox_(config.channel),
+      load_(config.joins_per_second),
       next_sweep_(now + kSweepInterval) {}
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
   const std::optional<Message> message = decode(config_.channel, datagram.bytes);
   if (message && std::holds_alternative<Request>(*message)) {
+    load_.note_request(now, now - datagram.arrived + outbox_.lag(now));
     handle_request(now, datagram.from, std::get<Request>(*message));
   } else if (message && std::holds_alternative<Announce>(*message)) {
     handle_announce(now, datagram, std::get<Announce>(*message));
@@ -88,7 +80,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
   status.cookie = cookies_.issue(now, datagram.from);
   status.accepted = accepted;
   if (accepted) status.audience = audience();
-  send(datagram.from, status);
+  send(now, datagram.from, status);
 }
 
 void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
@@ -105,7 +97,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
               .cookie = cookies_.issue(now, from),
               .edition = edition_of(origin_.beacon()),
               .proven = proven,
-              .heartbeat = heartbeat_for(roster_.size())};
+              .heartbeat = Load::heartbeat(roster_.size())};
   if (!origin_.run() && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
   } else if (proven) {
@@ -113,13 +105,12 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   } else if (request.padded) {
     serve_stranger(now, from, request, reply);
   }
-  send(from, std::move(reply));
+  send(now, from, std::move(reply));
 }
 
 // The address may be forged, so this changes nothing and troubles nobody else.
 void Tracker::serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply) {
-  // The last tenth of the allowance is kept for those whose echo is on its way.
-  if (!request.presence.receiving && (joins_.level(now) < 0.1 || roster_.size() >= config_.max_viewers)) {
+  if (!request.presence.receiving && !(load_.welcomes(now) && has_room_for(from))) {
     return refuse(Refusal::kBusy, reply);
   }
   if (request.wants_candidates) reply.batch = first_batch(now, from);
@@ -128,21 +119,19 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
 
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (!roster_.find(from)) {
-    if (!admit(now, request)) return refuse(Refusal::kBusy, reply);
+    if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
     newest_member_ = from;
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
-  const double budget_left = repeat_bytes_.level(now);
-  reply.wait = gap_between_asks(budget_left);
+  reply.wait = load_.gap_between_asks(now);
 
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
     const std::uint64_t sent_before = stats_.bytes_sent;
-    const std::size_t count = repeat && budget_left < 0.5 ? kMaxCandidates / 2 : kMaxCandidates;
+    const std::size_t count = load_.batch_size(now, repeat);
     reply.batch = introduced_batch(now, member.contact, request, count);
-    const auto cost = static_cast<double>(stats_.bytes_sent - sent_before + 80 + 15 * count);
-    if (repeat) repeat_bytes_.take(now, cost, repeat_budget(roster_.size()));
+    if (repeat) load_.note_repeat(now, stats_.bytes_sent - sent_before + reply_bytes(count), roster_.size());
   }
   describe_event(now, from, request, reply);
 }
@@ -162,9 +151,9 @@ void Tracker::refuse(Refusal refusal, Reply& reply) {
 }
 
 // A viewer that has the stream is no burden on the mesh: it is only new to a tracker that has restarted.
-bool Tracker::admit(Instant now, const Request& request) {
-  if (roster_.size() >= config_.max_viewers) return false;
-  return request.presence.receiving || joins_.take(now, 1, config_.joins_per_second);
+bool Tracker::admit(Instant now, const Address& from, const Request& request) {
+  if (!has_room_for(from)) return false;
+  return request.presence.receiving || load_.take_join(now);
 }
 
 // Only hosts that need no introduction.
@@ -188,35 +177,48 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   Batch batch;
   if (offers_origin()) {
     batch.candidates.push_back(origin_.contact());
-    introduce(origin_.run()->address, origin_.run()->token, caller);
+    origin_.note_offered();
+    introduce(now, origin_.run()->address, origin_.run()->token, caller);
   }
-  Asker asker{caller.address, request.round_trip, Reach::kOpen, highest_reachable_from(request.reach)};
-  count -= batch.candidates.size();
+  int introductions_left = load_.most_introductions();
+  for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
+    if (member->reach != Reach::kOpen) {
+      if (introductions_left-- <= 0) continue;
+      introduce(now, member->contact.address, member->token, caller);
+    }
+    batch.candidates.push_back(member->contact);
+    roster_.note_offered(*member);
+  }
+  return batch;
+}
+
+std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, const Request& request,
+                                             std::size_t count) {
+  Asker asker{from, request.round_trip, Reach::kOpen, highest_reachable_from(request.reach)};
   std::vector<Member*> drawn = roster_.draw(now, asker, count);
   // Some hosts are open and do not know it yet.
   if (request.reach == Reach::kSymmetric && drawn.size() < count) {
     asker.lowest = asker.highest = Reach::kGuarded;
     std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
   }
-  for (Member* member : drawn) {
-    batch.candidates.push_back(member->contact);
-    roster_.note_offered(*member);
-    if (member->reach != Reach::kOpen) introduce(member->contact.address, member->token, caller);
-  }
-  return batch;
+  return drawn;
 }
 
-bool Tracker::offers_origin() {
-  return origin_.run() && (roster_.census().receiving() < kSmallAudience || origin_.take_offer());
+bool Tracker::has_room_for(const Address& address) const {
+  return roster_.size() < config_.max_viewers && roster_.has_room_at(address);
 }
 
-void Tracker::introduce(const Address& to, std::uint32_t token, const Contact& caller) {
-  send(to, Introduce{token, caller});
+bool Tracker::offers_origin() const {
+  return origin_.run() && (roster_.census().receiving() < kSmallAudience || origin_.run()->offers_left > 0);
+}
+
+void Tracker::introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller) {
+  send(now, to, Introduce{token, caller});
   ++stats_.introductions;
 }
 
-void Tracker::send(const Address& to, const Message& message) {
-  stats_.bytes_sent += outbox_.push(to, message);
+void Tracker::send(Instant now, const Address& to, const Message& message) {
+  stats_.bytes_sent += outbox_.push(now, to, message);
 }
 
 }  // namespace mixcast

@@ -3,6 +3,7 @@
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "tracker/cookie_jar.h"
+#include "tracker/load.h"
 #include "tracker/origin_record.h"
 #include "tracker/outbox.h"
 #include "tracker/roster.h"
@@ -54,13 +55,16 @@ class Tracker final : public Node {
   void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
   void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
   void refuse(tracking::Refusal refusal, Reply& reply);
-  [[nodiscard]] bool admit(Instant now, const Request& request);
+  [[nodiscard]] bool admit(Instant now, const Address& from, const Request& request);
   [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from);
   [[nodiscard]] tracking::Batch introduced_batch(Instant now, const Contact& caller, const Request& request,
                                                  std::size_t count);
-  [[nodiscard]] bool offers_origin();
-  void introduce(const Address& to, std::uint32_t token, const Contact& caller);
-  void send(const Address& to, const tracking::Message& message);
+  [[nodiscard]] std::vector<tracking::Member*> draw_reachable(Instant now, const Address& from,
+                                                              const Request& request, std::size_t count);
+  [[nodiscard]] bool has_room_for(const Address& address) const;
+  [[nodiscard]] bool offers_origin() const;
+  void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
+  void send(Instant now, const Address& to, const tracking::Message& message);
 
   TrackerConfig config_;
   Random random_;
@@ -68,8 +72,7 @@ class Tracker final : public Node {
   tracking::OriginRecord origin_;
   tracking::Roster roster_;
   tracking::Outbox outbox_;
-  tracking::TokenBucket joins_;
-  tracking::TokenBucket repeat_bytes_;  // Spent on members that ask for candidates again.
+  tracking::Load load_;
   std::optional<Address> newest_member_;
   TrackerStats stats_;
   Instant next_sweep_;

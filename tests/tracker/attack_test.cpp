@@ -22,9 +22,15 @@ struct Attacker {
     world.inject({host.contact.address, world.tracker(0).contact.address, encoded(world, message)});
   }
   Cookie fetch_cookie() {
+    Cookie cookie;
+    world.wiretap = [&](const Packet& packet) {
+      if (packet.to == host.contact.address)
+        cookie = std::get<Reply>(*decode(world.key().channel, packet.bytes)).cookie;
+    };
     send(Request{});
-    world.run_for(50ms);
-    return std::get<Reply>(*decode(world.key().channel, host.inbox.back().bytes)).cookie;
+    world.run_for(1us);
+    world.wiretap = nullptr;
+    return cookie;
   }
 };
 
@@ -146,6 +152,21 @@ TEST(Attack, AMemberCannotTurnTheTrackerIntoAFloodOfIntroductions) {
   for (int i = 0; i < 100; ++i) attacker.send(Request{.cookie = cookie, .wants_candidates = true});
   world.run_for(50ms);
   EXPECT_LE(world.tracker(0).tracker->stats().introductions - before, kMaxCandidates);
+}
+
+TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
+  World world(1);
+  world.start_event();
+  world.add_audience(40);
+  Attacker attacker{world};
+  for (std::uint16_t port = 1; port <= 1200; ++port) {
+    attacker.host.contact.address.port = port;
+    attacker.send(
+        Request{.cookie = attacker.fetch_cookie(), .presence = {.receiving = true, .spare_lanes = 99}});
+  }
+  world.run_for(1ms);
+  EXPECT_EQ(world.tracker(0).tracker->audience().viewers, 40 + 1000);
+  EXPECT_EQ(world.tracker(0).tracker->audience().receiving, 40 + 8);
 }
 
 TEST(Attack, TruncatedDatagramsAndOtherVersionsAndChannelsDoNotParse) {

@@ -179,6 +179,21 @@ TEST(Load, PlayingViewersDoNotHammerDeadTrackers) {
   EXPECT_LT(std::ranges::count_if(world.tracker(0).inbox, from_viewer), 30);
 }
 
+TEST(Load, LagUnderHeavyTrafficShedsIntroductionsAndThenJoiners) {
+  tracking::Load load{25'000};
+  const Instant now{};
+  load.note_request(now, 1s);
+  EXPECT_TRUE(load.welcomes(now)) << "a pause is not overload";
+
+  for (int i = 0; i < 5000; ++i) load.note_request(now, 0ms);
+  EXPECT_EQ(load.most_introductions(), 10);
+  load.note_request(now, 20ms);
+  EXPECT_EQ(load.most_introductions(), 3);
+  EXPECT_TRUE(load.welcomes(now));
+  load.note_request(now, 50ms);
+  EXPECT_FALSE(load.welcomes(now));
+}
+
 TEST(Load, AClientIsSmall) { EXPECT_LT(sizeof(TrackerClient) + 2 * sizeof(tracking::TrackerSession), 1200); }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#include "tracker/load.h"
+
+#include "tracker/messages.h"
+
+namespace mixcast::tracking {
+namespace {
+
+// Below this many requests a second, lag means that the process was held up, and shedding would not help.
+constexpr double kLightTraffic = 5000;
+constexpr Duration kLagPerIntroduction = 1500us;
+constexpr int kLeastIntroductions = 3;
+constexpr Duration kRefusalLag = 35ms;
+
+// Bytes a second: a third of the least uplink that a tracker is given.
+double repeat_budget(int viewers) { return std::max(100'000.0, 50.0 * viewers); }
+
+}  // namespace
+
+void Load::note_request(Instant now, Duration lag) {
+  light_traffic_.take(now, 1, kLightTraffic);
+  lag_ = light_traffic_.level(now) < 0.5 ? lag : Duration{};
+}
+
+void Load::note_repeat(Instant now, std::size_t bytes, int viewers) {
+  repeat_bytes_.take(now, static_cast<double>(bytes), repeat_budget(viewers));
+}
+
+bool Load::take_join(Instant now) { return joins_.take(now, 1, joins_per_second_); }
+
+// The last tenth of the allowance is kept for those whose echo is on its way.
+bool Load::welcomes(Instant now) const { return joins_.level(now) >= 0.1 && lag_ < kRefusalLag; }
+
+std::size_t Load::batch_size(Instant now, bool repeat) const {
+  return repeat && repeat_bytes_.level(now) < 0.5 ? kMaxCandidates / 2 : kMaxCandidates;
+}
+
+int Load::most_introductions() const {
+  const std::int64_t shed = std::clamp<std::int64_t>(lag_ / kLagPerIntroduction, 0, kMaxCandidates);
+  return std::max(static_cast<int>(kMaxCandidates - shed), kLeastIntroductions);
+}
+
+// Grows as the budget runs out, so that an audience that is starved all at once slows itself down.
+Duration Load::gap_between_asks(Instant now) const {
+  const double spent = lag_ < kRefusalLag ? 1 - repeat_bytes_.level(now) : 1;
+  return 300ms + from_seconds(4.5 * spent * spent);
+}
+
+// 2 s for a small audience and 10 s for 200,000. Two in a row fit in a NAT mapping's 30 s.
+Duration Load::heartbeat(int viewers) { return std::min<Duration>(2s + viewers * 40us, 14s); }
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "tracker/token_bucket.h"
+
+namespace mixcast::tracking {
+
+// How hard pressed a tracker is, and what it gives up first.
+//
+// Three things run out. The mesh takes only so many joiners a second. The tracker's uplink is small, so
+// members that ask again are slowed down. And its core sends only so many datagrams: when answers begin to
+// lag it makes fewer introductions, and at last it refuses joiners, which costs one datagram each.
+class Load {
+ public:
+  explicit Load(int joins_per_second) : joins_per_second_(joins_per_second) {}
+
+  // `lag` is how long this request and its answer wait in all.
+  void note_request(Instant now, Duration lag);
+  // A member that asked again has cost `bytes`.
+  void note_repeat(Instant now, std::size_t bytes, int viewers);
+  [[nodiscard]] bool take_join(Instant now);
+
+  // Whether a joiner should bother to echo its cookie.
+  [[nodiscard]] bool welcomes(Instant now) const;
+  [[nodiscard]] std::size_t batch_size(Instant now, bool repeat) const;
+  [[nodiscard]] int most_introductions() const;
+  [[nodiscard]] Duration gap_between_asks(Instant now) const;
+  [[nodiscard]] static Duration heartbeat(int viewers);
+
+ private:
+  int joins_per_second_;
+  TokenBucket joins_;
+  TokenBucket repeat_bytes_;
+  TokenBucket light_traffic_;
+  Duration lag_{};
+};
+
+}  // namespace mixcast::tracking
