@@ -1,6 +1,7 @@
 #include "host/run_tracker.h"
 
 #include "host/loop.h"
+#include "host/parallel_sender.h"
 
 namespace mixcast {
 
@@ -8,7 +9,8 @@ Result<> run_tracker(const TrackerOptions& options) {
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
-    Loop loop{socket, tracker};
+    ParallelSender sender{tracker, socket};
+    Loop loop{socket, sender};
     SecondTicker ticker;
     while (!tracker.finished()) {
       loop.turn(ticker.next());

@@ -1,5 +1,6 @@
 #include "host/udp_socket.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -109,6 +110,12 @@ UdpSocket::UdpSocket(Fd fd, bool v4)
 
 UdpSocket::UdpSocket(UdpSocket&&) noexcept = default;
 UdpSocket::~UdpSocket() = default;
+
+UdpSocket UdpSocket::twin() const {
+  Fd copy{fcntl(fd(), F_DUPFD_CLOEXEC, 0)};
+  MIXCAST_CHECK(copy);
+  return UdpSocket{std::move(copy), v4_};
+}
 
 Address UdpSocket::local_address() const {
   SocketAddress local{};

@@ -19,6 +19,9 @@ class UdpSocket {
   UdpSocket(UdpSocket&&) noexcept;
   ~UdpSocket();
 
+  // The same socket, with buffers of its own, for another thread to send on.
+  [[nodiscard]] UdpSocket twin() const;
+
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address local_address() const;
 
