@@ -1,0 +1,225 @@
+#include "wire/codec.h"
+
+#include <algorithm>
+
+namespace mixcast::wire {
+namespace {
+
+constexpr int kNoLane = 7;
+constexpr int kNoAge = 255;
+constexpr Duration kAgeStep = 4ms;
+constexpr Duration kDecodeAgeStep = 16ms;
+constexpr Duration kPacketTimeStep = 250us;
+
+void put_steps(Writer& out, Duration span, Duration step) {
+  out.u8(std::clamp<std::int64_t>((span + step / 2) / step, 0, kNoAge - 1));
+}
+
+Lane checked_lane(Reader& in, int bits) {
+  if ((bits & 7) < kLanes) return bits & 7;
+  in.reject();
+  return 0;
+}
+
+void put(Writer& out, const Coded& m) {
+  out.u8(m.lane.value_or(kNoLane) | m.verified << 3 | !m.seal.empty() << 4);
+  write_header(out, m.header);
+  out.bytes(m.seal);
+  out.bytes(m.row);
+}
+void get(Reader& in, Coded& m) {
+  const int flags = in.u8();
+  if ((flags & 7) != kNoLane) m.lane = checked_lane(in, flags);
+  m.verified = flags >> 3 & 1;
+  m.header = {.id = in.u48(), .size = in.u16(), .born_ms = in.u16()};
+  const int deal = in.u8();
+  m.header.first_lane = checked_lane(in, deal);
+  m.header.spares = deal >> 3 & kMaxSpares;
+  m.header.keyframe = deal >> 7;
+  if (flags >> 4 & 1) m.seal = in.bytes(kSealBytes);
+  m.row = in.bytes(in.remaining());
+}
+
+void put(Writer& out, const Offer& m) {
+  for (const auto& lane : m.lanes) {
+    lane.age ? put_steps(out, *lane.age, kAgeStep) : out.u8(kNoAge);
+    out.u8(lane.price);
+  }
+  out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
+  out.u8(m.repair_room);
+  put_steps(out, m.packet_time, kPacketTimeStep);
+  put_steps(out, m.decode_age, kDecodeAgeStep);
+}
+void get(Reader& in, Offer& m) {
+  for (auto& lane : m.lanes) {
+    if (const int age = in.u8(); age != kNoAge) lane.age = age * kAgeStep;
+    lane.price = in.u8();
+  }
+  const int rooms = in.u8();
+  m.room = rooms & 15;
+  m.urgent_room = rooms >> 4;
+  m.repair_room = in.u8();
+  m.packet_time = in.u8() * kPacketTimeStep;
+  m.decode_age = in.u8() * kDecodeAgeStep;
+}
+
+void put(Writer& out, const StandingOrder& m) {
+  const bool ends = m.until != kNoEnd;
+  out.u8(m.lane | m.urgent << 3 | m.sealed << 4 | ends << 5);
+  out.u8(m.serial);
+  out.u8(m.bid);
+  out.u48(m.from);
+  if (ends) out.u48(m.until);
+}
+void get(Reader& in, StandingOrder& m) {
+  const int flags = in.u8();
+  m.lane = checked_lane(in, flags);
+  m.urgent = flags >> 3 & 1;
+  m.sealed = flags >> 4 & 1;
+  m.serial = in.u8();
+  m.bid = in.u8();
+  m.from = in.u48();
+  if (flags >> 5 & 1) m.until = in.u48();
+}
+
+void put(Writer& out, const Grant& m) {
+  out.u8(m.lane | static_cast<int>(m.standing) << 3);
+  out.u8(m.serial);
+  out.u8(m.path.size());
+  for (const auto host : m.path) out.u16(host);
+}
+void get(Reader& in, Grant& m) {
+  const int flags = in.u8();
+  m.lane = checked_lane(in, flags);
+  m.standing = static_cast<Standing>(flags >> 3 & 3);
+  m.serial = in.u8();
+  const std::size_t length = in.u8();
+  if (length > m.path.capacity()) return in.reject();
+  for (std::size_t i = 0; i < length; ++i) m.path.push_back(in.u16());
+}
+
+void put(Writer& out, const Status& m) {
+  out.u8(m.orders.size() | m.grants.size() << 3 | m.echo.has_value() << 6);
+  if (m.echo) {
+    out.u16(m.echo->sent);
+    out.u16(m.echo->received);
+  }
+  out.u48(m.holdings.newest);
+  out.u64(m.holdings.bits);
+  out.u8(m.holdings.since_keyframe);
+  put(out, m.offer);
+  for (const auto& order : m.orders) put(out, order);
+  for (const auto& grant : m.grants) put(out, grant);
+}
+void get(Reader& in, Status& m) {
+  const int flags = in.u8();
+  const int orders = flags & 7;
+  const int grants = flags >> 3 & 7;
+  if (orders > kLanes || grants > kLanes) return in.reject();
+  if (flags >> 6 & 1) m.echo = Echo{.sent = in.u16(), .received = in.u16()};
+  m.holdings = {.newest = in.u48(), .bits = in.u64(), .since_keyframe = in.u8()};
+  get(in, m.offer);
+  for (int i = 0; i < orders; ++i) get(in, m.orders.emplace_back());
+  for (int i = 0; i < grants; ++i) get(in, m.grants.emplace_back());
+}
+
+void put(Writer& out, const RepairOrder& m) {
+  out.u48(m.segment);
+  out.u8(m.count);
+}
+void get(Reader& in, RepairOrder& m) { m = {.segment = in.u48(), .count = in.u8()}; }
+
+void put(Writer& out, const RepairRefusal& m) { out.u48(m.segment); }
+void get(Reader& in, RepairRefusal& m) { m.segment = in.u48(); }
+
+void put(Writer& out, const Missing& m) {
+  out.u16(m.first);
+  out.u8(m.count);
+}
+void get(Reader& in, Missing& m) { m = {.first = in.u16(), .count = in.u8()}; }
+
+void put(Writer& out, const Wish& m) {
+  out.u8(m.lane | m.urgent << 3);
+  out.u8(m.bid);
+}
+void get(Reader& in, Wish& m) {
+  const int flags = in.u8();
+  m = {.lane = checked_lane(in, flags), .bid = in.u8(), .urgent = (flags >> 3 & 1) != 0};
+}
+
+void put(Writer& out, const Lead& m) {
+  out.u8(m.lane);
+  out.contact(m.contact);
+  put_steps(out, m.age, kAgeStep);
+  put_steps(out, m.round_trip, kAgeStep);
+}
+void get(Reader& in, Lead& m) {
+  m = {.lane = checked_lane(in, in.u8()),
+       .contact = in.contact(),
+       .age = in.u8() * kAgeStep,
+       .round_trip = in.u8() * kAgeStep};
+}
+
+void put(Writer& out, const Introduce& m) { out.u64(static_cast<std::uint64_t>(m.callee)); }
+void get(Reader& in, Introduce& m) { m.callee = PeerId{in.u64()}; }
+
+void put(Writer& out, const Introduction& m) { out.contact(m.caller); }
+void get(Reader& in, Introduction& m) { m.caller = in.contact(); }
+
+void put(Writer& out, const Probe& m) {
+  out.u8(m.train);
+  out.u8(m.left);
+  std::ranges::fill(out.reserve(m.padding), 0);
+}
+void get(Reader& in, Probe& m) {
+  m = {.train = in.u8(), .left = in.u8(), .padding = in.bytes(in.remaining()).size()};
+}
+
+void put(Writer& out, const ProbeReport& m) {
+  out.u8(m.train);
+  out.u8(m.gaps);
+  out.u32(m.span.count());
+}
+void get(Reader& in, ProbeReport& m) { m = {.train = in.u8(), .gaps = in.u8(), .span = Duration{in.u32()}}; }
+
+void put(Writer& /*out*/, const Goodbye& /*m*/) {}
+void get(Reader& /*in*/, Goodbye& /*m*/) {}
+
+// A message's first byte is its place in the Message variant.
+template <std::size_t kKind = 0>
+void get_kind(Reader& in, std::size_t kind, Packet& packet) {
+  if constexpr (kKind == std::variant_size_v<Message>) {
+    in.reject();
+  } else if (kind == kKind) {
+    get(in, std::get<kKind>(packet.messages.emplace_back(std::in_place_index<kKind>)));
+  } else {
+    get_kind<kKind + 1>(in, kind, packet);
+  }
+}
+
+}  // namespace
+
+bool parse(ByteView plaintext, Packet& packet) {
+  Reader in{plaintext};
+  packet.stamp = in.u16();
+  packet.messages.clear();
+  while (in.remaining() > 0) {
+    if (packet.messages.size() == kMaxMessages) return false;
+    get_kind(in, in.u8(), packet);
+  }
+  return in.ok();
+}
+
+void write(Writer& out, const Message& message) {
+  out.u8(message.index());
+  std::visit([&](const auto& content) { put(out, content); }, message);
+}
+
+void write_header(Writer& out, const SegmentHeader& header) {
+  out.u48(header.id);
+  out.u16(header.size);
+  out.u16(header.born_ms);
+  out.u8(header.first_lane | header.spares << 3 | header.keyframe << 7);
+}
+
+}  // namespace mixcast::wire

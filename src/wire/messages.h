@@ -1,0 +1,174 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+// What neighbors say to each other inside a link. docs/protocol.md has the encoding and the rules.
+namespace mixcast::wire {
+
+template <typename T, std::size_t kCapacity>
+using Few = boost::container::static_vector<T, kCapacity>;
+
+// The stream's packets are dealt in turn over this many lanes, each of which is ordered by itself.
+inline constexpr int kLanes = 6;
+using Lane = int;
+
+// The sender's clock in steps of 256 us. It wraps every 16.8 s.
+using Stamp = std::uint16_t;
+inline constexpr Duration kStampStep = 256us;
+constexpr Stamp stamp_of(Instant time) { return static_cast<Stamp>(time.time_since_epoch().count() >> 8); }
+
+// What a lane is worth to a receiver: about ten for each neighbor that it can pass the lane on to.
+using Bid = std::uint8_t;
+
+inline constexpr SegmentId kNoEnd = (SegmentId{1} << 48) - 1;
+
+// Unproven until the segment is verified or a seal is checked. Both signatures cover it.
+struct SegmentHeader {
+  SegmentId id = 0;
+  std::uint16_t size = 0;       // Bytes of media. An empty segment ends the event.
+  std::uint16_t born_ms = 0;    // The low bits of its birth on the event clock.
+  std::uint8_t first_lane = 0;  // Where the deal of its packets begins.
+  std::uint8_t spares = 0;      // Packets dealt beyond its number of blocks.
+  bool keyframe = false;
+
+  bool operator==(const SegmentHeader&) const = default;
+};
+inline constexpr std::size_t kSegmentHeaderBytes = 11;
+inline constexpr int kMaxSpares = 15;
+inline constexpr std::size_t kSealBytes = 64;
+
+struct Coded {
+  SegmentHeader header;
+  std::optional<Lane> lane;  // None if it answers a repair order.
+  bool verified = false;     // Its sender had verified the segment, and so answers for this packet.
+  ByteView seal;             // If not empty: the origin's signature of this very row.
+  ByteView row;
+};
+
+// The newest datagram that came from the neighbor. It yields the round trip, and the delay one way.
+struct Echo {
+  Stamp sent = 0;
+  Stamp received = 0;
+};
+
+// The verified segments among the 64 numbers up to `newest`.
+struct Holdings {
+  SegmentId newest = 0;
+  std::uint64_t bits = 0;           // Bit i stands for newest - i.
+  std::uint8_t since_keyframe = 0;  // newest minus the newest keyframe; 255 if there is none so near.
+
+  [[nodiscard]] bool has(SegmentId id) const {
+    return id <= newest && newest - id < 64 && (bits >> (newest - id) & 1);
+  }
+};
+
+// What the sender of a Status could do for its receiver.
+struct Offer {
+  struct LaneOffer {
+    std::optional<Duration> age;  // Of the lane's packets as they would leave. None: not for you.
+    Bid price = 0;                // The least bid that gets a place; 0 if a place is free.
+  };
+  std::array<LaneOffer, kLanes> lanes;
+  std::uint8_t room = 0;         // Free places.
+  std::uint8_t urgent_room = 0;  // Free places for urgent orders.
+  std::uint8_t repair_room = 0;  // Packets of repair that it would take on now.
+  Duration packet_time{};        // How long one full packet takes on its uplink.
+  Duration decode_age{};         // When it typically has a segment verified.
+};
+
+// "For each packet of this lane that reaches you, push me a mix of all that you hold of that segment."
+struct StandingOrder {
+  Lane lane = 0;
+  std::uint8_t serial = 0;  // A new serial is a new order. Only `bid` and `until` change under one serial.
+  Bid bid = 0;
+  bool urgent = false;  // The receiver has no other supplier.
+  bool sealed = false;  // No mixes of unverified rows: sealed rows as they came, or else wait until verified.
+  SegmentId from = 0;
+  SegmentId until = kNoEnd;  // Exclusive.
+};
+
+enum class Standing : std::uint8_t {
+  kGranted,
+  kCrowded,  // Served, but please find another supplier.
+  kEvicted,  // Served only for a moment more.
+  kRefused,
+};
+
+// The hosts that a lane has passed through, by 16 bits of their ids, from the origin's receiver on.
+using Path = Few<std::uint16_t, 16>;
+
+struct Grant {
+  Lane lane = 0;
+  std::uint8_t serial = 0;
+  Standing standing = Standing::kRefused;
+  Path path;
+};
+
+// The whole of the sender's state toward one neighbor. Each replaces the last, so a lost one costs only time.
+struct Status {
+  std::optional<Echo> echo;
+  Holdings holdings;
+  Offer offer;
+  Few<StandingOrder, kLanes> orders;
+  Few<Grant, kLanes> grants;
+};
+
+// "Push me `count` packets of this segment, as soon as you have verified it."
+struct RepairOrder {
+  SegmentId segment = 0;
+  std::uint8_t count = 0;
+};
+struct RepairRefusal {
+  SegmentId segment = 0;
+};
+
+// These datagrams never came, by the low bits of the link's counter. Coded packets among them are replaced.
+struct Missing {
+  std::uint16_t first = 0;
+  std::uint8_t count = 0;
+};
+
+// "Which of your neighbors would give me this lane?"
+struct Wish {
+  Lane lane = 0;
+  Bid bid = 0;
+  bool urgent = false;
+};
+struct Lead {
+  Lane lane = 0;
+  Contact contact;
+  Duration age{};         // That it offers.
+  Duration round_trip{};  // Between it and the lead's sender.
+};
+// "Tell this neighbor of yours that I am dialing it."
+struct Introduce {
+  PeerId callee{};
+};
+struct Introduction {
+  Contact caller;
+};
+
+// One of a train of padded datagrams, sent back to back. Their spacing on arrival shows the uplink's rate.
+struct Probe {
+  std::uint8_t train = 0;
+  std::uint8_t left = 0;  // How many more follow.
+  std::size_t padding = 0;
+};
+struct ProbeReport {
+  std::uint8_t train = 0;
+  std::uint8_t gaps = 0;  // Between the first and the last datagram that came.
+  Duration span{};
+};
+
+struct Goodbye {};
+
+using Message = std::variant<Coded, Status, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
+                             Introduction, Probe, ProbeReport, Goodbye>;
+
+}  // namespace mixcast::wire
