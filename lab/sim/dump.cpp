@@ -30,6 +30,13 @@ void columns(const World& world, HostId id, const ViewerStats& stats, Column col
   column("dropped", stats.dropped);
   column("poisoned", stats.poisoned);
   column("banned", stats.banned);
+  column("home_lane", stats.home_lane);
+  std::string lanes;
+  for (const LaneStats& lane : stats.lanes) {
+    lanes += fmt::format("{},{},{},{} ", lane.supplier ? lane.supplier->to_string() : "none", lane.hops,
+                         lane.age / 1ms, lane.receivers);
+  }
+  column("lanes(supplier,hops,age_ms,receivers)", lanes);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/node.h"
 #include "base/segment.h"
+#include "mesh/exchange.h"
 #include "tracker/announcer.h"
 
 namespace mixcast {
@@ -27,7 +28,7 @@ class Origin final : public Node {
   Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed);
 
   // Whether a safe first number is known.
-  [[nodiscard]] bool ready() const;
+  [[nodiscard]] bool ready() const { return announcer_.first_segment().has_value(); }
   // Only when ready().
   [[nodiscard]] Segment number(Cut cut);
   // In the order of their numbers.
@@ -40,10 +41,35 @@ class Origin final : public Node {
   void handle_stop(Instant now) override;
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
-  [[nodiscard]] bool finished() const override;
+  [[nodiscard]] bool finished() const override { return finished_; }
 
-  [[nodiscard]] std::optional<std::string> poll_warning();
+  [[nodiscard]] std::optional<std::string> poll_warning() { return announcer_.poll_warning(); }
   [[nodiscard]] OriginStats stats() const;
+  [[nodiscard]] const Announcer& announcer() const { return announcer_; }
+
+ private:
+  [[nodiscard]] wire::SegmentHeader deal(const Segment& segment);
+  [[nodiscard]] Rate measure_rate(const Segment& segment);
+  void spread(Instant now, const Segment& segment);
+  void seal_rows(HeldSegment& segment);
+  void part_with_idlers(Instant now);
+
+  EventKey key_;
+  Channel channel_;
+  Duration delay_;
+  Exchange exchange_;
+  Announcer announcer_;
+  Random random_;
+
+  SegmentId numbered_ = 0;
+  std::uint64_t published_ = 0;
+  wire::Lane next_lane_ = 0;
+  std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
+  Rate stream_rate_;
+  Instant next_tick_;
+  Instant stop_at_ = kNever;
+  bool stopping_ = false;
+  bool finished_ = false;
 };
 
 }  // namespace mixcast

@@ -1,10 +1,14 @@
 #pragma once
 
 #include "base/node.h"
+#include "mesh/playback.h"
+#include "mesh/repairs.h"
+#include "mesh/scout.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {
 
+// Only connects the parts: each of them owns its state and its rules.
 class Viewer final : public Node {
  public:
   Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed);
@@ -14,10 +18,43 @@ class Viewer final : public Node {
   void handle_stop(Instant now) override;
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
-  [[nodiscard]] bool finished() const override;
+  [[nodiscard]] bool finished() const override { return finished_; }
 
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
+
+ private:
+  void handle_tracker_news(Instant now);
+  void handle_message(Instant now, Neighbor& from, const wire::Message& message);
+  void handle_coded(Instant now, Neighbor& from, const wire::Coded& packet);
+  void handle_status(Instant now, Neighbor& from, const wire::Status& status);
+  void handle_verified(Instant now, const HeldSegment& segment);
+  void tick(Instant now);
+  void schedule(Instant now);
+  void report_presence(Instant now);
+
+  [[nodiscard]] Duration delay() const;
+  [[nodiscard]] Lanes::Context context(Instant now) const;
+  [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
+
+  Duration (*stopwatch_)();
+  Random random_;
+  std::deque<ViewerEvent> events_;
+  Exchange exchange_;
+  TrackerClient trackers_;
+  Assembler assembler_;
+  Lanes lanes_;
+  Repairs repairs_;
+  Scout scout_;
+  Playback playback_;
+
+  ViewerStats stats_;
+  Instant next_tick_;
+  Instant reported_;
+  std::uint64_t reported_bytes_ = 0;
+  bool schedule_due_ = false;
+  bool stopping_ = false;
+  bool finished_ = false;
 };
 
 }  // namespace mixcast

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <variant>
 #include <vector>
 
 #include "base/segment.h"
+#include "mesh/conduct.h"
 #include "tracker/tracker_client.h"
 
 namespace mixcast {
@@ -16,6 +18,7 @@ struct ViewerConfig {
   bool omit_media = false;         // For simulations: segments are manifests that stand for their media.
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
+  std::shared_ptr<Conduct> conduct;
 };
 
 struct Decoded {
@@ -33,6 +36,13 @@ struct Skipped {
 // The event is over and all of it has been played or skipped.
 struct Ended {};
 using ViewerEvent = std::variant<Decoded, Played, Skipped, RetryLater, Ended>;
+
+struct LaneStats {
+  std::optional<Address> supplier;
+  int hops = 0;    // From the origin.
+  Duration age{};  // Of its packets on arrival.
+  int receivers = 0;
+};
 
 struct ViewerStats {
   // Since the start.
@@ -53,6 +63,8 @@ struct ViewerStats {
   Rate stream_rate;
   Duration decode_age{};  // Typical of recent segments.
   Duration delay{};       // The event's playback delay; zero until known.
+  int home_lane = 0;
+  std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.
   std::vector<Duration> schedule_times;
 };

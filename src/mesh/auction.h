@@ -1,0 +1,62 @@
+#pragma once
+
+#include "mesh/neighborhood.h"
+
+namespace mixcast {
+
+// How many standing orders an uplink has room for, and for how many different hosts.
+struct Room {
+  int places = 0;
+  int hosts = 0;
+};
+
+// Decides whose standing orders a sender serves. The highest bids win, and a bid is how many others the
+// bidder can pass the lane on to. Whoever is outbid moves down, often to the very host that displaced it. So
+// every lane sorts itself into a tree with the strongest uplinks nearest the origin, and nobody sees more
+// than its own neighbors.
+//
+// Past the normal room there is urgent room. Orders there are served but asked to move, which keeps a place
+// for a receiver whose supplier has just died, and lets a mesh that is short of upload use all that it has.
+class Auction {
+ public:
+  struct Place {
+    NeighborId neighbor;
+    wire::StandingOrder order;
+    int handicap = 0;
+    wire::Standing standing = wire::Standing::kGranted;
+    Instant since;    // Of its admission, or its eviction.
+    double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
+    bool silent = false;
+
+    [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
+  };
+
+  void set_room(Room normal, Room urgent);
+  [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
+  // The least bid that admits() would take without urgency. 0 if there is room.
+  [[nodiscard]] wire::Bid price(const Neighbor& bidder, int handicap) const;
+  [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, normal_); }
+  [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, urgent_); }
+  [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
+
+  [[nodiscard]] Place* find(NeighborId neighbor, wire::Lane lane);
+  void add(const Place& place);
+  void remove(NeighborId neighbor, wire::Lane lane);
+  // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
+  void settle(Instant now, Neighborhood& neighbors);
+
+  [[nodiscard]] std::vector<Place>& places() { return places_; }
+  [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+
+ private:
+  [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
+  void drop_lapsed(Instant now, Neighborhood& neighbors);
+
+  Room normal_;
+  Room urgent_;
+  Room taken_;
+  std::optional<int> lowest_granted_;
+  std::vector<Place> places_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+
+#include "mesh/conduct.h"
+#include "mesh/prober.h"
+#include "mesh/supplier.h"
+
+namespace mixcast {
+
+struct ExchangeConfig {
+  int max_links = 0;
+  std::optional<Rate> origin_uplink;  // Set at the origin, and only there.
+  std::optional<Rate> max_upload;
+  // Adds what the host wants from a neighbor to a status for it.
+  std::function<void(NeighborId, wire::Status&)> add_orders;
+  std::shared_ptr<Conduct> conduct;
+};
+
+// What the origin and a viewer have in common: neighbors, segments, and an uplink to serve one with the
+// other. It answers the messages that ask something of a host, and composes every datagram that goes over a
+// link.
+class Exchange {
+ public:
+  Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed);
+
+  // Handles a datagram's messages as a supplier. If it returns their sender, the caller goes on as a
+  // receiver.
+  [[nodiscard]] Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
+  void tick(Instant now, Duration delay);
+  void leave();
+
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  // For a datagram that the host sends by other ways.
+  void note_sent(Instant now, const Transmit& transmit);
+  [[nodiscard]] Instant next_push() const { return supplier.queue().empty() ? kNever : uplink.resume_at(); }
+
+  struct Counters {
+    std::uint64_t coded_sent = 0;
+    std::uint64_t bytes_sent = 0;
+    std::uint64_t control_bytes = 0;
+  };
+
+  Neighborhood neighbors;
+  Store store;
+  Uplink uplink;
+  Supplier supplier;
+  Counters counters;
+
+ private:
+  void handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message);
+  void handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status);
+  void handle_wish(Neighbor& from, const wire::Wish& wish);
+  void handle_introduce(const Neighbor& from, const wire::Introduce& request);
+
+  [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_probe(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> send_push(Instant now, const Push& push, ByteSpan buffer);
+  void write_status(Instant now, Neighbor& to, Writer& out, std::size_t room);
+
+  ExchangeConfig config_;
+  Random random_;
+  Prober prober_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,92 @@
+#include "mesh/held_segment.h"
+
+namespace mixcast {
+
+HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born)
+    : header_(header),
+      born_(born),
+      shape_(channel.stored_shape(header)),
+      omitted_bytes_(shape_of(header).block_bytes - shape_.block_bytes) {
+  const int dealt = shape_.blocks + header.spares;
+  for (int turn = 0; turn < wire::kLanes; ++turn) {
+    quota_[(header.first_lane + turn) % wire::kLanes] = (dealt - turn + wire::kLanes - 1) / wire::kLanes;
+  }
+}
+
+bool HeldSegment::add(const wire::Coded& packet, PeerId sender) {
+  if (packet.lane && owed(*packet.lane) > 0) ++arrived_[*packet.lane];
+  if (!packet.seal.empty()) keep_sealed(packet);
+  if (body_ || !partial().rows.add(packet.row)) return false;
+  if (packet.verified && packet.seal.empty())
+    partial_->claims.emplace_back(partial_->rows.rank() - 1, sender);
+  return true;
+}
+
+bool HeldSegment::verify(const Channel& channel) {
+  auto body = Body::verify(channel, header_, partial().rows);
+  if (body) set_body(std::move(*body));
+  return body_.has_value();
+}
+
+void HeldSegment::set_body(Body body) {
+  body_ = std::move(body);
+  partial_.reset();
+}
+
+std::vector<HeldSegment::Claim> HeldSegment::purge() {
+  std::vector<Claim> claims;
+  for (const auto& [index, sender] : partial().claims) {
+    const ByteView row = partial_->rows.row(index);
+    claims.push_back({sender, header_, Bytes(row.begin(), row.end())});
+  }
+  partial_.reset();
+  for (const SealedRow& kept : sealed_) partial().rows.add(kept.row);
+  arrived_ = sealed_count_;
+  return claims;
+}
+
+bool HeldSegment::mix(Random& random, ByteSpan buffer, wire::Coded& packet) const {
+  if (deficit() == blocks()) return false;
+  const ByteSpan row = buffer.first(shape_.row_bytes());
+  body_ ? body_->source().mix(random, row) : partial_->rows.mix(random, row);
+  packet.verified = body_.has_value();
+  packet.row = row;
+  return true;
+}
+
+bool HeldSegment::sealed(wire::Lane lane, int index, wire::Coded& packet) const {
+  for (const SealedRow& kept : sealed_) {
+    if (kept.lane != lane || index-- > 0) continue;
+    packet.seal = kept.seal;
+    packet.row = kept.row;
+    return true;
+  }
+  return false;
+}
+
+int HeldSegment::gate(wire::Lane lane, bool sealed) const {
+  if (body_) return quota_[lane];
+  return sealed ? sealed_count_[lane] : arrived_[lane];
+}
+
+int HeldSegment::deficit() const {
+  if (body_) return 0;
+  return partial_ ? partial_->rows.deficit() : shape_.blocks;
+}
+
+HeldSegment::Partial& HeldSegment::partial() {
+  if (!partial_) partial_ = std::make_unique<Partial>(Partial{coding::Generation{shape_}});
+  return *partial_;
+}
+
+void HeldSegment::keep_sealed(const wire::Coded& packet) {
+  if (!packet.lane || sealed_count_[*packet.lane] == quota_[*packet.lane]) return;
+  const auto same = [&](const SealedRow& kept) { return std::ranges::equal(kept.row, packet.row); };
+  if (std::ranges::any_of(sealed_, same)) return;
+  SealedRow& kept =
+      sealed_.emplace_back(SealedRow{*packet.lane, {}, Bytes(packet.row.begin(), packet.row.end())});
+  std::ranges::copy(packet.seal, kept.seal.begin());
+  ++sealed_count_[*packet.lane];
+}
+
+}  // namespace mixcast

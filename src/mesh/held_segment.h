@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+
+#include "mesh/layout.h"
+
+namespace mixcast {
+
+// One segment as a host holds it: some rows, or the verified body. It also keeps the gates of its lanes.
+//
+// A lane's gate opens by one packet for each packet of that lane that arrives, and fully once the segment is
+// verified. So each lane is one more edge-disjoint path from the origin, and mixes that leave through open
+// gates are independent at every receiver that orders each lane once, but for a chance of 1 in 256.
+class HeldSegment {
+ public:
+  using LaneCounts = std::array<std::uint8_t, wire::kLanes>;
+
+  struct SealedRow {
+    wire::Lane lane = 0;
+    Signature seal{};
+    Bytes row;
+  };
+  // A row whose sender claimed to have verified the segment.
+  struct Claim {
+    PeerId sender{};
+    wire::SegmentHeader header;
+    Bytes row;
+  };
+
+  HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born);
+
+  // Whether the packet raised the rank. Its header must match, and its seal, if any, must have been checked.
+  bool add(const wire::Coded& packet, PeerId sender);
+  // At full rank. If this fails, the rows are poisoned.
+  bool verify(const Channel& channel);
+  void set_body(Body body);
+  // Drops all but the sealed rows, and returns the claims among those dropped.
+  std::vector<Claim> purge();
+
+  // Fills in a packet with a fresh mix, in `buffer`. False if there is nothing to mix.
+  bool mix(Random& random, ByteSpan buffer, wire::Coded& packet) const;
+  // Fills in a packet with the lane's `index`th sealed row, if it is here.
+  bool sealed(wire::Lane lane, int index, wire::Coded& packet) const;
+
+  // Packets that may leave through the lane's gate, and how many of them have been queued.
+  [[nodiscard]] int gate(wire::Lane lane, bool sealed) const;
+  [[nodiscard]] std::uint8_t& released(wire::Lane lane, bool sealed) {
+    return released_[sealed ? 1 : 0][lane];
+  }
+  // The lane's packets that have not come.
+  [[nodiscard]] int owed(wire::Lane lane) const { return quota_[lane] - arrived_[lane]; }
+  [[nodiscard]] int quota(wire::Lane lane) const { return quota_[lane]; }
+
+  [[nodiscard]] const wire::SegmentHeader& header() const { return header_; }
+  [[nodiscard]] Instant born() const { return born_; }
+  [[nodiscard]] int blocks() const { return shape_.blocks; }
+  [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
+  [[nodiscard]] int deficit() const;
+  [[nodiscard]] const std::optional<Body>& body() const { return body_; }
+  // Whether the origin's signature has been seen to cover the header.
+  [[nodiscard]] bool proven() const { return body_ || !sealed_.empty(); }
+
+ private:
+  struct Partial {
+    coding::Generation rows;
+    std::vector<std::pair<int, PeerId>> claims;  // By row.
+  };
+
+  Partial& partial();
+  void keep_sealed(const wire::Coded& packet);
+
+  wire::SegmentHeader header_;
+  Instant born_;
+  coding::Shape shape_;
+  std::size_t omitted_bytes_;
+  LaneCounts quota_{};
+  LaneCounts arrived_{};
+  LaneCounts sealed_count_{};
+  std::array<LaneCounts, 2> released_{};
+  std::unique_ptr<Partial> partial_;
+  std::optional<Body> body_;
+  std::vector<SealedRow> sealed_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,246 @@
+#include "mesh/lanes.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kPlanPeriod = 100ms;
+constexpr Duration kHopeless = 900ms;
+// Nobody has wanted our home lane for this long, so another needs us more.
+constexpr Duration kUnwanted = 6s;
+
+bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
+  return bid >= offer.price && offer.price < UINT8_MAX;
+}
+
+}  // namespace
+
+SegmentId join_point(const Neighbor& neighbor, const Store& store, Duration delay, bool playing) {
+  const wire::Holdings& held = neighbor.holdings;
+  // After a fault, from about when it ended.
+  if (playing) return held.newest - store.segments_in(300ms);
+  // With a long delay, starting at the newest keyframe would mean a long wait for it to play.
+  const Duration lookback = std::max<Duration>(tuning::kJoinLookback, delay - 2s) - neighbor.offer.decode_age;
+  if (lookback > 1s) return held.newest - store.segments_in(lookback);
+  return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
+                                                            : held.newest + 1;
+}
+
+Lanes::Lanes(Exchange& exchange, Random& random)
+    : exchange_(exchange), home_(static_cast<wire::Lane>(random.below(wire::kLanes))) {
+  sealed_until_.fill(kLongAgo);
+}
+
+void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
+  for (const wire::Grant& grant : status.grants)
+    lanes_[grant.lane].handle_grant(now, from, &grant, exchange_.neighbors);
+}
+
+void Lanes::note_segment(const HeldSegment& segment) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const bool coming = segment.header().id > lanes_[lane].last_segment();
+    if (coming && segment.owed(lane) > 0) lanes_[lane].note_owed(segment.born());
+  }
+}
+
+void Lanes::note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment) {
+  lanes_[lane].note_packet(now, from, segment);
+}
+
+void Lanes::start_over(Instant now) {
+  const auto held = exchange_.store.from(0);
+  const auto oldest = std::ranges::find_if(held, [&](const Store::Entry& entry) {
+    return !entry.segment->body() && now - entry.segment->born() < 1s;
+  });
+  const SegmentId from = oldest != held.end() ? oldest->id : exchange_.store.holdings().newest + 1;
+  for (Subscription& lane : lanes_) lane.renew(now, from, true, exchange_.neighbors);
+}
+
+void Lanes::tick(Instant now, const Context& context) {
+  std::array<int, wire::kLanes> receivers{};
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    lanes_[lane].tick(now, exchange_.neighbors, exchange_.store);
+    const Supplier::Load load = exchange_.supplier.load(lane);
+    receivers[lane] = load.receivers;
+    keep_sealing(now, lane, context.wary || load.sealed);
+    exchange_.supplier.set_feed(lane, feed(now, lane));
+  }
+  choose_home(now, receivers);
+
+  // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
+  const double bookable = exchange_.supplier.bookable_lanes();
+  const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const double worth = lane == home_ ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
+    bids_[lane] = static_cast<wire::Bid>(std::min(std::max(worth, 10.0 * receivers[lane]), 200.0));
+  }
+}
+
+bool Lanes::plan(Instant now, const Context& context) {
+  if (now < next_plan_ && !any_urgent(now)) return false;
+  next_plan_ = now + kPlanPeriod;
+
+  const auto& neighbors = exchange_.neighbors.all();
+  thread_local schedule::LaneSnapshot snapshot;
+  snapshot.options.clear();
+  snapshot.neighbors.clear();
+  bool promising = false;
+  for (const Neighbor* neighbor : neighbors) promising = add_options(now, *neighbor, snapshot) || promising;
+  if (!promising) return false;
+
+  snapshot.weights.clear();
+  for (const wire::Bid bid : bids_) snapshot.weights.push_back(1 + bid / 30);
+  snapshot.sharing_penalty = tuning::kSharingPenalty;
+  for (const schedule::Share& share : schedule::plan_lanes(snapshot)) {
+    const auto& current = lanes_[share.need].current();
+    Neighbor& supplier = *neighbors[share.supplier];
+    if (!current || current->supplier != supplier.id) order(now, supplier, share.need, context);
+  }
+  return true;
+}
+
+void Lanes::add_orders(NeighborId to, wire::Status& status) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) lanes_[lane].add_order(to, bids_[lane], status);
+}
+
+bool Lanes::urgent(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  return !current || current->standing == Standing::kEvicted || lanes_[lane].age(now) > kHopeless;
+}
+
+bool Lanes::any_urgent(Instant now) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!lanes_[lane].changing() && urgent(now, lane)) return true;
+  }
+  return false;
+}
+
+Duration Lanes::cost(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
+  if (supplier == nullptr || current->standing == Standing::kEvicted) return kMaxDelay;
+  const Duration measured = lanes_[lane].age(now);
+  // A supplier that offers nothing has lost the lane itself, and passes it on only as it decodes.
+  const auto offered = supplier->offer.lanes[lane].age;
+  const Duration age =
+      offered ? std::max(measured, *offered + supplier->one_way()) : measured + tuning::kCrowdedPenalty;
+  return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
+}
+
+bool Lanes::movable(Instant now, wire::Lane lane) const {
+  if (lanes_[lane].changing()) return false;
+  if (urgent(now, lane) || now - lanes_[lane].changed() > tuning::kSwitchRest) return true;
+  return lanes_[lane].age(now) > lanes_[lane].usual_age();
+}
+
+std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane) const {
+  const auto& offer = neighbor.offer.lanes[lane];
+  if (!offer.age) return std::nullopt;
+  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt;
+  if (affordable(offer, bids_[lane])) return age;
+  if (urgent(now, lane) && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
+  return std::nullopt;
+}
+
+// Whether any of the neighbor's options is better than what we have.
+bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const {
+  const int index = static_cast<int>(snapshot.neighbors.size());
+  int& room = snapshot.neighbors.emplace_back().room;
+  const bool alive =
+      now - neighbor.heard < tuning::kIdleStatusPeriod + 60ms && now >= neighbor.refusing_until;
+  int fixed = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (lanes_[lane].uses(neighbor.id) && !movable(now, lane)) ++fixed;
+  }
+
+  bool promising = false;
+  int added_room = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!movable(now, lane)) continue;
+    const Duration sharing = tuning::kSharingPenalty * fixed;
+    if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
+      snapshot.options.push_back({lane, index, cost(now, lane) + sharing});
+      ++room;
+    } else if (const auto age = alive ? offered_age(now, neighbor, lane) : std::nullopt) {
+      if (*age + tuning::kSwitchMargin >= cost(now, lane) + tuning::kSharingPenalty) continue;
+      const bool pressed = urgent(now, lane);
+      if (!neighbor.seated(now) && exchange_.neighbors.free_seats(now) < (pressed ? 1 : 2)) continue;
+      snapshot.options.push_back({lane, index, *age + tuning::kSwitchMargin + sharing});
+      added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
+      promising = promising || *age + tuning::kSwitchMargin + sharing < cost(now, lane);
+    }
+  }
+  room += added_room;
+  return promising;
+}
+
+SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
+                               const Context& context) const {
+  const Store& store = exchange_.store;
+  const auto held = store.from(0);
+  const auto& current = lanes_[lane].current();
+  if (const Neighbor* old = current ? exchange_.neighbors.find(current->supplier) : nullptr;
+      old != nullptr && lanes_[lane].age(now) == lanes_[lane].usual_age() &&
+      lanes_[lane].last_segment() != 0) {
+    // Far enough ahead for the grant to come back, and for the old supplier to hear of it.
+    return lanes_[lane].last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
+  }
+  for (const auto& [id, segment] : store.from(context.repaired_through + 1)) {
+    const bool recent = now - segment->born() < context.delay - 500ms;
+    if (recent && !segment->body() && segment->owed(lane) > 0) return id;
+  }
+  if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
+  return std::max<SegmentId>(join_point(supplier, store, context.delay, context.playing), 0);
+}
+
+Feed Lanes::feed(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  Feed feed{.path = current ? current->path : wire::Path{}};
+  feed.path.push_back(path_tag(exchange_.neighbors.self()));
+  const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
+  if (supplier != nullptr && supplier->offer.lanes[lane].age && lanes_[lane].age(now) < kHopeless) {
+    feed.age = lanes_[lane].age(now);
+  }
+  return feed;
+}
+
+void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context) {
+  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) < 1) return;
+  const wire::StandingOrder order{.lane = lane,
+                                  .bid = bids_[lane],
+                                  .urgent = urgent(now, lane),
+                                  .sealed = now < sealed_until_[lane],
+                                  .from = first_segment(now, supplier, lane, context)};
+  const Duration promised = *supplier.offer.lanes[lane].age + supplier.one_way();
+  lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);
+}
+
+void Lanes::choose_home(Instant now, const std::array<int, wire::kLanes>& receivers) {
+  if (receivers[home_] > 0 || home_served_ == kNever) home_served_ = now;
+  const auto busiest = static_cast<wire::Lane>(std::ranges::max_element(receivers) - receivers.begin());
+  if (receivers[busiest] > receivers[home_] + 2) {
+    home_ = busiest;
+  } else if (now - home_served_ > kUnwanted) {
+    // The lane that reaches us last is the one that is short of upload around here.
+    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+      if (cost(now, lane) > cost(now, home_)) home_ = lane;
+    }
+    home_served_ = now;
+  }
+  exchange_.supplier.set_home(home_);
+}
+
+// A lane is sealed for as long as we, or anyone who gets it from us, want it so.
+void Lanes::keep_sealing(Instant now, wire::Lane lane, bool wanted) {
+  if (wanted) sealed_until_[lane] = now + 10s;
+  const bool sealed = now < sealed_until_[lane];
+  const auto& current = lanes_[lane].current();
+  if (!current || current->order.sealed == sealed) return;
+  const SegmentId from = lanes_[lane].last_segment() != 0 ? lanes_[lane].last_segment() : current->order.from;
+  lanes_[lane].renew(now, from, sealed, exchange_.neighbors);
+}
+
+}  // namespace mixcast

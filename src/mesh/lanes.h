@@ -1,0 +1,70 @@
+#pragma once
+
+#include "mesh/exchange.h"
+#include "mesh/subscription.h"
+#include "schedule/lane_plan.h"
+
+namespace mixcast {
+
+// Where a viewer that holds nothing recent should begin, going by one neighbor's holdings.
+[[nodiscard]] SegmentId join_point(const Neighbor& neighbor, const Store& store, Duration delay,
+                                   bool playing);
+
+// A viewer's standing orders: one for each lane, kept with the neighbor that delivers it soonest.
+//
+// A viewer makes one lane its *home*. There it bids its whole uplink, so it rises toward the origin, and that
+// is the lane that others come to it for. In the other lanes it is mostly a leaf. So a tree's inner nodes
+// have a large fan-out, and the tree is shallow.
+class Lanes {
+ public:
+  // What the rest of the viewer knows, and a new order depends on.
+  struct Context {
+    Duration delay{};
+    bool playing = false;
+    bool wary = false;
+    SegmentId repaired_through = 0;  // Repair orders have been placed for segments up to here.
+  };
+
+  Lanes(Exchange& exchange, Random& random);
+
+  void handle_status(Instant now, Neighbor& from, const wire::Status& status);
+  void note_segment(const HeldSegment& segment);
+  void note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment);
+  // Orders all lanes again, sealed, from the oldest segment that is not verified.
+  void start_over(Instant now);
+  void tick(Instant now, const Context& context);
+  // Whether it ran the solver.
+  bool plan(Instant now, const Context& context);
+  void add_orders(NeighborId to, wire::Status& status) const;
+
+  [[nodiscard]] const Subscription& operator[](wire::Lane lane) const { return lanes_[lane]; }
+  [[nodiscard]] wire::Lane home() const { return home_; }
+  [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bids_[lane]; }
+  // Whether the lane has no supplier that is worth keeping.
+  [[nodiscard]] bool urgent(Instant now, wire::Lane lane) const;
+  [[nodiscard]] bool any_urgent(Instant now) const;
+  // The age that another supplier would have to beat.
+  [[nodiscard]] Duration cost(Instant now, wire::Lane lane) const;
+
+ private:
+  [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
+  [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor,
+                                                    wire::Lane lane) const;
+  bool add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const;
+  [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
+                                        const Context& context) const;
+  [[nodiscard]] Feed feed(Instant now, wire::Lane lane) const;
+  void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
+  void choose_home(Instant now, const std::array<int, wire::kLanes>& receivers);
+  void keep_sealing(Instant now, wire::Lane lane, bool wanted);
+
+  Exchange& exchange_;
+  std::array<Subscription, wire::kLanes> lanes_;
+  std::array<wire::Bid, wire::kLanes> bids_{};
+  std::array<Instant, wire::kLanes> sealed_until_{};
+  wire::Lane home_;
+  Instant home_served_ = kNever;  // When anyone last took our home lane.
+  Instant next_plan_ = kLongAgo;
+};
+
+}  // namespace mixcast

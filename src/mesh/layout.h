@@ -1,0 +1,71 @@
+#pragma once
+
+#include "base/segment.h"
+#include "coding/generation.h"
+#include "crypto/crypto.h"
+#include "link/links.h"
+#include "wire/codec.h"
+
+// How a segment becomes blocks, and its packets are dealt over the lanes. What is coded is the segment's
+// *body*:
+//
+//   birth | stream rate | media | zeros | signature
+//
+// The signature covers the header and all the rest, so the manifest needs no message of its own.
+namespace mixcast {
+
+inline constexpr std::size_t kManifestBytes = 8 + 4;
+inline constexpr std::size_t kBodyOverhead = kManifestBytes + sizeof(Signature);
+inline constexpr std::size_t kMaxRowBytes =
+    kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead - wire::kSealBytes;
+static_assert(coding::kMaxBlocks * (kMaxRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
+static_assert(kMaxSegmentBytes <= UINT16_MAX);
+
+// A typical coded packet as the uplink sees it.
+inline constexpr int kPacketBytes = 1130;
+
+// What one lane takes of an uplink: its share of the stream, with headers, coefficients and spares.
+constexpr Rate lane_rate(Rate stream) { return stream * (1.10 / wire::kLanes); }
+
+// The fewest blocks that fit in datagrams, all of one length.
+[[nodiscard]] coding::Shape shape_of(const wire::SegmentHeader& header);
+[[nodiscard]] int packets_dealt(const wire::SegmentHeader& header);
+
+// Whose signatures count, and whether bodies hold their media. Simulated ones are just manifest and
+// signature, spread over the true number of blocks, so that coding and verification run unchanged on a few
+// bytes.
+struct Channel {
+  const Crypto& crypto;
+  ChannelId id{};
+  bool omit_media = false;
+
+  [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
+  [[nodiscard]] bool seal_holds(const wire::Coded& packet) const;
+};
+
+[[nodiscard]] Signature seal_of(const Crypto& crypto, const EventKey& key, const wire::Coded& packet);
+
+// A body whose signature is known to hold.
+class Body {
+ public:
+  static Body sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
+                   const Segment& segment, Rate stream_rate);
+  static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
+                                    const coding::Generation& rows);
+
+  [[nodiscard]] EventTime born() const;
+  [[nodiscard]] Rate stream_rate() const;
+  [[nodiscard]] ByteView media() const;
+  [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
+
+ private:
+  Body(const Channel& channel, const wire::SegmentHeader& header);
+  [[nodiscard]] ByteSpan blocks();
+  [[nodiscard]] ByteView signed_part() const;
+
+  coding::Shape shape_;
+  std::size_t media_bytes_;
+  Bytes bytes_;  // The header, the blocks, and the space that the coder may read past them.
+};
+
+}  // namespace mixcast

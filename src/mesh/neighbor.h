@@ -1,0 +1,80 @@
+#pragma once
+
+#include "link/links.h"
+#include "wire/messages.h"
+
+namespace mixcast {
+
+// Names a neighbor for as long as its link lasts, and nobody after that.
+struct NeighborId {
+  std::uint16_t link = 0;
+  std::uint16_t epoch = 0;
+
+  bool operator==(const NeighborId&) const = default;
+};
+
+// The least one-way delay lately seen toward a neighbor, between two unrelated clocks. Whatever a datagram
+// takes beyond that, it spent in queues.
+class BaseDelay {
+ public:
+  [[nodiscard]] Duration excess(Instant now, const wire::Echo& echo) {
+    const auto delay = static_cast<wire::Stamp>(echo.received - echo.sent);
+    if (now >= renew_at_) {
+      older_ = renew_at_ == kLongAgo ? delay : newer_;
+      newer_ = delay;
+      renew_at_ = now + kWindow;
+    }
+    if (above(newer_, delay) > 0) newer_ = delay;
+    return std::max({above(delay, newer_), above(delay, older_), 0}) * wire::kStampStep;
+  }
+
+ private:
+  // Long enough to see an empty queue, short enough that drifting clocks do not look like a full one.
+  static constexpr Duration kWindow = 30s;
+  static int above(wire::Stamp a, wire::Stamp b) { return static_cast<std::int16_t>(a - b); }
+
+  wire::Stamp newer_ = 0;
+  wire::Stamp older_ = 0;
+  Instant renew_at_ = kLongAgo;
+};
+
+struct Neighbor {
+  NeighborId id;
+  PeerId peer{};
+  Instant opened;
+  Instant heard;
+  Instant told;
+  Instant status_due;
+  // A viewer exchanges coded packets only with neighbors that hold one of its 20 seats.
+  Instant seat_until = kLongAgo;
+  Duration round_trip{};
+
+  std::uint64_t next_counter = 0;
+  std::optional<wire::Echo> echo;
+  bool queued = false;  // For a control datagram.
+  Bytes notes;          // Encoded messages that wait for one.
+  BaseDelay base_delay;
+  Instant favors_from = kLongAgo;  // Paces the leads and introductions that it asks for.
+
+  // What it last said.
+  std::optional<Instant> status_heard;
+  wire::Holdings holdings;
+  wire::Offer offer;
+
+  // As our receiver.
+  std::uint8_t served_lanes = 0;  // One bit for each.
+  Instant backlog_until = kLongAgo;
+
+  // As our supplier.
+  Instant refusing_until = kLongAgo;
+  Duration doubt{};  // How much worse than its word it has turned out.
+
+  [[nodiscard]] Duration one_way() const { return round_trip / 2; }
+  [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }
+  void hold_seat(Instant until) { seat_until = std::max(seat_until, until); }
+};
+
+// How a host appears in a lane's path.
+constexpr std::uint16_t path_tag(PeerId peer) { return static_cast<std::uint16_t>(peer); }
+
+}  // namespace mixcast

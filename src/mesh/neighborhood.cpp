@@ -1,0 +1,187 @@
+#include "mesh/neighborhood.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxNotesBytes = 160;
+constexpr std::size_t kMaxLost = 24;
+constexpr std::size_t kMaxAvoided = 256;
+// A longer gap is an outage, and what fell into it is better repaired than replaced.
+constexpr std::uint64_t kMaxGap = 16;
+
+}  // namespace
+
+Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
+    : links_(crypto, config, seed), seats_(seats), by_link_(config.max_links) {}
+
+Neighbor* Neighborhood::find(NeighborId id) const {
+  Neighbor* neighbor = by_link_[id.link].get();
+  return neighbor != nullptr && neighbor->id == id ? neighbor : nullptr;
+}
+
+Neighbor* Neighborhood::find(PeerId peer) const {
+  const auto found = std::ranges::find(open_, peer, &Neighbor::peer);
+  return found == open_.end() ? nullptr : *found;
+}
+
+int Neighborhood::free_seats(Instant now) const {
+  if (seats_ > static_cast<int>(by_link_.size())) return seats_;
+  const auto taken =
+      std::ranges::count_if(open_, [&](const Neighbor* neighbor) { return neighbor->seated(now); });
+  return seats_ - static_cast<int>(taken + std::ssize(cooling_seats_));
+}
+
+void Neighborhood::dial(Instant now, const Contact& peer) {
+  if (peer.id != self() && !avoids(now, peer.id)) links_.dial(now, peer);
+}
+
+void Neighborhood::part(Neighbor& neighbor) {
+  std::array<std::uint8_t, 64> buffer{};
+  Writer out = begin(neighbor.heard, buffer);
+  wire::write(out, wire::Goodbye{});
+  const Transmit sealed = links_.seal(neighbor.id.link, buffer, out.size());
+  goodbyes_.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
+  close(neighbor);
+}
+
+void Neighborhood::close(Neighbor& neighbor) {
+  links_.close(neighbor.id.link);
+  forget(neighbor);
+}
+
+void Neighborhood::avoid(PeerId peer, Instant until) {
+  if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
+  avoided_.push_back({peer, until});
+  if (Neighbor* neighbor = find(peer)) part(*neighbor);
+}
+
+void Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {
+  std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
+  Writer out{buffer};
+  wire::write(out, message);
+  if (neighbor.notes.size() + out.size() > kMaxNotesBytes) return;
+  neighbor.notes.insert(neighbor.notes.end(), buffer.data(), buffer.data() + out.size());
+  queue(neighbor);
+}
+
+void Neighborhood::send_status(Neighbor& neighbor) {
+  neighbor.status_due = kLongAgo;
+  queue(neighbor);
+}
+
+Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  const auto message = links_.handle_datagram(now, datagram);
+  while (const auto opened = links_.poll_opened()) open(now, *opened);
+  Neighbor* neighbor = message ? by_link_[message->link].get() : nullptr;
+  if (neighbor == nullptr) return nullptr;
+  if (!wire::parse(message->plaintext, packet)) {
+    ++malformed_;
+    return nullptr;
+  }
+  neighbor->heard = std::max(neighbor->heard, datagram.arrived);
+  heard_ = std::max(heard_, datagram.arrived);
+  neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
+  note_counter(now, *neighbor, message->counter, packet);
+  return neighbor;
+}
+
+void Neighborhood::tick(Instant now) {
+  if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
+  for (std::size_t i = open_.size(); i-- > 0;) {
+    Neighbor& neighbor = *open_[i];
+    if (now - neighbor.heard > tuning::kLinkTimeout) {
+      if (lost_.size() < kMaxLost) lost_.push_back(contact(neighbor));
+      close(neighbor);
+    } else if (now >= neighbor.status_due ||
+               (neighbor.served_lanes != 0 && now - neighbor.told >= tuning::kKeepalive)) {
+      queue(neighbor);
+    }
+  }
+}
+
+Neighbor* Neighborhood::next_to_tell() {
+  while (!to_tell_.empty()) {
+    Neighbor* neighbor = find(to_tell_.front());
+    to_tell_.pop_front();
+    if (neighbor == nullptr) continue;
+    neighbor->queued = false;
+    return neighbor;
+  }
+  return nullptr;
+}
+
+Writer Neighborhood::begin(Instant now, ByteSpan buffer) {
+  Writer out{buffer.subspan(kLinkHeaderBytes,
+                            std::min(buffer.size(), kMaxDatagram) - kLinkHeaderBytes - kLinkTagBytes)};
+  out.u16(wire::stamp_of(now));
+  return out;
+}
+
+Transmit Neighborhood::finish(Instant now, Neighbor& neighbor, ByteSpan buffer, const Writer& plaintext) {
+  neighbor.told = now;
+  return links_.seal(neighbor.id.link, buffer, plaintext.size());
+}
+
+std::optional<Transmit> Neighborhood::poll_transmit(Instant now, ByteSpan buffer) {
+  if (goodbyes_.empty()) return links_.poll_transmit(now, buffer);
+  const auto [to, bytes] = std::move(goodbyes_.back());
+  goodbyes_.pop_back();
+  std::ranges::copy(bytes, buffer.begin());
+  return Transmit{.to = to, .size = bytes.size()};
+}
+
+std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
+  return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
+}
+
+void Neighborhood::open(Instant now, const LinkOpened& link) {
+  if (by_link_[link.link]) forget(*by_link_[link.link]);
+  by_link_[link.link] =
+      std::make_unique<Neighbor>(Neighbor{.id = {static_cast<std::uint16_t>(link.link), ++epoch_},
+                                          .peer = link.peer.id,
+                                          .opened = now,
+                                          .heard = now,
+                                          .told = now,
+                                          .round_trip = link.round_trip});
+  Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
+  avoids(now, neighbor.peer) ? part(neighbor) : send_status(neighbor);
+}
+
+void Neighborhood::forget(Neighbor& neighbor) {
+  if (neighbor.seat_until != kLongAgo) cooling_seats_.push_back(neighbor.seat_until);
+  std::erase(open_, &neighbor);
+  by_link_[neighbor.id.link].reset();
+}
+
+void Neighborhood::queue(Neighbor& neighbor) {
+  if (!std::exchange(neighbor.queued, true)) to_tell_.push_back(neighbor.id);
+}
+
+void Neighborhood::note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter,
+                                wire::Packet& packet) {
+  if (counter < neighbor.next_counter) {
+    // It was overtaken, so its status may be older than one that we have acted on.
+    auto& messages = packet.messages;
+    const auto is_status = [](const wire::Message& message) {
+      return std::holds_alternative<wire::Status>(message);
+    };
+    messages.erase(std::remove_if(messages.begin(), messages.end(), is_status), messages.end());
+    return;
+  }
+  const std::uint64_t gap = counter - neighbor.next_counter;
+  if (gap > 0 && gap <= kMaxGap && neighbor.seated(now)) {
+    post(neighbor,
+         wire::Missing{static_cast<std::uint16_t>(neighbor.next_counter), static_cast<std::uint8_t>(gap)});
+  }
+  neighbor.next_counter = counter + 1;
+}
+
+bool Neighborhood::avoids(Instant now, PeerId peer) const {
+  return std::ranges::any_of(avoided_,
+                             [&](const Avoided& entry) { return entry.peer == peer && now < entry.until; });
+}
+
+}  // namespace mixcast

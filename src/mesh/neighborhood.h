@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "mesh/neighbor.h"
+#include "wire/codec.h"
+
+namespace mixcast {
+
+// The most hosts that a viewer exchanges coded packets with in any second.
+inline constexpr int kViewerSeats = 20;
+// A seat stays taken this long after its last coded packet: that second, and some time in flight.
+inline constexpr Duration kSeatCooling = 1150ms;
+
+// The table of neighbors over their links: who is alive, who holds a seat, and what waits to be said to whom.
+class Neighborhood {
+ public:
+  Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed);
+
+  [[nodiscard]] PeerId self() const { return links_.self(); }
+  [[nodiscard]] Neighbor* find(NeighborId id) const;
+  [[nodiscard]] Neighbor* find(PeerId peer) const;
+  // Oldest first.
+  [[nodiscard]] const std::vector<Neighbor*>& all() const { return open_; }
+  [[nodiscard]] int size() const { return static_cast<int>(open_.size()); }
+  [[nodiscard]] const Contact& contact(const Neighbor& neighbor) const {
+    return links_.peer(neighbor.id.link);
+  }
+  [[nodiscard]] int free_seats(Instant now) const;
+  // When anything last came from anyone.
+  [[nodiscard]] Instant heard() const { return heard_; }
+  // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
+  [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
+
+  void dial(Instant now, const Contact& peer);
+  void punch(Instant now, const Contact& peer) { links_.punch(now, peer); }
+  // Says goodbye, then closes.
+  void part(Neighbor& neighbor);
+  void close(Neighbor& neighbor);
+  // Parts with the peer, and refuses it until then.
+  void avoid(PeerId peer, Instant until);
+
+  void post(Neighbor& neighbor, const wire::Message& message);
+  void send_status(Neighbor& neighbor);
+
+  // The sender, if the datagram held a well-formed packet.
+  [[nodiscard]] Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
+  void tick(Instant now);
+
+  // A neighbor that is owed a control datagram.
+  [[nodiscard]] Neighbor* next_to_tell();
+  // A writer for the plaintext of a datagram in `buffer`, which finish() then seals.
+  [[nodiscard]] static Writer begin(Instant now, ByteSpan buffer);
+  [[nodiscard]] Transmit finish(Instant now, Neighbor& neighbor, ByteSpan buffer, const Writer& plaintext);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
+  [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
+
+ private:
+  struct Avoided {
+    PeerId peer{};
+    Instant until;
+  };
+
+  void open(Instant now, const LinkOpened& link);
+  void forget(Neighbor& neighbor);
+  void queue(Neighbor& neighbor);
+  void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);
+  [[nodiscard]] bool avoids(Instant now, PeerId peer) const;
+
+  Links links_;
+  int seats_;
+  std::vector<std::unique_ptr<Neighbor>> by_link_;
+  std::vector<Neighbor*> open_;
+  std::uint16_t epoch_ = 0;
+  std::deque<NeighborId> to_tell_;
+  std::vector<std::pair<Address, Bytes>> goodbyes_;
+  std::vector<Instant> cooling_seats_;  // Of neighbors that are gone.
+  std::vector<Contact> lost_;
+  std::vector<Avoided> avoided_;
+  Instant heard_ = kLongAgo;
+  std::uint64_t malformed_ = 0;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,159 @@
+#include "mesh/origin.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+// Long enough to span keyframes, short enough to follow an encoder's swings.
+constexpr Duration kRateWindow = 4s;
+// Time for a visitor to place an order.
+constexpr Duration kVisit = 2s;
+
+int links_for(Rate uplink) { return std::clamp(static_cast<int>(uplink.to_kbps() / 250), 24, 8000) + 24; }
+
+}  // namespace
+
+Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
+    : key_(config.event.key),
+      channel_{crypto, key_.channel, config.omit_media},
+      delay_(config.event.delay),
+      exchange_(channel_, {.max_links = links_for(config.uplink), .origin_uplink = config.uplink}, seed),
+      announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
+                 crypto.derive(seed, "announcer")),
+      random_(derive_random(crypto, seed, "spares")),
+      next_tick_(now) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
+}
+
+Segment Origin::number(Cut cut) {
+  MIXCAST_CHECK(ready() && cut.size <= kMaxSegmentBytes);
+  return {*announcer_.first_segment() + numbered_++, announcer_.event_time(cut.born), cut.keyframe, cut.size,
+          std::move(cut.media)};
+}
+
+void Origin::publish(Instant now, const Segment& segment) {
+  ++published_;
+  stream_rate_ = measure_rate(segment);
+  spread(now, segment);
+}
+
+void Origin::end_event(Instant now) {
+  if (!ready()) return handle_stop(now);
+  const Segment marker = number({.born = now});
+  spread(now, marker);
+  announcer_.end_event(now, marker.id);
+  stop_at_ = now + delay_ + 500ms;
+}
+
+void Origin::handle_datagram(Instant now, const Datagram& datagram) {
+  if (stopping_) return;
+  if (is_tracker_datagram(datagram.bytes)) {
+    announcer_.handle_datagram(now, datagram);
+    while (const auto caller = announcer_.poll_introduction()) exchange_.neighbors.punch(now, *caller);
+    return;
+  }
+  wire::Packet packet;
+  std::ignore = exchange_.receive(now, datagram, packet);
+}
+
+void Origin::handle_wakeup(Instant now) {
+  if (stopping_) return;
+  if (now >= stop_at_) return handle_stop(now);
+  if (now >= announcer_.next_wakeup()) announcer_.handle_wakeup(now);
+  if (now < next_tick_) return;
+  next_tick_ = now + tuning::kTick;
+  exchange_.tick(now, delay_);
+  part_with_idlers(now);
+  announcer_.set_spare_lanes(exchange_.supplier.free_places());
+}
+
+void Origin::handle_stop(Instant /*now*/) {
+  stopping_ = true;
+  exchange_.leave();
+}
+
+std::optional<Transmit> Origin::poll_transmit(Instant now, ByteSpan buffer) {
+  if (const auto transmit = announcer_.poll_transmit(now, buffer)) {
+    exchange_.note_sent(now, *transmit);
+    return transmit;
+  }
+  const auto transmit = exchange_.poll_transmit(now, buffer);
+  finished_ = stopping_ && !transmit;
+  return transmit;
+}
+
+Instant Origin::next_wakeup() const {
+  return stopping_ ? kNever : std::min({next_tick_, announcer_.next_wakeup(), exchange_.next_push()});
+}
+
+OriginStats Origin::stats() const {
+  return {.published = published_,
+          .coded_sent = exchange_.counters.coded_sent,
+          .bytes_sent = exchange_.counters.bytes_sent,
+          .dropped = exchange_.neighbors.dropped() + announcer_.dropped(),
+          .neighbors = exchange_.neighbors.size(),
+          .stream_rate = stream_rate_};
+}
+
+wire::SegmentHeader Origin::deal(const Segment& segment) {
+  wire::SegmentHeader header{.id = segment.id,
+                             .size = static_cast<std::uint16_t>(segment.size),
+                             .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
+                             .first_lane = static_cast<std::uint8_t>(next_lane_),
+                             .keyframe = segment.keyframe};
+  header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
+  next_lane_ = (next_lane_ + packets_dealt(header)) % wire::kLanes;
+  return header;
+}
+
+Rate Origin::measure_rate(const Segment& segment) {
+  recent_sizes_.emplace_back(segment.born, segment.size);
+  while (segment.born - recent_sizes_.front().first > kRateWindow - 10ms) recent_sizes_.pop_front();
+  // The first segment is a keyframe, and says little about the rate.
+  const Duration span = segment.born - recent_sizes_.front().first;
+  if (span < 500ms) return stream_rate_;
+  std::int64_t bytes = 0;
+  for (std::size_t i = 1; i < recent_sizes_.size(); ++i)
+    bytes += static_cast<std::int64_t>(recent_sizes_[i].second);
+  // Viewers book their uplinks by this figure, so it moves only when it must.
+  const Rate rate = Rate::of(bytes, span);
+  return rate > stream_rate_ * 1.03 || rate < stream_rate_ * 0.95 || span < kRateWindow - 100ms
+             ? rate
+             : stream_rate_;
+}
+
+void Origin::spread(Instant now, const Segment& segment) {
+  const wire::SegmentHeader header = deal(segment);
+  HeldSegment* held =
+      exchange_.store.add(channel_, header, now - (announcer_.event_time(now) - segment.born));
+  if (held == nullptr) return;
+  held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
+  seal_rows(*held);
+  exchange_.store.note_verified(now, *held);
+  exchange_.supplier.release(now, *held);
+}
+
+// One signed row for each packet dealt, for receivers that have met poison. They travel unmixed, so together
+// they must have full rank: they are the blocks themselves, and mixes for the spares.
+void Origin::seal_rows(HeldSegment& segment) {
+  const coding::Source source = segment.body()->source();
+  Bytes row(channel_.stored_shape(segment.header()).row_bytes());
+  for (int i = 0; i < packets_dealt(segment.header()); ++i) {
+    i < segment.blocks() ? source.plain(i, row) : source.mix(random_, row);
+    wire::Coded packet{
+        .header = segment.header(), .lane = (segment.header().first_lane + i) % wire::kLanes, .row = row};
+    const Signature seal = seal_of(channel_.crypto, key_, packet);
+    packet.seal = seal;
+    segment.add(packet, exchange_.neighbors.self());
+  }
+}
+
+void Origin::part_with_idlers(Instant now) {
+  const auto& all = exchange_.neighbors.all();
+  for (std::size_t i = all.size(); i-- > 0;) {
+    if (now - std::max(all[i]->opened, all[i]->seat_until) > kVisit) exchange_.neighbors.part(*all[i]);
+  }
+}
+
+}  // namespace mixcast

@@ -1,0 +1,50 @@
+#include "mesh/push_queue.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kStale = 400ms;
+
+// A total order, so that no library's heap decides between equals.
+bool leaves_later(const Push& a, const Push& b) {
+  if (a.turn != b.turn) return a.turn > b.turn;
+  return std::tie(a.segment, a.neighbor.link, a.lane, a.index) >
+         std::tie(b.segment, b.neighbor.link, b.lane, b.index);
+}
+
+}  // namespace
+
+void PushQueue::add(const Push& push) {
+  if (heap_.size() == capacity_) return;
+  heap_.push_back(push);
+  std::ranges::push_heap(heap_, leaves_later);
+}
+
+std::optional<Push> PushQueue::take(Instant now) {
+  while (!heap_.empty()) {
+    std::ranges::pop_heap(heap_, leaves_later);
+    const Push push = heap_.back();
+    heap_.pop_back();
+    if (now - push.turn < kStale) return push;
+  }
+  return std::nullopt;
+}
+
+void PushQueue::note_sent(const Push& push, std::uint16_t counter) {
+  const std::size_t remembered = capacity_ / 8;
+  if (sent_.size() < remembered) sent_.emplace_back();
+  sent_[sent_count_++ % remembered] = {push, counter};
+}
+
+std::vector<Push> PushQueue::take_lost(NeighborId neighbor, const wire::Missing& missing) {
+  std::vector<Push> lost;
+  for (Sent& sent : sent_) {
+    if (sent.push.neighbor != neighbor || !sent.counter) continue;
+    if (static_cast<std::uint16_t>(*sent.counter - missing.first) >= missing.count) continue;
+    sent.counter.reset();
+    lost.push_back(sent.push);
+  }
+  return lost;
+}
+
+}  // namespace mixcast

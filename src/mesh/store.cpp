@@ -1,0 +1,71 @@
+#include "mesh/store.h"
+
+namespace mixcast {
+namespace {
+
+// The longest delay at well over 100 segments a second.
+constexpr std::size_t kMaxSegments = 1024;
+
+}  // namespace
+
+HeldSegment* Store::find(SegmentId id) const {
+  const std::size_t at = position(id);
+  return at < entries_.size() && entries_[at].id == id ? entries_[at].segment.get() : nullptr;
+}
+
+HeldSegment* Store::add(const Channel& channel, const wire::SegmentHeader& header, Instant born) {
+  auto at = entries_.begin() + static_cast<std::ptrdiff_t>(position(header.id));
+  if (at == entries_.end() || at->id != header.id) {
+    if (entries_.size() == kMaxSegments) return nullptr;
+    at = entries_.insert(at, Entry{.id = header.id});
+  }
+  at->segment = std::make_unique<HeldSegment>(channel, header, born);
+  return at->segment.get();
+}
+
+void Store::note_verified(Instant now, const HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  if (id > holdings_.newest) note_newest(segment);
+  if (holdings_.newest - id < 64) holdings_.bits |= std::uint64_t{1} << (holdings_.newest - id);
+  if (segment.header().keyframe) newest_keyframe_ = std::max(newest_keyframe_, id);
+  holdings_.since_keyframe = std::min<SegmentId>(holdings_.newest - newest_keyframe_, UINT8_MAX);
+
+  // It falls fast and rises slowly, so that keyframes and repairs do not count as typical.
+  const Duration change = now - segment.born() - decode_age_;
+  decode_age_ += last_verified_ == kLongAgo ? change
+                 : change < 0ms             ? change / 4
+                                            : std::min<Duration>(change / 8, 6ms);
+  last_verified_ = now;
+}
+
+void Store::drop_born_before(Instant time) {
+  // Births rise with numbers, unless a neighbor made them up. Those wait their turn, or stand at the end.
+  const auto old = [&](const Entry& entry) { return entry.segment->born() < time; };
+  entries_.erase(entries_.begin(), std::ranges::find_if_not(entries_, old));
+  while (!entries_.empty() && old(entries_.back())) entries_.pop_back();
+}
+
+std::span<const Store::Entry> Store::from(SegmentId id) const {
+  return std::span{entries_}.subspan(position(id));
+}
+
+std::size_t Store::position(SegmentId id) const {
+  if (entries_.empty() || id > entries_.back().id) return entries_.size();
+  // Recent numbers are nearly always consecutive.
+  const auto behind = static_cast<std::size_t>(entries_.back().id - id);
+  if (behind < entries_.size() && entries_[entries_.size() - 1 - behind].id == id)
+    return entries_.size() - 1 - behind;
+  return std::ranges::lower_bound(entries_, id, {}, &Entry::id) - entries_.begin();
+}
+
+void Store::note_newest(const HeldSegment& segment) {
+  const SegmentId step = segment.header().id - holdings_.newest;
+  if (step < 64)
+    interval_ += (std::clamp<Duration>((segment.born() - newest_born_) / step, 4ms, 1s) - interval_) / 16;
+  holdings_.bits = step < 64 ? holdings_.bits << step : 0;
+  holdings_.newest = segment.header().id;
+  newest_born_ = segment.born();
+  stream_rate_ = segment.body()->stream_rate();
+}
+
+}  // namespace mixcast

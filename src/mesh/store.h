@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include "mesh/held_segment.h"
+
+namespace mixcast {
+
+// The segments that are still of use, in the order of their numbers, and what they tell about the stream.
+class Store {
+ public:
+  struct Entry {
+    SegmentId id = 0;
+    std::unique_ptr<HeldSegment> segment;
+  };
+
+  [[nodiscard]] HeldSegment* find(SegmentId id) const;
+  // Replaces any segment of that number. Null if the store is full.
+  HeldSegment* add(const Channel& channel, const wire::SegmentHeader& header, Instant born);
+  void note_verified(Instant now, const HeldSegment& segment);
+  void drop_born_before(Instant time);
+
+  // All from this number on.
+  [[nodiscard]] std::span<const Entry> from(SegmentId id) const;
+  [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] Instant last_verified() const { return last_verified_; }
+  // Zero until a segment has been verified.
+  [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
+  [[nodiscard]] Duration decode_age() const { return decode_age_; }
+  // About how many segments are born in this time.
+  [[nodiscard]] int segments_in(Duration span) const { return static_cast<int>(span / interval_); }
+  [[nodiscard]] Duration interval() const { return interval_; }
+
+ private:
+  [[nodiscard]] std::size_t position(SegmentId id) const;
+  void note_newest(const HeldSegment& segment);
+
+  std::vector<Entry> entries_;
+  wire::Holdings holdings_{.since_keyframe = UINT8_MAX};
+  SegmentId newest_keyframe_ = 0;
+  Instant newest_born_ = kLongAgo;
+  Instant last_verified_ = kLongAgo;
+  Rate stream_rate_;
+  Duration interval_ = 33ms;
+  Duration decode_age_{};
+};
+
+}  // namespace mixcast

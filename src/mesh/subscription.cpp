@@ -1,0 +1,148 @@
+#include "mesh/subscription.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kAnswerWait = 400ms;  // Beyond a round trip.
+constexpr Duration kRefusalRest = 300ms;
+constexpr Duration kHandOver = 1s;
+// The usual spread between an offer and what comes of it.
+constexpr Duration kTolerance = 60ms;
+
+}  // namespace
+
+void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
+                         Neighborhood& neighbors) {
+  if (ending_ && ending_->supplier == supplier.id) ending_.reset();
+  next_ = {.supplier = supplier.id, .order = order, .placed = now, .promised = promised};
+  next_->order.serial = ++serial_;
+  supplier.hold_seat(now + supplier.round_trip + kAnswerWait);
+  neighbors.send_status(supplier);
+  repeat_at_ = now + supplier.round_trip + 30ms;
+}
+
+void Subscription::renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors) {
+  withdraw(ending_, now, neighbors);
+  withdraw(next_, now, neighbors);
+  Neighbor* supplier = current_ ? neighbors.find(current_->supplier) : nullptr;
+  if (supplier == nullptr) return;
+  current_->order.serial = ++serial_;
+  current_->order.from = from;
+  current_->order.sealed = sealed;
+  current_->placed = now;
+  neighbors.send_status(*supplier);
+}
+
+void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant* grant,
+                                Neighborhood& neighbors) {
+  const auto answers = [&](const std::optional<Placed>& placed) {
+    return placed && placed->supplier == from.id && grant != nullptr && grant->serial == placed->order.serial;
+  };
+  for (std::optional<Placed>* placed : {&next_, &current_}) {
+    if (!answers(*placed)) continue;
+    const bool loops = std::ranges::count(grant->path, path_tag(neighbors.self())) > 0;
+    if (grant->standing == Standing::kRefused || loops || grant->path.size() == grant->path.capacity()) {
+      if (placed == &current_) changed_ = now;
+      return withdraw(*placed, now + kRefusalRest, neighbors);
+    }
+    (*placed)->standing = grant->standing;
+    (*placed)->path = grant->path;
+    if (placed == &next_) take_over(now, neighbors);
+    near_origin_ = grant->path.size() <= 1;
+    return;
+  }
+}
+
+void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& segment) {
+  owed_since_ = kNever;
+  if (segment.header().id <= last_segment_) return;
+  last_segment_ = segment.header().id;
+  // Backlog says nothing about the lane's pace.
+  if (!current_ || current_->supplier != from || segment.born() + age_ < current_->placed + 100ms) return;
+  // It falls fast and rises slowly, so that keyframes and losses do not count as usual.
+  const Duration change = now - segment.born() - age_;
+  age_ += change < 0ms ? change / 4 : std::min<Duration>(change / 8, 4ms);
+}
+
+void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store) {
+  for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
+    if (!*placed) continue;
+    Neighbor* supplier = neighbors.find((*placed)->supplier);
+    // When nobody at all is heard, the fault is ours.
+    const bool failed = supplier == nullptr ||
+                        (placed == &next_ ? now - next_->placed > supplier->round_trip + kAnswerWait
+                                          : neighbors.heard() - supplier->heard > tuning::kSupplierSilence &&
+                                                now - neighbors.heard() < tuning::kKeepalive);
+    if (failed) {
+      if (placed == &current_) changed_ = now;
+      withdraw(*placed, now + kRefusalRest, neighbors);
+      continue;
+    }
+    supplier->hold_seat(now + supplier->round_trip + 100ms);
+    if (placed == &next_ && now >= repeat_at_) {
+      neighbors.send_status(*supplier);
+      repeat_at_ = now + supplier->round_trip / 2 + 30ms;
+    }
+  }
+  if (ending_ && (store.holdings().has(ending_->order.until - 1) || now - changed_ > kHandOver)) {
+    withdraw(ending_, now, neighbors);
+  }
+}
+
+void Subscription::add_order(NeighborId to, wire::Bid bid, wire::Status& status) const {
+  for (const std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
+    if (!*placed || (*placed)->supplier != to) continue;
+    wire::StandingOrder& order = status.orders.emplace_back((*placed)->order);
+    order.bid = placed == &ending_ ? order.bid : bid;
+    return;
+  }
+}
+
+bool Subscription::uses(NeighborId neighbor) const {
+  const auto with = [&](const std::optional<Placed>& placed) {
+    return placed && placed->supplier == neighbor;
+  };
+  return with(current_) || with(next_) || with(ending_);
+}
+
+const Placed* Subscription::covering(SegmentId id) const {
+  for (const std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
+    if (*placed && (*placed)->covers(id)) return &**placed;
+  }
+  return nullptr;
+}
+
+Duration Subscription::age(Instant now) const {
+  if (owed_since_ == kNever || !current_) return age_;
+  // A lost packet or two is no sign of trouble.
+  return std::max(age_, now - std::max(owed_since_, current_->placed - age_) - 150ms);
+}
+
+void Subscription::take_over(Instant now, Neighborhood& neighbors) {
+  withdraw(ending_, now, neighbors);
+  if (Neighbor* old = current_ ? neighbors.find(current_->supplier) : nullptr) {
+    const Duration offered = old->offer.lanes[current_->order.lane].age.value_or(age(now)) + old->one_way();
+    old->doubt = std::max(old->doubt, age(now) - offered - kTolerance);
+    ending_ = current_;
+    ending_->order.until = next_->order.from;
+    neighbors.send_status(*old);
+  }
+  current_ = std::exchange(next_, std::nullopt);
+  age_ = current_->promised;
+  owed_since_ = kNever;
+  changed_ = now;
+}
+
+void Subscription::withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors) {
+  if (Neighbor* supplier = placed ? neighbors.find(placed->supplier) : nullptr) {
+    supplier->refusing_until = std::max(supplier->refusing_until, refusing_until);
+    neighbors.send_status(*supplier);
+  }
+  placed.reset();
+}
+
+}  // namespace mixcast

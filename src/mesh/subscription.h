@@ -1,0 +1,68 @@
+#pragma once
+
+#include "mesh/neighborhood.h"
+#include "mesh/store.h"
+
+namespace mixcast {
+
+// A standing order that we have placed.
+struct Placed {
+  NeighborId supplier;
+  wire::StandingOrder order;
+  Instant placed;
+  Duration promised{};                     // The age at which its supplier said the packets would arrive.
+  std::optional<wire::Standing> standing;  // None until it is answered.
+  wire::Path path;
+
+  [[nodiscard]] bool covers(SegmentId id) const { return order.from <= id && id < order.until; }
+};
+
+// Where one lane comes from, and how well it does.
+//
+// It changes hands without a gap or an overlap: the next order begins at a segment that is still to come, and
+// once it is granted, the current one is told to end there.
+class Subscription {
+ public:
+  void place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
+             Neighborhood& neighbors);
+  // Asks the same supplier again, from this segment on.
+  void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
+  void handle_grant(Instant now, Neighbor& from, const wire::Grant* grant, Neighborhood& neighbors);
+  void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
+  void note_packet(Instant now, NeighborId from, const HeldSegment& segment);
+  // Gives up on suppliers that are gone or do not answer, and holds seats for the others.
+  void tick(Instant now, Neighborhood& neighbors, const Store& store);
+  void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
+
+  [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
+  [[nodiscard]] bool changing() const { return next_.has_value(); }
+  [[nodiscard]] bool uses(NeighborId neighbor) const;
+  // The order that should bring this segment's packets, if any.
+  [[nodiscard]] const Placed* covering(SegmentId id) const;
+  // At which the lane's packets arrive when all is well, or have been overdue while nothing comes.
+  [[nodiscard]] Duration age(Instant now) const;
+  [[nodiscard]] Duration usual_age() const { return age_; }
+  [[nodiscard]] SegmentId last_segment() const { return last_segment_; }
+  // When it last gained or lost a supplier.
+  [[nodiscard]] Instant changed() const { return changed_; }
+  // Whether the last supplier was the origin, or was fed by it.
+  [[nodiscard]] bool near_origin() const { return near_origin_; }
+
+ private:
+  void take_over(Instant now, Neighborhood& neighbors);
+  void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
+
+  std::optional<Placed> ending_;
+  std::optional<Placed> current_;
+  std::optional<Placed> next_;
+  std::uint8_t serial_ = 0;
+  Instant repeat_at_ = kNever;
+  Instant changed_ = kLongAgo;
+  Duration age_{};
+  Instant owed_since_ =
+      kNever;  // The birth of the oldest segment that the lane has owed since its last packet.
+  SegmentId last_segment_ = 0;
+  bool near_origin_ = false;
+};
+
+}  // namespace mixcast

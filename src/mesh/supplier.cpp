@@ -1,0 +1,261 @@
+#include "mesh/supplier.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+// Statuses, orders and handshakes.
+constexpr Rate kControlRate = Rate::kbps(70);
+// Seats that a viewer keeps for its own needs.
+constexpr int kReservedSeats = 1;
+constexpr Duration kRepairWait = 250ms;
+constexpr std::size_t kMaxWaiting = 256;
+// Backlog for one neighbor joins the queue at this pace, so that it does not hold up live packets for others.
+constexpr Duration kBacklogSpacing = 4ms;
+
+bool covers(const wire::StandingOrder& order, SegmentId id) { return order.from <= id && id < order.until; }
+
+}  // namespace
+
+Supplier::Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, std::size_t queue_capacity)
+    : neighbors_(neighbors),
+      store_(store),
+      is_origin_(is_origin),
+      auctions_(is_origin ? wire::kLanes : 1),
+      queue_(queue_capacity) {}
+
+void Supplier::tick(Instant now, Rate capacity) {
+  capacity_ = capacity;
+  set_room();
+  refill_repair_room(std::min<Duration>(now - std::exchange(ticked_, now), 1s));
+  for (Auction& each : auctions_) each.settle(now, neighbors_);
+  std::erase_if(refusals_, [&](const auto& refusal) { return neighbors_.find(refusal.first) == nullptr; });
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (now < waiting.until) return false;
+    repair_room_ += waiting.order.count;
+    if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) {
+      neighbors_.post(*neighbor, wire::RepairRefusal{waiting.order.segment});
+    }
+    return true;
+  });
+}
+
+void Supplier::handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto order = std::ranges::find(orders, lane, &wire::StandingOrder::lane);
+    handle_order(now, from, lane, order == orders.end() ? nullptr : &*order);
+  }
+}
+
+void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order) {
+  const HeldSegment* segment = store_.find(order.segment);
+  const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
+  const bool affordable = repair_room_ * 2 >= order.count && order.count <= coding::kMaxBlocks;
+  if (hopeless || !affordable || !can_seat(now, from) || waiting_.size() == kMaxWaiting) {
+    return neighbors_.post(from, wire::RepairRefusal{order.segment});
+  }
+  repair_room_ -= order.count;
+  from.hold_seat(now + 2 * kRepairWait);
+  if (segment != nullptr && segment->body()) return push_repair(now, from, order);
+  waiting_.push_back({from.id, order, now + kRepairWait});
+}
+
+void Supplier::handle_missing(Instant now, Neighbor& from, const wire::Missing& missing) {
+  std::vector<Push> lost = queue_.take_lost(from.id, missing);
+  if (lost.size() < missing.count) neighbors_.send_status(from);
+  for (Push& push : lost) {
+    // On a line that drops because it is full, more would only make it worse.
+    if (repair_room_ < -8) return;
+    --repair_room_;
+    push.turn = now - tuning::kHeadStart;
+    queue_.add(push);
+  }
+}
+
+void Supplier::release(Instant now, HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (const bool sealed : {false, true}) {
+      std::uint8_t& released = segment.released(lane, sealed);
+      for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
+        for (const Auction::Place& place : auction(lane).places()) {
+          if (place.order.lane != lane || place.order.sealed != sealed || !covers(place.order, id)) continue;
+          const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kBacklogSpacing;
+          queue_.add({now + behind, id, place.neighbor, lane, released, sealed});
+        }
+      }
+    }
+  }
+  if (!segment.body()) return;
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (waiting.order.segment != id) return false;
+    if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) push_repair(now, *neighbor, waiting.order);
+    return true;
+  });
+}
+
+void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
+  status.offer = offer(now, to);
+  for (wire::Lane lane = 0; to.served_lanes >> lane != 0; ++lane) {
+    if ((to.served_lanes >> lane & 1) == 0) continue;
+    const Auction::Place& place = *auction(lane).find(to.id, lane);
+    status.grants.push_back({lane, place.order.serial, place.standing, feeds_[lane].path});
+  }
+  std::erase_if(refusals_, [&](const auto& refusal) {
+    if (refusal.first != to.id) return false;
+    if (status.grants.size() < status.grants.capacity()) status.grants.push_back(refusal.second);
+    return true;
+  });
+}
+
+Supplier::Load Supplier::load(wire::Lane lane) const {
+  Load load;
+  for (const Auction::Place& place : auction(lane).places()) {
+    if (place.order.lane != lane || place.standing == wire::Standing::kEvicted) continue;
+    ++load.receivers;
+    load.sealed = load.sealed || place.order.sealed;
+  }
+  return load;
+}
+
+double Supplier::bookable_lanes() const {
+  return lanes_in(is_origin_ ? tuning::kOriginBookable : tuning::kBookable);
+}
+
+int Supplier::free_places() const {
+  int places = 0;
+  for (const Auction& each : auctions_) places += each.free_places();
+  return places;
+}
+
+double Supplier::lanes_in(double share) const {
+  // Before the first segment, the origin guesses, so that viewers can be in place for it.
+  const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
+  if (stream == Rate{}) return 0;
+  const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share;
+  return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100))).to_kbps(), 0.0, 1e5);
+}
+
+int Supplier::booked() const {
+  std::size_t places = 0;
+  for (const Auction& each : auctions_) places += each.places().size();
+  return static_cast<int>(places);
+}
+
+int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
+  if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap);
+  return lane == home_ ? 0 : tuning::kOffLaneHandicap;
+}
+
+bool Supplier::can_seat(Instant now, const Neighbor& neighbor) const {
+  return neighbor.seated(now) || neighbors_.free_seats(now) > kReservedSeats;
+}
+
+bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
+  const Feed& feed = feeds_[lane];
+  // Whoever passes the lane on toward us must not get it back.
+  return feed.age && feed.path.size() < feed.path.capacity() &&
+         std::ranges::count(feed.path, path_tag(neighbor.peer)) == 0;
+}
+
+wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
+  wire::Offer offer{.decode_age = store_.decode_age()};
+  if (capacity_ == Rate{}) return offer;
+  offer.packet_time = capacity_.time_for(kPacketBytes);
+  const double load = std::min((booked() + 1) / std::max(lanes_in(1), 1.0), 1.0);
+  const Duration forwarding = offer.packet_time + from_ms(to_ms(tuning::kLoadPenalty) * load);
+  const bool seat = can_seat(now, to);
+
+  int room = 0;
+  int urgent_room = 0;
+  for (const Auction& each : auctions_) {
+    room += each.normal_room(to);
+    urgent_room += each.urgent_room(to);
+  }
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!can_supply(to, lane)) continue;
+    const Duration off_lane = is_origin_ || lane == home_ ? 0ms : tuning::kOffLanePenalty;
+    offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
+                         seat ? auction(lane).price(to, handicap(to, lane)) : wire::Bid{UINT8_MAX}};
+  }
+  if (!seat) return offer;
+  offer.room = std::min(room, wire::kLanes);
+  offer.urgent_room = std::min(urgent_room, wire::kLanes);
+  offer.repair_room = static_cast<std::uint8_t>(std::clamp(repair_room_, 0.0, 255.0));
+  return offer;
+}
+
+void Supplier::set_room() {
+  const auto normal = static_cast<int>(bookable_lanes());
+  if (!is_origin_) {
+    const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
+    return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
+  }
+  const auto urgent = static_cast<int>(lanes_in(tuning::kOriginUrgentBookable));
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto share = [&](int total) { return Room{std::max((total + lane) / wire::kLanes, 1), INT_MAX}; };
+    auctions_[lane].set_room(share(normal), share(urgent));
+  }
+}
+
+void Supplier::refill_repair_room(Duration elapsed) {
+  const double packets_a_second = static_cast<double>(capacity_.bytes_in(1s)) / kPacketBytes;
+  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), 0.1);
+  const double rate = packets_a_second * free_share;
+  repair_room_ =
+      std::min(repair_room_ + rate * to_seconds(elapsed), rate > 0 ? std::max(rate * 0.25, 4.0) : 0.0);
+}
+
+void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order) {
+  Auction& market = auction(lane);
+  Auction::Place* place = (from.served_lanes >> lane & 1) != 0 ? market.find(from.id, lane) : nullptr;
+  if (place != nullptr && order != nullptr && order->serial == place->order.serial) {
+    place->order.bid = order->bid;
+    place->order.until = order->until;
+    place->handicap = handicap(from, lane);
+    return;
+  }
+  if (place != nullptr) {
+    // A renewed order keeps its place.
+    const bool renewed = order != nullptr && place->standing != wire::Standing::kEvicted;
+    market.remove(from.id, lane);
+    from.served_lanes &= ~(1U << lane);
+    if (renewed) return admit(now, from, *order);
+  }
+  if (order == nullptr) return;
+  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
+    return admit(now, from, *order);
+  }
+  refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
+  neighbors_.send_status(from);
+}
+
+void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order) {
+  auction(order.lane).add({from.id, order, handicap(from, order.lane), wire::Standing::kGranted, now});
+  from.served_lanes |= 1U << order.lane;
+  auction(order.lane).settle(now, neighbors_);
+  neighbors_.send_status(from);
+
+  // What the gates let through before the order came.
+  for (const auto& [id, segment] : store_.from(order.from)) {
+    if (!covers(order, id) || from.holdings.has(id)) continue;
+    for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
+      push_behind(now, from, {.segment = id, .lane = order.lane, .index = index, .sealed = order.sealed});
+    }
+  }
+}
+
+void Supplier::push_behind(Instant now, Neighbor& to, Push push) {
+  if (to.backlog_until > now + kMaxDelay) return;
+  push.neighbor = to.id;
+  push.turn = std::max(now, to.backlog_until);
+  to.backlog_until = push.turn + kBacklogSpacing;
+  queue_.add(push);
+}
+
+void Supplier::push_repair(Instant now, Neighbor& to, const wire::RepairOrder& order) {
+  for (int i = 0; i < order.count; ++i) push_behind(now, to, {.segment = order.segment});
+}
+
+}  // namespace mixcast

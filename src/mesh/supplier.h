@@ -1,0 +1,82 @@
+#pragma once
+
+#include "mesh/auction.h"
+#include "mesh/push_queue.h"
+#include "mesh/store.h"
+
+namespace mixcast {
+
+// How a lane reaches this host.
+struct Feed {
+  std::optional<Duration> age;  // Of its packets on arrival. None if it has no supplier.
+  wire::Path path;              // Ends with this host.
+};
+
+// The sending half of a host: it takes orders, and turns open gates into pushes.
+class Supplier {
+ public:
+  // The origin holds an auction for each lane, so that no lane is crowded out of the mesh.
+  Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, std::size_t queue_capacity);
+
+  void set_feed(wire::Lane lane, const Feed& feed) { feeds_[lane] = feed; }
+  void set_home(wire::Lane lane) { home_ = lane; }
+  void tick(Instant now, Rate capacity);
+
+  void handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders);
+  void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
+  void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
+  // Queues whatever the segment's gates have newly let through.
+  void release(Instant now, HeldSegment& segment);
+
+  // Adds the offer and the grants.
+  void describe(Instant now, const Neighbor& to, wire::Status& status);
+  [[nodiscard]] PushQueue& queue() { return queue_; }
+  [[nodiscard]] const PushQueue& queue() const { return queue_; }
+
+  struct Load {
+    int receivers = 0;
+    bool sealed = false;  // Whether any of them wants sealed rows.
+  };
+  [[nodiscard]] Load load(wire::Lane lane) const;
+  // How many lanes the uplink could carry, with the fraction.
+  [[nodiscard]] double bookable_lanes() const;
+  [[nodiscard]] int free_places() const;
+
+ private:
+  struct Waiting {
+    NeighborId neighbor;
+    wire::RepairOrder order;
+    Instant until;
+  };
+
+  [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
+  [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[lane % auctions_.size()]; }
+  [[nodiscard]] double lanes_in(double share) const;
+  [[nodiscard]] int booked() const;
+  [[nodiscard]] int handicap(const Neighbor& neighbor, wire::Lane lane) const;
+  [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor) const;
+  [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
+  [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
+
+  void set_room();
+  void refill_repair_room(Duration elapsed);
+  void handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order);
+  void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
+  void push_behind(Instant now, Neighbor& to, Push push);
+  void push_repair(Instant now, Neighbor& to, const wire::RepairOrder& order);
+
+  Neighborhood& neighbors_;
+  const Store& store_;
+  bool is_origin_;
+  std::vector<Auction> auctions_;
+  std::array<Feed, wire::kLanes> feeds_;
+  wire::Lane home_ = 0;
+  Rate capacity_;
+  PushQueue queue_;
+  std::vector<std::pair<NeighborId, wire::Grant>> refusals_;  // Until they have been sent.
+  std::vector<Waiting> waiting_;                              // For a segment to be verified.
+  double repair_room_ = 0;                                    // In packets.
+  Instant ticked_ = kLongAgo;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/units.h"
+
+// The numbers that trade delay against upload and stability. journal/tuning.md shows what moving them does.
+namespace mixcast::tuning {
+
+// Timers are checked at this pace. Packets are forwarded at once, never on a tick.
+inline constexpr Duration kTick = 20ms;
+
+// Liveness.
+inline constexpr Duration kStatusPeriod = 200ms;      // Between neighbors that have an order between them.
+inline constexpr Duration kIdleStatusPeriod = 400ms;  // Between others.
+inline constexpr Duration kKeepalive = 50ms;          // A supplier is never quiet for longer,
+inline constexpr Duration kSupplierSilence = 130ms;   // so one that is has failed.
+inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
+inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
+
+// Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
+inline constexpr double kBookable = 0.78;
+inline constexpr double kUrgentBookable = 0.93;
+inline constexpr double kOriginBookable = 0.82;
+inline constexpr double kOriginUrgentBookable = 0.86;
+// Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
+inline constexpr int kReceivers = 11;
+inline constexpr int kUrgentReceivers = 12;
+
+// The auction.
+inline constexpr double kOutbid = 1.2;       // A newcomer must bid this much more than whom it displaces.
+inline constexpr int kOffLaneHandicap = 12;  // Off a bid for any lane but the supplier's home lane.
+inline constexpr double kFarHandicap = 0.4;  // Off a bid at the origin, for each ms of round trip.
+inline constexpr Duration kEvictionGrace = 800ms;
+inline constexpr Duration kOffLanePenalty = 24ms;  // Added to the offered age, to keep lanes apart.
+inline constexpr Duration kLoadPenalty = 24ms;     // Added at full load: a keyframe queues for longer there.
+inline constexpr Duration kHeadStart = 30ms;  // Of the highest bidder over the lowest, in the send queue.
+
+// Choosing suppliers.
+inline constexpr Duration kSwitchMargin = 16ms;
+inline constexpr Duration kSwitchRest = 700ms;  // A lane that has a supplier moves no more often.
+inline constexpr Duration kCrowdedPenalty = 100ms;
+inline constexpr Duration kSharingPenalty = 12ms;
+inline constexpr Duration kSearchPeriod = 1000ms;
+inline constexpr int kFewestNeighbors = 12;
+inline constexpr int kEnoughNeighbors = 16;
+
+// Repair begins when a lane's packet is this much later than usual, and the lane has also been still this
+// long.
+inline constexpr Duration kLateMargin = 90ms;
+inline constexpr Duration kStillMargin = 80ms;
+inline constexpr Duration kRepairMargin = 50ms;  // Then a repair order is given up, and placed elsewhere.
+
+// One spare packet is dealt for this many blocks. Only large segments get any: they nearly always lose a
+// packet.
+inline constexpr int kBlocksPerSpare = 20;
+
+// A joiner fetches the last keyframe if it is younger than this. Otherwise it waits for the next.
+inline constexpr Duration kJoinLookback = 600ms;
+
+}  // namespace mixcast::tuning

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "mesh/neighbor.h"
+
+namespace mixcast {
+
+// One pacer for all neighbors, and what it believes about the uplink's rate.
+//
+// It learns upward from probes (see Prober), because a stream that needs less than the line can carry shows
+// nothing about the rest. It learns downward from delay. When datagrams to several neighbors all queue, and
+// none to anyone gets through promptly, the queue is ours. While it is never empty, the line runs at its true
+// rate:
+//
+//   rate = bytes sent between two datagrams / time between their leaving the queue
+//
+// This reads too high once the queue overflows, since dropped bytes count as sent; so each cut takes at least
+// a tenth. Behind another program's standing queue it reads our own rate, and the cuts make us yield.
+class Uplink {
+ public:
+  // An origin is told its rate. A viewer may be given a cap.
+  Uplink(std::optional<Rate> known, std::optional<Rate> cap);
+
+  // Zero until it has been measured.
+  [[nodiscard]] Rate capacity() const { return std::min(capacity_, cap_); }
+  [[nodiscard]] bool may_send(Instant now) const { return drained_at_ - now < kBurst; }
+  // When to go on after may_send() has turned false.
+  [[nodiscard]] Instant resume_at() const { return drained_at_ - kBurst / 3; }
+  // Whether a probe could teach us anything: the rate is not given, and the line is not queueing.
+  [[nodiscard]] bool worth_probing() const { return !known_ && cap_ > Rate{} && !queueing_; }
+  [[nodiscard]] bool settled() const { return measured_ == measurements_.size(); }
+
+  void note_sent(Instant now, std::size_t bytes);
+  void note_probe(Rate measured);
+  // The datagram that left at `sent` queued this long on its way to that neighbor.
+  void note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors);
+
+ private:
+  // How far ahead of the line we send. It saves wakeups, and is all the queue that we cause.
+  static constexpr Duration kBurst = 9ms;
+  static constexpr Duration kHistoryStep = 16ms;
+
+  struct Queueing {
+    Instant sent;
+    Duration queued{};
+    wire::Few<NeighborId, 3> witnesses;
+  };
+
+  [[nodiscard]] std::uint32_t sent_by(Instant time) const;
+  void cut(Instant now, Instant sent, Duration queued);
+
+  bool known_;
+  Rate cap_;
+  Rate capacity_;
+  Instant drained_at_ = kLongAgo;
+
+  std::array<Rate, 3> measurements_{};
+  std::size_t measured_ = 0;
+  bool was_cut_ = false;
+
+  std::optional<Queueing> queueing_;
+  Instant judged_until_ = kLongAgo;           // Datagrams sent before this are old news.
+  std::array<std::uint32_t, 128> history_{};  // Bytes sent by the start of each step.
+  std::int64_t step_ = 0;
+  std::uint32_t sent_ = 0;
+};
+
+}  // namespace mixcast

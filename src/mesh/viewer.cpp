@@ -1,0 +1,251 @@
+#include "mesh/viewer.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+// Room beside the neighbors for handshakes, and for hosts that are being tried out.
+constexpr int kMaxLinks = kViewerSeats + 12;
+constexpr std::size_t kMaxScheduleTimes = 256;
+constexpr Duration kClockSlack = 500ms;
+constexpr Duration kBan = 24h;
+
+}  // namespace
+
+Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed)
+    : stopwatch_(config.stopwatch),
+      random_(derive_random(crypto, seed, "choices")),
+      exchange_({crypto, config.channel, config.omit_media},
+                {.max_links = kMaxLinks,
+                 .max_upload = config.max_upload,
+                 .add_orders = [this](NeighborId to, wire::Status& status) { lanes_.add_orders(to, status); },
+                 .conduct = std::move(config.conduct)},
+                seed),
+      trackers_(now, crypto, config.channel, std::move(config.trackers), exchange_.neighbors.self(),
+                crypto.derive(seed, "trackers")),
+      assembler_({crypto, config.channel, config.omit_media}, exchange_.store),
+      lanes_(exchange_, random_),
+      repairs_(exchange_, lanes_, assembler_),
+      scout_(exchange_, lanes_, trackers_, random_),
+      playback_(now, exchange_.store, events_),
+      next_tick_(now),
+      reported_(now) {}
+
+void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
+  if (stopping_) return;
+  if (is_tracker_datagram(datagram.bytes)) {
+    trackers_.handle_datagram(now, datagram);
+    return handle_tracker_news(now);
+  }
+  wire::Packet packet;
+  if (Neighbor* from = exchange_.receive(now, datagram, packet)) {
+    for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
+  }
+  for (const PeerId culprit : assembler_.take_convicted()) {
+    ++stats_.banned;
+    exchange_.neighbors.avoid(culprit, now + kBan);
+  }
+  // A tick that is nearly due runs now, which saves the host a wakeup.
+  if (now + tuning::kTick / 4 >= next_tick_ && now - datagram.arrived < tuning::kTick) {
+    tick(now);
+  } else if (schedule_due_) {
+    schedule(now);
+  }
+}
+
+void Viewer::handle_wakeup(Instant now) {
+  if (!stopping_ && now >= next_tick_) tick(now);
+}
+
+void Viewer::handle_stop(Instant now) {
+  stopping_ = true;
+  exchange_.leave();
+  trackers_.leave(now);
+}
+
+std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
+  if (const auto transmit = trackers_.poll_transmit(now, buffer)) {
+    exchange_.note_sent(now, *transmit);
+    return transmit;
+  }
+  const auto transmit = exchange_.poll_transmit(now, buffer);
+  finished_ = stopping_ && !transmit;
+  return transmit;
+}
+
+Instant Viewer::next_wakeup() const {
+  return stopping_ ? kNever : std::min(next_tick_, exchange_.next_push());
+}
+
+std::optional<ViewerEvent> Viewer::poll_event() {
+  if (events_.empty()) return std::nullopt;
+  ViewerEvent event = std::move(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+ViewerStats Viewer::take_stats() {
+  ViewerStats stats = stats_;
+  stats_.schedule_times.clear();
+  stats.coded_sent = exchange_.counters.coded_sent;
+  stats.bytes_sent = exchange_.counters.bytes_sent;
+  stats.control_bytes = exchange_.counters.control_bytes;
+  stats.dropped = exchange_.neighbors.dropped() + trackers_.dropped();
+  stats.poisoned = assembler_.poisoned();
+  stats.played = playback_.played();
+  stats.skipped = playback_.skipped();
+  stats.neighbors = exchange_.neighbors.size();
+  stats.uplink = exchange_.uplink.capacity();
+  stats.stream_rate = exchange_.store.stream_rate();
+  stats.decode_age = exchange_.store.decode_age();
+  stats.delay = trackers_.beacon() ? delay() : 0ms;
+  stats.home_lane = lanes_.home();
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto& current = lanes_[lane].current();
+    const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
+    LaneStats& out =
+        stats.lanes.emplace_back(LaneStats{.receivers = exchange_.supplier.load(lane).receivers});
+    if (supplier == nullptr) continue;
+    out.supplier = exchange_.neighbors.contact(*supplier).address;
+    out.hops = static_cast<int>(current->path.size()) + 1;
+    out.age = lanes_[lane].usual_age();
+  }
+  return stats;
+}
+
+void Viewer::handle_tracker_news(Instant now) {
+  while (const auto news = trackers_.poll_news()) {
+    if (const auto* candidates = std::get_if<Candidates>(&*news)) {
+      scout_.handle_candidates(now, *candidates);
+    } else if (const auto* introduction = std::get_if<Introduction>(&*news)) {
+      exchange_.neighbors.punch(now, introduction->caller);
+    } else {
+      playback_.announce_retry(now, std::get<RetryLater>(*news));
+    }
+  }
+  const auto& beacon = trackers_.beacon();
+  if (beacon && beacon->end) playback_.expect_end(*beacon->end, now + delay() + 500ms);
+}
+
+void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& message) {
+  if (const auto* packet = std::get_if<wire::Coded>(&message)) {
+    handle_coded(now, from, *packet);
+  } else if (const auto* status = std::get_if<wire::Status>(&message)) {
+    handle_status(now, from, *status);
+  } else if (const auto* refusal = std::get_if<wire::RepairRefusal>(&message)) {
+    repairs_.handle_refusal(from, *refusal);
+    schedule_due_ = true;
+  } else if (const auto* lead = std::get_if<wire::Lead>(&message)) {
+    scout_.handle_lead(now, from, *lead);
+  }
+}
+
+void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet) {
+  ++stats_.coded_received;
+  ++stats_.coded_redundant;
+  if (!packet.lane) ++stats_.coded_repairs;
+  if (from.seat_until == kLongAgo) return;  // Nothing was ever ordered from it.
+  from.hold_seat(now + kSeatCooling);
+  const bool ordered =
+      packet.lane ? lanes_[*packet.lane].uses(from.id) : repairs_.ordered(packet.header.id, from.id);
+  const auto born = birth_of(now, packet.header);
+  if (!ordered || !born) return;
+
+  const bool was_wary = assembler_.wary(now);
+  const auto outcome =
+      assembler_.take(now, packet, *born, from.peer, from.peer == trackers_.beacon()->origin);
+  if (outcome.purged && !was_wary) lanes_.start_over(now);
+  if (outcome.segment == nullptr) return;
+
+  HeldSegment& segment = *outcome.segment;
+  if (outcome.useful) --stats_.coded_redundant;
+  if (outcome.first) {
+    lanes_.note_segment(segment);
+    repairs_.note_segment(segment);
+  }
+  if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
+  repairs_.note_packet(now, from.id, packet);
+  exchange_.supplier.release(now, segment);
+  if (outcome.verified) handle_verified(now, segment);
+  schedule_due_ = schedule_due_ || outcome.purged || (!segment.body() && (!outcome.useful || !packet.lane));
+}
+
+void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
+  if (!trackers_.beacon()) return;
+  lanes_.handle_status(now, from, status);
+  const auto held = exchange_.store.from(0);
+  const SegmentId first = playback_.playing() ? playback_.cursor()
+                          : held.empty()      ? join_point(from, exchange_.store, delay(), false)
+                                              : std::max(held.front().id, playback_.cursor());
+  repairs_.note_holdings(now, from, first, delay());
+  schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
+}
+
+void Viewer::handle_verified(Instant now, const HeldSegment& segment) {
+  trackers_.note_birth(now, segment.body()->born());
+  repairs_.note_verified(segment);
+  if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id});
+}
+
+void Viewer::tick(Instant now) {
+  next_tick_ = now + tuning::kTick;
+  if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
+  handle_tracker_news(now);
+  if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
+    playback_.advance(now, *clock, delay());
+  playback_.break_silence(now,
+                          exchange_.neighbors.size() == 0 ? "no neighbor answers" : "waiting for the stream");
+
+  exchange_.tick(now, delay());
+  assembler_.tick();
+  lanes_.tick(now, context(now));
+  schedule(now);
+  scout_.tick(now);
+  report_presence(now);
+}
+
+void Viewer::schedule(Instant now) {
+  schedule_due_ = false;
+  if (!trackers_.beacon()) return;
+  const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
+  const bool moved_lanes = lanes_.plan(now, context(now));
+  const bool repaired = repairs_.plan(now, delay());
+  if ((moved_lanes || repaired) && stopwatch_ != nullptr &&
+      stats_.schedule_times.size() < kMaxScheduleTimes) {
+    stats_.schedule_times.push_back(stopwatch_() - began);
+  }
+}
+
+void Viewer::report_presence(Instant now) {
+  const bool receiving = now - exchange_.store.last_verified() < 1s;
+  if (now - reported_ < 500ms) return;
+  const auto sent = static_cast<std::int64_t>(exchange_.counters.bytes_sent - reported_bytes_);
+  trackers_.set_presence({.receiving = receiving,
+                          .spare_lanes = exchange_.supplier.free_places(),
+                          .upload_capacity = exchange_.uplink.capacity(),
+                          .upload_used = Rate::of(sent, now - reported_),
+                          .decode_age = exchange_.store.decode_age(),
+                          .on_time_share = playback_.on_time_share()});
+  reported_ = now;
+  reported_bytes_ = exchange_.counters.bytes_sent;
+}
+
+Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
+
+Lanes::Context Viewer::context(Instant now) const {
+  return {delay(), playback_.playing(), assembler_.wary(now), repairs_.repaired_through()};
+}
+
+// None if no segment that is still of use can have such a header.
+std::optional<Instant> Viewer::birth_of(Instant now, const wire::SegmentHeader& header) const {
+  const auto clock = trackers_.event_time(now);
+  if (!clock) return std::nullopt;
+  const std::int64_t clock_ms = clock->time_since_epoch() / 1ms;
+  const Duration age = static_cast<std::int16_t>(clock_ms - header.born_ms) * 1ms;
+  if (age < -kClockSlack || age > delay() + 350ms || header.id > clock_ms + kClockSlack / 1ms)
+    return std::nullopt;
+  return now - age;
+}
+
+}  // namespace mixcast
