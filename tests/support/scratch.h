@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/segment.h"
 #include "host/system.h"
 
 namespace mixcast::testing {
