@@ -46,10 +46,11 @@ Result<> make_empty_folder(const fs::path& folder) {
   return {};
 }
 
-// A power of two, so that the blocks are dealt evenly. One thread carries about 100 viewers of 2.5 Mbit/s.
+// A power of two, so that the blocks are dealt evenly. One thread carries 40 viewers of 2.5 Mbit/s with room
+// for bursts.
 int forwarder_threads(const Scenario& scenario) {
   const double wanted =
-      scenario.audience.viewers * std::max(1.0, scenario.stream.bitrate.to_kbps() / 2500) / 100;
+      scenario.audience.viewers * std::max(1.0, scenario.stream.bitrate.to_kbps() / 2500) / 40;
   const unsigned most = std::clamp<unsigned>(std::thread::hardware_concurrency() / 2, 1, kBlocks);
   return std::min(std::bit_ceil(static_cast<unsigned>(std::ceil(wanted))), std::bit_floor(most));
 }
