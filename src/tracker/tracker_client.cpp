@@ -7,10 +7,11 @@ using namespace tracking;
 
 // A joiner waits this long before it reports a delay: a tracker may only be a moment behind the origin.
 constexpr Duration kPatience = 1500ms;
-constexpr Duration kQuickRetry = 200ms;
+constexpr Duration kQuickRetry = 150ms;
 // Quick retries outlast an ordinary network cut. Then they slow down.
-constexpr int kQuickAsks = 100;
+constexpr int kQuickAsks = 200;
 constexpr int kQuickAsksWhileFed = 3;
+constexpr Duration kSlowRetry = 1s;
 constexpr Duration kFedFor = 500ms;
 constexpr std::size_t kMostNews = 64;
 
@@ -219,14 +220,14 @@ Instant TrackerClient::next_ask() const {
   if (!wanting_) return kNever;
   if (asks_ == 0) return may_ask_;
   Duration quick = kQuickRetry;
-  Duration slow = 1s;
+  Duration patient = kSlowRetry;
   for (const TrackerSession& session : sessions_) {
-    quick = std::max(quick, std::min<Duration>(session.round_trip() * 5 / 4, 1s));
-    slow = std::max(slow, session.heartbeat() / 2);
+    quick = std::max(quick, std::min<Duration>(session.round_trip() * 5 / 4, kSlowRetry));
+    patient = std::max(patient, session.heartbeat() / 2);
   }
   // If the stream still comes, it is the trackers that are gone, and the whole audience is waiting for them.
-  const bool fed = rescheduled_ - last_birth_ < kFedFor;
-  return last_ask_ + (asks_ < (fed ? kQuickAsksWhileFed : kQuickAsks) ? quick : slow);
+  if (rescheduled_ - last_birth_ < kFedFor) return last_ask_ + (asks_ < kQuickAsksWhileFed ? quick : patient);
+  return last_ask_ + (asks_ < kQuickAsks ? quick : kSlowRetry);
 }
 
 void TrackerClient::report_refusal(Instant now) {
