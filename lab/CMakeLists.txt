@@ -6,9 +6,6 @@ mixcast_layer(mixcast_lab lab
 
 add_executable(mixcast-lab main.cpp)
 target_link_libraries(mixcast-lab PRIVATE mixcast_lab)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/mesh/viewer.cpp)
-  set_target_properties(mixcast-lab PROPERTIES EXCLUDE_FROM_ALL ON)
-endif()
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS report/page.html)
 file(READ report/page.html page)
