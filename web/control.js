@@ -1,0 +1,72 @@
+import { chart } from "./charts.js";
+import { byId, poll, rate, seconds, show } from "./page.js";
+
+const BADGES = { live: "On air", waiting: "Waiting for video", ended: "Ended", offline: "Offline" };
+
+const charts = [
+  chart(byId("audience-chart"), [["blue", (s) => s.viewers]]),
+  chart(byId("age-chart"), [
+    ["blue", (s) => (s.receiving ? s.decode_p50_ms : null)],
+    ["amber", (s) => (s.receiving ? s.decode_p99_ms : null)],
+  ]),
+  chart(byId("supply-chart"), [
+    ["green", (s) => s.supply_kbps / 1000],
+    ["amber", (s) => s.need_kbps / 1000],
+  ]),
+  chart(byId("origin-chart"), [
+    ["blue", (s) => s.origin_kbps / 1000],
+    ["amber", (s) => s.stream_kbps / 1000],
+  ]),
+];
+
+function element(tag, ...children) {
+  const made = document.createElement(tag);
+  made.append(...children);
+  return made;
+}
+
+function showFigures(status, now) {
+  const ifReported = (text) => (now.receiving ? text : "–");
+  show({
+    audience: now.viewers.toLocaleString("en"),
+    "audience-note": `${now.receiving.toLocaleString("en")} have the stream`,
+    age: ifReported(`${now.decode_p50_ms} ms`),
+    "age-note": now.receiving ? `99% of viewers within ${now.decode_p99_ms} ms` : "",
+    "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
+    "on-time-note": `played ${seconds(status.delay_ms)} behind live`,
+    supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} × need` : "–",
+    "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}`,
+    load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,
+    "load-note": `${rate(now.origin_kbps)} of ${rate(status.uplink_kbps)}`,
+  });
+}
+
+// Secrets can be copied but are not shown: this page may be on a shared screen.
+function addressRow({ label, text, secret }) {
+  const row = byId("address").content.cloneNode(true);
+  const code = row.querySelector("code");
+  row.querySelector("h2").textContent = label;
+  code.textContent = secret ? text.replaceAll(secret, "•".repeat(12)) : text;
+  code.dataset.secret = text;
+  return row;
+}
+
+function noticeRow({ time_s, text }) {
+  return element("li", element("small", new Date(time_s * 1000).toLocaleTimeString([], { hourCycle: "h23" })), text);
+}
+
+byId("end").addEventListener("click", () => {
+  if (confirm("End the event for every viewer?")) fetch("end", { method: "POST" });
+});
+
+poll("status.json", 1000, (status) => {
+  const state = status?.state ?? (document.body.dataset.state === "ended" ? "ended" : "offline");
+  document.body.dataset.state = state;
+  show({ badge: BADGES[state] });
+  if (!status) return;
+  if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
+  byId("warnings").replaceChildren(...status.warnings.map((text) => element("li", text)));
+  byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
+  showFigures(status, status.samples.at(-1));
+  for (const draw of charts) draw(status.samples);
+});

@@ -1,0 +1,34 @@
+// What both pages need.
+
+export const byId = (id) => document.getElementById(id);
+
+// Sets the text of each element named by a key.
+export function show(texts) {
+  for (const [id, text] of Object.entries(texts)) {
+    if (byId(id).textContent !== String(text)) byId(id).textContent = text;
+  }
+}
+
+export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
+
+export function rate(kbps) {
+  if (kbps >= 1e6) return `${(kbps / 1e6).toFixed(1)} Gbit/s`;
+  return kbps >= 1000 ? `${(kbps / 1000).toFixed(1)} Mbit/s` : `${Math.round(kbps)} kbit/s`;
+}
+
+// Calls `render` with each answer, and with null while mixcast does not answer.
+export async function poll(url, intervalMs, render) {
+  for (;;) {
+    const answer = fetch(url, { signal: AbortSignal.timeout(3000) }).then((response) => response.json());
+    render(await answer.catch(() => null));
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  }
+}
+
+document.addEventListener("click", async ({ target }) => {
+  if (!target.matches(".copy button")) return;
+  const code = target.previousElementSibling;
+  await navigator.clipboard.writeText(code.dataset.secret ?? code.textContent);
+  target.textContent = "Copied";
+  setTimeout(() => (target.textContent = "Copy"), 1500);
+});

@@ -1,0 +1,86 @@
+// Keeps a <video> at the live edge. mixcast hands over each frame at its playback time, so the buffer here
+// only has to cover this machine's own hiccups.
+
+const TARGET_BUFFER_S = 0.25;
+const HURRY_ABOVE_S = 0.4; // Play a little faster until the buffer is back at its target,
+const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
+const HURRY_RATE = 1.15;
+const STUCK_MS = 1500;
+
+export class LivePlayer {
+  #video;
+  #url;
+  #source = null;
+  #position = 0;
+  #movedAt = 0;
+  #drained = false;
+
+  constructor(video, url) {
+    this.#video = video;
+    this.#url = url;
+  }
+
+  get showing() {
+    return this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+  }
+
+  get bufferS() {
+    const { buffered, currentTime } = this.#video;
+    return buffered.length ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
+  }
+
+  // Call several times a second while video is arriving.
+  steer() {
+    if (this.#video.currentTime !== this.#position || (this.showing && this.#video.paused)) {
+      this.#position = this.#video.currentTime;
+      this.#movedAt = performance.now();
+    }
+    if (!this.#source || this.#drained || this.#stuck()) this.#open();
+    else if (!this.#video.paused) this.#chase();
+  }
+
+  // Video is there but does not play: a hole in its timestamps, say. Waiting for a keyframe is no fault.
+  #stuck() {
+    if (!this.#video.buffered.length) this.#movedAt = performance.now();
+    return performance.now() - this.#movedAt > STUCK_MS;
+  }
+
+  #chase() {
+    const video = this.#video;
+    if (video.seeking) return;
+    if (this.bufferS > JUMP_ABOVE_S) video.currentTime += this.bufferS - TARGET_BUFFER_S;
+    else if (this.bufferS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
+    else if (this.bufferS < TARGET_BUFFER_S) video.playbackRate = 1;
+  }
+
+  // The stream at `url` ends at every break, so a decoder never meets one. Each is opened afresh.
+  #open() {
+    this.#source?.destroy();
+    this.#drained = false;
+    this.#source = mpegts.createPlayer(
+      { type: "mpegts", isLive: true, url: this.#url },
+      {
+        enableStashBuffer: false,
+        lazyLoad: false,
+        autoCleanupSourceBuffer: true,
+        autoCleanupMaxBackwardDuration: 30,
+        autoCleanupMinBackwardDuration: 15,
+      },
+    );
+    for (const event of [mpegts.Events.LOADING_COMPLETE, mpegts.Events.ERROR]) {
+      this.#source.on(event, () => (this.#drained = true));
+    }
+    this.#source.attachMediaElement(this.#video);
+    this.#source.load();
+    this.#play();
+  }
+
+  // Browsers allow sound only once the person has clicked something.
+  #play() {
+    this.#video.play().catch((error) => {
+      if (error.name !== "NotAllowedError" || this.#video.muted) return;
+      this.#video.muted = true;
+      this.#play();
+    });
+  }
+}
