@@ -48,6 +48,13 @@ std::uint32_t Address::v4_ip() const {
   return std::uint32_t{ip[12]} << 24 | std::uint32_t{ip[13]} << 16 | std::uint32_t{ip[14]} << 8 | ip[15];
 }
 
+bool Address::is_loopback() const {
+  constexpr decltype(ip) kV6Loopback = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  return is_v4() ? ip[12] == 127 : ip == kV6Loopback;
+}
+
+bool Address::is_wildcard() const { return is_v4() ? v4_ip() == 0 : ip == Address{}.ip; }
+
 std::string Address::to_string() const {
   if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
   std::array<char, INET6_ADDRSTRLEN> text{};

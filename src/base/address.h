@@ -21,6 +21,9 @@ struct Address {
 
   [[nodiscard]] bool is_v4() const;
   [[nodiscard]] std::uint32_t v4_ip() const;
+  [[nodiscard]] bool is_loopback() const;
+  // 0.0.0.0 or [::].
+  [[nodiscard]] bool is_wildcard() const;
   // The IP and UDP headers of a datagram sent here.
   [[nodiscard]] int header_bytes() const { return is_v4() ? 28 : 48; }
   [[nodiscard]] std::string to_string() const;

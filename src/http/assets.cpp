@@ -1,0 +1,21 @@
+#include "http/assets.h"
+
+namespace mixcast::http {
+namespace {
+
+std::string type_of(std::string_view name) {
+  if (name.ends_with(".html")) return "text/html; charset=utf-8";
+  if (name.ends_with(".css")) return "text/css; charset=utf-8";
+  if (name.ends_with(".svg")) return "image/svg+xml";
+  return "text/javascript; charset=utf-8";
+}
+
+}  // namespace
+
+Response serve_asset(std::string_view name) {
+  const auto asset = std::ranges::find(assets(), name, &Asset::name);
+  if (asset == assets().end()) return not_found();
+  return {.type = type_of(name), .body = std::string{asset->bytes}};
+}
+
+}  // namespace mixcast::http

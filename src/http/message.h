@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace mixcast::http {
+
+struct Request {
+  std::string method;
+  std::string path;
+  // The headers that tell who is asking. Empty when absent.
+  std::string host;
+  std::string origin;
+  std::string fetch_site;
+  std::string fetch_dest;
+};
+
+// The body of a response that goes on. A client that falls behind is dropped, never waited for.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  virtual void send(std::shared_ptr<const Bytes> chunk) = 0;
+  // After what has been sent.
+  virtual void end() = 0;
+};
+
+struct Response {
+  int status = 200;
+  std::string type = "text/plain; charset=utf-8";
+  std::string body;
+  // If set, it is given the body to write. That expires when the client is gone.
+  std::function<void(std::weak_ptr<Stream>)> stream;
+};
+
+inline Response not_found() { return {.status = 404, .body = "not found\n"}; }
+
+using Handler = std::function<Response(const Request&)>;
+
+}  // namespace mixcast::http

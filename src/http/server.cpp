@@ -1,0 +1,208 @@
+// The only file that includes Asio and Beast, which are slow to compile.
+#include "http/server.h"
+
+#include <utility>  // Boost 1.81's awaitable.hpp forgets it.
+//
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "base/units.h"
+#include "http/guard.h"
+
+namespace mixcast::http {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Task = asio::awaitable<void>;
+
+constexpr int kMaxConnections = 64;
+constexpr auto kExchangeLimit = 5s;
+// Together they bound how old the video is that a stalled player finds when it wakes.
+constexpr auto kChunkLimit = 2s;
+constexpr int kSendBufferBytes = 128 * 1024;
+constexpr std::size_t kMaxQueuedChunks = 1024;
+constexpr auto kFarewell = 200ms;
+
+constexpr std::pair<const char*, const char*> kHeaders[] = {
+    {"Cache-Control", "no-store"},
+    {"Content-Security-Policy",
+     "default-src 'self'; img-src 'self' data:; media-src blob:; frame-ancestors 'none'"},
+    {"Cross-Origin-Resource-Policy", "same-origin"},
+    {"Referrer-Policy", "same-origin"},
+    {"X-Content-Type-Options", "nosniff"},
+};
+
+class ChunkQueue final : public Stream {
+ public:
+  explicit ChunkQueue(const asio::any_io_executor& executor) : bell_(executor) {}
+
+  void send(std::shared_ptr<const Bytes> chunk) override {
+    if (ended_) return;
+    if (chunks_.size() == kMaxQueuedChunks) return end();
+    chunks_.push_back(std::move(chunk));
+    bell_.cancel();
+  }
+  void end() override {
+    ended_ = true;
+    bell_.cancel();
+  }
+
+  Task write_to(beast::tcp_stream& connection) {
+    connection.socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
+    while (!ended_ || !chunks_.empty()) {
+      if (chunks_.empty()) {
+        co_await wait_for_bell();
+        if (hung_up(connection.socket())) co_return;
+        continue;
+      }
+      connection.expires_after(kChunkLimit);
+      co_await asio::async_write(connection, asio::buffer(*chunks_.front()), use_awaitable);
+      chunks_.pop_front();
+    }
+  }
+
+ private:
+  // Wakes now and then without it: while there is no video, no failed write would tell of a client that left.
+  Task wait_for_bell() {
+    boost::system::error_code rung;
+    bell_.expires_after(1s);
+    co_await bell_.async_wait(asio::redirect_error(use_awaitable, rung));
+  }
+  static bool hung_up(tcp::socket& socket) {
+    char byte = 0;
+    return recv(socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0;
+  }
+
+  std::deque<std::shared_ptr<const Bytes>> chunks_;
+  asio::steady_timer bell_;
+  bool ended_ = false;
+};
+
+using BeastRequest = beast::http::request<beast::http::empty_body>;
+using BeastResponse = beast::http::response<beast::http::string_body>;
+
+Request from_beast(const BeastRequest& request) {
+  return {.method = request.method_string(),
+          .path = request.target().substr(0, request.target().find('?')),
+          .host = request["Host"],
+          .origin = request["Origin"],
+          .fetch_site = request["Sec-Fetch-Site"],
+          .fetch_dest = request["Sec-Fetch-Dest"]};
+}
+
+BeastResponse to_beast(const Response& response, bool keep_alive) {
+  BeastResponse message{beast::http::int_to_status(response.status), 11, response.body};
+  message.set("Content-Type", response.type);
+  for (const auto& [name, value] : kHeaders) message.set(name, value);
+  message.keep_alive(keep_alive && !response.stream);
+  if (!response.stream) message.prepare_payload();
+  return message;
+}
+
+tcp::endpoint to_endpoint(const Address& address) {
+  if (address.is_v4()) return {asio::ip::address_v4{address.v4_ip()}, address.port};
+  return {asio::ip::address_v6{address.ip}, address.port};
+}
+
+}  // namespace
+
+class Server::Worker {
+ public:
+  // Throws if it cannot listen.
+  Worker(const Address& wanted, Handler handler)
+      : address(wanted), handler_(std::move(handler)), acceptor_(context, to_endpoint(wanted)) {
+    address.port = acceptor_.local_endpoint().port();
+    asio::co_spawn(context, accept(), asio::detached);
+    thread_ = std::jthread{[this] { run(); }};
+  }
+  ~Worker() {
+    asio::post(context, [this] {
+      acceptor_.close();
+      context.stop();
+    });
+  }
+
+  Address address;
+  asio::io_context context;
+
+ private:
+  void run() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals are for the main loop.
+    context.run();
+    context.restart();
+    context.run_for(kFarewell);
+  }
+
+  Task accept() {
+    while (acceptor_.is_open()) {
+      boost::system::error_code error;
+      tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+      if (error || connections_ == kMaxConnections) continue;
+      ++connections_;
+      asio::co_spawn(context, converse(beast::tcp_stream{std::move(socket)}),
+                     [this](const std::exception_ptr&) { --connections_; });
+    }
+  }
+
+  // Any error is thrown, and closes the connection.
+  Task converse(beast::tcp_stream connection) {
+    connection.socket().set_option(tcp::no_delay{true});
+    beast::flat_buffer buffer;
+    for (bool more = true; more;) {
+      BeastRequest request;
+      connection.expires_after(kExchangeLimit);
+      co_await beast::http::async_read(connection, buffer, request, use_awaitable);
+      const Response response = respond(from_beast(request));
+      BeastResponse message = to_beast(response, request.keep_alive());
+      co_await beast::http::async_write(connection, message, use_awaitable);
+      more = message.keep_alive();
+      if (!response.stream) continue;
+      const auto queue = std::make_shared<ChunkQueue>(context.get_executor());
+      response.stream(queue);
+      co_await queue->write_to(connection);
+    }
+  }
+
+  Response respond(const Request& request) {
+    if (comes_from_another_site(request, address)) return {.status = 403, .body = "not for other sites\n"};
+    if (request.method != "GET" && request.method != "POST") return {.status = 405};
+    return handler_(request);
+  }
+
+  Handler handler_;
+  tcp::acceptor acceptor_;
+  int connections_ = 0;
+  std::jthread thread_;
+};
+
+Result<Server> Server::start(const Address& address, Handler handler) {
+  try {
+    return Server{std::make_unique<Worker>(address, std::move(handler))};
+  } catch (const boost::system::system_error& error) {
+    return fail("cannot serve HTTP on {}: {}", address.to_string(), error.code().message());
+  }
+}
+
+Server::Server(std::unique_ptr<Worker> worker) : worker_(std::move(worker)) {}
+Server::Server(Server&&) noexcept = default;
+Server::~Server() = default;
+
+void Server::post(std::function<void()> task) { asio::post(worker_->context, std::move(task)); }
+
+Address Server::address() const { return worker_->address; }
+
+}  // namespace mixcast::http

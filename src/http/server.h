@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/address.h"
+#include "http/message.h"
+
+namespace mixcast::http {
+
+// Serves on a thread of its own, so that no client can delay the mesh. The handler runs on that thread, and
+// what it reads is changed only through post(), so neither side needs a lock.
+class Server {
+ public:
+  // With port 0, any free one.
+  static Result<Server> start(const Address& address, Handler handler);
+  Server(Server&&) noexcept;
+  // Runs what was posted, and gives responses a moment to finish.
+  ~Server();
+
+  void post(std::function<void()> task);
+  [[nodiscard]] Address address() const;
+
+ private:
+  class Worker;
+  explicit Server(std::unique_ptr<Worker> worker);
+
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace mixcast::http
