@@ -1,0 +1,69 @@
+#include "ingest/ffmpeg.h"
+
+#include <sstream>
+
+namespace mixcast::ingest {
+namespace {
+
+using Words = std::vector<std::string>;
+
+constexpr int kClockBits = 24;
+
+Words split(const std::string& text) {
+  std::istringstream stream{text};
+  return {std::istream_iterator<std::string>{stream}, {}};
+}
+
+Command ffmpeg(std::initializer_list<Words> parts) {
+  Command command{.words = split("ffmpeg -nostdin -hide_banner -loglevel error")};
+  for (const Words& part : parts) command.words.insert(command.words.end(), part.begin(), part.end());
+  return command;
+}
+
+Words copy_streams() { return split("-map 0:v:0 -map 0:a:0? -c copy"); }
+
+// By default the muxer holds audio for 350 ms, and waits up to 10 s for a stream that lags. A frame that
+// states its length can be shown without waiting for the next one.
+Words to_stdout() {
+  return split(
+      "-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta 50000 -omit_video_pes_length 0 pipe:1");
+}
+
+// Stamps each frame with the wall clock, draws that stamp, and gives the frame its steady one back.
+std::string clock_filter() {
+  std::string filter =
+      "eq=saturation=0.4:contrast=0.7:brightness=-0.15,settb=1/1000,setpts=RTCTIME/"
+      "1000,drawbox=h=16:c=black:t=fill,";
+  for (int bit = 0; bit < kClockBits; ++bit) {
+    filter += fmt::format("drawbox=x=iw*{0}/{1}:w=iw/{1}:h=16:c=white:t=fill:", bit, kClockBits);
+    filter += fmt::format("enable='mod(floor(round(t*1000)/{}),2)',", 1 << bit);
+  }
+  return filter +
+         R"(drawtext=text='%{pts\:localtime\:0\:%T}.%{eif\:mod(t*100,100)\:d\:2}':font=monospace:fontsize=96:)"
+         "fontcolor=white:box=1:boxcolor=black@0.75:boxborderw=28:x=(w-636)/2:y=(h-72)/2,"
+         "settb=1/30,setpts=N";
+}
+
+}  // namespace
+
+Command remux_flv(int input) {
+  Command command = ffmpeg(
+      {split("-analyzeduration 500000 -fpsprobesize 0 -f flv -i pipe:0"), copy_streams(), to_stdout()});
+  command.input = input;
+  return command;
+}
+
+Command play_file(const std::string& path) {
+  return ffmpeg({{"-re", "-i", "file:" + path}, copy_streams(), to_stdout()});
+}
+
+Command test_pattern() {
+  return ffmpeg({split("-re -f lavfi -i testsrc2=size=960x540:rate=30"),
+                 split("-re -f lavfi -i sine=frequency=220:beep_factor=4:sample_rate=48000"),
+                 {"-vf", clock_filter()},
+                 split("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30"),
+                 split("-b:v 1800k -maxrate 1800k -bufsize 600k -c:a aac -b:a 64k"),
+                 to_stdout()});
+}
+
+}  // namespace mixcast::ingest

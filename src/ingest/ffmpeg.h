@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "process/child.h"
+
+// The runs of FFmpeg that write MPEG-TS to our stdout, each frame as soon as it is there.
+namespace mixcast::ingest {
+
+Command remux_flv(int input);
+Command play_file(const std::string& path);
+
+// H.264 and AAC with a clock for people, and one for programs: the top 16 rows hold the low 24 bits of
+// Unix time in milliseconds, as 24 boxes of equal width, white for 1, the lowest bit on the left.
+Command test_pattern();
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/address.h"
+#include "ingest/stage.h"
+
+namespace mixcast::ingest {
+
+// Serves encoders from a port that is already open. It never returns.
+using Listener = std::function<void()>;
+
+Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage);
+Result<Listener> listen_srt(const Address& address, const std::string& passphrase, Stage& stage);
+Result<Listener> listen_udp(const Address& address, Stage& stage);
+
+}  // namespace mixcast::ingest

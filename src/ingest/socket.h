@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <memory>
+
+#include "base/address.h"
+#include "host/socket_address.h"
+#include "host/system.h"
+
+namespace mixcast::ingest {
+
+// A blocking socket, SOCK_STREAM or SOCK_DGRAM, that encoders can reach.
+Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
+
+// Makes reads and writes fail after kSilenceLimit.
+void limit_silence(const Fd& socket);
+
+}  // namespace mixcast::ingest

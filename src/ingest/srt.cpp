@@ -1,0 +1,69 @@
+#include <srt/access_control.h>
+#include <srt/srt.h>
+
+#include <thread>
+
+#include "ingest/listeners.h"
+#include "ingest/socket.h"
+
+namespace mixcast::ingest {
+namespace {
+
+std::string describe(const sockaddr* caller) { return "SRT from " + to_address(caller).to_string(); }
+
+// Refusing within the handshake lets the encoder tell its user why.
+int screen_caller(void* stage, SRTSOCKET socket, int, const sockaddr* caller, const char*) {
+  if (!static_cast<Stage*>(stage)->turns_away(describe(caller))) return 0;
+  srt_setrejectreason(socket, SRT_REJX_CONFLICT);
+  return -1;
+}
+
+// libsrt checks the passphrase, and its log is the only place where it says so.
+void tell_of_wrong_passphrase(void*, int, const char*, int, const char*, const char* message) {
+  const std::string_view line{message};
+  for (const SRT_REJECT_REASON reason : {SRT_REJ_BADSECRET, SRT_REJ_UNSECURE}) {
+    if (line.find(fmt::format("rsp(REJECT): {}", 1000 + reason)) == std::string_view::npos) continue;
+    tell_refusal("an SRT caller", "wrong passphrase");
+  }
+}
+
+void serve(SRTSOCKET socket, const std::string& who, Stage& stage) {
+  if (const auto turn = stage.claim(who)) {
+    std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
+    for (int size = 0;
+         (size = srt_recv(socket, reinterpret_cast<char*>(message.data()), message.size())) > 0;) {
+      turn->write(ByteView{message}.first(static_cast<std::size_t>(size)));
+    }
+  }
+  srt_close(socket);
+}
+
+[[noreturn]] void accept_encoders(SRTSOCKET listening, Stage& stage) {
+  for (;;) {
+    SocketAddress from{};
+    int size = sizeof from;
+    const SRTSOCKET socket = srt_accept(listening, &from.any, &size);
+    if (socket != SRT_INVALID_SOCK) std::thread{serve, socket, describe(&from.any), std::ref(stage)}.detach();
+  }
+}
+
+}  // namespace
+
+Result<Listener> listen_srt(const Address& address, const std::string& passphrase, Stage& stage) {
+  srt_startup();
+  srt_setloghandler(nullptr, tell_of_wrong_passphrase);
+  const SRTSOCKET port = srt_create_socket();
+  const int silence_ms = static_cast<int>(to_ms(kSilenceLimit));
+  const int no = 0;
+  const SocketAddress local = to_socket_address(address, address.is_v4());
+  const bool listening =
+      srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
+      srt_setsockflag(port, SRTO_RCVTIMEO, &silence_ms, sizeof silence_ms) == 0 &&
+      (address.is_v4() || srt_setsockflag(port, SRTO_IPV6ONLY, &no, sizeof no) == 0) &&
+      srt_listen_callback(port, screen_caller, &stage) == 0 &&
+      srt_bind(port, &local.any, sizeof local) == 0 && srt_listen(port, 4) == 0;
+  if (!listening) return fail("cannot listen for SRT on {}: {}", address.to_string(), srt_getlasterror_str());
+  return [port, &stage] { accept_encoders(port, stage); };
+}
+
+}  // namespace mixcast::ingest

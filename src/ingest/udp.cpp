@@ -1,0 +1,60 @@
+#include "ingest/listeners.h"
+#include "ingest/socket.h"
+
+namespace mixcast::ingest {
+namespace {
+
+// UDP has no connections: the publisher is whoever sent first, until it falls silent.
+class UdpPublisher {
+ public:
+  explicit UdpPublisher(Stage& stage) : stage_(stage) {}
+
+  void receive(const Address& from, ByteView datagram) {
+    if (!turn_ || from != sender_) {
+      if (host_now() < next_claim_) return;
+      auto turn = stage_.claim("UDP from " + from.to_string());
+      if (!turn) {
+        next_claim_ = host_now() + 1s;  // One refusal a second, not one a datagram.
+        return;
+      }
+      turn_ = std::move(turn);
+      sender_ = from;
+    }
+    heard_ = host_now();
+    turn_->write(datagram);
+  }
+
+  void drop_if_silent() {
+    if (host_now() - heard_ >= kSilenceLimit) turn_.reset();
+  }
+
+ private:
+  Stage& stage_;
+  std::unique_ptr<Stage::Turn> turn_;
+  Address sender_;
+  Instant heard_;
+  Instant next_claim_;
+};
+
+[[noreturn]] void receive_forever(const Fd& port, Stage& stage) {
+  limit_silence(port);
+  UdpPublisher publisher{stage};
+  Bytes buffer(65'536);
+  for (;;) {
+    SocketAddress from{};
+    socklen_t from_size = sizeof from;
+    const ssize_t size = recvfrom(port.get(), buffer.data(), buffer.size(), 0, &from.any, &from_size);
+    publisher.drop_if_silent();
+    if (size > 0) publisher.receive(to_address(from), ByteView{buffer}.first(static_cast<std::size_t>(size)));
+  }
+}
+
+}  // namespace
+
+Result<Listener> listen_udp(const Address& address, Stage& stage) {
+  return open_port(SOCK_DGRAM, address).map([&](std::shared_ptr<Fd> port) -> Listener {
+    return [port, &stage] { receive_forever(*port, stage); };
+  });
+}
+
+}  // namespace mixcast::ingest
