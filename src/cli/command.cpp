@@ -20,15 +20,49 @@ void set_action(CLI::App& command, std::function<Result<>()> run) {
   });
 }
 
+CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
+                         const std::string& purpose) {
+  const auto parse = [&address, flag](const std::string& text) { address = parse_address(flag, text); };
+  CLI::Option* option = command.add_option_function<std::string>(flag, parse, purpose)->type_name("IP:PORT");
+  return address == Address{} ? option : option->default_str(address.to_string());
+}
+
 CLI::Option* add_listen(CLI::App& command, Address& listen) {
-  const auto parse = [&](const std::string& text) { listen = parse_address("--listen", text); };
-  return command
-      .add_option_function<std::string>("--listen", parse, "The UDP address to use; [::]:PORT is all of them")
-      ->type_name("IP:PORT");
+  return add_address(command, "--listen", listen, "The UDP address to use; [::]:PORT is all of them");
+}
+
+CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,
+                      const std::string& purpose) {
+  const auto parse = [store = std::move(store)](int kbps) { store(Rate::kbps(kbps)); };
+  return command.add_option_function<int>(flag, parse, purpose)
+      ->type_name("KBPS")
+      ->check(CLI::Range(1, 100'000'000).description(""));
+}
+
+CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config) {
+  CLI::Option* uplink = add_kbps(
+      command, "--upload-kbps", [&](Rate rate) { config.uplink = rate; },
+      "This host's uplink, counting whole IP packets");
+  config.event.delay = kDefaultDelay;
+  command
+      .add_option_function<int>(
+          "--delay-ms", [&](int ms) { config.event.delay = ms * 1ms; },
+          fmt::format("How far behind live viewers play, at most {}", kMaxDelay / 1ms))
+      ->type_name("N")
+      ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms).description(""))
+      ->default_str(std::to_string(kDefaultDelay / 1ms));
+  command
+      .add_option_function<std::uint64_t>(
+          "--keep-mb", [&](std::uint64_t mb) { options.keep_bytes = mb * 1'000'000; },
+          "Prune the archive to about this size; by default all is kept")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1'000'000'000).description(""));
+  return uplink;
 }
 
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers) {
   const auto parse = [&](const std::vector<std::string>& texts) {
+    trackers.clear();
     for (const std::string& text : texts) {
       const Address tracker = parse_address("--tracker", text);
       if (tracker.port == 0) throw CLI::ValidationError{"--tracker", "port 0 cannot be reached"};

@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "host/run_origin.h"
 
 namespace mixcast {
 
@@ -15,18 +16,29 @@ namespace mixcast {
 void set_action(CLI::App& command, std::function<Result<>()> run);
 
 // Flags that several commands share. What they fill must outlive the parsing.
+CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
+                         const std::string& purpose);
 CLI::Option* add_listen(CLI::App& command, Address& listen);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);
+// --upload-kbps, --delay-ms and --keep-mb. Returns the first.
+CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config);
+CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,
+                      const std::string& purpose);
 
 // Fails if a socket at `listen` could never reach one of them.
 Result<> check_reachable(const Address& listen, const std::vector<Address>& trackers);
 
+void add_broadcast_command(CLI::App& app);
+void add_watch_command(CLI::App& app);
+void add_relay_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_tracker_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_view_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
+void add_config_command(CLI::App& app);
 
 }  // namespace mixcast

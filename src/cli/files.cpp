@@ -1,6 +1,8 @@
-// The commands that only touch files: keygen and archive.
+// The commands that only touch files: keygen, archive and config.
 
+#include "broadcast/recording.h"
 #include "cli/command.h"
+#include "cli/settings.h"
 #include "host/archive_reader.h"
 #include "host/hex.h"
 #include "host/key_file.h"
@@ -10,6 +12,7 @@ namespace {
 
 struct ArchiveFlags {
   Path data;
+  Path out;
   std::uint64_t keep_mb = 0;
 };
 
@@ -56,14 +59,24 @@ void add_archive_command(CLI::App& app) {
   };
   set_action(add("list", "Print one JSON line for each segment"),
              [flags] { return read_archive(flags->data, print_entry); });
-  set_action(add("export", "Write the stream to stdout"),
-             [flags] { return read_archive(flags->data, print_media); });
+  CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
+  exporter.add_option("--out", flags->out, "A new .mp4 or .mkv file, with breaks closed up; needs FFmpeg")
+      ->type_name("FILE");
+  set_action(exporter, [flags] {
+    return flags->out.empty() ? read_archive(flags->data, print_media)
+                              : export_recording(flags->data, flags->out);
+  });
   CLI::App& prune = add("prune", "Remove the oldest segments");
   prune.add_option("--keep-mb", flags->keep_mb, "How much may stay")
       ->type_name("N")
       ->check(CLI::Range(0, 1'000'000'000).description(""))
       ->required();
   set_action(prune, [flags] { return prune_archive(flags->data, flags->keep_mb * 1'000'000); });
+}
+
+void add_config_command(CLI::App& app) {
+  set_action(*app.add_subcommand("config", "Print a commented TOML file with every role's settings"),
+             [&app] { return print_line(describe_settings(app)); });
 }
 
 }  // namespace mixcast

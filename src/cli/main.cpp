@@ -1,5 +1,6 @@
 #include "base/segment.h"
 #include "cli/command.h"
+#include "cli/role.h"
 #include "host/system.h"
 
 int main(int argc, char** argv) {
@@ -9,20 +10,26 @@ int main(int argc, char** argv) {
   app.footer(fmt::format("Viewers play {} ms behind live, unless the origin is given another --delay-ms.",
                          kDefaultDelay / 1ms));
   app.require_subcommand(0, 1);
+  add_broadcast_command(app);
+  add_watch_command(app);
+  add_doctor_command(app);
+  add_relay_command(app);
   add_keygen_command(app);
   add_tracker_command(app);
   add_origin_command(app);
   add_view_command(app);
   add_archive_command(app);
+  add_config_command(app);
+  add_check_command(app);
 
   try {
-    app.parse(argc, argv);
+    parse_with_settings(app, {argv + 1, argv + argc});
     if (app.get_subcommands().empty()) throw CLI::RequiredError{"A command"};
     return 0;
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::RuntimeError& failure) {
-    warn(failure.what());
+    log("error", failure.what());
     return 1;
   } catch (const CLI::ParseError& misuse) {
     // A misspelt flag also leaves a required one missing, but the spelling is what needs mending.

@@ -1,11 +1,12 @@
 // The commands that run a node: tracker, origin and view.
 
 #include "cli/command.h"
+#include "cli/role.h"
 #include "host/key_file.h"
 #include "host/run_origin.h"
 #include "host/run_tracker.h"
 #include "host/run_viewer.h"
-#include "host/stop.h"
+#include "monitor/gauges.h"
 
 namespace mixcast {
 namespace {
@@ -14,9 +15,6 @@ struct OriginFlags {
   OriginOptions options;
   OriginConfig config;
   Path key;
-  std::int64_t upload_kbps = 0;
-  std::int64_t delay_ms = kDefaultDelay / 1ms;
-  std::uint64_t keep_mb = 0;
 };
 
 struct ViewFlags {
@@ -24,27 +22,30 @@ struct ViewFlags {
   ViewerConfig config;
 };
 
-Result<> start_origin(OriginFlags flags) {
-  handle_signals();
-  flags.config.uplink = Rate::kbps(static_cast<double>(flags.upload_kbps));
-  flags.config.event.delay = flags.delay_ms * 1ms;
-  if (flags.keep_mb > 0) flags.options.keep_bytes = flags.keep_mb * 1'000'000;
+Result<> check_origin(OriginFlags& flags) {
   return check_reachable(flags.options.listen, flags.config.event.trackers)
       .and_then([&] { return read_key_file(flags.key); })
-      .and_then([&](const EventKey& key) {
-        flags.config.event.key = key;
-        return run_origin(flags.options, flags.config);
-      });
+      .map([&](const EventKey& key) { flags.config.event.key = key; });
 }
 
-Result<> start_viewer(const ViewFlags& flags) {
-  handle_signals();
+Result<> start_origin(OriginFlags& flags, const Report& report) {
+  OriginGauge gauge{flags.config};
+  flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };
+  flags.options.on_stats = [&](const OriginStats& stats) { report(gauge.vitals(host_now(), stats)); };
+  return run_origin(flags.options, flags.config);
+}
+
+Result<> start_viewer(ViewFlags& flags, const Report& report) {
   if (flags.options.output == "-" && isatty(STDOUT_FILENO) != 0) {
     return fail("stdout is a terminal; pipe it into a player, as in: mixcast view ... | ffplay -");
   }
-  return check_reachable(flags.options.listen, flags.config.trackers).and_then([&] {
-    return run_viewer(flags.options, flags.config);
-  });
+  flags.options.on_stats = report_viewer(report);
+  return run_viewer(flags.options, flags.config);
+}
+
+Result<> start_tracker(TrackerOptions options, const Report& report) {
+  options.each_second = [&](Instant, Tracker& tracker) { report(tracker_vitals(tracker)); };
+  return run_tracker(options);
 }
 
 }  // namespace
@@ -55,10 +56,7 @@ void add_tracker_command(CLI::App& app) {
       *app.add_subcommand("tracker", "Admit viewers to a channel and introduce them to each other");
   add_channel(command, options->channel)->required();
   add_listen(command, options->listen)->required();
-  set_action(command, [options] {
-    handle_signals();
-    return run_tracker(*options);
-  });
+  make_role(command, {.run = [options](const Report& report) { return start_tracker(*options, report); }});
 }
 
 void add_origin_command(CLI::App& app) {
@@ -71,24 +69,14 @@ void add_origin_command(CLI::App& app) {
       ->required();
   add_listen(command, flags->options.listen)->required();
   add_trackers(command, flags->config.event.trackers)->required();
-  command.add_option("--upload-kbps", flags->upload_kbps, "This host's uplink, counting whole IP packets")
-      ->type_name("N")
-      ->check(CLI::Range(1, 100'000'000).description(""))
-      ->required();
+  add_origin_limits(command, flags->options, flags->config)->required();
   command.add_option("--input", "'-' reads MPEG-TS from stdin; its end is the end of the event")
       ->type_name("-")
       ->check(CLI::IsMember({"-"}).description(""))
       ->required();
-  command.add_option("--delay-ms", flags->delay_ms, "How far behind live viewers play")
-      ->type_name("N")
-      ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms))
-      ->capture_default_str();
-  command
-      .add_option("--keep-mb", flags->keep_mb, "Prune the archive to about this size; by default all is kept")
-      ->type_name("N")
-      ->check(CLI::Range(1, 1'000'000'000).description(""));
   add_events(command, flags->options.events);
-  set_action(command, [flags] { return start_origin(*flags); });
+  make_role(command, {.check = [flags] { return check_origin(*flags); },
+                      .run = [flags](const Report& report) { return start_origin(*flags, report); }});
 }
 
 void add_view_command(CLI::App& app) {
@@ -103,7 +91,9 @@ void add_view_command(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   add_events(command, flags->options.events);
-  set_action(command, [flags] { return start_viewer(*flags); });
+  make_role(command,
+            {.check = [flags] { return check_reachable(flags->options.listen, flags->config.trackers); },
+             .run = [flags](const Report& report) { return start_viewer(*flags, report); }});
 }
 
 }  // namespace mixcast

@@ -4,6 +4,7 @@
 #include "host/event_log.h"
 #include "host/ingest.h"
 #include "host/loop.h"
+#include "host/shared_port.h"
 
 namespace mixcast {
 namespace {
@@ -13,19 +14,29 @@ constexpr std::size_t kMaxPendingBytes = 8 << 20;
 // over.
 constexpr Duration kMaxWaitToEnd = 5s;
 
+std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& event,
+                                       std::optional<Address> self) {
+  if (!self) return nullptr;
+  const TrackerConfig config{.channel = event.key.channel, .wall_clock = wall_clock()};
+  return std::make_unique<SharedPort>(origin, Tracker{host_now(), real_crypto(), config, fresh_seed()}, *self,
+                                      event.trackers);
+}
+
 // A segment's way is input -> number -> disk -> `published` -> the mesh.
 class OriginHost {
  public:
-  OriginHost(const OriginOptions& options, OriginConfig config, UdpSocket& socket, EventLog& events,
+  OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
              Archive archive)
       : options_(options),
         events_(events),
-        origin_(host_now(), real_crypto(), std::move(config), fresh_seed()),
-        loop_(socket, origin_),
+        origin_(host_now(), real_crypto(), config, fresh_seed()),
+        shared_port_(share_port(origin_, config.event, options.own_tracker)),
+        loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_),
         ingest_(host_now(), options.input),
         archive_(std::move(archive), options.keep_bytes) {}
 
   Result<> run() {
+    if (options_.on_started) options_.on_started();
     while (!origin_.finished()) {
       if (over_ || loop_.stopping()) {
         std::array others{events_.interest()};
@@ -96,12 +107,14 @@ class OriginHost {
   void report_stats() {
     const OriginStats stats = origin_.stats();
     events_.add(stats);
+    if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
     if (options_.on_stats) options_.on_stats(stats);
   }
 
   const OriginOptions& options_;
   EventLog& events_;
   Origin origin_;
+  std::unique_ptr<SharedPort> shared_port_;
   Loop loop_;
   Ingest ingest_;
   ArchiveThread archive_;
@@ -124,7 +137,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!events) return fail("{}", events.error());
   config.event.last_stored = archive->last_stored();
   config.event.wall_clock = wall_clock();
-  return OriginHost{options, std::move(config), *socket, *events, std::move(*archive)}.run();
+  return OriginHost{options, config, *socket, *events, std::move(*archive)}.run();
 }
 
 }  // namespace mixcast

@@ -25,8 +25,6 @@ Seed fresh_seed() {
   return seed;
 }
 
-void warn(std::string_view message) { std::fputs(fmt::format("mixcast: {}\n", message).c_str(), stderr); }
-
 Result<Bytes> read_file(const Path& path, std::size_t max_bytes) {
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file) return fail_errno("cannot open {}", path.string());

@@ -22,8 +22,13 @@ Instant host_now();
 EventTime wall_clock();
 Seed fresh_seed();
 
-// Tells the operator something, on stderr.
-void warn(std::string_view message);
+// Tell the operator something, on stderr.
+void log(std::string_view level, std::string_view message);
+inline void inform(std::string_view message) { log("info", message); }
+inline void warn(std::string_view message) { log("warning", message); }
+// From now on each is a JSON object. Call it before any thread starts.
+void log_as_json(std::string role);
+bool logging_json();
 
 // A failure that ends with what errno says.
 template <typename... Args>

@@ -7,32 +7,13 @@
 
 #include <cstring>
 
+#include "host/socket_address.h"
+
 namespace mixcast {
 namespace {
 
 // A limit, not an allocation. It holds 30 ms of a full gigabit.
 constexpr int kKernelBufferBytes = 4 << 20;
-
-union SocketAddress {
-  sockaddr any;
-  sockaddr_in v4;
-  sockaddr_in6 v6;
-};
-
-SocketAddress to_socket_address(const Address& address, bool v4) {
-  if (v4) return {.v4 = {AF_INET, htons(address.port), {htonl(address.v4_ip())}}};
-  SocketAddress result{.v6 = {AF_INET6, htons(address.port)}};
-  std::memcpy(&result.v6.sin6_addr, address.ip.data(), address.ip.size());
-  return result;
-}
-
-Address to_address(const SocketAddress& from) {
-  if (from.any.sa_family == AF_INET)
-    return Address::v4(ntohl(from.v4.sin_addr.s_addr), ntohs(from.v4.sin_port));
-  Address address{.port = ntohs(from.v6.sin6_port)};
-  std::memcpy(address.ip.data(), &from.v6.sin6_addr, address.ip.size());
-  return address;
-}
 
 bool set_option(const Fd& fd, int level, int option, int value) {
   return setsockopt(fd.get(), level, option, &value, sizeof value) == 0;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "broadcast/source.h"
+#include "host/run_origin.h"
+#include "monitor/gauges.h"
+
+namespace mixcast {
+
+struct BroadcastOptions {
+  OriginOptions origin;
+  OriginConfig config;  // Its trackers are those besides our own.
+  std::vector<Source> sources;
+  Path key;                 // Made if it is missing. Empty is event.key in the archive's folder.
+  std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
+  std::string stream_key;   // Empty is one that follows from the event's key.
+  Address control;
+};
+
+// Runs an origin, its tracker, the ingest and the control room, until the event ends or a stop is requested.
+Result<> run_broadcast(BroadcastOptions options, const Report& report);
+
+}  // namespace mixcast

@@ -1,0 +1,86 @@
+#include "broadcast/control_room.h"
+
+#include <sodium.h>
+
+#include <atomic>
+#include <ctime>
+#include <nlohmann/json.hpp>
+
+#include "http/assets.h"
+
+namespace mixcast {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxSamples = 600;
+constexpr std::size_t kMaxNotices = 6;
+
+void append(json& list, json item, std::size_t limit) {
+  item["time_s"] = std::time(nullptr);
+  list.push_back(std::move(item));
+  if (list.size() > limit) list.erase(0);
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, receiving, decode_p50_ms, decode_p99_ms, on_time,
+                                   supply_kbps, need_kbps, origin_kbps, stream_kbps)
+
+struct ControlRoom::Site {
+  const std::string folder;
+  json status;
+  std::atomic<bool> end_requested = false;
+
+  http::Response respond(const http::Request& request) {
+    if (request.path.size() < folder.size() ||
+        sodium_memcmp(request.path.data(), folder.data(), folder.size()) != 0) {
+      return {.status = 403,
+              .body = "The control room is private. `mixcast broadcast` prints its address.\n"};
+    }
+    const std::string name = request.path.substr(folder.size());
+    if (name == "status.json") {
+      return {.type = "application/json",
+              .body = status.dump(-1, ' ', false, json::error_handler_t::replace)};
+    }
+    if (name == "end" && request.method == "POST") {
+      end_requested = true;
+      return {};
+    }
+    return http::serve_asset(name.empty() ? "control.html" : name);
+  }
+};
+
+Result<ControlRoom> ControlRoom::open(Config config) {
+  const json status = {{"state", "waiting"},          {"addresses", config.handouts},
+                       {"delay_ms", config.delay_ms}, {"uplink_kbps", config.uplink_kbps},
+                       {"warnings", json::array()},   {"notices", json::array()},
+                       {"samples", json::array()}};
+  const std::shared_ptr<Site> site{new Site{.folder = "/" + config.token + "/", .status = status}};
+  append(site->status["samples"], Sample{}, kMaxSamples);
+  return http::Server::start(config.address, std::bind_front(&Site::respond, site))
+      .map([&](http::Server server) {
+        return ControlRoom{site, std::move(server)};
+      });
+}
+
+void ControlRoom::update(std::string state, Sample sample, std::vector<std::string> warnings) {
+  server_.post([site = site_, state = std::move(state), sample, warnings = std::move(warnings)] {
+    site->status["state"] = state;
+    site->status["warnings"] = warnings;
+    append(site->status["samples"], sample, kMaxSamples);
+  });
+}
+
+void ControlRoom::notice(std::string text) {
+  server_.post([site = site_, text = std::move(text)] {
+    append(site->status["notices"], {{"text", text}}, kMaxNotices);
+  });
+}
+
+bool ControlRoom::end_requested() const { return site_->end_requested; }
+
+std::string ControlRoom::url() const { return "http://" + server_.address().to_string() + site_->folder; }
+
+}  // namespace mixcast

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "http/server.h"
+
+namespace mixcast {
+
+// Something for the organizer to copy.
+struct Handout {
+  std::string label;
+  std::string text;
+  std::string secret;  // The part of `text`, if any, to keep off the screen.
+};
+
+// One second of the event. Its size, and the cost of making it, do not depend on the audience.
+struct Sample {
+  std::int64_t viewers = 0;
+  std::int64_t receiving = 0;  // Those that have the stream. The figures are over them.
+  std::int64_t decode_p50_ms = 0;
+  std::int64_t decode_p99_ms = 0;
+  double on_time = 1;
+  std::int64_t supply_kbps = 0;
+  std::int64_t need_kbps = 0;
+  std::int64_t origin_kbps = 0;
+  std::int64_t stream_kbps = 0;
+};
+
+// The organizer's page. It lies under a secret path, even on loopback, which other users of the machine
+// share.
+class ControlRoom {
+ public:
+  struct Config {
+    Address address;
+    std::string token;
+    std::vector<Handout> handouts;
+    std::int64_t delay_ms = 0;
+    std::int64_t uplink_kbps = 0;
+  };
+  static Result<ControlRoom> open(Config config);
+
+  // `state` is "live", "waiting" or "ended".
+  void update(std::string state, Sample sample, std::vector<std::string> warnings);
+  void notice(std::string text);
+
+  [[nodiscard]] bool end_requested() const;
+  [[nodiscard]] std::string url() const;
+
+ private:
+  struct Site;
+  ControlRoom(std::shared_ptr<Site> site, http::Server server)
+      : site_(std::move(site)), server_(std::move(server)) {}
+
+  std::shared_ptr<Site> site_;
+  http::Server server_;
+};
+
+}  // namespace mixcast

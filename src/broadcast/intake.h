@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "broadcast/source.h"
+#include "process/child.h"
+#include "process/pipe.h"
+
+namespace mixcast {
+
+// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again if that crashes.
+// The descriptor ends, and the event with it, only when a file or stdin does, or by end().
+class Intake {
+ public:
+  // Returns once the sources' ports are open.
+  static Result<Intake> start(const std::vector<Source>& sources, const std::string& stream_key);
+
+  [[nodiscard]] int fd() const { return video_.reading.get(); }
+  // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
+  Result<std::vector<std::string>> tend();
+  void end();
+
+ private:
+  Result<> run_ingest();
+  Result<> await_ready();
+  std::vector<std::string> read_news();
+
+  Pipe video_;
+  Pipe news_;
+  Command command_;
+  std::optional<Child> ingest_;
+};
+
+}  // namespace mixcast

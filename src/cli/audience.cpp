@@ -1,0 +1,141 @@
+// The commands that take an event's link: watch, relay and doctor.
+
+#include <thread>
+
+#include "cli/role.h"
+#include "doctor/diagnosis.h"
+#include "host/event_link.h"
+#include "host/run_viewer.h"
+#include "watch/player_site.h"
+
+namespace mixcast {
+namespace {
+
+const Address kDefaultPlayerAddress = Address::v4(0x7f000001, 8700);
+
+constexpr std::string_view kPrivacyNote =
+    "The video comes from other viewers. They can see your IP address, and you upload to them.\n"
+    "--max-upload KBPS caps your upload, and --no-upload turns it off.";
+
+struct JoinFlags {
+  EventLink link;
+  ViewerOptions options;
+  ViewerConfig config;
+};
+
+struct WatchFlags : JoinFlags {
+  Address http = kDefaultPlayerAddress;
+  bool no_upload = false;
+};
+
+void add_link(CLI::App& command, EventLink& link) {
+  const auto parse = [&](const std::string& text) {
+    const auto parsed = EventLink::parse(text);
+    if (!parsed) throw CLI::ValidationError{parsed.error()};
+    link = *parsed;
+  };
+  command.add_option_function<std::string>("link", parse, "The event's link, from its organizer")
+      ->type_name("mixcast://HOST:PORT/CHANNEL")
+      ->required();
+}
+
+void add_join_flags(CLI::App& command, JoinFlags& flags) {
+  add_link(command, flags.link);
+  add_address(command, "--listen", flags.options.listen, "The UDP address to use; by default any free port");
+  add_events(command, flags.options.events);
+}
+
+Result<> check_join(JoinFlags& flags) {
+  return flags.link.resolve_trackers().and_then([&](const std::vector<Address>& trackers) {
+    flags.config.channel = flags.link.channel;
+    flags.config.trackers = trackers;
+    if (flags.options.listen == Address{}) flags.options.listen = any_address_for(trackers);
+    return check_reachable(flags.options.listen, trackers);
+  });
+}
+
+Result<> check_watch(WatchFlags& flags) {
+  if (flags.no_upload) flags.config.max_upload = Rate{};
+  if (!flags.http.is_loopback()) return fail("--http: the player is served on loopback only");
+  return check_join(flags);
+}
+
+// Someone who watches two events should not have to pick a port.
+Result<PlayerSite> open_player(const WatchFlags& flags) {
+  auto site = PlayerSite::open(flags.http, flags.config.max_upload);
+  if (site || flags.http != kDefaultPlayerAddress) return site;
+  return PlayerSite::open({.ip = flags.http.ip}, flags.config.max_upload);
+}
+
+Result<> watch(WatchFlags& flags, const Report& report) {
+  auto site = open_player(flags);
+  if (!site) return fail("{}", site.error());
+  fmt::print("\n  Watch here      {}\n  or in VLC, mpv  {}\n\n{}\n", site->page_url(), site->stream_url(),
+             kPrivacyNote);
+  std::fflush(stdout);
+
+  bool ended = false;
+  flags.options.on_event = [&](const ViewerEvent& event) {
+    ended = ended || std::holds_alternative<Ended>(event);
+    site->show(host_now(), event);
+  };
+  flags.options.on_stats = [&, measure = report_viewer(report)](const ViewerStats& stats) {
+    site->update(host_now(), stats);
+    measure(stats);
+  };
+  return run_viewer(flags.options, flags.config).map([&] {
+    if (!ended) return;
+    inform("the event has ended");
+    std::this_thread::sleep_for(1200ms);  // A page in a background tab asks once a second.
+  });
+}
+
+Result<> relay(JoinFlags& flags, const Report& report) {
+  flags.options.on_stats = report_viewer(report);
+  return run_viewer(flags.options, flags.config);
+}
+
+Result<> doctor(const EventLink& link) {
+  const std::vector<Remark> remarks = diagnose(examine(link));
+  for (const Remark& remark : remarks) fmt::print("{}\n", remark.to_string());
+  std::fflush(stdout);
+  if (std::ranges::count(remarks, Remark::kProblem, &Remark::kind) == 0) return {};
+  return fail("this machine cannot watch the event now");
+}
+
+}  // namespace
+
+void add_watch_command(CLI::App& app) {
+  const auto flags = std::make_shared<WatchFlags>();
+  CLI::App& command = *app.add_subcommand("watch", "Watch an event in a browser, VLC or mpv");
+  add_join_flags(command, *flags);
+  add_address(command, "--http", flags->http, "Where the player page is served; loopback only");
+  add_kbps(
+      command, "--max-upload", [flags](Rate rate) { flags->config.max_upload = rate; },
+      "Upload no more than this many kbit/s");
+  command.add_flag("--no-upload", flags->no_upload, "Pass no video on, as on a metered line");
+  make_role(command, {.check = [flags] { return check_watch(*flags); },
+                      .run = [flags](const Report& report) { return watch(*flags, report); }});
+}
+
+void add_relay_command(CLI::App& app) {
+  const auto flags = std::make_shared<JoinFlags>();
+  CLI::App& command =
+      *app.add_subcommand("relay", "Lend a server's uplink to an audience that is short of upload");
+  add_join_flags(command, *flags);
+  add_kbps(
+      command, "--upload-kbps", [flags](Rate rate) { flags->config.max_upload = rate; },
+      "How much of this host's uplink to give")
+      ->required();
+  make_role(command, {.check = [flags] { return check_join(*flags); },
+                      .run = [flags](const Report& report) { return relay(*flags, report); }});
+}
+
+void add_doctor_command(CLI::App& app) {
+  const auto link = std::make_shared<EventLink>();
+  CLI::App& command = *app.add_subcommand("doctor", "Find out why this machine cannot watch an event");
+  add_link(command, *link);
+  set_action(command, [link] { return doctor(*link); });
+}
+
+}  // namespace mixcast

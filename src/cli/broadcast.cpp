@@ -1,0 +1,96 @@
+#include "broadcast/broadcast.h"
+
+#include <fmt/format.h>
+
+#include "cli/role.h"
+
+namespace mixcast {
+namespace {
+
+const std::vector<std::string> kDefaultInputs = {"rtmp://0.0.0.0:1935", "srt://0.0.0.0:8890"};
+constexpr int kDefaultUploadKbps = 10'000;
+
+struct BroadcastFlags {
+  BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)},
+                           .config = {.uplink = Rate::kbps(kDefaultUploadKbps)},
+                           .control = Address::v4(0x7f000001, 8701)};
+  std::vector<std::string> inputs = kDefaultInputs;
+};
+
+Path default_data() {
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return Path{state} / "mixcast";
+  const char* home = std::getenv("HOME");
+  return Path{home != nullptr ? home : "."} / ".local/state/mixcast";
+}
+
+// SRT sets the length. The rest is so that it can stand in a URL as it is.
+bool is_good_stream_key(const std::string& key) {
+  const auto plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+  };
+  return key.size() >= 10 && key.size() <= 64 && std::ranges::all_of(key, plain);
+}
+
+Result<> check(BroadcastFlags& flags) {
+  BroadcastOptions& options = flags.options;
+  for (const std::string& input : flags.inputs) {
+    const auto source = Source::parse(input);
+    if (!source) return fail("--input: {}", source.error());
+    if (!source->listens() && flags.inputs.size() > 1)
+      return fail("--input: '{}' cannot be one of several", input);
+    options.sources.push_back(*source);
+  }
+  if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
+    return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");
+  }
+  if (options.origin.listen.port == 0) return fail("--listen: the link needs a fixed port, not 0");
+  if (options.origin.data.empty()) options.origin.data = default_data();
+  return check_reachable(options.origin.listen, options.config.event.trackers);
+}
+
+}  // namespace
+
+void add_broadcast_command(CLI::App& app) {
+  const auto flags = std::make_shared<BroadcastFlags>();
+  BroadcastOptions& options = flags->options;
+  CLI::App& command =
+      *app.add_subcommand("broadcast", "Run an event: take video from OBS, and print the link to share");
+  command
+      .add_option(
+          "--input", flags->inputs,
+          "Where video comes from: rtmp://, srt:// or udp://IP:PORT to listen on (repeat it for each), "
+          "a file, 'test' for a test pattern, or '-' for MPEG-TS on stdin")
+      ->type_name("SOURCE")
+      ->default_str(fmt::format("{}", fmt::join(kDefaultInputs, ",")));
+  command
+      .add_option("--public", options.public_name,
+                  "This machine's name or address for the link; by default a guess")
+      ->type_name("HOST[:PORT]");
+  add_address(command, "--listen", options.origin.listen,
+              "The one UDP port that viewers must be able to reach");
+  add_origin_limits(command, options.origin, options.config)->default_str(std::to_string(kDefaultUploadKbps));
+  command
+      .add_option("--data", options.origin.data,
+                  "The folder for the key and the archive; by default ~/.local/state/mixcast")
+      ->type_name("DIR");
+  command
+      .add_option("--key", options.key,
+                  "The event's secret key, made if it is missing; by default event.key in that folder")
+      ->type_name("FILE");
+  command
+      .add_option("--stream-key", options.stream_key,
+                  "RTMP's stream key and SRT's passphrase; by default made from the event's key")
+      ->type_name("SECRET");
+  add_address(command, "--control", options.control, "Where the control room is served");
+  add_trackers(command, options.config.event.trackers)
+      ->description("Another tracker, to put in the link; repeat it for each");
+  add_events(command, options.origin.events);
+  command.footer(
+      "Stopping it does not end the event: viewers wait, and go on when it is started again.\n"
+      "End the event in the control room. The end of a file or of stdin ends it too.");
+  make_role(command,
+            {.check = [flags] { return check(*flags); },
+             .run = [flags](const Report& report) { return run_broadcast(flags->options, report); }});
+}
+
+}  // namespace mixcast

@@ -1,0 +1,92 @@
+#include "cli/role.h"
+
+#include "cli/settings.h"
+#include "host/stop.h"
+#include "monitor/monitor.h"
+
+namespace mixcast {
+namespace {
+
+struct RoleFlags {
+  Address metrics;
+  bool log_json = false;
+  bool check_only = false;
+};
+
+// A log that a program collects also tells of the start, the stop, and each change of health.
+void note_for_collectors(std::string_view message) {
+  if (logging_json()) inform(message);
+}
+
+Result<> run(const Role& role, std::optional<Monitor> monitor) {
+  note_for_collectors("starting");
+  std::string health;
+  const auto report = [&](Vitals vitals) {
+    const std::string now = vitals.ailment ? "not healthy: " + *vitals.ailment : "healthy";
+    if (std::exchange(health, now) != now) note_for_collectors(now);
+    if (monitor) monitor->update(std::move(vitals));
+  };
+  return role.run(report).map([] { note_for_collectors("stopped"); });
+}
+
+Result<> start(const std::string& name, const Role& role, const RoleFlags& flags) {
+  if (flags.log_json) log_as_json(name);
+  if (!flags.check_only) handle_signals();
+  if (auto checked = role.check ? role.check() : Result<>{}; !checked) return checked;
+  if (flags.check_only) {
+    inform(fmt::format("the settings for {} are good", name));
+    return {};
+  }
+  if (flags.metrics == Address{}) return run(role, std::nullopt);
+  return Monitor::start(flags.metrics, name).and_then([&](Monitor monitor) {
+    return run(role, std::move(monitor));
+  });
+}
+
+// It is needed before the parser runs.
+std::optional<std::string> config_file_in(const std::vector<std::string>& words) {
+  constexpr std::string_view kJoined = "--config=";
+  for (auto word = words.begin(); word != words.end(); ++word) {
+    if (*word == "--config" && word + 1 != words.end()) return word[1];
+    if (word->starts_with(kJoined)) return word->substr(kJoined.size());
+  }
+  const char* named = std::getenv("MIXCAST_CONFIG");
+  return named != nullptr ? std::optional<std::string>{named} : std::nullopt;
+}
+
+}  // namespace
+
+void make_role(CLI::App& command, Role role) {
+  const auto flags = std::make_shared<RoleFlags>();
+  add_address(command, "--metrics", flags->metrics, "Serve /metrics and /healthz here, over HTTP");
+  command.add_flag("--log-json", flags->log_json, "Log one JSON object a line");
+  command.add_option("--config", "A TOML file of settings; 'mixcast config' prints one")
+      ->type_name("FILE")
+      ->configurable(false);
+  command.add_flag("--check", flags->check_only)->group("")->configurable(false);
+  set_action(command, [name = command.get_name(), role = std::move(role), flags] {
+    return start(name, role, *flags);
+  });
+}
+
+void add_check_command(CLI::App& app) {
+  set_action(
+      *app.add_subcommand("check", "Check a role's settings without starting it: check ROLE [FLAGS]"),
+      []() -> Result<> { return fail("name a role, as in: mixcast check relay --config mixcast.toml"); });
+}
+
+void parse_with_settings(CLI::App& app, std::vector<std::string> words) {
+  if (words.size() > 1 && words[0] == "check" && !words[1].starts_with('-')) {
+    words.erase(words.begin());
+    words.emplace_back("--check");
+  }
+  for (CLI::App* command :
+       app.get_subcommands([&](CLI::App* each) { return !words.empty() && each->check_name(words[0]); })) {
+    if (const auto done = preset(*command, config_file_in(words)); !done)
+      throw CLI::RuntimeError{done.error(), 1};
+  }
+  std::ranges::reverse(words);  // As CLI11 wants them.
+  app.parse(words);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace mixcast {
+
+// All that a viewer needs: mixcast://HOST:PORT[,HOST:PORT...]/CHANNEL, with a host for each tracker.
+// The hosts are trusted for nothing. What plays is checked against the channel id.
+struct EventLink {
+  std::vector<std::string> trackers;
+  ChannelId channel{};
+
+  static Result<EventLink> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+  // It fails only if no tracker's name can be looked up.
+  [[nodiscard]] Result<std::vector<Address>> resolve_trackers() const;
+};
+
+// Looks up HOST:PORT, preferring IPv4, which more viewers have.
+Result<Address> resolve(const std::string& host_and_port);
+
+// Any port, in a family that reaches all of these.
+Address any_address_for(const std::vector<Address>& trackers);
+
+}  // namespace mixcast

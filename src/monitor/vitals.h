@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace mixcast {
+
+struct Metric {
+  std::string_view name;  // Without the "mixcast_". A counter's ends in "_total".
+  std::string_view help;
+  double value = 0;
+
+  Metric(std::string_view name, std::string_view help, auto value)
+      : name(name), help(help), value(static_cast<double>(value)) {}
+  // Prometheus counts in seconds and bytes.
+  Metric(std::string_view name, std::string_view help, Duration span)
+      : Metric(name, help, to_seconds(span)) {}
+  Metric(std::string_view name, std::string_view help, Rate rate) : Metric(name, help, rate.bytes_in(1s)) {}
+};
+
+// How a role is doing, now.
+struct Vitals {
+  std::vector<Metric> metrics;
+  std::optional<std::string> ailment;  // Why it is not healthy.
+};
+
+// In Prometheus's text format.
+std::string to_exposition(std::string_view role, const Vitals& vitals);
+
+}  // namespace mixcast

@@ -1,0 +1,72 @@
+#include "watch/feed.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kLongestSilence = 1100ms;  // A segment holds at most 1 s.
+constexpr std::size_t kMaxRemembered = 512;
+
+void move_all(auto& from, auto& to) {
+  to.insert(to.end(), from.begin(), from.end());
+  from.clear();
+}
+
+void add(auto& streams, std::weak_ptr<http::Stream> stream) {
+  std::erase_if(streams, [](const auto& other) { return other.expired(); });
+  streams.push_back(std::move(stream));
+}
+
+void end_all(auto& streams) {
+  for (const auto& stream : std::exchange(streams, {})) {
+    if (const auto open = stream.lock()) open->end();
+  }
+}
+
+}  // namespace
+
+void Feed::add_player(std::weak_ptr<http::Stream> stream) { add(players_.waiting, std::move(stream)); }
+
+void Feed::add_page(std::weak_ptr<http::Stream> stream) {
+  for (const Chunk& chunk : since_keyframe_) stream.lock()->send(chunk);
+  add(since_keyframe_.empty() ? pages_.waiting : pages_.receiving, std::move(stream));
+}
+
+void Feed::play(Segment segment) {
+  note_break(segment);
+  const Chunk chunk = std::make_shared<const Bytes>(std::move(segment.media));
+  remember(chunk, segment.keyframe);
+  players_.send(chunk, segment.keyframe);
+  pages_.send(chunk, segment.keyframe);
+}
+
+void Feed::end() {
+  since_keyframe_.clear();
+  for (Clients* clients : {&players_, &pages_}) {
+    end_all(clients->waiting);
+    end_all(clients->receiving);
+  }
+}
+
+void Feed::note_break(const Segment& next) {
+  const bool missing = last_id_ && next.id != *last_id_ + 1;
+  if (missing) move_all(players_.receiving, players_.waiting);
+  if (missing || next.born - last_born_ > kLongestSilence) {
+    end_all(pages_.receiving);
+    since_keyframe_.clear();
+  }
+  last_id_ = next.id;
+  last_born_ = next.born;
+}
+
+void Feed::remember(const Chunk& chunk, bool keyframe) {
+  if (keyframe || since_keyframe_.size() == kMaxRemembered) since_keyframe_.clear();
+  if (keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(chunk);
+}
+
+void Feed::Clients::send(const Chunk& chunk, bool keyframe) {
+  if (keyframe) move_all(waiting, receiving);
+  std::erase_if(receiving, [](const auto& stream) { return stream.expired(); });
+  for (const auto& stream : receiving) stream.lock()->send(chunk);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,56 @@
+#include "broadcast/advice.h"
+
+#include <gmock/gmock.h>
+
+#include "monitor/input_meter.h"
+
+namespace mixcast {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+auto one_that_says(auto... words) { return ElementsAre(Field(&Advice::text, AllOf(HasSubstr(words)...))); }
+
+struct AdviceTest : testing::Test {
+  Conditions now{.stream = Rate::kbps(2500),
+                 .keyframe_interval = 2s,
+                 .uplink = Rate::kbps(10'000),
+                 .viewers = 1000,
+                 .viewers_upload = Rate::kbps(4'500'000)};
+};
+
+TEST_F(AdviceTest, NoneForAnOrdinaryEvent) { EXPECT_THAT(advise(now), IsEmpty()); }
+
+TEST_F(AdviceTest, NamesABitrateThatTheAudienceCanCarry) {
+  now.stream = Rate::kbps(6000);
+  EXPECT_THAT(advise(now), one_that_says("bitrate to 3100 kbit/s", "mixcast relay"));
+}
+
+TEST_F(AdviceTest, NoticesAThinOriginBeforeAnyoneWatches) {
+  now.viewers = 0;
+  now.uplink = Rate::kbps(2000);
+  EXPECT_THAT(advise(now), one_that_says("bitrate to 1400 kbit/s", "--upload-kbps"));
+}
+
+TEST_F(AdviceTest, NamesTheKeyframeSetting) {
+  now.keyframe_interval = 8333ms;
+  EXPECT_THAT(advise(now), one_that_says("8.3 s", "keyframe interval to 1 s"));
+}
+
+TEST(InputMeter, MeasuresTheEncoderAndForgetsItWhenItDrops) {
+  InputMeter meter;
+  for (int frame = 0; frame <= 200; ++frame) meter.add(Instant{frame * 40ms}, 10'000, frame % 100 == 0);
+  EXPECT_EQ(meter.rate(Instant{8s}), Rate::kbps(2000));
+  EXPECT_EQ(meter.keyframe_interval(Instant{8s}), 4s);
+  EXPECT_FALSE(meter.live(Instant{10s}));
+
+  meter.add(Instant{60s}, 10'000, true);
+  EXPECT_EQ(meter.keyframe_interval(Instant{60s}), 0s);
+}
+
+}  // namespace
+}  // namespace mixcast

@@ -1,0 +1,82 @@
+#include "watch/feed.h"
+
+#include <gmock/gmock.h>
+
+#include "watch/progress.h"
+
+namespace mixcast {
+namespace {
+
+using testing::ElementsAre;
+
+struct Client : http::Stream {
+  void send(std::shared_ptr<const Bytes> chunk) override { got.push_back(chunk->front()); }
+  void end() override { ended = true; }
+
+  std::vector<int> got;
+  bool ended = false;
+};
+
+struct FeedTest : testing::Test {
+  // Every tenth segment is a keyframe.
+  void play(std::initializer_list<std::uint8_t> ids, Duration late = {}) {
+    for (const std::uint8_t id : ids) {
+      feed.play({.id = id, .born = EventTime{id * 33ms + late}, .keyframe = id % 10 == 0, .media = {id}});
+    }
+  }
+
+  Feed feed;
+  std::shared_ptr<Client> client = std::make_shared<Client>();
+};
+
+TEST_F(FeedTest, APlayerBeginsAtTheNextKeyframeAndAgainAfterASkip) {
+  play({0, 1, 2, 3, 4, 5, 6, 7, 8});
+  feed.add_player(client);
+  play({9, 10, 11, 18, 19, 20, 21});
+  EXPECT_THAT(client->got, ElementsAre(10, 11, 20, 21));
+  EXPECT_FALSE(client->ended);
+}
+
+TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
+  play({9, 10, 11});
+  feed.add_page(client);
+  play({12, 20});
+  EXPECT_THAT(client->got, ElementsAre(10, 11, 12));
+  EXPECT_TRUE(client->ended);
+}
+
+TEST_F(FeedTest, ASilenceEndsThePageButCostsAPlayerNothing) {
+  const auto page = std::make_shared<Client>();
+  feed.add_player(client);
+  feed.add_page(page);
+  play({10, 11});
+  play({12}, 3s);
+  EXPECT_THAT(client->got, ElementsAre(10, 11, 12));
+  EXPECT_THAT(page->got, ElementsAre(10, 11));
+  EXPECT_TRUE(page->ended);
+}
+
+TEST_F(FeedTest, APageThatComesAfterASkipWaitsForAKeyframe) {
+  play({10, 11, 19});
+  feed.add_page(client);
+  play({20});
+  EXPECT_THAT(client->got, ElementsAre(20));
+}
+
+TEST(Progress, TellsTheStoryOfAnEvening) {
+  Progress progress;
+  const auto at = [&](Duration time) { return name_of(progress.state(Instant{time})); };
+  EXPECT_EQ(at(0s), "joining");
+  progress.note(Instant{1s}, RetryLater{2s, "full"});
+  EXPECT_EQ(at(2s), "retrying");
+  progress.note(Instant{4s}, Played{});
+  EXPECT_EQ(at(4500ms), "live");
+  progress.note(Instant{4600ms}, Skipped{});
+  EXPECT_EQ(at(4700ms), "skipping");
+  EXPECT_EQ(at(10s), "paused");
+  progress.note(Instant{11s}, Ended{});
+  EXPECT_EQ(at(11s), "ended");
+}
+
+}  // namespace
+}  // namespace mixcast
