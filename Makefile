@@ -6,7 +6,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test sanitize fuzz bench demo format format-check clean
+.PHONY: all packages test sanitize fuzz bench demo package test-package format format-check clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -35,12 +35,23 @@ fuzz: | packages
 bench: all
 	cmake --build $(BUILD) -j $(JOBS) --target benchmarks
 	set -e; for program in $(basename $(wildcard bench/*.cpp)); do $(BUILD)/$$program; done
+	@tools/install-packages test
+	tests/e2e/run $(BUILD) bench/source_to_screen.mjs
 	$(BUILD)/bin/mixcast-lab run $(SCENARIO) --seed $(SEED) --out out/bench
 	@tools/figures out/bench/report.json
 
 demo: all
 	@tools/install-packages demo
-	$(BUILD)/bin/mixcast-lab sim scenarios/quick.toml --out out/demo
+	@tools/demo $(BUILD)/bin/mixcast $(DURATION)
+
+package: all
+	@tools/install-packages package
+	packaging/build-deb $(BUILD)
+
+# Needs root, and downloads a Debian system.
+test-package: package
+	@tools/install-packages test-package
+	packaging/test-in-clean-root $(BUILD)/mixcast_*.deb
 
 format:
 	@tools/install-packages format

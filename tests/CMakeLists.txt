@@ -12,6 +12,7 @@ foreach(area IN LISTS areas)
   add_executable(${area}_tests EXCLUDE_FROM_ALL ${sources})
   set_target_properties(${area}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_host GTest::gmock_main)
+  target_link_libraries(${area}_tests PRIVATE $<TARGET_NAME_IF_EXISTS:mixcast_lab> mixcast_cli GTest::gmock_main)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${area}_tests TEST_PREFIX ${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
@@ -20,3 +21,11 @@ foreach(area IN LISTS areas)
 endforeach()
 
 add_dependencies(end_to_end_tests mixcast)
+# Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
+file(GLOB scripts CONFIGURE_DEPENDS e2e/*_test.mjs)
+foreach(script IN LISTS scripts ITEMS ${PROJECT_SOURCE_DIR}/bench/source_to_screen.mjs)
+  cmake_path(GET script STEM name)
+  string(REPLACE _test "" name e2e.${name})
+  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/e2e/run ${CMAKE_BINARY_DIR} ${script})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 300 PROCESSORS 2)
+endforeach()

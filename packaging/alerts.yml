@@ -1,0 +1,58 @@
+# Alert rules for Prometheus. List this file under rule_files, and scrape each role's --metrics address in a job
+# named mixcast.
+groups:
+  - name: mixcast
+    rules:
+      - alert: MixcastDown
+        expr: up{job="mixcast"} == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: MixcastUnhealthy
+        expr: mixcast_healthy == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not healthy. Its /healthz says why."
+
+      - alert: MixcastNoInput
+        expr: rate(mixcast_origin_published_segments_total[30s]) == 0 and mixcast_audience_viewers > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Viewers are waiting, and the encoder sends nothing.
+
+      - alert: MixcastViewersLate
+        expr: mixcast_audience_on_time_ratio < 0.99
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Viewers play less than 99% of the video on time.
+
+      - alert: MixcastLittleSlack
+        expr: mixcast_audience_decode_age_slowest_seconds > 0.8 * mixcast_playback_delay_seconds
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Video reaches the slowest viewers only just in time. Add a relay, or raise --delay-ms.
+
+      - alert: MixcastUploadShort
+        expr: mixcast_upload_supply_bytes_per_second < mixcast_upload_need_bytes_per_second
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The audience cannot carry this bitrate. Lower it, or add a relay.
+
+      - alert: MixcastKeyframesFarApart
+        expr: mixcast_input_keyframe_interval_seconds > 3
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Joiners wait too long for a picture. Set the encoder's keyframe interval to 1 s.
+
+      - alert: MixcastPoison
+        expr: increase(mixcast_viewer_poisoned_segments_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Someone sends {{ $labels.instance }} forged video. None of it is played."

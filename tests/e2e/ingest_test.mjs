@@ -1,0 +1,98 @@
+// What FFmpeg publishes by each protocol is what FFmpeg decodes from viewers several hops away.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { connect } from "node:net";
+import { test } from "node:test";
+
+import { Show } from "./harness.mjs";
+
+// No host may send three copies of the stream, so fewer than 3 + 9 copies can come in one or two hops.
+// Every viewer is checked.
+const VIEWERS = 12;
+const UPLOAD_KBPS = 1750;
+const MESH = ["--upload-kbps", UPLOAD_KBPS, "--delay-ms", 2500];
+
+// Resolves once all have joined, to a function that gives what each decodes until the event's end.
+async function gatherAudience(show) {
+  const viewers = await show.audience(VIEWERS, "--max-upload", UPLOAD_KBPS);
+  const decoded = viewers.map(({ url }) => show.decode(`${url}live.ts`));
+  return async () => {
+    assert.deepEqual(await Promise.all(viewers.map(({ exited }) => exited)), viewers.map(() => 0));
+    return Promise.all(decoded);
+  };
+}
+
+// `got` must be `sent`, except that it may begin late, since viewers join as the stream starts. The first
+// piece of sound after each start overlaps whatever was decoded before it.
+function assertPlayed(got, sent, leastFrames) {
+  assert.ok(got.video.length >= leastFrames, `only ${got.video.length} frames`);
+  assert.deepEqual(got.video, sent.flatMap(({ video }) => video).slice(-got.video.length));
+  const sound = sent.flatMap(({ audio }) => [null, ...audio.slice(1)]).slice(-got.audio.length);
+  assert.ok(got.audio.length >= leastFrames, `only ${got.audio.length} pieces of sound`);
+  assert.deepEqual(got.audio.filter((_, i) => i > 0 && sound[i]), sound.filter((sum, i) => i > 0 && sum));
+}
+
+test("RTMP, SRT and UDP in turn under one link, with intruders refused", () =>
+  Show.of(async (show) => {
+    await Promise.all([show.makeClip("long.ts", 8), show.makeClip("short.ts", 3)]);
+    const [long, short] = await Promise.all([show.decode("long.ts"), show.decode("short.ts")]);
+    const inputs = ["rtmp", "srt", "udp"].flatMap((kind, i) => ["--input", `${kind}://${show.origin}:${1935 + i}`]);
+    const origin = await show.broadcast(...MESH, ...inputs);
+    const [server, key, srt, udp] = await Promise.all(
+      ["OBS server", "OBS stream key", "SRT address", "UDP address"].map((label) => origin.printed(label)),
+    );
+    const publish = (clip, url) =>
+      show.ffmpeg(`-re -i ${clip} -c copy -f ${url.startsWith("rtmp") ? "flv" : "mpegts"} ${url}`).exited;
+    const finish = await gatherAudience(show);
+
+    assert.notEqual(await publish("short.ts", `${server}/wrong-${key}`), 0);
+    assert.notEqual(await publish("short.ts", `${srt}-wrong`), 0);
+    await origin.says(/refused RTMP .*wrong stream key[^]*refused an SRT caller: wrong passphrase/);
+
+    const first = publish("long.ts", `${server}/${key}`);
+    await origin.says(/RTMP .* is publishing/);
+    for (let i = 0; i < 40; ++i) {
+      const noise = i % 2 ? [3, ...randomBytes(5000)] : [3]; // Some babble after a handshake, some idle.
+      connect(1935, show.origin).on("error", () => {}).resume().unref().write(Buffer.from(noise));
+    }
+    for (const code of await Promise.all([publish("short.ts", `${server}/${key}`), publish("short.ts", srt)])) {
+      assert.notEqual(code, 0);
+    }
+    assert.equal(await first, 0);
+    await origin.says(/refused RTMP .*already publishing[^]*RTMP .* has stopped/);
+
+    assert.equal(await publish("short.ts", `${srt}&linger=5`), 0);
+    await origin.says(/SRT .* has stopped/);
+    assert.equal(await publish("short.ts", udp), 0);
+    await origin.says(/UDP .* has stopped/);
+    await show.endEvent();
+    assert.equal(await origin.exited, 0);
+    assert.doesNotMatch(origin.err, /crashed/);
+    for (const got of await finish()) assertPlayed(got, [long, short, short], 60 + 2 * 90);
+
+    assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
+    assert.deepEqual((await show.decode("all.mp4")).video, [...long.video, ...short.video, ...short.video]);
+  }));
+
+test("stdin", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 8);
+    const origin = await show.broadcast(...MESH, "--input", "-");
+    const finish = await gatherAudience(show);
+    await show.ffmpeg("-re -i clip.ts -c copy -f mpegts -", { stdio: ["ignore", origin.child.stdin, "pipe"] }).exited;
+    origin.child.stdin.end();
+    const sent = await show.decode("clip.ts");
+    for (const got of await finish()) assertPlayed(got, [sent], 60);
+  }));
+
+test("a file, at its own pace", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.mkv", 10);
+    const origin = await show.broadcast(...MESH, "--input", "clip.mkv");
+    const started = Date.now();
+    const finish = await gatherAudience(show);
+    assert.equal(await origin.exited, 0);
+    assert.ok(Date.now() - started > 9000);
+    const sent = await show.decode("clip.mkv");
+    for (const got of await finish()) assertPlayed(got, [sent], 60);
+  }));

@@ -1,0 +1,86 @@
+// An evening in headless Chromium.
+import assert from "node:assert/strict";
+import { get } from "node:http";
+import { test } from "node:test";
+
+import { openPage, untilLive } from "./browser.mjs";
+import { Show, until } from "./harness.mjs";
+
+const DELAY_MS = 1500;
+
+const statusOf = (url, headers) =>
+  new Promise((resolve, reject) => get(url, { headers }, (answer) => resolve(answer.destroy().statusCode)).on("error", reject));
+
+test("the page plays through lost suppliers, a skip and an origin restart", () =>
+  Show.of(async (show) => {
+    const flags = ["--input", "test", "--upload-kbps", 6000, "--delay-ms", DELAY_MS];
+    let origin = await show.broadcast(...flags);
+    const others = await show.audience(8, "--max-upload", 8000);
+    const me = await show.watch("--no-upload");
+    assert.match(me.out, /see your IP address, and you upload/);
+    const page = await openPage(show, me.url);
+    const badgeSays = (text) => until(`the badge says ${text}`, async () => text.test(await page.textContent("#badge")));
+
+    await untilLive(page, DELAY_MS);
+    assert.ok(await page.evaluate(() => document.querySelector("video").webkitAudioDecodedByteCount > 0));
+    await until("it shows its figures", async () => /^\d\.\d s$/.test(await page.textContent("#behind")));
+    assert.equal(await page.textContent("#upload"), "Off");
+
+    const suppliers = await until("other viewers supply it", async () => {
+      const { suppliers } = await me.status();
+      const viewers = others.filter(({ host }) => suppliers.includes(`${host}:7000`));
+      return viewers.length > 0 && viewers;
+    });
+    await Promise.all(suppliers.map((supplier) => supplier.stop("SIGKILL")));
+    await untilLive(page, DELAY_MS);
+
+    me.child.kill("SIGSTOP");
+    await badgeSays(/Offline/);
+    me.child.kill("SIGCONT");
+    await badgeSays(/Skipping/);
+    await untilLive(page, DELAY_MS);
+
+    const link = show.link;
+    await origin.stop("SIGKILL");
+    await badgeSays(/Waiting|Skipping/);
+    origin = await show.broadcast(...flags);
+    assert.equal(show.link, link);
+    await untilLive(page, DELAY_MS);
+
+    const room = await openPage(show, show.control);
+    await until("the control room has figures", async () => /^\d+ ms$/.test(await room.textContent("#age")));
+    assert.equal(await room.locator(".chart canvas").count(), 4);
+    room.on("dialog", (dialog) => dialog.accept());
+    await room.click("#end");
+    await badgeSays(/Ended/);
+    assert.deepEqual([await origin.exited, await me.exited], [0, 0]);
+    assert.deepEqual([...page.troubles, ...room.troubles], []);
+  }));
+
+test("other sites can neither read nor steer the local ports", () =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", "test");
+    const me = await show.watch();
+    assert.equal(await statusOf(`${me.url}status.json`, {}), 200);
+    assert.equal(await statusOf(`${me.url}status.json`, { Host: "evil.example:8700" }), 403);
+    assert.equal(await statusOf(new URL("/status.json", show.control), {}), 403);
+
+    const page = await openPage(show, me.url);
+    await page.route("http://localhost/", (route) => route.fulfill({ contentType: "text/html", body: "" }));
+    await page.goto("http://localhost/");
+    const attempts = await page.evaluate(
+      ([player, control]) => {
+        const image = Object.assign(document.createElement("img"), { src: `${player}icon.svg` });
+        const tries = [fetch(`${player}live.ts`), image.decode(), fetch(`${control}end`, { method: "POST", mode: "no-cors" })];
+        return Promise.allSettled(tries).then((all) => all.map(({ status }) => status));
+      },
+      [me.url, show.control],
+    );
+    assert.deepEqual(attempts, ["rejected", "rejected", "rejected"]);
+    const before = (await show.controlRoom()).samples.length;
+    await until("a second has passed", async () => (await show.controlRoom()).samples.length > before + 1);
+    assert.equal((await show.controlRoom()).state, "live");
+
+    const exposed = show.mixcast("watch", show.link, "--http", "0.0.0.0:8700");
+    assert.equal(await exposed.exited, 1);
+  }));
