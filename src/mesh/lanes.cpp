@@ -188,8 +188,14 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
     // Far enough ahead for the grant to come back, and for the old supplier to hear of it.
     return lanes_[lane].last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
   }
+  bool begun = store.last_verified() != kLongAgo;
   for (const auto& [id, segment] : store.from(context.repaired_through + 1)) {
-    const bool recent = now - segment->born() < context.delay - 500ms;
+    // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
+    const Duration age = now - segment->born();
+    const bool recent = context.playing || begun
+                            ? age < context.delay - 500ms
+                            : segment->header().keyframe && age < tuning::kJoinLookback + 200ms;
+    begun = begun || recent;
     if (recent && !segment->body() && segment->owed(lane) > 0) return id;
   }
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;

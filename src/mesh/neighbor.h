@@ -63,7 +63,6 @@ struct Neighbor {
 
   // As our receiver.
   std::uint8_t served_lanes = 0;  // One bit for each.
-  Instant backlog_until = kLongAgo;
 
   // As our supplier.
   Instant refusing_until = kLongAgo;

@@ -18,7 +18,9 @@ void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& upli
 
   // Probes are as large as coded packets, so they too go only to those who hold a seat.
   Neighbor* target = neighbors.all()[random.below(neighbors.size())];
-  if (target->seat_until < now + kSeatCooling - 100ms) return;
+  const bool in_use = target->seat_until > now + kSeatCooling - 100ms;
+  if (!in_use && (uplink.capacity() > Rate{} || !target->status_heard || target->offer.repair_room == 0))
+    return;
   target->hold_seat(now + kSeatCooling);
   target_ = target->id;
   ++train_;

@@ -7,6 +7,7 @@ constexpr Duration kStale = 400ms;
 
 // A total order, so that no library's heap decides between equals.
 bool leaves_later(const Push& a, const Push& b) {
+  if (a.backlog != b.backlog) return a.backlog;
   if (a.turn != b.turn) return a.turn > b.turn;
   return std::tie(a.segment, a.neighbor.link, a.lane, a.index) >
          std::tie(b.segment, b.neighbor.link, b.lane, b.index);

@@ -12,6 +12,7 @@ struct Push {
   std::optional<std::uint8_t> lane;  // None for a repair.
   std::uint8_t index = 0;            // Among the lane's packets of that segment.
   bool sealed = false;
+  bool backlog = false;  // It leaves only when nothing else waits.
 };
 
 // The pushes that wait for the uplink, and a short memory of those that have left.

@@ -88,15 +88,15 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
   }
 }
 
-bool Repairs::plan(Instant now, Duration delay) {
+bool Repairs::plan(Instant now, Duration delay, bool patient) {
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
 
   const auto& neighbors = exchange_.neighbors.all();
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
   for (Open& open : open_) {
-    const auto [packets, late_lanes] = shortfall(now, open);
-    if (packets <= 0) continue;
+    const auto [packets, uncovered_lanes, late_lanes] = shortfall(now, open);
+    if (packets <= 0 || (patient && uncovered_lanes > tuning::kPatientLanes)) continue;
     const bool seat = exchange_.neighbors.free_seats(now) > 1;
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       const auto wait =
@@ -153,6 +153,7 @@ Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : 2;
     if (owed == 0) continue;
+    if (lanes_[lane].covering(open.id) == nullptr) ++result.uncovered_lanes;
     counts_on(now, open, lane) ? result.packets -= owed : result.late_lanes |= 1U << lane;
   }
   for (const Order& order : open.orders) {

@@ -23,7 +23,8 @@ class Repairs {
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
   // Whether it ran the solver.
-  bool plan(Instant now, Duration delay);
+  // A viewer that is `patient` leaves alone the segments that its lanes do not cover.
+  bool plan(Instant now, Duration delay, bool patient);
 
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
   [[nodiscard]] SegmentId repaired_through() const { return repaired_through_; }
@@ -44,6 +45,7 @@ class Repairs {
   };
   struct Shortfall {
     int packets = 0;
+    int uncovered_lanes = 0;
     unsigned late_lanes = 0;
   };
 

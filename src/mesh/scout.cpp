@@ -32,6 +32,13 @@ void Scout::handle_candidates(Instant now, const Candidates& candidates) {
 
 void Scout::handle_lead(Instant now, Neighbor& from, const wire::Lead& lead) {
   Neighborhood& neighbors = exchange_.neighbors;
+  const auto& current = lanes_[lead.lane].current();
+  const bool referred =
+      current && current->supplier == from.id && current->standing != wire::Standing::kGranted;
+  if (referred && now - referred_ > 200ms) {
+    referred_ = now;
+    ++dials_left_;
+  }
   if (dials_left_ == 0 || neighbors.find(lead.contact.id) != nullptr) return;
   if (std::ranges::count(tried_, lead.contact.id) > 0 && !lanes_.urgent(now, lead.lane)) return;
   // Distances on the internet come in clusters, so the longer leg is a fair guess at the direct way.

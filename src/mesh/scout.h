@@ -28,6 +28,7 @@ class Scout {
   Random& random_;
   Instant searched_ = kLongAgo;
   Instant asked_trackers_ = kLongAgo;
+  Instant referred_ = kLongAgo;
   Instant redialed_ = kLongAgo;
   int searches_ = 0;
   int dials_left_ = 0;                  // In this search.

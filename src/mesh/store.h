@@ -24,7 +24,11 @@ class Store {
   [[nodiscard]] std::span<const Entry> from(SegmentId id) const;
   [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Instant last_verified() const { return last_verified_; }
-  // Zero until a segment has been verified.
+  // A supplier's word will do until a segment has been verified.
+  void hear_stream_rate(Rate rate) {
+    stream_rate_ = last_verified_ == kLongAgo && rate > Rate{} ? rate : stream_rate_;
+  }
+
   [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
   [[nodiscard]] Duration decode_age() const { return decode_age_; }
   // About how many segments are born in this time.

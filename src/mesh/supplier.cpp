@@ -11,8 +11,10 @@ constexpr Rate kControlRate = Rate::kbps(70);
 constexpr int kReservedSeats = 1;
 constexpr Duration kRepairWait = 250ms;
 constexpr std::size_t kMaxWaiting = 256;
-// Backlog for one neighbor joins the queue at this pace, so that it does not hold up live packets for others.
-constexpr Duration kBacklogSpacing = 4ms;
+// A repair that would wait longer for its turn is refused.
+constexpr Duration kRepairHorizon = 200ms;
+// Between a lane's packets that are let through at once, so that every receiver gets its first early.
+constexpr Duration kRoundSpacing = 4ms;
 
 bool covers(const wire::StandingOrder& order, SegmentId id) { return order.from <= id && id < order.until; }
 
@@ -28,17 +30,25 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, 
 void Supplier::tick(Instant now, Rate capacity) {
   capacity_ = capacity;
   set_room();
-  refill_repair_room(std::min<Duration>(now - std::exchange(ticked_, now), 1s));
+  if (queue_.empty()) spare_until_ = now;
   for (Auction& each : auctions_) each.settle(now, neighbors_);
+  if (free_places() > 0 && std::exchange(news_, false)) {
+    for (Neighbor* neighbor : neighbors_.all()) neighbors_.send_status(*neighbor);
+  }
   std::erase_if(refusals_, [&](const auto& refusal) { return neighbors_.find(refusal.first) == nullptr; });
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (now < waiting.until) return false;
-    repair_room_ += waiting.order.count;
+    waiting_packets_ -= waiting.order.count;
     if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) {
       neighbors_.post(*neighbor, wire::RepairRefusal{waiting.order.segment});
     }
     return true;
   });
+}
+
+void Supplier::set_feed(wire::Lane lane, const Feed& feed) {
+  news_ = news_ || (feed.age && !feeds_[lane].age);
+  feeds_[lane] = feed;
 }
 
 void Supplier::handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders) {
@@ -51,13 +61,14 @@ void Supplier::handle_orders(Instant now, Neighbor& from, std::span<const wire::
 void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order) {
   const HeldSegment* segment = store_.find(order.segment);
   const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
-  const bool affordable = repair_room_ * 2 >= order.count && order.count <= coding::kMaxBlocks;
+  const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
   if (hopeless || !affordable || !can_seat(now, from) || waiting_.size() == kMaxWaiting) {
     return neighbors_.post(from, wire::RepairRefusal{order.segment});
   }
-  repair_room_ -= order.count;
+
   from.hold_seat(now + 2 * kRepairWait);
-  if (segment != nullptr && segment->body()) return push_repair(now, from, order);
+  if (segment != nullptr && segment->body()) return push_repair(now, from.id, order);
+  waiting_packets_ += order.count;
   waiting_.push_back({from.id, order, now + kRepairWait});
 }
 
@@ -66,8 +77,8 @@ void Supplier::handle_missing(Instant now, Neighbor& from, const wire::Missing& 
   if (lost.size() < missing.count) neighbors_.send_status(from);
   for (Push& push : lost) {
     // On a line that drops because it is full, more would only make it worse.
-    if (repair_room_ < -8) return;
-    --repair_room_;
+    if (spare_until_ > now + 2 * kRepairHorizon) return;
+    spare_until_ = std::max(spare_until_, now) + spare_spacing();
     push.turn = now - tuning::kHeadStart;
     queue_.add(push);
   }
@@ -81,7 +92,8 @@ void Supplier::release(Instant now, HeldSegment& segment) {
       for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
         for (const Auction::Place& place : auction(lane).places()) {
           if (place.order.lane != lane || place.order.sealed != sealed || !covers(place.order, id)) continue;
-          const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kBacklogSpacing;
+          const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
+                                  (place.standing == wire::Standing::kEvicted ? tuning::kEvictedLag : 0ms);
           queue_.add({now + behind, id, place.neighbor, lane, released, sealed});
         }
       }
@@ -90,7 +102,8 @@ void Supplier::release(Instant now, HeldSegment& segment) {
   if (!segment.body()) return;
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (waiting.order.segment != id) return false;
-    if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) push_repair(now, *neighbor, waiting.order);
+    waiting_packets_ -= waiting.order.count;
+    push_repair(now, waiting.neighbor, waiting.order);
     return true;
   });
 }
@@ -152,6 +165,11 @@ bool Supplier::can_seat(Instant now, const Neighbor& neighbor) const {
   return neighbor.seated(now) || neighbors_.free_seats(now) > kReservedSeats;
 }
 
+// Those who are on their way out still take their share.
+bool Supplier::overbooked() const {
+  return booked() + 1 > std::max<double>(lanes_in(tuning::kOverbookable), auctions_.size());
+}
+
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
   const Feed& feed = feeds_[lane];
   // Whoever passes the lane on toward us must not get it back.
@@ -160,12 +178,12 @@ bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
 }
 
 wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
-  wire::Offer offer{.decode_age = store_.decode_age()};
+  wire::Offer offer{.stream_rate = store_.stream_rate(), .decode_age = store_.decode_age()};
   if (capacity_ == Rate{}) return offer;
   offer.packet_time = capacity_.time_for(kPacketBytes);
   const double load = std::min((booked() + 1) / std::max(lanes_in(1), 1.0), 1.0);
   const Duration forwarding = offer.packet_time + from_ms(to_ms(tuning::kLoadPenalty) * load);
-  const bool seat = can_seat(now, to);
+  const bool seat = can_seat(now, to) && !overbooked();
 
   int room = 0;
   int urgent_room = 0;
@@ -179,10 +197,10 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
     offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
                          seat ? auction(lane).price(to, handicap(to, lane)) : wire::Bid{UINT8_MAX}};
   }
+  if (can_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   if (!seat) return offer;
   offer.room = std::min(room, wire::kLanes);
   offer.urgent_room = std::min(urgent_room, wire::kLanes);
-  offer.repair_room = static_cast<std::uint8_t>(std::clamp(repair_room_, 0.0, 255.0));
   return offer;
 }
 
@@ -199,12 +217,16 @@ void Supplier::set_room() {
   }
 }
 
-void Supplier::refill_repair_room(Duration elapsed) {
-  const double packets_a_second = static_cast<double>(capacity_.bytes_in(1s)) / kPacketBytes;
-  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), 0.1);
-  const double rate = packets_a_second * free_share;
-  repair_room_ =
-      std::min(repair_room_ + rate * to_seconds(elapsed), rate > 0 ? std::max(rate * 0.25, 4.0) : 0.0);
+// How often the uplink has time for a packet beside its standing orders.
+Duration Supplier::spare_spacing() const {
+  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), 0.05);
+  return (std::max(capacity_, Rate::kbps(100)) * free_share).time_for(kPacketBytes);
+}
+
+int Supplier::repair_room(Instant now) const {
+  if (capacity_ == Rate{}) return 0;
+  const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
+  return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
 }
 
 void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order) {
@@ -224,7 +246,8 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (renewed) return admit(now, from, *order);
   }
   if (order == nullptr) return;
-  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
+  if (can_supply(from, lane) && can_seat(now, from) && !overbooked() &&
+      market.admits(from, *order, handicap(from, lane))) {
     return admit(now, from, *order);
   }
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
@@ -236,26 +259,38 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
   neighbors_.send_status(from);
+  refer_displaced(from, order);
 
   // What the gates let through before the order came.
+  Instant turn = now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      push_behind(now, from, {.segment = id, .lane = order.lane, .index = index, .sealed = order.sealed});
+      queue_.add({turn += kRoundSpacing, id, from.id, order.lane, index, order.sealed, true});
     }
   }
 }
 
-void Supplier::push_behind(Instant now, Neighbor& to, Push push) {
-  if (to.backlog_until > now + kMaxDelay) return;
-  push.neighbor = to.id;
-  push.turn = std::max(now, to.backlog_until);
-  to.backlog_until = push.turn + kBacklogSpacing;
-  queue_.add(push);
+// Whoever has just been outbid is best off with the host that outbid it.
+void Supplier::refer_displaced(const Neighbor& winner, const wire::StandingOrder& order) {
+  const auto& places = auction(order.lane).places();
+  const auto loser = std::ranges::find_if(places, [&](const Auction::Place& place) {
+    return place.standing != wire::Standing::kGranted && place.order.lane == order.lane &&
+           place.order.bid < order.bid;
+  });
+  if (loser == places.end()) return;
+  const Duration age = feeds_[order.lane].age.value_or(0ms) + winner.one_way() + 20ms;
+  neighbors_.post(*neighbors_.find(loser->neighbor),
+                  wire::Lead{order.lane, neighbors_.contact(winner), age, winner.round_trip});
 }
 
-void Supplier::push_repair(Instant now, Neighbor& to, const wire::RepairOrder& order) {
-  for (int i = 0; i < order.count; ++i) push_behind(now, to, {.segment = order.segment});
+// Repairs take turns only as fast as the uplink has time to spare, so they never pile up ahead of live
+// packets. An idle uplink sends them sooner.
+void Supplier::push_repair(Instant now, NeighborId to, const wire::RepairOrder& order) {
+  for (int i = 0; i < order.count; ++i) {
+    queue_.add({std::max(now, spare_until_), order.segment, to});
+    spare_until_ = std::max(now, spare_until_) + spare_spacing();
+  }
 }
 
 }  // namespace mixcast

@@ -18,7 +18,7 @@ class Supplier {
   // The origin holds an auction for each lane, so that no lane is crowded out of the mesh.
   Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, std::size_t queue_capacity);
 
-  void set_feed(wire::Lane lane, const Feed& feed) { feeds_[lane] = feed; }
+  void set_feed(wire::Lane lane, const Feed& feed);
   void set_home(wire::Lane lane) { home_ = lane; }
   void tick(Instant now, Rate capacity);
 
@@ -53,30 +53,33 @@ class Supplier {
   [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] double lanes_in(double share) const;
   [[nodiscard]] int booked() const;
+  [[nodiscard]] bool overbooked() const;
   [[nodiscard]] int handicap(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor) const;
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
   void set_room();
-  void refill_repair_room(Duration elapsed);
+  [[nodiscard]] Duration spare_spacing() const;
+  [[nodiscard]] int repair_room(Instant now) const;
   void handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order);
   void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
-  void push_behind(Instant now, Neighbor& to, Push push);
-  void push_repair(Instant now, Neighbor& to, const wire::RepairOrder& order);
+  void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);
+  void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
 
   Neighborhood& neighbors_;
   const Store& store_;
   bool is_origin_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
+  bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;
   Rate capacity_;
   PushQueue queue_;
   std::vector<std::pair<NeighborId, wire::Grant>> refusals_;  // Until they have been sent.
   std::vector<Waiting> waiting_;                              // For a segment to be verified.
-  double repair_room_ = 0;                                    // In packets.
-  Instant ticked_ = kLongAgo;
+  int waiting_packets_ = 0;
+  Instant spare_until_ = kLongAgo;  // The turn of the last push that is not a live lane packet.
 };
 
 }  // namespace mixcast

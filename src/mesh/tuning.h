@@ -19,6 +19,8 @@ inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.78;
 inline constexpr double kUrgentBookable = 0.93;
+inline constexpr double kOverbookable = 1.0;
+inline constexpr Duration kEvictedLag = 40ms;
 inline constexpr double kOriginBookable = 0.82;
 inline constexpr double kOriginUrgentBookable = 0.86;
 // Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
@@ -53,6 +55,8 @@ inline constexpr Duration kRepairMargin = 50ms;  // Then a repair order is given
 // packet.
 inline constexpr int kBlocksPerSpare = 20;
 
+inline constexpr int kPatientLanes = 0;
+inline constexpr Duration kPatience = 3000ms;
 // A joiner fetches the last keyframe if it is younger than this. Otherwise it waits for the next.
 inline constexpr Duration kJoinLookback = 600ms;
 

@@ -29,6 +29,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       repairs_(exchange_, lanes_, assembler_),
       scout_(exchange_, lanes_, trackers_, random_),
       playback_(now, exchange_.store, events_),
+      started_(now),
       next_tick_(now),
       reported_(now) {}
 
@@ -174,6 +175,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status);
+  if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
   const auto held = exchange_.store.from(0);
   const SegmentId first = playback_.playing() ? playback_.cursor()
                           : held.empty()      ? join_point(from, exchange_.store, delay(), false)
@@ -210,7 +212,8 @@ void Viewer::schedule(Instant now) {
   if (!trackers_.beacon()) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, context(now));
-  const bool repaired = repairs_.plan(now, delay());
+  const bool repaired =
+      repairs_.plan(now, delay(), !playback_.playing() && now - started_ < tuning::kPatience);
   if ((moved_lanes || repaired) && stopwatch_ != nullptr &&
       stats_.schedule_times.size() < kMaxScheduleTimes) {
     stats_.schedule_times.push_back(stopwatch_() - began);

@@ -49,6 +49,7 @@ class Viewer final : public Node {
   Playback playback_;
 
   ViewerStats stats_;
+  Instant started_;
   Instant next_tick_;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;

@@ -48,6 +48,7 @@ void put(Writer& out, const Offer& m) {
   out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
   out.u8(m.repair_room);
   put_steps(out, m.packet_time, kPacketTimeStep);
+  out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
   put_steps(out, m.decode_age, kDecodeAgeStep);
 }
 void get(Reader& in, Offer& m) {
@@ -60,6 +61,7 @@ void get(Reader& in, Offer& m) {
   m.urgent_room = rooms >> 4;
   m.repair_room = in.u8();
   m.packet_time = in.u8() * kPacketTimeStep;
+  m.stream_rate = Rate::kbps(in.u16());
   m.decode_age = in.u8() * kDecodeAgeStep;
 }
 

@@ -79,6 +79,7 @@ struct Offer {
   std::uint8_t urgent_room = 0;  // Free places for urgent orders.
   std::uint8_t repair_room = 0;  // Packets of repair that it would take on now.
   Duration packet_time{};        // How long one full packet takes on its uplink.
+  Rate stream_rate;              // So that a joiner can book its uplink before it has verified anything.
   Duration decode_age{};         // When it typically has a segment verified.
 };
 
