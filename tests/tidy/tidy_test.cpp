@@ -24,7 +24,14 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"tracker", {"base", "crypto"}},
     {"mesh", {"base", "coding", "crypto", "link", "schedule", "tracker", "wire"}},
     {"host", {"base", "crypto", "media", "mesh", "tracker"}},
-    {"cli", {"base", "crypto", "host", "media", "mesh", "tracker"}},
+    {"http", {"base"}},
+    {"process", {"base", "host"}},
+    {"ingest", {"base", "host", "media", "process"}},
+    {"monitor", {"base", "host", "http", "mesh", "tracker"}},
+    {"doctor", {"base", "host", "mesh", "tracker"}},
+    {"watch", {"base", "host", "http", "mesh", "monitor"}},
+    {"broadcast", {"base", "host", "http", "monitor", "process"}},
+    {"cli", {"base", "broadcast", "doctor", "host", "monitor", "watch"}},
 };
 const std::set<std::string> kProtocol = {"base", "coding", "crypto",  "media", "schedule",
                                          "wire", "link",   "tracker", "mesh"};
