@@ -69,7 +69,7 @@ Result<Scenario> prepare(Arguments& arguments) {
   scenario->seed = arguments.seed.value_or(scenario->seed);
   arguments.options.delay = arguments.delay_ms * 1ms;
   for (const ViewerClass& kind : scenario->audience.classes) {
-    if (kind.behavior != Behavior::kHonest)
+    if (kind.behavior != Behavior::kHonest && kind.behavior != Behavior::kRelay)
       return fail("class {}: only behavior = \"honest\" can run yet", kind.name);
   }
   return make_folder(arguments.options.out).map([&] { return *scenario; });

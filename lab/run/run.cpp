@@ -26,7 +26,7 @@ constexpr Duration kMaxCoreWait = 1ms;
 Result<> check_supported(const std::vector<Host>& hosts, const Options& options) {
   if (options.strategy != "mixcast") return fail("strategy {} runs only in the simulator", options.strategy);
   if (std::ranges::any_of(hosts, [](const Host& host) { return host.behavior != Behavior::kHonest; })) {
-    return fail("hostile viewers run only in the simulator");
+    return fail("hostile viewers and relays run only in the simulator");
   }
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);

@@ -38,8 +38,9 @@ struct NetworkSpec {
 enum class NatKind { kNone, kPortRestricted, kSymmetric };
 inline constexpr std::array<std::string_view, 3> kNatNames{"none", "port_restricted", "symmetric"};
 
-enum class Behavior { kHonest, kFreeRider, kLiar, kPolluter };
-inline constexpr std::array<std::string_view, 4> kBehaviorNames{"honest", "free_rider", "liar", "polluter"};
+enum class Behavior { kHonest, kFreeRider, kLiar, kPolluter, kRelay };
+inline constexpr std::array<std::string_view, 5> kBehaviorNames{"honest", "free_rider", "liar", "polluter",
+                                                                "relay"};
 
 struct ViewerClass {
   std::string name = "home";

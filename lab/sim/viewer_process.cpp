@@ -13,11 +13,15 @@ Duration stopwatch() {
 }
 
 // Behaviors and strategies other than the shipped one belong here.
-Viewer make_viewer(const World& world, Instant now, const Seed& seed) {
+Viewer make_viewer(const World& world, const Host& host, Instant now, const Seed& seed) {
   return {
       now,
       world.crypto,
-      {.channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch},
+      {.channel = world.key.channel,
+       .trackers = world.trackers,
+       .omit_media = true,
+       .stopwatch = stopwatch,
+       .relay_uplink = host.behavior == Behavior::kRelay ? std::optional{host.upload * 0.95} : std::nullopt},
       seed};
 }
 
@@ -26,7 +30,8 @@ class ViewerProcess final : public Process {
  public:
   ViewerProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
       : next_stats_(now.at + kStatsInterval),
-        viewer_(make_viewer(world, now.local, seed)),
+        relay_(world.hosts[host].behavior == Behavior::kRelay),
+        viewer_(make_viewer(world, world.hosts[host], now.local, seed)),
         judge_(world.record, facts_of(host, world.hosts[host]), now.at) {}
 
   Node& node() override { return viewer_; }
@@ -45,7 +50,7 @@ class ViewerProcess final : public Process {
 
   void note(const Tick& now, Change change) override { observe(now, change); }
   void note_coded(const Tick& now, HostId other) override {
-    now.tally.traffic.coded(neighbors_, now.at, other);
+    if (!relay_) now.tally.traffic.coded(neighbors_, now.at, other);
   }
   void finish(const Tick& now) override {
     do_chore(now);
@@ -70,6 +75,7 @@ class ViewerProcess final : public Process {
 
   Duration next_stats_;
   NeighborCounter neighbors_;
+  bool relay_;  // A server, which the limit of 20 neighbors is not for.
   Viewer viewer_;
   ViewerJudge judge_;
 };

@@ -124,7 +124,7 @@ void add_relay_command(CLI::App& app) {
       *app.add_subcommand("relay", "Lend a server's uplink to an audience that is short of upload");
   add_join_flags(command, *flags);
   add_kbps(
-      command, "--upload-kbps", [flags](Rate rate) { flags->config.max_upload = rate; },
+      command, "--upload-kbps", [flags](Rate rate) { flags->config.relay_uplink = rate; },
       "How much of this host's uplink to give")
       ->required();
   make_role(command, {.check = [flags] { return check_join(*flags); },

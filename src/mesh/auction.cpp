@@ -58,7 +58,7 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
 
   taken_ = {};
   lowest_granted_.reset();
-  wire::Few<NeighborId, kViewerSeats> hosts;  // The origin's room is never bound by hosts.
+  wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
   for (Place& place : places_) {
     place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
     if (place.standing == Standing::kEvicted) continue;

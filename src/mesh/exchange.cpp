@@ -16,10 +16,11 @@ bool grant_favor(Instant now, Neighbor& to) {
 }  // namespace
 
 Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed)
-    : neighbors(channel.crypto, {channel.id, config.max_links}, config.origin_uplink ? INT_MAX : kViewerSeats,
+    : neighbors(channel.crypto, {channel.id, config.max_links},
+                config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX,
                 channel.crypto.derive(seed, "links")),
-      uplink(config.origin_uplink, config.max_upload),
-      supplier(neighbors, store, config.origin_uplink.has_value(), config.max_links * std::size_t{48}),
+      uplink(config.known_uplink, config.max_upload),
+      supplier(neighbors, store, config.kind, config.max_links * std::size_t{48}),
       config_(std::move(config)),
       random_(derive_random(channel.crypto, seed, "mixing")) {}
 

@@ -10,12 +10,18 @@ namespace mixcast {
 
 struct ExchangeConfig {
   int max_links = 0;
-  std::optional<Rate> origin_uplink;  // Set at the origin, and only there.
+  HostKind kind = HostKind::kViewer;
+  std::optional<Rate> known_uplink;  // A server is told its own.
   std::optional<Rate> max_upload;
   // Adds what the host wants from a neighbor to a status for it.
   std::function<void(NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
 };
+
+// Enough for a server to fill its uplink with hosts that each take one lane.
+constexpr int server_links(Rate uplink) {
+  return std::clamp(static_cast<int>(uplink.to_kbps() / 250), 24, 8000) + 24;
+}
 
 // What the origin and a viewer have in common: neighbors, segments, and an uplink to serve one with the
 // other. It answers the messages that ask something of a host, and composes every datagram that goes over a

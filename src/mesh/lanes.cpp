@@ -74,7 +74,8 @@ void Lanes::tick(Instant now, const Context& context) {
   const double bookable = exchange_.supplier.bookable_lanes();
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const double worth = lane == home_ ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
+    const double worth =
+        exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     bids_[lane] = static_cast<wire::Bid>(std::min(std::max(worth, 10.0 * receivers[lane]), 200.0));
   }
 }

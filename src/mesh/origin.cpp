@@ -10,15 +10,17 @@ constexpr Duration kRateWindow = 4s;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
-int links_for(Rate uplink) { return std::clamp(static_cast<int>(uplink.to_kbps() / 250), 24, 8000) + 24; }
-
 }  // namespace
 
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
     : key_(config.event.key),
       channel_{crypto, key_.channel, config.omit_media},
       delay_(config.event.delay),
-      exchange_(channel_, {.max_links = links_for(config.uplink), .origin_uplink = config.uplink}, seed),
+      exchange_(channel_,
+                {.max_links = server_links(config.uplink),
+                 .kind = HostKind::kOrigin,
+                 .known_uplink = config.uplink},
+                seed),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
       random_(derive_random(crypto, seed, "spares")),

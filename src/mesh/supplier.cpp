@@ -20,11 +20,12 @@ bool covers(const wire::StandingOrder& order, SegmentId id) { return order.from 
 
 }  // namespace
 
-Supplier::Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, std::size_t queue_capacity)
+Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, std::size_t queue_capacity)
     : neighbors_(neighbors),
       store_(store),
-      is_origin_(is_origin),
-      auctions_(is_origin ? wire::kLanes : 1),
+      is_origin_(kind == HostKind::kOrigin),
+      is_relay_(kind == HostKind::kRelay),
+      auctions_(is_origin_ ? wire::kLanes : 1),
       queue_(queue_capacity) {}
 
 void Supplier::tick(Instant now, Rate capacity) {
@@ -158,7 +159,7 @@ int Supplier::booked() const {
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap);
-  return lane == home_ ? 0 : tuning::kOffLaneHandicap;
+  return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
 bool Supplier::can_seat(Instant now, const Neighbor& neighbor) const {
@@ -193,7 +194,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   }
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!can_supply(to, lane)) continue;
-    const Duration off_lane = is_origin_ || lane == home_ ? 0ms : tuning::kOffLanePenalty;
+    const Duration off_lane = at_home_in(lane) ? 0ms : tuning::kOffLanePenalty;
     offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
                          seat ? auction(lane).price(to, handicap(to, lane)) : wire::Bid{UINT8_MAX}};
   }
@@ -208,6 +209,7 @@ void Supplier::set_room() {
   const auto normal = static_cast<int>(bookable_lanes());
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
+    if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
     return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
   }
   const auto urgent = static_cast<int>(lanes_in(tuning::kOriginUrgentBookable));

@@ -12,13 +12,17 @@ struct Feed {
   wire::Path path;              // Ends with this host.
 };
 
+enum class HostKind { kViewer, kRelay, kOrigin };
+
 // The sending half of a host: it takes orders, and turns open gates into pushes.
 class Supplier {
  public:
   // The origin holds an auction for each lane, so that no lane is crowded out of the mesh.
-  Supplier(Neighborhood& neighbors, const Store& store, bool is_origin, std::size_t queue_capacity);
+  Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, std::size_t queue_capacity);
 
   void set_feed(wire::Lane lane, const Feed& feed);
+  // A relay has upload enough to be at home in every lane.
+  [[nodiscard]] bool at_home_in(wire::Lane lane) const { return is_origin_ || is_relay_ || lane == home_; }
   void set_home(wire::Lane lane) { home_ = lane; }
   void tick(Instant now, Rate capacity);
 
@@ -70,6 +74,7 @@ class Supplier {
   Neighborhood& neighbors_;
   const Store& store_;
   bool is_origin_;
+  bool is_relay_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.

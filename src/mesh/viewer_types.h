@@ -19,6 +19,8 @@ struct ViewerConfig {
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
   std::shared_ptr<Conduct> conduct;
+  // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
+  std::optional<Rate> relay_uplink;
 };
 
 struct Decoded {
