@@ -31,7 +31,7 @@ function showFigures(status, now) {
     audience: now.viewers.toLocaleString("en"),
     "audience-note": `${now.receiving.toLocaleString("en")} have the stream`,
     age: ifReported(`${now.decode_p50_ms} ms`),
-    "age-note": now.receiving ? `99% of viewers within ${now.decode_p99_ms} ms` : "",
+    "age-note": now.receiving ? `99% within ${now.decode_p99_ms} ms` : "",
     "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
     "on-time-note": `played ${seconds(status.delay_ms)} behind live`,
     supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} × need` : "–",

@@ -1,6 +1,6 @@
 #include "broadcast/broadcast.h"
 
-#include <set>
+#include <map>
 
 #include "broadcast/advice.h"
 #include "broadcast/control_room.h"
@@ -10,6 +10,9 @@
 
 namespace mixcast {
 namespace {
+
+// Joiners count toward the need a few seconds before they count toward the supply.
+constexpr int kSecondsBeforeWarning = 5;
 
 std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 
@@ -59,7 +62,7 @@ class Director {
     const Conditions conditions{.stream = gauge_.input().rate(now),
                                 .keyframe_interval = gauge_.input().keyframe_interval(now),
                                 .uplink = options_.config.uplink,
-                                .viewers = audience.receiving,
+                                .viewers = audience.viewers,
                                 .viewers_upload = audience.upload_capacity};
     const bool live = gauge_.input().live(now);
     room_.update(room_.end_requested() ? "ended"
@@ -81,14 +84,14 @@ class Director {
             .stream_kbps = kbps(conditions.stream)};
   }
 
-  // The page shows each for as long as it holds. The log gets it when it begins to.
+  // The page shows each for as long as it holds. The log gets it once.
   std::vector<std::string> warnings(const Conditions& conditions) {
-    const auto earlier = std::exchange(advised_, {});
+    auto earlier = std::exchange(seconds_held_, {});
     std::vector<std::string> texts;
     for (const Advice& advice : advise(conditions)) {
-      if (!earlier.contains(advice.topic)) warn(advice.text);
-      advised_.insert(advice.topic);
-      texts.push_back(advice.text);
+      const int held = seconds_held_[advice.topic] = earlier[advice.topic] + 1;
+      if (held == kSecondsBeforeWarning) warn(advice.text);
+      if (held >= kSecondsBeforeWarning) texts.push_back(advice.text);
     }
     return texts;
   }
@@ -110,7 +113,7 @@ class Director {
   OriginGauge gauge_;
   RateMeter sent_;
   const Tracker* tracker_ = nullptr;
-  std::set<Advice::Topic> advised_;
+  std::map<Advice::Topic, int> seconds_held_;
   Result<> outcome_;
 };
 

@@ -29,10 +29,11 @@ Words to_stdout() {
       "-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta 50000 -omit_video_pes_length 0 pipe:1");
 }
 
-// Stamps each frame with the wall clock, draws that stamp, and gives the frame its steady one back.
+// Crops off testsrc2's own counter and calms its colors. Then it stamps each frame with the wall clock, draws
+// that stamp, and gives the frame its steady one back.
 std::string clock_filter() {
   std::string filter =
-      "eq=saturation=0.4:contrast=0.7:brightness=-0.15,settb=1/1000,setpts=RTCTIME/"
+      "crop=h=540:y=36,lutyuv=y=10+val*0.42:u=150+(val-128)/7:v=118+(val-128)/9,settb=1/1000,setpts=RTCTIME/"
       "1000,drawbox=h=16:c=black:t=fill,";
   for (int bit = 0; bit < kClockBits; ++bit) {
     filter += fmt::format("drawbox=x=iw*{0}/{1}:w=iw/{1}:h=16:c=white:t=fill:", bit, kClockBits);
@@ -58,7 +59,7 @@ Command play_file(const std::string& path) {
 }
 
 Command test_pattern() {
-  return ffmpeg({split("-re -f lavfi -i testsrc2=size=960x540:rate=30"),
+  return ffmpeg({split("-re -f lavfi -i testsrc2=size=960x576:rate=30"),
                  split("-re -f lavfi -i sine=frequency=220:beep_factor=4:sample_rate=48000"),
                  {"-vf", clock_filter()},
                  split("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30"),
