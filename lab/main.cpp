@@ -6,6 +6,9 @@
 #include "lab/sim/sim.h"
 #include "lab/sweep/sweep.h"
 
+// jemalloc's settings. A simulation walks through gigabytes, which huge pages make cheaper.
+[[gnu::used]] const char* malloc_conf = "thp:always,metadata_thp:auto";
+
 namespace mixcast::lab {
 namespace {
 
