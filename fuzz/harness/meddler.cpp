@@ -3,10 +3,33 @@
 #include <utility>
 
 #include "link/links.h"
+#include "wire/codec.h"
 
 namespace mixcast::fuzz {
+namespace {
+
+constexpr std::size_t kKindAt = kLinkHeaderBytes + wire::kStampBytes;
+constexpr std::size_t kMaxHabits = 4;
+
+// Empty unless the datagram is sealed.
+ByteSpan plaintext_of(Bytes& bytes) {
+  if (!linking::parse_header(bytes)) return {};
+  return ByteSpan{bytes}.subspan(kLinkHeaderBytes, bytes.size() - kLinkHeaderBytes - kLinkTagBytes);
+}
+
+// The stand-in's tag holds the box's length in its second half.
+void replace_plaintext(Bytes& bytes, const Bytes& plaintext) {
+  const std::size_t old_size = plaintext_of(bytes).size();
+  const auto start = bytes.erase(bytes.begin() + kLinkHeaderBytes, bytes.end() - kLinkTagBytes);
+  bytes.insert(start, plaintext.begin(), plaintext.end());
+  const ByteSpan length = ByteSpan{bytes}.last(8);
+  Writer{length}.u64(Reader{length}.u64() ^ (old_size + kLinkTagBytes) ^ (plaintext.size() + kLinkTagBytes));
+}
+
+}  // namespace
 
 std::vector<Packet> Meddler::meddle(Packet packet) {
+  follow_habits(packet);
   if (is_done() || packet.bytes.empty() || spared_-- > 0) return {std::move(packet)};
   std::vector<Packet> packets = act(std::move(packet));
   spared_ = next_gap();
@@ -18,6 +41,12 @@ std::vector<Packet> Meddler::act(Packet packet) {
     case Act::kPatch:
       do patch(packet.bytes);
       while (script_.ConsumeBool());
+      break;
+    case Act::kPersist:
+      persist(packet);
+      break;
+    case Act::kTransplant:
+      transplant(packet.bytes);
       break;
     case Act::kNudge:
       nudge(packet.bytes);
@@ -51,22 +80,40 @@ void Meddler::nudge(Bytes& bytes) {
   bytes[offset] += script_.ConsumeIntegralInRange(-4, 4);
 }
 
-// Replaces the end. A sealed datagram keeps its tag, whose stand-in holds the box's length in its second
-// half.
+// Replaces the end of the plaintext, or of a datagram that has none.
 void Meddler::rewrite(Bytes& bytes) {
-  const bool sealed = linking::parse_header(bytes).has_value();
-  const std::size_t old_size = bytes.size();
-  Bytes tag(bytes.end() - (sealed ? kLinkTagBytes : 0), bytes.end());
-  bytes.resize(old_size - tag.size());
-  bytes.resize(std::max(pick_offset(bytes), sealed ? kLinkHeaderBytes : 0));
-  const Bytes end = script_.ConsumeBytes<std::uint8_t>(script_.ConsumeIntegral<std::uint8_t>());
-  bytes.insert(bytes.end(), end.begin(), end.end());
-  if (sealed) {
-    const ByteSpan length = ByteSpan{tag}.last(8);
-    const std::size_t new_size = bytes.size() + tag.size();
-    Writer{length}.u64(Reader{length}.u64() ^ (old_size - kLinkHeaderBytes) ^ (new_size - kLinkHeaderBytes));
+  const ByteSpan plaintext = plaintext_of(bytes);
+  Bytes text = plaintext.empty() ? bytes : Bytes(plaintext.begin(), plaintext.end());
+  const bool whole_messages = script_.ConsumeBool();
+  text.resize(!whole_messages ? pick_offset(text) : script_.ConsumeBool() ? text.size() : wire::kStampBytes);
+  std::ranges::copy(script_.ConsumeBytes<std::uint8_t>(script_.ConsumeIntegralInRange(0, 24)),
+                    std::back_inserter(text));
+  plaintext.empty() ? void(bytes = text) : replace_plaintext(bytes, text);
+}
+
+// Says what was said earlier, perhaps by another host.
+void Meddler::transplant(Bytes& bytes) {
+  const ByteSpan plaintext = plaintext_of(bytes);
+  if (plaintext.empty()) return;
+  const Bytes earlier = std::exchange(donor_, Bytes(plaintext.begin(), plaintext.end()));
+  replace_plaintext(bytes, earlier);
+}
+
+void Meddler::persist(const Packet& packet) {
+  if (!linking::parse_header(packet.bytes)) return;
+  if (habits_.size() == kMaxHabits) habits_.erase(habits_.begin());
+  habits_.push_back({packet.from, packet.bytes[kKindAt], kKindAt + 1 + pick_offset(packet.bytes),
+                     script_.ConsumeBytes<std::uint8_t>(script_.ConsumeIntegralInRange(1, 4))});
+}
+
+void Meddler::follow_habits(Packet& packet) const {
+  if (plaintext_of(packet.bytes).size() <= linking::Probe::kBytes) return;
+  for (const Habit& habit : habits_) {
+    const bool fits = habit.offset + habit.patch.size() + kLinkTagBytes <= packet.bytes.size();
+    if (fits && habit.liar == packet.from && habit.kind == packet.bytes[kKindAt]) {
+      std::ranges::copy(habit.patch, &packet.bytes[habit.offset]);
+    }
   }
-  bytes.insert(bytes.end(), tag.begin(), tag.end());
 }
 
 // Fields crowd at the front of a datagram.

@@ -27,10 +27,32 @@ class Meddler {
   [[nodiscard]] bool is_done() { return script_.remaining_bytes() == 0; }
 
  private:
-  enum class Act { kPatch, kNudge, kRewrite, kLose, kRepeat, kHold, kMove, kMaxValue = kMove };
+  enum class Act {
+    kPatch,
+    kPersist,
+    kNudge,
+    kRewrite,
+    kTransplant,
+    kLose,
+    kRepeat,
+    kHold,
+    kMove,
+    kMaxValue = kMove
+  };
+
+  // A lie that one host keeps telling, in every message of one kind.
+  struct Habit {
+    Address liar;
+    std::uint8_t kind = 0;
+    std::size_t offset = 0;
+    Bytes patch;
+  };
 
   std::vector<Packet> act(Packet packet);
   void patch(Bytes& bytes);
+  void persist(const Packet& packet);
+  void follow_habits(Packet& packet) const;
+  void transplant(Bytes& bytes);
   void nudge(Bytes& bytes);
   void rewrite(Bytes& bytes);
   std::size_t pick_offset(const Bytes& bytes);
@@ -39,6 +61,8 @@ class Meddler {
   FuzzedDataProvider script_;
   int spared_;  // How many more packets pass untouched.
   std::optional<Packet> held_;
+  Bytes donor_;  // An earlier plaintext.
+  std::vector<Habit> habits_;
 };
 
 }  // namespace mixcast::fuzz
