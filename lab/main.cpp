@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/report/conclude.h"
+#include "lab/run/peer.h"
 #include "lab/run/run.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
@@ -58,6 +59,19 @@ CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
   return sweep;
 }
 
+// Hidden: only `run` starts it.
+CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
+  CLI::App& peer = *app.add_subcommand("peer")->group("");
+  peer.add_option("--channel", options.channel);
+  peer.add_option("--listen", options.listen);
+  peer.add_option("--tracker", options.trackers);
+  peer.add_option("--output", options.output);
+  peer.add_option("--events", options.events);
+  peer.add_option("--behavior", options.behavior);
+  peer.add_option("--strategy", options.strategy);
+  return peer;
+}
+
 Result<> make_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
@@ -71,10 +85,6 @@ Result<Scenario> prepare(Arguments& arguments) {
   scenario->audience.viewers = arguments.viewers.value_or(scenario->audience.viewers);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   arguments.options.delay = arguments.delay_ms * 1ms;
-  for (const ViewerClass& kind : scenario->audience.classes) {
-    if (kind.behavior != Behavior::kHonest && kind.behavior != Behavior::kRelay)
-      return fail("class {}: only behavior = \"honest\" can run yet", kind.name);
-  }
   return make_folder(arguments.options.out).map([&] { return *scenario; });
 }
 
@@ -87,6 +97,8 @@ Result<int> run(int argc, char** argv) {
   const CLI::App& processes = add_mode(app, "run", "Real processes on shaped links", arguments);
   add_sim(app, arguments, sim_options);
   const CLI::App& sweep = add_sweep(app, sweep_options);
+  PeerOptions peer_options;
+  const CLI::App& peer = add_peer(app, peer_options);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {
@@ -94,6 +106,7 @@ Result<int> run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return fail("{}", error.what());
   }
+  if (peer.parsed()) return run_peer(peer_options, argv).map([] { return 0; });
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
   const auto scenario = prepare(arguments);
   if (!scenario) return fail("{}", scenario.error());

@@ -45,7 +45,8 @@ void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
   Counts& second = now.tally.second(now.at);
   for (const auto& [count, field] : kSampled) {
     const auto total = static_cast<std::int64_t>(stats.*field);
-    second[count] += total - std::exchange(sampled_[count], total);
+    const std::int64_t before = std::exchange(sampled_[count], total);
+    second[count] += total < before ? total : total - before;  // A hostile viewer may start itself again.
   }
   for (const Duration time : stats.schedule_times) now.tally.schedule.add(time);
 }

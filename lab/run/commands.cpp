@@ -33,7 +33,10 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
     return fail("clock_skew_s needs the package libfaketime");
   }
   Commands commands;
-  commands.program_ = std::filesystem::read_symlink("/proc/self/exe").replace_filename("mixcast");
+  std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe");
+  commands.program_ = self.replace_filename("mixcast");
+  commands.lab_ = self.replace_filename("mixcast-lab");
+  commands.strategy_ = options.strategy;
   commands.key_ = folder / "event.key";
   commands.trackers_ = scenario.origin.trackers;
   commands.delay_ = options.delay;
@@ -55,9 +58,14 @@ Command Commands::tracker(HostId id) const {
 }
 
 Command Commands::viewer(HostId id, const Host& host) const {
-  return with_clock_skew(host.clock_skew,
-                         with_trackers({program_, "view", "--channel", channel_, "--listen",
-                                        endpoint(private_ip(id)), "--output", "-", "--events", kEventsPath}));
+  Command command{program_, "view"};
+  if (host.behavior != Behavior::kHonest || strategy_ != Options{}.strategy) {
+    command = {lab_,         "peer",   "--behavior", std::to_string(static_cast<int>(host.behavior)),
+               "--strategy", strategy_};
+  }
+  command.insert(command.end(), {"--channel", channel_, "--listen", endpoint(private_ip(id)), "--output", "-",
+                                 "--events", kEventsPath});
+  return with_clock_skew(host.clock_skew, with_trackers(command));
 }
 
 Command Commands::archive(const std::string& verb, const std::filesystem::path& data) const {

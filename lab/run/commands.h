@@ -24,6 +24,8 @@ class Commands {
   [[nodiscard]] Command with_trackers(Command command) const;
 
   std::string program_;
+  std::string lab_;  // Runs the viewers that are never shipped.
+  std::string strategy_;
   std::string key_;
   std::string channel_;
   int trackers_ = 0;

@@ -25,9 +25,8 @@ constexpr Duration kMaxCoreWait = 1ms;
 
 Result<> check_supported(const std::vector<Host>& hosts, const Options& options) {
   if (options.strategy != "mixcast") return fail("strategy {} runs only in the simulator", options.strategy);
-  if (std::ranges::any_of(hosts, [](const Host& host) { return host.behavior != Behavior::kHonest; })) {
-    return fail("hostile viewers and relays run only in the simulator");
-  }
+  if (std::ranges::count(hosts, Behavior::kRelay, &Host::behavior) > 0)
+    return fail("relays run only in the simulator");
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "lab/hostile/hostile.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -59,7 +61,7 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .loss_burst = kind.loss_burst,
       .clock_skew = random.between(kind.clock_skew.low, kind.clock_skew.high),
       .nat = kind.nat,
-      .behavior = kind.behavior};
+      .behavior = particular(kind.behavior, random)};
 }
 
 Host server(Role role, Rate upload) {

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "lab/hostile/behavior.h"
 #include "lab/source/frames.h"
 
 // A scenario file, as docs/scenarios.md describes it. Throughout the lab, a time is a Duration since the
@@ -37,10 +38,6 @@ struct NetworkSpec {
 
 enum class NatKind { kNone, kPortRestricted, kSymmetric };
 inline constexpr std::array<std::string_view, 3> kNatNames{"none", "port_restricted", "symmetric"};
-
-enum class Behavior { kHonest, kFreeRider, kLiar, kPolluter, kRelay };
-inline constexpr std::array<std::string_view, 5> kBehaviorNames{"honest", "free_rider", "liar", "polluter",
-                                                                "relay"};
 
 struct ViewerClass {
   std::string name = "home";

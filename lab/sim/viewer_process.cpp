@@ -1,4 +1,5 @@
 #include "lab/check/viewer_judge.h"
+#include "lab/hostile/hostile.h"
 #include "lab/scenario/facts_of.h"
 #include "lab/sim/launch.h"
 #include "mesh/viewer.h"
@@ -13,39 +14,40 @@ Duration stopwatch() {
 }
 
 // Behaviors and strategies other than the shipped one belong here.
-Viewer make_viewer(const World& world, const Host& host, Instant now, const Seed& seed) {
-  return {
-      now,
-      world.crypto,
-      {.channel = world.key.channel,
-       .trackers = world.trackers,
-       .omit_media = true,
-       .stopwatch = stopwatch,
-       .relay_uplink = host.behavior == Behavior::kRelay ? std::optional{host.upload * 0.95} : std::nullopt},
-      seed};
+ViewerConfig config_of(const World& world, HostId host) {
+  const Host& self = world.hosts[host];
+  ViewerConfig config{
+      .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
+  if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
+  return behaving(self.behavior, random_for(world.scenario, "conduct", host), std::move(config));
 }
 
 // Shows all that a viewer does to its judge.
 class ViewerProcess final : public Process {
  public:
   ViewerProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
-      : next_stats_(now.at + kStatsInterval),
+      : world_(world),
+        host_(host),
+        seed_(seed),
+        next_stats_(now.at + kStatsInterval),
         relay_(world.hosts[host].behavior == Behavior::kRelay),
-        viewer_(make_viewer(world, world.hosts[host], now.local, seed)),
-        judge_(world.record, facts_of(host, world.hosts[host]), now.at) {}
+        judge_(world.record, facts_of(host, world.hosts[host]), now.at) {
+    start(now);
+  }
 
-  Node& node() override { return viewer_; }
+  Node& node() override { return *viewer_; }
 
   void drain(const Tick& now) override {
-    while (const auto event = viewer_.poll_event()) {
+    while (const auto event = viewer_->poll_event()) {
       std::visit([&](const auto& what) { report(now, what); }, *event);
     }
   }
 
   [[nodiscard]] Duration next_chore() const override { return next_stats_; }
   void do_chore(const Tick& now) override {
-    judge_.observe(now.tally, now.at, viewer_.take_stats());
+    judge_.observe(now.tally, now.at, viewer_->take_stats());
     next_stats_ = now.at + kStatsInterval;
+    if (now.at >= restart_at_) start(now);
   }
 
   void note(const Tick& now, Change change) override { observe(now, change); }
@@ -56,9 +58,17 @@ class ViewerProcess final : public Process {
     do_chore(now);
     judge_.finish(now.tally, now.at);
   }
-  std::optional<ViewerStats> viewer_stats() override { return viewer_.take_stats(); }
+  std::optional<ViewerStats> viewer_stats() override { return viewer_->take_stats(); }
 
  private:
+  void start(const Tick& now) {
+    viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_);
+    if (const auto life = lifetime(world_.hosts[host_].behavior)) {
+      restart_at_ = now.at + *life;
+      seed_ = world_.crypto.derive(seed_, "next life");
+    }
+  }
+
   void observe(const Tick& now, const Observation& observation) {
     judge_.observe(now.tally, now.at, observation);
   }
@@ -73,10 +83,14 @@ class ViewerProcess final : public Process {
     observe(now, Output{.segment = segment.id, .size = segment.size});
   }
 
+  const World& world_;
+  HostId host_;
+  Seed seed_;
+  Duration restart_at_ = Duration::max();
   Duration next_stats_;
   NeighborCounter neighbors_;
   bool relay_;  // A server, which the limit of 20 neighbors is not for.
-  Viewer viewer_;
+  std::optional<Viewer> viewer_;
   ViewerJudge judge_;
 };
 

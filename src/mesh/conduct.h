@@ -10,9 +10,11 @@ class Conduct {
  public:
   virtual ~Conduct() = default;
 
-  virtual void amend(Instant now, wire::Status& status) = 0;
+  virtual void amend(Instant /*now*/, wire::Status& /*status*/) {}
   // `row` is the packet's row, writable. False withholds the packet.
-  virtual bool amend(Instant now, wire::Coded& packet, ByteSpan row) = 0;
+  virtual bool amend(Instant /*now*/, wire::Coded& /*packet*/, ByteSpan /*row*/) { return true; }
+  // The other messages of a control datagram, encoded.
+  virtual void amend(Instant /*now*/, Bytes& /*notes*/) {}
 };
 
 }  // namespace mixcast

@@ -136,6 +136,7 @@ std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {
   if (to == nullptr) return std::nullopt;
   Writer out = Neighborhood::begin(now, buffer);
   write_status(now, *to, out, wire::kMaxStatusBytes);
+  if (config_.conduct != nullptr) config_.conduct->amend(now, to->notes);
   out.bytes(to->notes);
   to->notes.clear();
   return neighbors.finish(now, *to, buffer, out);

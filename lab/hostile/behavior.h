@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace mixcast::lab {
+
+// docs/scenarios.md says what each one does.
+enum class Behavior {
+  kHonest,
+  kRelay,
+  kFreeRider,
+  kLiar,
+  kPolluter,  // Any one of the next five.
+  kSteadyPolluter,
+  kFitfulPolluter,
+  kEarlyPolluter,
+  kReturningPolluter,
+  kHeaderForger,
+  kBoaster,
+  kAdvertForger,
+  kGlutton,
+  kFalseWitness,
+};
+inline constexpr std::array<std::string_view, 14> kBehaviorNames{
+    "honest",          "relay",          "free_rider",         "liar",          "polluter", "steady_polluter",
+    "fitful_polluter", "early_polluter", "returning_polluter", "header_forger", "boaster",  "advert_forger",
+    "glutton",         "false_witness"};
+
+}  // namespace mixcast::lab

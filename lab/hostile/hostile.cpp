@@ -1,0 +1,55 @@
+#include "lab/hostile/hostile.h"
+
+#include "lab/hostile/liars.h"
+#include "lab/hostile/polluters.h"
+
+namespace mixcast::lab {
+namespace {
+
+std::shared_ptr<Conduct> conduct_of(Behavior behavior, Random random) {
+  switch (behavior) {
+    case Behavior::kLiar:
+      return std::make_shared<Liar>();
+    case Behavior::kSteadyPolluter:
+    case Behavior::kReturningPolluter:
+      return std::make_shared<Polluter>(Polluter::Habit{}, random);
+    case Behavior::kFitfulPolluter:
+      return std::make_shared<Polluter>(Polluter::Habit{.share = 0.01}, random);
+    case Behavior::kEarlyPolluter:
+      return std::make_shared<Polluter>(Polluter::Habit{.only_deniable = true}, random);
+    case Behavior::kHeaderForger:
+      return std::make_shared<HeaderForger>(random);
+    case Behavior::kBoaster:
+      return std::make_shared<Boaster>();
+    case Behavior::kAdvertForger:
+      return std::make_shared<AdvertForger>(random);
+    case Behavior::kGlutton:
+      return std::make_shared<Glutton>();
+    case Behavior::kFalseWitness:
+      return std::make_shared<FalseWitness>(random);
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
+Behavior particular(Behavior behavior, Random& random) {
+  constexpr std::array kPolluters{Behavior::kSteadyPolluter, Behavior::kFitfulPolluter,
+                                  Behavior::kEarlyPolluter, Behavior::kReturningPolluter,
+                                  Behavior::kHeaderForger};
+  return behavior == Behavior::kPolluter ? kPolluters[random.below(kPolluters.size())] : behavior;
+}
+
+ViewerConfig behaving(Behavior behavior, Random random, ViewerConfig config) {
+  if (behavior == Behavior::kFreeRider) config.max_upload = Rate{};
+  if (auto conduct = conduct_of(behavior, random)) config.conduct = std::move(conduct);
+  return config;
+}
+
+// Long enough to win receivers, and to be thrown out by them.
+std::optional<Duration> lifetime(Behavior behavior) {
+  return behavior == Behavior::kReturningPolluter ? std::optional<Duration>{10s} : std::nullopt;
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "lab/hostile/behavior.h"
+#include "mesh/viewer_types.h"
+
+// Hostile viewers are the shipped Viewer with a Conduct, so they know the protocol as well as anyone.
+namespace mixcast::lab {
+
+// Settles which kind a plain "polluter" is. Other behaviors stay as they are.
+[[nodiscard]] Behavior particular(Behavior behavior, Random& random);
+[[nodiscard]] ViewerConfig behaving(Behavior behavior, Random random, ViewerConfig config);
+// After this long the driver starts the viewer again, under a new key at the same address.
+[[nodiscard]] std::optional<Duration> lifetime(Behavior behavior);
+
+}  // namespace mixcast::lab

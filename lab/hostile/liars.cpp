@@ -1,0 +1,87 @@
+#include "lab/hostile/liars.h"
+
+#include "base/node.h"
+#include "wire/codec.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr wire::Bid kHighestBid = UINT8_MAX - 1;
+
+void append(Bytes& notes, const wire::Message& message) {
+  std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
+  Writer out{buffer};
+  wire::write(out, message);
+  notes.insert(notes.end(), out.written().begin(), out.written().end());
+}
+
+template <typename Kind, typename Change>
+void rewrite(Bytes& notes, Change change) {
+  notes.insert(notes.begin(), wire::kStampBytes, 0);
+  wire::Packet packet;
+  std::ignore = wire::parse(notes, packet);
+  notes.clear();
+  for (wire::Message& message : packet.messages) {
+    if (auto* kind = std::get_if<Kind>(&message)) change(*kind);
+    append(notes, message);
+  }
+}
+
+}  // namespace
+
+void Boaster::amend(Instant /*now*/, wire::Status& status) {
+  for (wire::StandingOrder& order : status.orders) order.bid = kHighestBid;
+  for (wire::Grant& grant : status.grants) grant.standing = wire::Standing::kGranted;
+  status.offer.lanes.fill({.age = 8ms});
+  status.offer.room = status.offer.urgent_room = wire::kLanes;
+  status.offer.repair_room = UINT8_MAX;
+  status.offer.packet_time = status.offer.decode_age = 0ms;
+}
+
+void AdvertForger::amend(Instant /*now*/, wire::Status& status) {
+  constexpr std::array<SegmentId, 4> kLeads{3, 20, 5000, SegmentId{1} << 44};
+  status.holdings.newest += kLeads[random_.below(kLeads.size())];
+  status.holdings.bits = UINT64_MAX;
+  status.holdings.since_keyframe = 0;
+  status.offer.stream_rate = Rate::kbps(random_.chance(0.5) ? 1 : 60'000);
+  status.offer.repair_room = UINT8_MAX;
+}
+
+void AdvertForger::amend(Instant /*now*/, Bytes& notes) {
+  rewrite<wire::Lead>(notes, [&](wire::Lead& lead) {
+    lead.age = lead.round_trip = 0ms;
+    lead.contact.id = PeerId{random_.next()};
+  });
+}
+
+void Glutton::amend(Instant /*now*/, wire::Status& status) {
+  newest_ = status.holdings.newest;
+  status.holdings.bits = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (std::ranges::count(status.orders, lane, &wire::StandingOrder::lane) == 0) {
+      status.orders.push_back({.lane = lane, .serial = static_cast<std::uint8_t>(newest_ / 16)});
+    }
+  }
+  for (wire::StandingOrder& order : status.orders) {
+    order.bid = kHighestBid;
+    order.urgent = true;
+  }
+}
+
+void Glutton::amend(Instant /*now*/, Bytes& notes) {
+  if (newest_ != 0) append(notes, wire::RepairOrder{newest_, 16});
+}
+
+void FalseWitness::amend(Instant now, wire::Status& status) {
+  // A queue that fills for two seconds, again and again.
+  if (status.echo) status.echo->received += (now.time_since_epoch() % 2s) / 4 / wire::kStampStep;
+}
+
+void FalseWitness::amend(Instant /*now*/, Bytes& notes) {
+  rewrite<wire::ProbeReport>(notes, [&](wire::ProbeReport& report) {
+    report.span = random_.chance(0.5) ? report.span * 20 : report.span / 20;
+  });
+  append(notes, wire::Missing{static_cast<std::uint16_t>(random_.below(8) * UINT8_MAX), UINT8_MAX});
+}
+
+}  // namespace mixcast::lab

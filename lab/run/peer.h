@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "lab/hostile/behavior.h"
+
+namespace mixcast::lab {
+
+// `mixcast-lab peer` is `mixcast view` for the viewers that are never shipped.
+struct PeerOptions {
+  std::string channel;
+  std::string listen;
+  std::vector<std::string> trackers;
+  std::string output;
+  std::string events;
+  Behavior behavior = Behavior::kHonest;
+  std::string strategy = "mixcast";
+};
+
+// `argv` is this process's own, for a viewer that starts itself again.
+Result<> run_peer(const PeerOptions& options, char** argv);
+
+}  // namespace mixcast::lab
