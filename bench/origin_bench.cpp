@@ -1,8 +1,7 @@
-// Can one origin fill 1 Gbit/s on two cores? It is the real `mixcast origin`, confined to two cores, with a
-// live source, its archive in $TMPDIR, and a real tracker. Each receiver has its own socket and encrypted
-// link, and one standing order. Receivers open and count their packets, but do not decode them.
+// What does it cost one origin to fill 1 Gbit/s? It is the real `mixcast origin`, with a live source, its
+// archive in $TMPDIR, and a real tracker. Each receiver has its own socket and encrypted link, and one
+// standing order. Receivers open and count their packets, but do not decode them.
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -143,13 +142,6 @@ void feed(const Fd& input, Instant start) {
   }
 }
 
-void confine_to_two_cores(pid_t pid) {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  for (int core = 0; CPU_COUNT(&cores) > 2; ++core) CPU_CLR(core, &cores);
-  sched_setaffinity(pid, sizeof cores, &cores);
-}
-
 Duration cpu_time_at(Instant when, pid_t pid) {
   std::this_thread::sleep_for(when - host_now());
   clockid_t clock{};
@@ -189,7 +181,6 @@ void run() {
                                    "--upload-kbps", kUploadKbps, "--input", "-"},
                                   {.input = std::move(input.read)})
                            .value();
-  confine_to_two_cores(origin);
   const Event event = ask_tracker(from_hex(channel).value(), tracker_address);
 
   const Instant start = host_now();

@@ -8,7 +8,8 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kMaxOthers = 4;
-constexpr std::size_t kMaxSendsPerTurn = 2 * UdpSocket::kBatch;
+// Room for all that a batch of requests may cause: a tracker sends a dozen datagrams for one.
+constexpr std::size_t kMaxSendsPerTurn = 16 * UdpSocket::kBatch;
 // A timer waits for the socket to be read empty, since the answer that it gives up on may be in there.
 // Under a flood that never happens.
 constexpr Duration kMaxWakeupHold = 10ms;
@@ -20,6 +21,10 @@ timespec time_until(Instant deadline) {
 }
 
 }  // namespace
+
+Loop::Loop(UdpSocket& socket, Node& node, int send_threads) : socket_(socket), node_(node) {
+  if (send_threads > 0) sender_.emplace(socket, send_threads);
+}
 
 void Loop::turn(Instant deadline, std::span<pollfd> others) {
   const bool readable = sleep(more_to_send_ ? kLongAgo : std::min(deadline, node_.next_wakeup()), others);
@@ -35,9 +40,9 @@ void Loop::transmit() {
   for (; count < kMaxSendsPerTurn; ++count) {
     const auto transmit = node_.poll_transmit(now, socket_.send_buffer());
     if (!transmit) break;
-    socket_.queue(transmit->to, transmit->size);
+    sender_ ? sender_->queue(*transmit, socket_.send_buffer()) : socket_.queue(transmit->to, transmit->size);
   }
-  socket_.flush();
+  sender_ ? sender_->flush() : socket_.flush();
   more_to_send_ = count == kMaxSendsPerTurn;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/node.h"
+#include "host/parallel_sender.h"
 #include "host/udp_socket.h"
 
 namespace mixcast {
@@ -13,7 +14,8 @@ namespace mixcast {
 // inputs and outputs in between. Every turn is short, whatever is flooding the socket.
 class Loop {
  public:
-  Loop(UdpSocket& socket, Node& node) : socket_(socket), node_(node) {}
+  // Without `send_threads` it sends by itself, which is quicker unless it is very busy.
+  Loop(UdpSocket& socket, Node& node, int send_threads = 0);
 
   // Sleeps until the node has work, one of `others` is ready (see their revents) or `deadline` comes.
   // Then it hands the node what came, and sends what the node has to say.
@@ -32,6 +34,7 @@ class Loop {
 
   UdpSocket& socket_;
   Node& node_;
+  std::optional<ParallelSender> sender_;
   bool stopping_ = false;
   bool more_to_send_ = true;
   Instant wakeup_held_since_ = kNever;

@@ -3,50 +3,31 @@
 namespace mixcast {
 namespace {
 
-// The kernel takes over 3 us for a datagram, and a tracker in a join storm sends 280,000 a second.
-constexpr int kThreads = 3;
 constexpr std::size_t kParcelDatagrams = 2 * UdpSocket::kBatch;
 constexpr std::size_t kMostParcels = 32;
 
 }  // namespace
 
-ParallelSender::ParallelSender(Node& node, const UdpSocket& socket) : node_(node) {
-  for (int i = 0; i < kThreads; ++i) {
+ParallelSender::ParallelSender(const UdpSocket& socket, int threads) {
+  for (int i = 0; i < threads; ++i) {
     threads_.emplace_back([this, twin = socket.twin()](const std::stop_token& stop) mutable {
       send_parcels(stop, std::move(twin));
     });
   }
 }
 
-std::optional<Transmit> ParallelSender::poll_transmit(Instant now, ByteSpan buffer) {
-  while (has_room()) {
-    Parcel parcel = pack(now, buffer);
-    if (parcel.transmits.empty()) return std::nullopt;
-    post(std::move(parcel));
-  }
-  return node_.poll_transmit(now, buffer);
+void ParallelSender::queue(const Transmit& transmit, ByteView buffer) {
+  open_.transmits.push_back(transmit);
+  open_.bytes.insert(open_.bytes.end(), buffer.data(), buffer.data() + transmit.size);
+  if (open_.transmits.size() == kParcelDatagrams) flush();
 }
 
-bool ParallelSender::has_room() {
-  const std::lock_guard lock{mutex_};
-  return parcels_.size() < kMostParcels;
-}
-
-ParallelSender::Parcel ParallelSender::pack(Instant now, ByteSpan scratch) {
-  Parcel parcel;
-  while (parcel.transmits.size() < kParcelDatagrams) {
-    const std::optional<Transmit> transmit = node_.poll_transmit(now, scratch);
-    if (!transmit) break;
-    parcel.transmits.push_back(*transmit);
-    parcel.bytes.insert(parcel.bytes.end(), scratch.begin(), scratch.begin() + transmit->size);
-  }
-  return parcel;
-}
-
-void ParallelSender::post(Parcel parcel) {
+void ParallelSender::flush() {
+  if (open_.transmits.empty()) return;
   {
-    const std::lock_guard lock{mutex_};
-    parcels_.push_back(std::move(parcel));
+    std::unique_lock lock{mutex_};
+    taken_.wait(lock, [&] { return parcels_.size() < kMostParcels; });
+    parcels_.push_back(std::exchange(open_, {}));
   }
   posted_.notify_one();
 }
@@ -56,6 +37,7 @@ std::optional<ParallelSender::Parcel> ParallelSender::wait_for_parcel(const std:
   if (!posted_.wait(lock, stop, [&] { return !parcels_.empty(); })) return std::nullopt;
   Parcel parcel = std::move(parcels_.front());
   parcels_.pop_front();
+  taken_.notify_one();
   return parcel;
 }
 

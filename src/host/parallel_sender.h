@@ -11,20 +11,16 @@
 
 namespace mixcast {
 
-// Wraps a node that sends more small datagrams than one core can, in any order. A few threads send what they
-// have room for. The rest goes through the loop as usual, so a backlog stays where the node can see it.
-class ParallelSender final : public Node {
+// Sends on other threads, for a server that has more to send than one core can both make and pass to the
+// kernel. One thread keeps the datagrams in order; several do not.
+class ParallelSender {
  public:
-  ParallelSender(Node& node, const UdpSocket& socket);
+  ParallelSender(const UdpSocket& socket, int threads);
 
-  void handle_datagram(Instant now, const Datagram& datagram) override {
-    node_.handle_datagram(now, datagram);
-  }
-  void handle_wakeup(Instant now) override { node_.handle_wakeup(now); }
-  void handle_stop(Instant now) override { node_.handle_stop(now); }
-  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
-  [[nodiscard]] Instant next_wakeup() const override { return node_.next_wakeup(); }
-  [[nodiscard]] bool finished() const override { return node_.finished(); }
+  void queue(const Transmit& transmit, ByteView buffer);
+  // It waits while the threads are a few milliseconds behind, so that a backlog stays where the node can see
+  // it.
+  void flush();
 
  private:
   struct Parcel {
@@ -32,15 +28,13 @@ class ParallelSender final : public Node {
     Bytes bytes;  // Theirs, end to end.
   };
 
-  [[nodiscard]] bool has_room();
-  [[nodiscard]] Parcel pack(Instant now, ByteSpan scratch);
-  void post(Parcel parcel);
   [[nodiscard]] std::optional<Parcel> wait_for_parcel(const std::stop_token& stop);
   void send_parcels(const std::stop_token& stop, UdpSocket socket);
 
-  Node& node_;
+  Parcel open_;
   std::mutex mutex_;
   std::condition_variable_any posted_;
+  std::condition_variable taken_;
   std::deque<Parcel> parcels_;
   std::vector<std::jthread> threads_;
 };

@@ -9,6 +9,8 @@
 namespace mixcast {
 namespace {
 
+// Beyond this, the kernel's half of the work gets a thread of its own.
+constexpr Rate kOneCoreUplink = Rate::kbps(250'000);
 constexpr std::size_t kMaxPendingBytes = 8 << 20;
 // An origin with nothing left to publish waits this long for the trackers, to tell them that the event is
 // over.
@@ -31,7 +33,8 @@ class OriginHost {
         events_(events),
         origin_(host_now(), real_crypto(), config, fresh_seed()),
         shared_port_(share_port(origin_, config.event, options.own_tracker)),
-        loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_),
+        loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
+              config.uplink > kOneCoreUplink ? 1 : 0),
         ingest_(host_now(), options.input),
         archive_(std::move(archive), options.keep_bytes) {}
 

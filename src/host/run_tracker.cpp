@@ -1,16 +1,17 @@
 #include "host/run_tracker.h"
 
 #include "host/loop.h"
-#include "host/parallel_sender.h"
 
 namespace mixcast {
+
+// The kernel takes over 3 us for a datagram, and a tracker in a join storm sends 280,000 a second.
+constexpr int kSendThreads = 4;
 
 Result<> run_tracker(const TrackerOptions& options) {
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
-    ParallelSender sender{tracker, socket};
-    Loop loop{socket, sender};
+    Loop loop{socket, tracker, kSendThreads};
     SecondTicker ticker;
     while (!tracker.finished()) {
       loop.turn(ticker.next());

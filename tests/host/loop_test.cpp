@@ -85,6 +85,22 @@ TEST_F(Looping, ADatagramThatCannotBeSentHoldsUpNoOther) {
   EXPECT_EQ(node.received, 3);
 }
 
+TEST_F(Looping, OneSendingThreadKeepsTheOrderAndSendsAllBeforeItEnds) {
+  {
+    ParallelSender sender{peer, 1};
+    for (std::size_t size = 1; size <= 100; ++size) {
+      sender.queue({socket.local_address(), size}, Bytes(size));
+      sender.flush();
+    }
+  }
+  std::vector<std::size_t> sizes;
+  for (int i = 0; i < 4; ++i) {
+    for (const Datagram& datagram : socket.receive()) sizes.push_back(datagram.bytes.size());
+  }
+  EXPECT_EQ(sizes.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(sizes));
+}
+
 TEST(ArrivalClock, BelievesAStampOnlyWhileTheWallClockHasNotJumped) {
   const Instant start{1h};
   ArrivalClock clock{start, 100s};
