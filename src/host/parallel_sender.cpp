@@ -8,7 +8,7 @@ constexpr std::size_t kMostParcels = 32;
 
 }  // namespace
 
-ParallelSender::ParallelSender(const UdpSocket& socket, int threads) {
+ParallelSender::ParallelSender(const UdpSocket& socket, int threads) : socket_(socket.twin()) {
   for (int i = 0; i < threads; ++i) {
     threads_.emplace_back([this, twin = socket.twin()](const std::stop_token& stop) mutable {
       send_parcels(stop, std::move(twin));
@@ -24,11 +24,16 @@ void ParallelSender::queue(const Transmit& transmit, ByteView buffer) {
 
 void ParallelSender::flush() {
   if (open_.transmits.empty()) return;
-  {
-    std::unique_lock lock{mutex_};
-    taken_.wait(lock, [&] { return parcels_.size() < kMostParcels; });
-    parcels_.push_back(std::exchange(open_, {}));
+  Parcel parcel = std::exchange(open_, {});
+  std::unique_lock lock{mutex_};
+  const auto has_room = [&] { return parcels_.size() < kMostParcels; };
+  if (!has_room() && threads_.size() > 1) {
+    lock.unlock();
+    return send(parcel, socket_);
   }
+  taken_.wait(lock, has_room);
+  parcels_.push_back(std::move(parcel));
+  lock.unlock();
   posted_.notify_one();
 }
 
@@ -42,14 +47,16 @@ std::optional<ParallelSender::Parcel> ParallelSender::wait_for_parcel(const std:
 }
 
 void ParallelSender::send_parcels(const std::stop_token& stop, UdpSocket socket) {
-  while (const std::optional<Parcel> parcel = wait_for_parcel(stop)) {
-    Reader bytes{parcel->bytes};
-    for (const Transmit& transmit : parcel->transmits) {
-      bytes.copy_to(socket.send_buffer().first(transmit.size));
-      socket.queue(transmit.to, transmit.size);
-    }
-    socket.flush();
+  while (const std::optional<Parcel> parcel = wait_for_parcel(stop)) send(*parcel, socket);
+}
+
+void ParallelSender::send(const Parcel& parcel, UdpSocket& socket) {
+  Reader bytes{parcel.bytes};
+  for (const Transmit& transmit : parcel.transmits) {
+    bytes.copy_to(socket.send_buffer().first(transmit.size));
+    socket.queue(transmit.to, transmit.size);
   }
+  socket.flush();
 }
 
 }  // namespace mixcast

@@ -18,8 +18,8 @@ class ParallelSender {
   ParallelSender(const UdpSocket& socket, int threads);
 
   void queue(const Transmit& transmit, ByteView buffer);
-  // It waits while the threads are a few milliseconds behind, so that a backlog stays where the node can see
-  // it.
+  // When the threads are some milliseconds behind, the caller helps them, or waits if there is an order to
+  // keep. Either way, a backlog stays where the node can see it.
   void flush();
 
  private:
@@ -30,7 +30,9 @@ class ParallelSender {
 
   [[nodiscard]] std::optional<Parcel> wait_for_parcel(const std::stop_token& stop);
   void send_parcels(const std::stop_token& stop, UdpSocket socket);
+  static void send(const Parcel& parcel, UdpSocket& socket);
 
+  UdpSocket socket_;
   Parcel open_;
   std::mutex mutex_;
   std::condition_variable_any posted_;

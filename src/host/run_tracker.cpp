@@ -5,7 +5,7 @@
 namespace mixcast {
 
 // The kernel takes over 3 us for a datagram, and a tracker in a join storm sends 280,000 a second.
-constexpr int kSendThreads = 4;
+constexpr int kSendThreads = 3;
 
 Result<> run_tracker(const TrackerOptions& options) {
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
