@@ -22,7 +22,7 @@ Assembler::Outcome Assembler::take(Instant now, const wire::Coded& packet, Insta
 
   Outcome outcome{.segment = store_.find(packet.header.id)};
   if (outcome.segment == nullptr) {
-    outcome = {.segment = store_.add(channel_, packet.header, born), .first = true};
+    outcome = {.segment = store_.add(now, channel_, packet.header, born), .first = true};
   } else if (outcome.segment->header() != packet.header) {
     outcome = resolve_conflict(now, *outcome.segment, packet, born, sender, proven);
   }
@@ -54,7 +54,7 @@ Assembler::Outcome Assembler::resolve_conflict(Instant now, HeldSegment& held, c
   turn_wary(now);
   file(id, held.purge(), true);
   if (!proven && !packet.verified) return {.purged = true};
-  return {.segment = store_.add(channel_, packet.header, born), .first = true, .purged = true};
+  return {.segment = store_.add(now, channel_, packet.header, born), .first = true, .purged = true};
 }
 
 void Assembler::check(Instant now, HeldSegment& segment, Outcome& outcome) {

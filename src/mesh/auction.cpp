@@ -84,6 +84,13 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   }
 }
 
+void Auction::end_grace(Instant now, Neighborhood& neighbors) {
+  const auto oldest = std::ranges::find(places_, Standing::kEvicted, &Place::standing);
+  if (oldest == places_.end()) return;
+  oldest->since = kLongAgo;
+  drop_lapsed(now, neighbors);
+}
+
 int Auction::room_for(const Neighbor& bidder, Room room) const {
   if (bidder.served_lanes == 0 && taken_.hosts >= room.hosts) return 0;
   return std::max(room.places - taken_.places, 0);

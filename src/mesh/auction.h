@@ -45,7 +45,8 @@ class Auction {
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
   void settle(Instant now, Neighborhood& neighbors);
 
-  [[nodiscard]] std::vector<Place>& places() { return places_; }
+  void end_grace(Instant now, Neighborhood& neighbors);
+
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
 
  private:

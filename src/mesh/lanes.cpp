@@ -18,10 +18,12 @@ bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
 
 }  // namespace
 
-SegmentId join_point(const Neighbor& neighbor, const Store& store, Duration delay, bool playing) {
+SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::Context& context) {
   const wire::Holdings& held = neighbor.holdings;
-  // After a fault, from about when it ended.
-  if (playing) return held.newest - store.segments_in(300ms);
+  const Duration delay = context.delay;
+  if (context.playing)
+    return held.newest -
+           store.segments_in(std::min(context.missed, delay - 400ms) - neighbor.offer.decode_age);
   // With a long delay, starting at the newest keyframe would mean a long wait for it to play.
   const Duration lookback = std::max<Duration>(tuning::kJoinLookback, delay - 2s) - neighbor.offer.decode_age;
   if (lookback > 1s) return held.newest - store.segments_in(lookback);
@@ -73,10 +75,12 @@ void Lanes::tick(Instant now, const Context& context) {
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
   const double bookable = exchange_.supplier.bookable_lanes();
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
+  // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
+  const double need = 25 * to_seconds(context.waited - tuning::kLongWait);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    bids_[lane] = static_cast<wire::Bid>(std::min(std::max(worth, 10.0 * receivers[lane]), 200.0));
+    bids_[lane] = static_cast<wire::Bid>(std::min(std::max({worth, 10.0 * receivers[lane], need}), 200.0));
   }
 }
 
@@ -109,7 +113,9 @@ void Lanes::add_orders(NeighborId to, wire::Status& status) const {
 
 bool Lanes::urgent(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
-  return !current || current->standing == Standing::kEvicted || lanes_[lane].age(now) > kHopeless;
+  return !current || current->standing == Standing::kEvicted ||
+         lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
+         (lanes_[lane].age(now) > kHopeless && exchange_.store.flowing(now));
 }
 
 bool Lanes::any_urgent(Instant now) const {
@@ -122,19 +128,20 @@ bool Lanes::any_urgent(Instant now) const {
 Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
   const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
-  if (supplier == nullptr || current->standing == Standing::kEvicted) return kMaxDelay;
-  const Duration measured = lanes_[lane].age(now);
-  // A supplier that offers nothing has lost the lane itself, and passes it on only as it decodes.
-  const auto offered = supplier->offer.lanes[lane].age;
-  const Duration age =
-      offered ? std::max(measured, *offered + supplier->one_way()) : measured + tuning::kCrowdedPenalty;
+  if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
+  const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->one_way();
+  const Duration age = std::max(lanes_[lane].age(now), offered);
   return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
 }
 
 bool Lanes::movable(Instant now, wire::Lane lane) const {
   if (lanes_[lane].changing()) return false;
-  if (urgent(now, lane) || now - lanes_[lane].changed() > tuning::kSwitchRest) return true;
-  return lanes_[lane].age(now) > lanes_[lane].usual_age();
+  if (urgent(now, lane)) return true;
+  // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
+  // they all moved too, they would tear the tree apart, and take the places that it needs.
+  if (lanes_[lane].cut_off() || !exchange_.store.flowing(now)) return false;
+  return now - lanes_[lane].changed() > tuning::kSwitchRest ||
+         lanes_[lane].age(now) > lanes_[lane].usual_age();
 }
 
 std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane) const {
@@ -200,15 +207,15 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
     if (recent && !segment->body() && segment->owed(lane) > 0) return id;
   }
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
-  return std::max<SegmentId>(join_point(supplier, store, context.delay, context.playing), 0);
+  return std::max<SegmentId>(join_point(supplier, store, context), 0);
 }
 
 Feed Lanes::feed(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
   Feed feed{.path = current ? current->path : wire::Path{}};
   feed.path.push_back(path_tag(exchange_.neighbors.self()));
-  const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
-  if (supplier != nullptr && supplier->offer.lanes[lane].age && lanes_[lane].age(now) < kHopeless) {
+  if (current && !lanes_[lane].cut_off() && exchange_.store.flowing(now) &&
+      lanes_[lane].age(now) < kHopeless) {
     feed.age = lanes_[lane].age(now);
   }
   return feed;

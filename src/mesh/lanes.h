@@ -6,10 +6,6 @@
 
 namespace mixcast {
 
-// Where a viewer that holds nothing recent should begin, going by one neighbor's holdings.
-[[nodiscard]] SegmentId join_point(const Neighbor& neighbor, const Store& store, Duration delay,
-                                   bool playing);
-
 // A viewer's standing orders: one for each lane, kept with the neighbor that delivers it soonest.
 //
 // A viewer makes one lane its *home*. There it bids its whole uplink, so it rises toward the origin, and that
@@ -21,7 +17,9 @@ class Lanes {
   struct Context {
     Duration delay{};
     bool playing = false;
+    Duration waited{};  // For its first picture.
     bool wary = false;
+    Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
     SegmentId repaired_through = 0;  // Repair orders have been placed for segments up to here.
   };
 
@@ -66,5 +64,9 @@ class Lanes {
   Instant home_served_ = kNever;  // When anyone last took our home lane.
   Instant next_plan_ = kLongAgo;
 };
+
+// Where a viewer that holds nothing recent should begin, going by one neighbor's holdings.
+[[nodiscard]] SegmentId join_point(const Neighbor& neighbor, const Store& store,
+                                   const Lanes::Context& context);
 
 }  // namespace mixcast

@@ -112,12 +112,11 @@ wire::SegmentHeader Origin::deal(const Segment& segment) {
 Rate Origin::measure_rate(const Segment& segment) {
   recent_sizes_.emplace_back(segment.born, segment.size);
   while (segment.born - recent_sizes_.front().first > kRateWindow - 10ms) recent_sizes_.pop_front();
-  // The first segment is a keyframe, and says little about the rate.
   const Duration span = segment.born - recent_sizes_.front().first;
-  if (span < 500ms) return stream_rate_;
-  std::int64_t bytes = 0;
-  for (std::size_t i = 1; i < recent_sizes_.size(); ++i)
-    bytes += static_cast<std::int64_t>(recent_sizes_[i].second);
+  if (span < 300ms) return stream_rate_;
+  // The two at the ends count half, or a short window would read high whenever both are keyframes.
+  std::int64_t bytes = -static_cast<std::int64_t>(recent_sizes_.front().second + segment.size) / 2;
+  for (const auto& [born, size] : recent_sizes_) bytes += static_cast<std::int64_t>(size);
   // Viewers book their uplinks by this figure, so it moves only when it must.
   const Rate rate = Rate::of(bytes, span);
   return rate > stream_rate_ * 1.03 || rate < stream_rate_ * 0.95 || span < kRateWindow - 100ms
@@ -128,7 +127,7 @@ Rate Origin::measure_rate(const Segment& segment) {
 void Origin::spread(Instant now, const Segment& segment) {
   const wire::SegmentHeader header = deal(segment);
   HeldSegment* held =
-      exchange_.store.add(channel_, header, now - (announcer_.event_time(now) - segment.born));
+      exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
   held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
   seal_rows(*held);

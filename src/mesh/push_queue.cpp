@@ -3,7 +3,7 @@
 namespace mixcast {
 namespace {
 
-constexpr Duration kStale = 400ms;
+constexpr Duration kStale = 800ms;
 
 // A total order, so that no library's heap decides between equals.
 bool leaves_later(const Push& a, const Push& b) {

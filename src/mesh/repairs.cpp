@@ -55,7 +55,7 @@ void Repairs::note_verified(const HeldSegment& segment) {
     if (Neighbor* neighbor = exchange_.neighbors.find(supplier)) exchange_.neighbors.send_status(*neighbor);
   };
   for (const Order& order : open->orders) tell(order.supplier);
-  for (wire::Lane lane = 0; lane < wire::kLanes && id <= repaired_through_; ++lane) {
+  for (wire::Lane lane = 0; lane < wire::kLanes && open->repaired; ++lane) {
     const Placed* placed = lanes_[lane].covering(id);
     if (placed != nullptr && segment.owed(lane) > 0) tell(placed->supplier);
   }
@@ -97,7 +97,7 @@ bool Repairs::plan(Instant now, Duration delay, bool patient) {
   for (Open& open : open_) {
     const auto [packets, uncovered_lanes, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered_lanes > tuning::kPatientLanes)) continue;
-    const bool seat = exchange_.neighbors.free_seats(now) > 1;
+    const bool seat = exchange_.neighbors.free_seats(now) > tuning::kRepairSeats;
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       const auto wait =
           seat || neighbors[i]->seated(now) ? wait_for(now, *neighbors[i], open, late_lanes) : std::nullopt;
@@ -181,6 +181,7 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
 
   // Its last advert is older than the segment, so go by when it usually has one of this size.
   const Instant usually = open.born + neighbor.offer.decode_age + segment->blocks() * 2ms;
+  if (now > usually + tuning::kSpeculation) return std::nullopt;
   bool unlikely = *neighbor.status_heard - neighbor.one_way() > usually + 50ms;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if ((late_lanes >> lane & 1) == 0) continue;
@@ -191,7 +192,7 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
 }
 
 void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {
-  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) < 1) return;
+  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) <= tuning::kRepairSeats) return;
   if (open.orders.size() == open.orders.capacity()) {
     const auto oldest = std::ranges::min_element(open.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
@@ -199,11 +200,13 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   }
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
   const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin;
+  open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.offer.repair_room -= count;
   supplier.hold_seat(expires + 300ms);
   exchange_.neighbors.post(supplier, wire::RepairOrder{open.id, static_cast<std::uint8_t>(count)});
-  repaired_through_ = std::max(repaired_through_, exchange_.store.find(open.id) != nullptr ? open.id : 0);
+  if (supplier.holdings.has(open.id) && exchange_.store.find(open.id) != nullptr)
+    repaired_through_ = std::max(repaired_through_, open.id);
 }
 
 }  // namespace mixcast

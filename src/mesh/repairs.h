@@ -42,6 +42,7 @@ class Repairs {
     // here.
     std::array<Instant, wire::kLanes> stirred{};
     wire::Few<Order, 8> orders;
+    bool repaired = false;
   };
   struct Shortfall {
     int packets = 0;

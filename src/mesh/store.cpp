@@ -13,10 +13,12 @@ HeldSegment* Store::find(SegmentId id) const {
   return at < entries_.size() && entries_[at].id == id ? entries_[at].segment.get() : nullptr;
 }
 
-HeldSegment* Store::add(const Channel& channel, const wire::SegmentHeader& header, Instant born) {
+HeldSegment* Store::add(Instant now, const Channel& channel, const wire::SegmentHeader& header,
+                        Instant born) {
   auto at = entries_.begin() + static_cast<std::ptrdiff_t>(position(header.id));
   if (at == entries_.end() || at->id != header.id) {
     if (entries_.size() == kMaxSegments) return nullptr;
+    last_new_ = now;
     at = entries_.insert(at, Entry{.id = header.id});
   }
   at->segment = std::make_unique<HeldSegment>(channel, header, born);
@@ -65,7 +67,8 @@ void Store::note_newest(const HeldSegment& segment) {
   holdings_.bits = step < 64 ? holdings_.bits << step : 0;
   holdings_.newest = segment.header().id;
   newest_born_ = segment.born();
-  stream_rate_ = segment.body()->stream_rate();
+  // An origin that has just started does not know it yet.
+  if (const Rate rate = segment.body()->stream_rate(); rate > Rate{}) stream_rate_ = rate;
 }
 
 }  // namespace mixcast

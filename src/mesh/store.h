@@ -16,13 +16,15 @@ class Store {
 
   [[nodiscard]] HeldSegment* find(SegmentId id) const;
   // Replaces any segment of that number. Null if the store is full.
-  HeldSegment* add(const Channel& channel, const wire::SegmentHeader& header, Instant born);
+  HeldSegment* add(Instant now, const Channel& channel, const wire::SegmentHeader& header, Instant born);
   void note_verified(Instant now, const HeldSegment& segment);
   void drop_born_before(Instant time);
 
   // All from this number on.
   [[nodiscard]] std::span<const Entry> from(SegmentId id) const;
   [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
+  // Whether new segments keep appearing, verified or not.
+  [[nodiscard]] bool flowing(Instant now) const { return now - last_new_ < 150ms + 2 * interval_; }
   [[nodiscard]] Instant last_verified() const { return last_verified_; }
   // A supplier's word will do until a segment has been verified.
   void hear_stream_rate(Rate rate) {
@@ -43,6 +45,7 @@ class Store {
   wire::Holdings holdings_{.since_keyframe = UINT8_MAX};
   SegmentId newest_keyframe_ = 0;
   Instant newest_born_ = kLongAgo;
+  Instant last_new_ = kLongAgo;
   Instant last_verified_ = kLongAgo;
   Rate stream_rate_;
   Duration interval_ = 33ms;

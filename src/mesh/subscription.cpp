@@ -88,6 +88,12 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
       repeat_at_ = now + supplier->round_trip / 2 + 30ms;
     }
   }
+  const Neighbor* supplier = current_ ? neighbors.find(current_->supplier) : nullptr;
+  if (supplier == nullptr || supplier->offer.lanes[current_->order.lane].age) {
+    cut_off_since_.reset();
+  } else if (!cut_off_since_ || !store.flowing(now)) {
+    cut_off_since_ = now;
+  }
   if (ending_ && (store.holdings().has(ending_->order.until - 1) || now - changed_ > kHandOver)) {
     withdraw(ending_, now, neighbors);
   }

@@ -43,6 +43,11 @@ class Subscription {
   [[nodiscard]] Duration age(Instant now) const;
   [[nodiscard]] Duration usual_age() const { return age_; }
   [[nodiscard]] SegmentId last_segment() const { return last_segment_; }
+  // For how long the supplier has been saying that the lane does not reach it either.
+  [[nodiscard]] Duration cut_off_for(Instant now) const {
+    return cut_off_since_ ? now - *cut_off_since_ : 0ms;
+  }
+  [[nodiscard]] bool cut_off() const { return cut_off_since_.has_value(); }
   // When it last gained or lost a supplier.
   [[nodiscard]] Instant changed() const { return changed_; }
   // Whether the last supplier was the origin, or was fed by it.
@@ -58,6 +63,7 @@ class Subscription {
   std::uint8_t serial_ = 0;
   Instant repeat_at_ = kNever;
   Instant changed_ = kLongAgo;
+  std::optional<Instant> cut_off_since_;
   Duration age_{};
   Instant owed_since_ =
       kNever;  // The birth of the oldest segment that the lane has owed since its last packet.

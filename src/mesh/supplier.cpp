@@ -7,8 +7,7 @@ namespace {
 
 // Statuses, orders and handshakes.
 constexpr Rate kControlRate = Rate::kbps(70);
-// Seats that a viewer keeps for its own needs.
-constexpr int kReservedSeats = 1;
+
 constexpr Duration kRepairWait = 250ms;
 constexpr std::size_t kMaxWaiting = 256;
 // A repair that would wait longer for its turn is refused.
@@ -48,7 +47,13 @@ void Supplier::tick(Instant now, Rate capacity) {
 }
 
 void Supplier::set_feed(wire::Lane lane, const Feed& feed) {
-  news_ = news_ || (feed.age && !feeds_[lane].age);
+  if (feed.age.has_value() != feeds_[lane].age.has_value()) {
+    news_ = news_ || feed.age;
+    for (const Auction::Place& place : auction(lane).places()) {
+      Neighbor* receiver = place.order.lane == lane ? neighbors_.find(place.neighbor) : nullptr;
+      if (receiver != nullptr) neighbors_.send_status(*receiver);
+    }
+  }
   feeds_[lane] = feed;
 }
 
@@ -63,7 +68,8 @@ void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrde
   const HeldSegment* segment = store_.find(order.segment);
   const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
   const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
-  if (hopeless || !affordable || !can_seat(now, from) || waiting_.size() == kMaxWaiting) {
+  if (hopeless || !affordable || !can_seat(now, from, tuning::kRepairSeats) ||
+      waiting_.size() == kMaxWaiting) {
     return neighbors_.post(from, wire::RepairRefusal{order.segment});
   }
 
@@ -162,13 +168,8 @@ int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
-bool Supplier::can_seat(Instant now, const Neighbor& neighbor) const {
-  return neighbor.seated(now) || neighbors_.free_seats(now) > kReservedSeats;
-}
-
-// Those who are on their way out still take their share.
-bool Supplier::overbooked() const {
-  return booked() + 1 > std::max<double>(lanes_in(tuning::kOverbookable), auctions_.size());
+bool Supplier::can_seat(Instant now, const Neighbor& neighbor, int reserved) const {
+  return neighbor.seated(now) || neighbors_.free_seats(now) > reserved;
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
@@ -184,7 +185,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   offer.packet_time = capacity_.time_for(kPacketBytes);
   const double load = std::min((booked() + 1) / std::max(lanes_in(1), 1.0), 1.0);
   const Duration forwarding = offer.packet_time + from_ms(to_ms(tuning::kLoadPenalty) * load);
-  const bool seat = can_seat(now, to) && !overbooked();
+  const bool seat = can_seat(now, to);
 
   int room = 0;
   int urgent_room = 0;
@@ -198,7 +199,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
     offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
                          seat ? auction(lane).price(to, handicap(to, lane)) : wire::Bid{UINT8_MAX}};
   }
-  if (can_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
+  if (can_seat(now, to, tuning::kRepairSeats)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   if (!seat) return offer;
   offer.room = std::min(room, wire::kLanes);
   offer.urgent_room = std::min(urgent_room, wire::kLanes);
@@ -248,8 +249,7 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (renewed) return admit(now, from, *order);
   }
   if (order == nullptr) return;
-  if (can_supply(from, lane) && can_seat(now, from) && !overbooked() &&
-      market.admits(from, *order, handicap(from, lane))) {
+  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
     return admit(now, from, *order);
   }
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
@@ -260,6 +260,8 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   auction(order.lane).add({from.id, order, handicap(from, order.lane), wire::Standing::kGranted, now});
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
+  // Those who are on their way out get their grace only while the uplink has room for it.
+  if (booked() > lanes_in(tuning::kOverbookable)) auction(order.lane).end_grace(now, neighbors_);
   neighbors_.send_status(from);
   refer_displaced(from, order);
 

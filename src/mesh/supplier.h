@@ -57,9 +57,9 @@ class Supplier {
   [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] double lanes_in(double share) const;
   [[nodiscard]] int booked() const;
-  [[nodiscard]] bool overbooked() const;
+
   [[nodiscard]] int handicap(const Neighbor& neighbor, wire::Lane lane) const;
-  [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor) const;
+  [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, int reserved = 1) const;
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 

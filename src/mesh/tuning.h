@@ -41,6 +41,9 @@ inline constexpr Duration kSwitchMargin = 16ms;
 inline constexpr Duration kSwitchRest = 700ms;  // A lane that has a supplier moves no more often.
 inline constexpr Duration kCrowdedPenalty = 100ms;
 inline constexpr Duration kSharingPenalty = 12ms;
+inline constexpr Duration kStrandedWait = 600ms;  // For a break further up the lane to be mended.
+inline constexpr int kRepairSeats = 3;
+inline constexpr Duration kSpeculation = 350ms;
 inline constexpr Duration kSearchPeriod = 1000ms;
 inline constexpr int kFewestNeighbors = 12;
 inline constexpr int kEnoughNeighbors = 16;
@@ -57,6 +60,7 @@ inline constexpr int kBlocksPerSpare = 20;
 
 inline constexpr int kPatientLanes = 0;
 inline constexpr Duration kPatience = 3000ms;
+inline constexpr Duration kLongWait = 6000ms;
 // A joiner fetches the last keyframe if it is younger than this. Otherwise it waits for the next.
 inline constexpr Duration kJoinLookback = 600ms;
 

@@ -9,6 +9,8 @@ namespace {
 constexpr int kMaxLinks = kViewerSeats + 12;
 constexpr std::size_t kMaxScheduleTimes = 256;
 constexpr Duration kClockSlack = 500ms;
+// A fault may have been over for this long when the first answer comes.
+constexpr Duration kUnnoticed = 400ms;
 constexpr Duration kBan = 24h;
 
 }  // namespace
@@ -37,6 +39,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
+  if (now - std::exchange(heard_, now) > kUnnoticed) back_since_ = now;
   if (is_tracker_datagram(datagram.bytes)) {
     trackers_.handle_datagram(now, datagram);
     return handle_tracker_news(now);
@@ -180,7 +183,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
   const auto held = exchange_.store.from(0);
   const SegmentId first = playback_.playing() ? playback_.cursor()
-                          : held.empty()      ? join_point(from, exchange_.store, delay(), false)
+                          : held.empty()      ? join_point(from, exchange_.store, context(now))
                                               : std::max(held.front().id, playback_.cursor());
   repairs_.note_holdings(now, from, first, delay());
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
@@ -239,7 +242,12 @@ void Viewer::report_presence(Instant now) {
 Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
 
 Lanes::Context Viewer::context(Instant now) const {
-  return {delay(), playback_.playing(), assembler_.wary(now), repairs_.repaired_through()};
+  return {delay(),
+          playback_.playing(),
+          playback_.playing() ? 0ms : now - started_,
+          assembler_.wary(now),
+          now - back_since_ + kUnnoticed,
+          repairs_.repaired_through()};
 }
 
 // None if no segment that is still of use can have such a header.

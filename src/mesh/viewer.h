@@ -50,6 +50,8 @@ class Viewer final : public Node {
 
   ViewerStats stats_;
   Instant started_;
+  Instant heard_ = kLongAgo;
+  Instant back_since_ = kLongAgo;
   Instant next_tick_;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
