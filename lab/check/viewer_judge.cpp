@@ -19,6 +19,10 @@ void ViewerJudge::observe(Tally& tally, Duration at, const ViewerStats& stats) {
   figures_.sampled({*record_, viewer_, tally, at}, stats);
 }
 
+void ViewerJudge::observe_ban(Tally& tally, Duration at, int host) {
+  if (!record_->facts.hostile.at(host)) ++tally.second(at)[Count::kHonestBanned];
+}
+
 void ViewerJudge::finish(Tally& tally, Duration at) {
   observe(tally, std::min(at, record_->facts.duration), Change::kStopped);
 }

@@ -17,6 +17,7 @@ class ViewerJudge {
   void observe(Tally& tally, Duration at, const Observation& observation);
   // Every second or so, and just before the viewer goes.
   void observe(Tally& tally, Duration at, const ViewerStats& stats);
+  void observe_ban(Tally& tally, Duration at, int host);
   // Once, last: when the viewer has gone, or at the run's end.
   void finish(Tally& tally, Duration at);
 

@@ -40,6 +40,7 @@ struct RunFacts {
   std::vector<Span> origin_outages;                    // From its kill to its next start, in order.
   std::vector<std::vector<Span>> tracker_outages{{}};  // One list for each tracker.
   std::vector<Mark> marks;
+  std::vector<bool> hostile;  // By host.
 };
 
 struct ViewerFacts {

@@ -28,6 +28,7 @@ enum class Count {
   kDropped,
   kPoisoned,
   kBanned,
+  kHonestBanned,
   kEnd,
 };
 

@@ -66,7 +66,8 @@ Json costs(const Tally& tally, const Counts& total) {
           {"schedule_p99_us", tally.schedule.percentile(0.99).count()},
           {"dropped", total[Count::kDropped]},
           {"poisoned", total[Count::kPoisoned]},
-          {"banned", total[Count::kBanned]}};
+          {"banned", total[Count::kBanned]},
+          {"honest_banned", total[Count::kHonestBanned]}};
 }
 
 Json from_driver(const Record& record) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/check/viewer_judge.h"
+#include "lab/run/addresses.h"
 #include "lab/run/fingerprint.h"
 
 namespace mixcast::lab {
@@ -20,6 +21,8 @@ ViewerStats stats_in(const nlohmann::json& event) {
                     .banned = count("banned")};
   for (const auto us : event.value("schedule_us", std::vector<std::int64_t>{}))
     stats.schedule_times.emplace_back(us);
+  for (const auto& text : event.value("convicts", std::vector<std::string>{}))
+    stats.convicts.push_back(Address::parse(text).value());
   return stats;
 }
 
@@ -69,7 +72,11 @@ void ViewerLog::judge(Record& record, const ViewerFacts& viewer) {
   Duration now = started_;  // Threads read the clock a moment before they get the lock.
   for (const auto& [at, observation] : observations_)
     judge.observe(tally, now = std::max(now, at), observation);
-  for (const auto& [at, stats] : samples_) judge.observe(tally, at, stats);
+  for (const auto& [at, stats] : samples_) {
+    judge.observe(tally, at, stats);
+    for (const Address& convict : stats.convicts)
+      judge.observe_ban(tally, at, static_cast<int>(host_of_public(convict.v4_ip())));
+  }
   judge.finish(tally, record.facts.duration);
 }
 

@@ -48,6 +48,8 @@ RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode) {
   if (scenario.overload) facts.overload = Span{scenario.overload->low, scenario.overload->high};
   for (const ViewerClass& kind : scenario.audience.classes) facts.classes.push_back(kind.name);
   for (const EventSpec& event : scenario.events) facts.marks.push_back(mark_of(event));
+  for (const Host& host : draw_hosts(scenario))
+    facts.hostile.push_back(host.behavior >= Behavior::kFreeRider);
   return facts;
 }
 

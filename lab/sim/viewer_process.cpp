@@ -45,7 +45,10 @@ class ViewerProcess final : public Process {
 
   [[nodiscard]] Duration next_chore() const override { return next_stats_; }
   void do_chore(const Tick& now) override {
-    judge_.observe(now.tally, now.at, viewer_->take_stats());
+    const ViewerStats stats = viewer_->take_stats();
+    judge_.observe(now.tally, now.at, stats);
+    for (const Address& convict : stats.convicts)
+      judge_.observe_ban(now.tally, now.at, endpoint_of(convict).host);
     next_stats_ = now.at + kStatsInterval;
     if (now.at >= restart_at_) start(now);
   }

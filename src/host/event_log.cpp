@@ -44,6 +44,8 @@ void EventLog::add(const RetryLater& event) {
 }
 
 void EventLog::add(const ViewerStats& stats) {
+  std::vector<std::string> convicts;
+  for (const Address& convict : stats.convicts) convicts.push_back(convict.to_string());
   Json schedule_us = Json::array();
   for (const Duration time : stats.schedule_times) schedule_us.push_back(time / 1us);
   add_line(Json{{"event", "stats"},
@@ -56,6 +58,7 @@ void EventLog::add(const ViewerStats& stats) {
                 {"dropped", stats.dropped},
                 {"poisoned", stats.poisoned},
                 {"banned", stats.banned},
+                {"convicts", std::move(convicts)},
                 {"played", stats.played},
                 {"skipped", stats.skipped},
                 {"neighbors", stats.neighbors},

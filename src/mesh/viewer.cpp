@@ -7,7 +7,7 @@ namespace {
 
 // Room beside the neighbors for handshakes, and for hosts that are being tried out.
 constexpr int kMaxLinks = kViewerSeats + 12;
-constexpr std::size_t kMaxScheduleTimes = 256;
+constexpr std::size_t kMaxSamples = 256;
 constexpr Duration kClockSlack = 500ms;
 // A fault may have been over for this long when the first answer comes.
 constexpr Duration kUnnoticed = 400ms;
@@ -48,10 +48,7 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (Neighbor* from = exchange_.receive(now, datagram, packet)) {
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
-  for (const PeerId culprit : assembler_.take_convicted()) {
-    ++stats_.banned;
-    exchange_.neighbors.avoid(culprit, now + kBan);
-  }
+  for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
   // A tick that is nearly due runs now, which saves the host a wakeup.
   if (now + tuning::kTick / 4 >= next_tick_ && now - datagram.arrived < tuning::kTick) {
     tick(now);
@@ -94,6 +91,7 @@ std::optional<ViewerEvent> Viewer::poll_event() {
 ViewerStats Viewer::take_stats() {
   ViewerStats stats = stats_;
   stats_.schedule_times.clear();
+  stats_.convicts.clear();
   stats.coded_sent = exchange_.counters.coded_sent;
   stats.bytes_sent = exchange_.counters.bytes_sent;
   stats.control_bytes = exchange_.counters.control_bytes;
@@ -195,6 +193,14 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment) {
   if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id});
 }
 
+void Viewer::ban(Instant now, PeerId culprit) {
+  ++stats_.banned;
+  const Neighbor* neighbor = exchange_.neighbors.find(culprit);
+  if (neighbor != nullptr && stats_.convicts.size() < kMaxSamples)
+    stats_.convicts.push_back(exchange_.neighbors.contact(*neighbor).address);
+  exchange_.neighbors.avoid(culprit, now + kBan);
+}
+
 void Viewer::tick(Instant now) {
   next_tick_ = now + tuning::kTick;
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
@@ -219,8 +225,7 @@ void Viewer::schedule(Instant now) {
   const bool moved_lanes = lanes_.plan(now, context(now));
   const bool repaired =
       repairs_.plan(now, delay(), !playback_.playing() && now - started_ < tuning::kPatience);
-  if ((moved_lanes || repaired) && stopwatch_ != nullptr &&
-      stats_.schedule_times.size() < kMaxScheduleTimes) {
+  if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
 }

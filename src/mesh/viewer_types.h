@@ -69,6 +69,7 @@ struct ViewerStats {
   std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.
   std::vector<Duration> schedule_times;
+  std::vector<Address> convicts;
 };
 
 }  // namespace mixcast
