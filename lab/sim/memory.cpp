@@ -7,7 +7,7 @@
 namespace mixcast::lab {
 namespace {
 
-// Measured: see journal/simulator.md.
+// Measured with the default stream and delay: see journal/simulator.md.
 constexpr double kBytesForHost = 1'000;
 constexpr double kBytesForRunningViewer = 100'000;
 constexpr double kBytesForNothing = 64e6;

@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "lab/sim/sim.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -162,6 +164,11 @@ TEST(Simulation, ANodeThatNeverSleepsIsAFailureNotAHang) {
     void handle_wakeup(Instant) override {}
   };
   EXPECT_THAT(chat<Restless>(kStormy).error(), HasSubstr("next_wakeup() does not advance"));
+}
+
+TEST(Simulation, RefusesWhatWouldNotFitInMemory) {
+  const Scenario huge{.duration = 10s, .audience{.viewers = kMaxViewers, .initial_share = 10, .ramp = 1s}};
+  EXPECT_THAT(run_simulation(huge, {}, {}).error(), HasSubstr("GiB of memory"));
 }
 
 }  // namespace
