@@ -30,7 +30,8 @@ class Crypto {
 
   [[nodiscard]] virtual EventKey event_key(const Seed& seed) const = 0;
   // `context` names what is signed, so that one kind of message cannot pass for another.
-  [[nodiscard]] virtual Signature sign(const EventKey& key, std::string_view context, ByteView message) const = 0;
+  [[nodiscard]] virtual Signature sign(const EventKey& key, std::string_view context,
+                                       ByteView message) const = 0;
   [[nodiscard]] virtual bool verify(const ChannelId& channel, std::string_view context, ByteView message,
                                     const Signature& signature) const = 0;
   // A keyed hash, for cookies.
@@ -45,11 +46,13 @@ class Crypto {
 
   // X25519. There is no shared secret with a point of low order.
   [[nodiscard]] virtual Key public_key(const Key& secret) const = 0;
-  [[nodiscard]] virtual std::optional<Key> shared_secret(const Key& secret, const Key& their_public) const = 0;
+  [[nodiscard]] virtual std::optional<Key> shared_secret(const Key& secret,
+                                                         const Key& their_public) const = 0;
 
   // ChaCha20-Poly1305, in place. The last 16 bytes of `box` are the tag. A failed open() may spoil the box.
   virtual void seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const = 0;
-  [[nodiscard]] virtual bool open(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const = 0;
+  [[nodiscard]] virtual bool open(const Key& key, std::uint64_t nonce, ByteView associated,
+                                  ByteSpan box) const = 0;
 };
 
 const Crypto& real_crypto();
