@@ -23,11 +23,14 @@ void SmoothChecker::advance(const Moment& now) {
   }
 }
 
-void SmoothChecker::decoded(const Moment& now, std::size_t index) {
+void SmoothChecker::decoded(const Moment& now, std::size_t index, const Decoded& event) {
   Fate* fate = fate_of(index);
   if (!fate) return;
   const auto age = std::chrono::ceil<std::chrono::milliseconds>(age_of(now, index));
   fate->decode_ms = std::clamp<std::int64_t>(age.count(), 0, fate->decode_ms);
+  fate->flight_ms =
+      static_cast<std::int16_t>(std::clamp<std::int64_t>(event.flight / 1ms, 0, fate->decode_ms));
+  fate->holdup = event.holdup;
 }
 
 void SmoothChecker::played(const Moment& now, std::size_t index) {

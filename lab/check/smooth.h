@@ -15,7 +15,7 @@ class SmoothChecker {
   // Before anything else at this moment.
   void advance(const Moment& now);
   // `index` is the segment's place among the publications.
-  void decoded(const Moment& now, std::size_t index);
+  void decoded(const Moment& now, std::size_t index, const Decoded& event);
   void played(const Moment& now, std::size_t index);
   void changed(const Moment& now, Change change);
 

@@ -14,7 +14,8 @@ void Stretch::settle(const Moment& now, std::size_t index, const Fate& fate) {
 
   ++due_;
   ++now.tally.second(segment.born)[Count::kDue];
-  now.tally.decode.add(1ms * fate.decode_ms, segment, now.viewer, phase_of(segment));
+  now.tally.decode.add({1ms * fate.decode_ms, 1ms * fate.flight_ms, fate.holdup}, segment, now.viewer,
+                       phase_of(segment));
   keep_if_slow(now, fate.decode_ms);
   if (fate.on_time) {
     ++now.tally.second(segment.born)[Count::kOnTime];

@@ -7,6 +7,8 @@ namespace mixcast::lab {
 // What became of one published segment at one viewer.
 struct Fate {
   std::uint16_t decode_ms = kMaxAge / 1ms;
+  std::int16_t flight_ms = 0;
+  wire::Holdup holdup = wire::Holdup::kRepair;  // If it is never decoded, repair has failed.
   bool played = false;
   bool on_time = false;
 };

@@ -29,7 +29,7 @@ void ViewerJudge::finish(Tally& tally, Duration at) {
 
 void ViewerJudge::see(const Moment& now, const Decoded& decoded) {
   if (!is_owed_service()) return;
-  if (const auto index = record_->publications.find(decoded.segment)) smooth_.decoded(now, *index);
+  if (const auto index = record_->publications.find(decoded.segment)) smooth_.decoded(now, *index, decoded);
 }
 
 void ViewerJudge::see(const Moment& now, const Output& output) {

@@ -18,7 +18,8 @@ void DecodeAges::Parts::merge(const Parts& other) {
   count += other.count;
   filling += other.filling;
   disk += other.disk;
-  mesh += other.mesh;
+  flight += other.flight;
+  for (std::size_t i = 0; i < held_up.size(); ++i) held_up[i] += other.held_up[i];
 }
 
 DecodeAges::DecodeAges(const RunFacts& facts)
@@ -29,16 +30,20 @@ DecodeAges::DecodeAges(const RunFacts& facts)
       by_second(histograms(facts.duration / 1s + 1, 10ms)),
       parts_by_ms(kMaxAge / 1ms + 1) {}
 
-void DecodeAges::add(Duration age, const Publication& segment, const ViewerFacts& viewer, Phase phase) {
+void DecodeAges::add(const Sample& sample, const Publication& segment, const ViewerFacts& viewer,
+                     Phase phase) {
+  const Duration age = sample.age;
   by_keyframe[segment.keyframe ? 1 : 0].add(age);
   by_phase[static_cast<std::size_t>(phase)].add(age);
   by_region.at(viewer.region).add(age);
   by_class.at(viewer.audience_class).add(age);
   by_second.at(segment.born / 1s).add(age);
-  parts_by_ms.at(age / 1ms).merge({.count = 1,
-                                   .filling = segment.filled - segment.born,
-                                   .disk = segment.published - segment.filled,
-                                   .mesh = segment.born + age - segment.published});
+
+  Parts parts{
+      .count = 1, .filling = segment.filled - segment.born, .disk = segment.published - segment.filled};
+  parts.flight = std::max<Duration>(sample.flight - parts.filling - parts.disk, 0ms);
+  parts.held_up.at(static_cast<std::size_t>(sample.holdup)) = age - parts.filling - parts.disk - parts.flight;
+  parts_by_ms.at(age / 1ms).merge(parts);
 }
 
 void DecodeAges::merge(const DecodeAges& other) {

@@ -45,7 +45,11 @@ Json decode_groups(const RunFacts& facts, const DecodeAges& ages, const Histogra
 
 Json slowest_parts(const DecodeAges::Parts& parts) {
   const auto mean_ms = [&](Duration sum) { return ratio(sum.count(), parts.count * 1000); };
-  return {{"filling", mean_ms(parts.filling)}, {"disk", mean_ms(parts.disk)}, {"mesh", mean_ms(parts.mesh)}};
+  Json json{
+      {"filling", mean_ms(parts.filling)}, {"disk", mean_ms(parts.disk)}, {"flight", mean_ms(parts.flight)}};
+  for (std::size_t i = 0; i < kHoldupNames.size(); ++i)
+    json[std::string{kHoldupNames[i]}] = mean_ms(parts.held_up[i]);
+  return json;
 }
 
 Json decode_cdf(const Histogram& all) {

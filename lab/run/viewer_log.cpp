@@ -35,7 +35,10 @@ void ViewerLog::add_event(Duration at, std::string_view line) {
   const auto number = [&](const char* key) { return event.value(key, std::int64_t{-1}); };
 
   const std::lock_guard lock(mutex_);
-  if (name == "decoded") observations_.emplace_back(at, Decoded{number("segment")});
+  if (name == "decoded") {
+    const auto holdup = static_cast<wire::Holdup>(event.value("holdup", 0));
+    observations_.emplace_back(at, Decoded{number("segment"), 1ms * event.value("flight_ms", 0), holdup});
+  }
   if (name == "retry_later") observations_.emplace_back(at, Retry{1ms * number("after_ms")});
   if (name == "played")
     announced_.emplace_back(Output{number("segment"), static_cast<std::size_t>(number("bytes"))});

@@ -26,7 +26,8 @@ void EventLog::published(const Segment& segment, std::string_view sha256) {
 }
 
 void EventLog::add(const Decoded& event) {
-  add_line(fmt::format(R"({{"event":"decoded","segment":{}}})", event.segment));
+  add_line(fmt::format(R"({{"event":"decoded","segment":{},"flight_ms":{},"holdup":{}}})", event.segment,
+                       event.flight / 1ms, static_cast<int>(event.holdup)));
 }
 
 void EventLog::add(const Played& event) {

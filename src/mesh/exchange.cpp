@@ -169,7 +169,7 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) || !to->seated(now))
     return std::nullopt;
 
-  wire::Coded packet{.header = segment->header(), .lane = push.lane};
+  wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;
   const bool as_it_came = push.sealed && segment->sealed(*push.lane, push.index, packet);
   if (!as_it_came && !segment->mix(random_, row, packet)) return std::nullopt;

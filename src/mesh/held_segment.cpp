@@ -15,6 +15,7 @@ HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& head
 
 bool HeldSegment::add(const wire::Coded& packet, PeerId sender) {
   if (packet.lane && owed(*packet.lane) > 0) ++arrived_[*packet.lane];
+  if (packet.lane) holdups_[*packet.lane] = packet.holdup;
   if (!packet.seal.empty()) keep_sealed(packet);
   if (body_ || !partial().rows.add(packet.row)) return false;
   if (packet.verified && packet.seal.empty())

@@ -47,6 +47,10 @@ class HeldSegment {
   [[nodiscard]] std::uint8_t& released(wire::Lane lane, bool sealed) {
     return released_[sealed ? 1 : 0][lane];
   }
+  // What held up the lane's `index`th packet.
+  [[nodiscard]] wire::Holdup holdup(wire::Lane lane, int index) const {
+    return index < arrived_[lane] ? holdups_[lane] : wire::Holdup::kRank;
+  }
   // The lane's packets that have not come.
   [[nodiscard]] int owed(wire::Lane lane) const { return quota_[lane] - arrived_[lane]; }
   [[nodiscard]] int quota(wire::Lane lane) const { return quota_[lane]; }
@@ -76,6 +80,7 @@ class HeldSegment {
   LaneCounts quota_{};
   LaneCounts arrived_{};
   LaneCounts sealed_count_{};
+  std::array<wire::Holdup, wire::kLanes> holdups_{};
   std::array<LaneCounts, 2> released_{};
   std::unique_ptr<Partial> partial_;
   std::optional<Body> body_;

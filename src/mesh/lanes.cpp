@@ -16,6 +16,13 @@ bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
   return bid >= offer.price && offer.price < UINT8_MAX;
 }
 
+// How old a keyframe a joiner takes. An older one starts the picture sooner, but is fetched as a backlog.
+Duration keyframe_lookback(const Lanes::Context& context) {
+  // With a long delay, starting at the newest keyframe would mean a long wait for it to play.
+  return std::max(std::min(context.waited + tuning::kJoinHeadStart, tuning::kJoinLookback),
+                  context.delay - 2s);
+}
+
 }  // namespace
 
 SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::Context& context) {
@@ -24,8 +31,7 @@ SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::
   if (context.playing)
     return held.newest -
            store.segments_in(std::min(context.missed, delay - 400ms) - neighbor.offer.decode_age);
-  // With a long delay, starting at the newest keyframe would mean a long wait for it to play.
-  const Duration lookback = std::max<Duration>(tuning::kJoinLookback, delay - 2s) - neighbor.offer.decode_age;
+  const Duration lookback = keyframe_lookback(context) - neighbor.offer.decode_age;
   if (lookback > 1s) return held.newest - store.segments_in(lookback);
   return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
                                                             : held.newest + 1;
@@ -186,7 +192,7 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSna
 }
 
 SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
-                               const Context& context) const {
+                               const Context& context) {
   const Store& store = exchange_.store;
   const auto held = store.from(0);
   const auto& current = lanes_[lane].current();
@@ -196,18 +202,21 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
     // Far enough ahead for the grant to come back, and for the old supplier to hear of it.
     return lanes_[lane].last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
   }
+  if (now < start_until_ && lanes_[lane].last_segment() < start_) return start_;
   bool begun = store.last_verified() != kLongAgo;
   for (const auto& [id, segment] : store.from(context.repaired_through + 1)) {
     // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
     const Duration age = now - segment->born();
     const bool recent = context.playing || begun
                             ? age < context.delay - 500ms
-                            : segment->header().keyframe && age < tuning::kJoinLookback + 200ms;
+                            : segment->header().keyframe && age < keyframe_lookback(context);
     begun = begun || recent;
     if (recent && !segment->body() && segment->owed(lane) > 0) return id;
   }
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
-  return std::max<SegmentId>(join_point(supplier, store, context), 0);
+  start_ = std::max<SegmentId>(join_point(supplier, store, context), 0);
+  start_until_ = now + tuning::kStartHold;
+  return start_;
 }
 
 Feed Lanes::feed(Instant now, wire::Lane lane) const {

@@ -50,7 +50,7 @@ class Lanes {
                                                     wire::Lane lane) const;
   bool add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const;
   [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
-                                        const Context& context) const;
+                                        const Context& context);
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane) const;
   void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
   void choose_home(Instant now, const std::array<int, wire::kLanes>& receivers);
@@ -62,6 +62,9 @@ class Lanes {
   std::array<Instant, wire::kLanes> sealed_until_{};
   wire::Lane home_;
   Instant home_served_ = kNever;  // When anyone last took our home lane.
+  // Where the first lane began after a join or a fault, so that the others can begin there too.
+  SegmentId start_ = 0;
+  Instant start_until_ = kLongAgo;
   Instant next_plan_ = kLongAgo;
 };
 

@@ -105,6 +105,7 @@ wire::SegmentHeader Origin::deal(const Segment& segment) {
                              .first_lane = static_cast<std::uint8_t>(next_lane_),
                              .keyframe = segment.keyframe};
   header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
+
   next_lane_ = (next_lane_ + packets_dealt(header)) % wire::kLanes;
   return header;
 }

@@ -66,6 +66,7 @@ class Origin final : public Node {
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
   Rate stream_rate_;
+
   Instant next_tick_;
   Instant stop_at_ = kNever;
   bool stopping_ = false;

@@ -12,6 +12,7 @@ struct Push {
   std::optional<std::uint8_t> lane;  // None for a repair.
   std::uint8_t index = 0;            // Among the lane's packets of that segment.
   bool sealed = false;
+  wire::Holdup holdup = wire::Holdup::kNone;
   bool backlog = false;  // It leaves only when nothing else waits.
 };
 

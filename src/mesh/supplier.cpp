@@ -87,6 +87,7 @@ void Supplier::handle_missing(Instant now, Neighbor& from, const wire::Missing& 
     if (spare_until_ > now + 2 * kRepairHorizon) return;
     spare_until_ = std::max(spare_until_, now) + spare_spacing();
     push.turn = now - tuning::kHeadStart;
+    push.holdup = wire::Holdup::kLoss;
     queue_.add(push);
   }
 }
@@ -99,9 +100,11 @@ void Supplier::release(Instant now, HeldSegment& segment) {
       for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
         for (const Auction::Place& place : auction(lane).places()) {
           if (place.order.lane != lane || place.order.sealed != sealed || !covers(place.order, id)) continue;
-          const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
-                                  (place.standing == wire::Standing::kEvicted ? tuning::kEvictedLag : 0ms);
-          queue_.add({now + behind, id, place.neighbor, lane, released, sealed});
+          const Duration behind =
+              from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
+              (place.standing == wire::Standing::kEvicted && !retired_ ? tuning::kEvictedLag : 0ms);
+          queue_.add(
+              {now + behind, id, place.neighbor, lane, released, sealed, segment.holdup(lane, released)});
         }
       }
     }
@@ -169,7 +172,7 @@ int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
 }
 
 bool Supplier::can_seat(Instant now, const Neighbor& neighbor, int reserved) const {
-  return neighbor.seated(now) || neighbors_.free_seats(now) > reserved;
+  return !retired_ && (neighbor.seated(now) || neighbors_.free_seats(now) > reserved);
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
@@ -207,6 +210,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
 }
 
 void Supplier::set_room() {
+  if (retired_) return auctions_[0].set_room({}, {});
   const auto normal = static_cast<int>(bookable_lanes());
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
@@ -270,7 +274,8 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      queue_.add({turn += kRoundSpacing, id, from.id, order.lane, index, order.sealed, true});
+      queue_.add({turn += kRoundSpacing, id, from.id, order.lane, index, order.sealed, wire::Holdup::kBacklog,
+                  true});
     }
   }
 }
@@ -292,7 +297,10 @@ void Supplier::refer_displaced(const Neighbor& winner, const wire::StandingOrder
 // packets. An idle uplink sends them sooner.
 void Supplier::push_repair(Instant now, NeighborId to, const wire::RepairOrder& order) {
   for (int i = 0; i < order.count; ++i) {
-    queue_.add({std::max(now, spare_until_), order.segment, to});
+    queue_.add({.turn = std::max(now, spare_until_),
+                .segment = order.segment,
+                .neighbor = to,
+                .holdup = wire::Holdup::kRepair});
     spare_until_ = std::max(now, spare_until_) + spare_spacing();
   }
 }

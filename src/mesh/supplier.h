@@ -24,6 +24,8 @@ class Supplier {
   // A relay has upload enough to be at home in every lane.
   [[nodiscard]] bool at_home_in(wire::Lane lane) const { return is_origin_ || is_relay_ || lane == home_; }
   void set_home(wire::Lane lane) { home_ = lane; }
+  // Evicts all receivers, and takes no new ones.
+  void retire() { retired_ = true; }
   void tick(Instant now, Rate capacity);
 
   void handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders);
@@ -45,6 +47,7 @@ class Supplier {
   // How many lanes the uplink could carry, with the fraction.
   [[nodiscard]] double bookable_lanes() const;
   [[nodiscard]] int free_places() const;
+  [[nodiscard]] int booked() const;
 
  private:
   struct Waiting {
@@ -56,7 +59,6 @@ class Supplier {
   [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] double lanes_in(double share) const;
-  [[nodiscard]] int booked() const;
 
   [[nodiscard]] int handicap(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, int reserved = 1) const;
@@ -77,6 +79,7 @@ class Supplier {
   bool is_relay_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
+  bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;
   Rate capacity_;

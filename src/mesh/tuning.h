@@ -37,7 +37,7 @@ inline constexpr Duration kLoadPenalty = 24ms;     // Added at full load: a keyf
 inline constexpr Duration kHeadStart = 30ms;  // Of the highest bidder over the lowest, in the send queue.
 
 // Choosing suppliers.
-inline constexpr Duration kSwitchMargin = 16ms;
+inline constexpr Duration kSwitchMargin = 28ms;
 inline constexpr Duration kSwitchRest = 700ms;  // A lane that has a supplier moves no more often.
 inline constexpr Duration kCrowdedPenalty = 100ms;
 inline constexpr Duration kSharingPenalty = 12ms;
@@ -61,7 +61,9 @@ inline constexpr int kBlocksPerSpare = 20;
 inline constexpr int kPatientLanes = 0;
 inline constexpr Duration kPatience = 3000ms;
 inline constexpr Duration kLongWait = 6000ms;
+inline constexpr Duration kStartHold = 500ms;
+inline constexpr Duration kJoinHeadStart = 100ms;
 // A joiner fetches the last keyframe if it is younger than this. Otherwise it waits for the next.
-inline constexpr Duration kJoinLookback = 600ms;
+inline constexpr Duration kJoinLookback = 700ms;
 
 }  // namespace mixcast::tuning

@@ -62,9 +62,10 @@ void Viewer::handle_wakeup(Instant now) {
 }
 
 void Viewer::handle_stop(Instant now) {
-  stopping_ = true;
-  exchange_.leave();
+  leave_at_ = std::min(leave_at_, now + tuning::kEvictionGrace);
+  exchange_.supplier.retire();
   trackers_.leave(now);
+  tick(now);
 }
 
 std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
@@ -171,7 +172,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
   repairs_.note_packet(now, from.id, packet);
   exchange_.supplier.release(now, segment);
-  if (outcome.verified) handle_verified(now, segment);
+  if (outcome.verified) handle_verified(now, segment, packet);
   schedule_due_ = schedule_due_ || outcome.purged || (!segment.body() && (!outcome.useful || !packet.lane));
 }
 
@@ -187,10 +188,11 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
 }
 
-void Viewer::handle_verified(Instant now, const HeldSegment& segment) {
+void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last) {
   trackers_.note_birth(now, segment.body()->born());
   repairs_.note_verified(segment);
-  if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id});
+  const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : exchange_.store.decode_age();
+  if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id, flight, last.holdup});
 }
 
 void Viewer::ban(Instant now, PeerId culprit) {
@@ -203,6 +205,7 @@ void Viewer::ban(Instant now, PeerId culprit) {
 
 void Viewer::tick(Instant now) {
   next_tick_ = now + tuning::kTick;
+  if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
   if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
@@ -218,9 +221,18 @@ void Viewer::tick(Instant now) {
   report_presence(now);
 }
 
+// A viewer that is told to stop relays on for a moment, until its receivers have moved without a gap.
+void Viewer::hand_over(Instant now) {
+  exchange_.tick(now, delay());
+  lanes_.tick(now, context(now));
+  if (now < leave_at_ && exchange_.supplier.booked() > 0 && !playback_.ended()) return;
+  stopping_ = true;
+  exchange_.leave();
+}
+
 void Viewer::schedule(Instant now) {
   schedule_due_ = false;
-  if (!trackers_.beacon()) return;
+  if (!trackers_.beacon() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, context(now));
   const bool repaired =

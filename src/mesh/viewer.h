@@ -28,9 +28,10 @@ class Viewer final : public Node {
   void handle_message(Instant now, Neighbor& from, const wire::Message& message);
   void handle_coded(Instant now, Neighbor& from, const wire::Coded& packet);
   void handle_status(Instant now, Neighbor& from, const wire::Status& status);
-  void handle_verified(Instant now, const HeldSegment& segment);
+  void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
   void ban(Instant now, PeerId culprit);
   void tick(Instant now);
+  void hand_over(Instant now);
   void schedule(Instant now);
   void report_presence(Instant now);
 
@@ -54,6 +55,7 @@ class Viewer final : public Node {
   Instant heard_ = kLongAgo;
   Instant back_since_ = kLongAgo;
   Instant next_tick_;
+  Instant leave_at_ = kNever;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
   bool schedule_due_ = false;

@@ -25,6 +25,9 @@ struct ViewerConfig {
 
 struct Decoded {
   SegmentId segment = 0;
+  // Of the packet that completed it: its age when all is well, and what it owes the rest of its age to.
+  Duration flight{};
+  wire::Holdup holdup = wire::Holdup::kNone;
 };
 // To be written out now. A driver that cannot do so by `latest` reports it as skipped instead.
 struct Played {

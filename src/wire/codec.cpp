@@ -22,7 +22,7 @@ Lane checked_lane(Reader& in, int bits) {
 }
 
 void put(Writer& out, const Coded& m) {
-  out.u8(m.lane.value_or(kNoLane) | m.verified << 3 | !m.seal.empty() << 4);
+  out.u8(m.lane.value_or(kNoLane) | m.verified << 3 | !m.seal.empty() << 4 | static_cast<int>(m.holdup) << 5);
   write_header(out, m.header);
   out.bytes(m.seal);
   out.bytes(m.row);
@@ -31,6 +31,8 @@ void get(Reader& in, Coded& m) {
   const int flags = in.u8();
   if ((flags & 7) != kNoLane) m.lane = checked_lane(in, flags);
   m.verified = flags >> 3 & 1;
+  if (flags >> 5 > static_cast<int>(Holdup::kBacklog)) in.reject();
+  m.holdup = static_cast<Holdup>(flags >> 5);
   m.header = {.id = in.u48(), .size = in.u16(), .born_ms = in.u16()};
   const int deal = in.u8();
   m.header.first_lane = checked_lane(in, deal);

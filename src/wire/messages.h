@@ -43,11 +43,21 @@ inline constexpr std::size_t kSegmentHeaderBytes = 11;
 inline constexpr int kMaxSpares = 15;
 inline constexpr std::size_t kSealBytes = 64;
 
+// What has held a packet up on its way, beside queues. Only for reports: nothing depends on it.
+enum class Holdup : std::uint8_t {
+  kNone,
+  kLoss,     // It replaces a lost packet.
+  kRank,     // A sender lacked the lane's packet, and had to decode first.
+  kRepair,   // It was ordered as a repair.
+  kBacklog,  // The standing order came later than the segment.
+};
+
 struct Coded {
   SegmentHeader header;
   std::optional<Lane> lane;  // None if it answers a repair order.
   bool verified = false;     // Its sender had verified the segment, and so answers for this packet.
-  ByteView seal;             // If not empty: the origin's signature of this very row.
+  Holdup holdup = Holdup::kNone;
+  ByteView seal;  // If not empty: the origin's signature of this very row.
   ByteView row;
 };
 
