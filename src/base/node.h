@@ -8,8 +8,9 @@
 
 namespace mixcast {
 
-// The largest UDP payload: what IPv6 carries over a path MTU of 1,280.
-inline constexpr std::size_t kMaxDatagram = 1232;
+// The largest UDP payload: what IPv6 carries in 1,500 bytes. A datagram costs a host the same whatever its
+// size, so they are full. On a smaller path the kernel fragments them.
+inline constexpr std::size_t kMaxDatagram = 1452;
 
 inline constexpr std::uint8_t kProtocolVersion = 1;
 

@@ -59,9 +59,9 @@ Remark why_no_video(const Trial& trial) {
             "A firewall or NAT may block UDP between viewers, or the organizer's --public address is wrong."};
   }
   if (trial.stats.coded_received == 0) {
-    return {
-        Remark::kProblem, "Neighbors answer, but no video comes.",
-        "Most likely the organizer's encoder is not sending. Or your network drops packets of 1,280 bytes."};
+    return {Remark::kProblem, "Neighbors answer, but no video comes.",
+            "Most likely the organizer's encoder is not sending. Or your network drops large or fragmented "
+            "packets."};
   }
   return {Remark::kProblem, "Video comes, but none could be played.",
           "Your line may be slower than the stream, the audience short of upload, or keyframes far apart."};

@@ -22,10 +22,10 @@ static_assert(coding::kMaxBlocks * (kMaxRowBytes - coding::kMaxBlocks) >= UINT16
 static_assert(kMaxSegmentBytes <= UINT16_MAX);
 
 // A typical coded packet as the uplink sees it.
-inline constexpr int kPacketBytes = 1130;
+inline constexpr int kPacketBytes = 1400;
 
 // What one lane takes of an uplink: its share of the stream, with headers, coefficients and spares.
-constexpr Rate lane_rate(Rate stream) { return stream * (1.10 / wire::kLanes); }
+constexpr Rate lane_rate(Rate stream) { return stream * (1.08 / wire::kLanes); }
 
 // The fewest blocks that fit in datagrams, all of one length.
 [[nodiscard]] coding::Shape shape_of(const wire::SegmentHeader& header);

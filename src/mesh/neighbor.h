@@ -66,7 +66,8 @@ struct Neighbor {
 
   // As our supplier.
   Instant refusing_until = kLongAgo;
-  Duration doubt{};  // How much worse than its word it has turned out.
+  bool given_up = false;  // For dead.
+  Duration doubt{};       // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
   [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }

@@ -83,12 +83,14 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
   neighbor->heard = std::max(neighbor->heard, datagram.arrived);
   heard_ = std::max(heard_, datagram.arrived);
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
+  if (std::exchange(neighbor->given_up, false)) add_slack(40ms);
   note_counter(now, *neighbor, message->counter, packet);
   return neighbor;
 }
 
 void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  slack_ -= std::min<Duration>(slack_, tuning::kTick / 100);
   std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = *open_[i];

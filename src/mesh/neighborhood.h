@@ -30,6 +30,10 @@ class Neighborhood {
   [[nodiscard]] int free_seats(Instant now) const;
   // When anything last came from anyone.
   [[nodiscard]] Instant heard() const { return heard_; }
+  // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
+  // busy host we do not answer delay with more traffic.
+  [[nodiscard]] Duration slack() const { return slack_; }
+  void add_slack(Duration more) { slack_ = std::min<Duration>(slack_ + more, 300ms); }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 
@@ -80,6 +84,7 @@ class Neighborhood {
   std::vector<Contact> lost_;
   std::vector<Avoided> avoided_;
   Instant heard_ = kLongAgo;
+  Duration slack_{};
   std::uint64_t malformed_ = 0;
 };
 

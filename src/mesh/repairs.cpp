@@ -143,7 +143,7 @@ bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), 500ms);
   const Instant due = std::max(open.born + age, placed->placed + supplier->round_trip);
   const Instant overdue = std::max(due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin);
-  return now < std::min(overdue, due + kLongestWait);
+  return now < std::min(overdue, due + kLongestWait) + exchange_.neighbors.slack();
 }
 
 Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
@@ -199,7 +199,8 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
     open.orders.erase(oldest);
   }
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
-  const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin;
+  const Instant expires =
+      now + wait - supplier.doubt + backlog + tuning::kRepairMargin + exchange_.neighbors.slack();
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.offer.repair_room -= count;

@@ -6,7 +6,7 @@ namespace mixcast {
 namespace {
 
 constexpr Duration kUrgentSearchPeriod = 160ms;
-constexpr int kEagerSearches = 12;  // A joiner has taken the first suppliers that it met.
+
 constexpr Duration kTrial = 1200ms;
 constexpr Duration kDoubtful = 300ms;
 
@@ -55,9 +55,9 @@ void Scout::handle_lead(Instant now, Neighbor& from, const wire::Lead& lead) {
 void Scout::tick(Instant now) {
   for (const Contact& contact : exchange_.neighbors.take_lost()) remember(old_friends_, contact);
   call_for_help(now);
-  const Duration period = lanes_.any_urgent(now)       ? kUrgentSearchPeriod
-                          : searches_ < kEagerSearches ? tuning::kSearchPeriod / 4
-                                                       : tuning::kSearchPeriod;
+  const Duration period = lanes_.any_urgent(now)               ? kUrgentSearchPeriod
+                          : searches_ < tuning::kEagerSearches ? tuning::kEagerSearchPeriod
+                                                               : tuning::kSearchPeriod;
   if (now - searched_ >= period && exchange_.neighbors.size() > 0) search(now);
   prune(now);
 }
@@ -79,7 +79,7 @@ void Scout::search(Instant now) {
   const wire::Wish wish{lane, lanes_.bid(lane), lanes_.urgent(now, lane)};
   searched_ = now;
   ++searches_;
-  dials_left_ = wish.urgent ? 3 : 2;
+  dials_left_ = wish.urgent ? tuning::kUrgentDials : tuning::kDials;
   if (searches_ % 2 == 0 && !tried_.empty()) tried_.erase(tried_.begin());
 
   // The lane's supplier knows the hosts above and beside us. Anyone else knows a random sample.

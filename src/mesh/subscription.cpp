@@ -73,11 +73,13 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);
     // When nobody at all is heard, the fault is ours.
-    const bool failed = supplier == nullptr ||
-                        (placed == &next_ ? now - next_->placed > supplier->round_trip + kAnswerWait
-                                          : neighbors.heard() - supplier->heard > tuning::kSupplierSilence &&
-                                                now - neighbors.heard() < tuning::kKeepalive);
+    const bool failed =
+        supplier == nullptr || (placed == &next_ ? now - next_->placed > supplier->round_trip + kAnswerWait
+                                                 : neighbors.heard() - supplier->heard >
+                                                           tuning::kSupplierSilence + neighbors.slack() &&
+                                                       now - neighbors.heard() < tuning::kKeepalive);
     if (failed) {
+      if (supplier != nullptr) supplier->given_up = true;
       if (placed == &current_) changed_ = now;
       withdraw(*placed, now + kRefusalRest, neighbors);
       continue;

@@ -9,8 +9,8 @@ namespace mixcast::tuning {
 inline constexpr Duration kTick = 20ms;
 
 // Liveness.
-inline constexpr Duration kStatusPeriod = 200ms;      // Between neighbors that have an order between them.
-inline constexpr Duration kIdleStatusPeriod = 400ms;  // Between others.
+inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
+inline constexpr Duration kIdleStatusPeriod = 500ms;  // Between others.
 inline constexpr Duration kKeepalive = 50ms;          // A supplier is never quiet for longer,
 inline constexpr Duration kSupplierSilence = 130ms;   // so one that is has failed.
 inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
@@ -44,7 +44,12 @@ inline constexpr Duration kSharingPenalty = 12ms;
 inline constexpr Duration kStrandedWait = 600ms;  // For a break further up the lane to be mended.
 inline constexpr int kRepairSeats = 3;
 inline constexpr Duration kSpeculation = 350ms;
-inline constexpr Duration kSearchPeriod = 1000ms;
+inline constexpr Duration kSearchPeriod = 1500ms;
+inline constexpr int kEagerSearches = 8;  // A joiner has taken the first suppliers that it met.
+inline constexpr Duration kEagerSearchPeriod = 300ms;
+inline constexpr int kDials = 1;
+inline constexpr int kUrgentDials = 2;
+inline constexpr Duration kSlackStep = 3ms;
 inline constexpr int kFewestNeighbors = 12;
 inline constexpr int kEnoughNeighbors = 16;
 
@@ -56,7 +61,7 @@ inline constexpr Duration kRepairMargin = 50ms;  // Then a repair order is given
 
 // One spare packet is dealt for this many blocks. Only large segments get any: they nearly always lose a
 // packet.
-inline constexpr int kBlocksPerSpare = 20;
+inline constexpr int kBlocksPerSpare = 16;
 
 inline constexpr int kPatientLanes = 0;
 inline constexpr Duration kPatience = 3000ms;

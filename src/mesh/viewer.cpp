@@ -165,6 +165,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 
   HeldSegment& segment = *outcome.segment;
   if (outcome.useful) --stats_.coded_redundant;
+  if (!outcome.useful && !packet.lane) exchange_.neighbors.add_slack(tuning::kSlackStep);
   if (outcome.first) {
     lanes_.note_segment(segment);
     repairs_.note_segment(segment);
