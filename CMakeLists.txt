@@ -19,6 +19,7 @@ if(MIXCAST_FUZZ)
 endif()
 if(MIXCAST_SANITIZE OR MIXCAST_FUZZ)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # False alarms inside <regex>.
   add_link_options(-fsanitize=address,undefined)
 endif()
 

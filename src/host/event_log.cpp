@@ -9,6 +9,17 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kMaxWaitingBytes = 4 << 20;
 
+Json describe(const std::vector<LaneStats>& lanes) {
+  Json all = Json::array();
+  for (const LaneStats& lane : lanes) {
+    all.push_back({{"supplier", lane.supplier ? Json(lane.supplier->to_string()) : Json{}},
+                   {"hops", lane.hops},
+                   {"age_ms", lane.age / 1ms},
+                   {"receivers", lane.receivers}});
+  }
+  return all;
+}
+
 }  // namespace
 
 Result<EventLog> EventLog::open(const Path& path) {
@@ -67,6 +78,8 @@ void EventLog::add(const ViewerStats& stats) {
                 {"stream_rate_kbps", stats.stream_rate.to_kbps()},
                 {"decode_age_ms", to_ms(stats.decode_age)},
                 {"delay_ms", stats.delay / 1ms},
+                {"home_lane", stats.home_lane},
+                {"lanes", describe(stats.lanes)},
                 {"schedule_us", std::move(schedule_us)}}
                .dump());
 }
