@@ -21,7 +21,8 @@ median and nothing clear at the tail. It also writes every byte twice, and on a 
 would hold up the stream for half a second. We took it out. A file system with a journal may gain more; we had none to measure.
 
 The sync runs on a thread of its own. What gathers during one sync shares the next, so a disk that takes 400 ms a sync
-adds that much age but does not fall behind. SQLite would give the same safety, but recovery here is about a hundred lines,
+adds age but does not fall behind: with `strace` adding that delay, 8 s of ffmpeg's video took 23 syncs instead of 250,
+and a viewer skipped nothing. SQLite would give the same safety, but recovery here is about a hundred lines,
 and pruning is removing a file.
 
 ## Torn or damaged
