@@ -68,6 +68,8 @@ Result<UdpSocket> UdpSocket::bind(const Address& address) {
   Fd fd{socket(v4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   if (!fd) return fail_errno("cannot listen on {}", address.to_string());
   if (!v4) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // Lets IPv4 routers fragment. The ICMP message that would ask us to do it is often filtered, or forged.
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT);
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // Only a privileged process may exceed the system's maximum.
   for (const auto& [forced, plain] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
