@@ -98,7 +98,9 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
     const Duration round_trip =
         std::max<Duration>(elapsed - since(from.echo->sent, status.echo->received), 0ms);
     const Duration change = round_trip - from.round_trip;
-    from.round_trip += from.round_trip == 0ms ? change : change < 0ms ? change / 2 : change / 8;
+    from.round_trip += from.round_trip == 0ms || change < -50ms ? change
+                       : change < 0ms                           ? change / 2
+                                                                : std::min<Duration>(change / 8, 30ms);
     uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
                       neighbors.size());
   }

@@ -82,11 +82,15 @@ void Lanes::tick(Instant now, const Context& context) {
   const double bookable = exchange_.supplier.bookable_lanes();
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
-  const double need = 25 * to_seconds(context.waited - tuning::kLongWait);
+  const double seniority = context.playing
+                               ? tuning::kPlayingBid
+                               : std::min(8 * to_seconds(context.waited), tuning::kPlayingBid * 0.7) +
+                                     25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    bids_[lane] = static_cast<wire::Bid>(std::min(std::max({worth, 10.0 * receivers[lane], need}), 200.0));
+    bids_[lane] =
+        static_cast<wire::Bid>(std::min(seniority + std::max(worth, 10.0 * receivers[lane]), 200.0));
   }
 }
 
@@ -103,7 +107,8 @@ bool Lanes::plan(Instant now, const Context& context) {
   if (!promising) return false;
 
   snapshot.weights.clear();
-  for (const wire::Bid bid : bids_) snapshot.weights.push_back(1 + bid / 30);
+  for (const wire::Bid bid : bids_)
+    snapshot.weights.push_back(1 + std::max(bid - tuning::kPlayingBid, 0) / 30);
   snapshot.sharing_penalty = tuning::kSharingPenalty;
   for (const schedule::Share& share : schedule::plan_lanes(snapshot)) {
     const auto& current = lanes_[share.need].current();

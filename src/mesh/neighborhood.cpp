@@ -147,7 +147,8 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           .opened = now,
                                           .heard = now,
                                           .told = now,
-                                          .round_trip = link.round_trip});
+                                          // A handshake that spans a fault takes seconds.
+                                          .round_trip = std::min<Duration>(link.round_trip, 400ms)});
   Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
   avoids(now, neighbor.peer) ? part(neighbor) : send_status(neighbor);
 }

@@ -13,6 +13,9 @@ inline constexpr int kViewerSeats = 20;
 // A seat stays taken this long after its last coded packet: that second, and some time in flight.
 inline constexpr Duration kSeatCooling = 1150ms;
 
+// A repair order holds a seat at both ends for this long. What has not left by then is not sent.
+inline constexpr Duration kRepairSeatHold = 500ms;
+
 // The table of neighbors over their links: who is alive, who holds a seat, and what waits to be said to whom.
 class Neighborhood {
  public:

@@ -17,10 +17,13 @@ void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& upli
   if (now < next_train_ || !uplink.worth_probing() || neighbors.size() == 0) return;
 
   // Probes are as large as coded packets, so they too go only to those who hold a seat.
-  Neighbor* target = neighbors.all()[random.below(neighbors.size())];
-  const bool in_use = target->seat_until > now + kSeatCooling - 100ms;
-  if (!in_use && (uplink.capacity() > Rate{} || !target->status_heard || target->offer.repair_room == 0))
-    return;
+  const auto& all = neighbors.all();
+  Neighbor* target = nullptr;
+  for (std::size_t i = 0, first = random.below(all.size()); i < all.size() && target == nullptr; ++i) {
+    Neighbor* candidate = all[(first + i) % all.size()];
+    if (candidate->seat_until > now + kSeatCooling - 100ms) target = candidate;
+  }
+  if (target == nullptr) return;
   target->hold_seat(now + kSeatCooling);
   target_ = target->id;
   ++train_;

@@ -204,7 +204,7 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.offer.repair_room -= count;
-  supplier.hold_seat(expires + 300ms);
+  supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
   exchange_.neighbors.post(supplier, wire::RepairOrder{open.id, static_cast<std::uint8_t>(count)});
   if (supplier.holdings.has(open.id) && exchange_.store.find(open.id) != nullptr)
     repaired_through_ = std::max(repaired_through_, open.id);

@@ -7,8 +7,10 @@ namespace {
 
 using wire::Standing;
 
-constexpr Duration kAnswerWait = 400ms;  // Beyond a round trip.
+constexpr Duration kAnswerWait = 120ms;  // Beyond a round trip.
 constexpr Duration kRefusalRest = 300ms;
+// Packets may still come for this long after we withdraw an order, if our word is lost.
+constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
 constexpr Duration kHandOver = 1s;
 // The usual spread between an offer and what comes of it.
 constexpr Duration kTolerance = 60ms;
@@ -20,7 +22,7 @@ void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOr
   if (ending_ && ending_->supplier == supplier.id) ending_.reset();
   next_ = {.supplier = supplier.id, .order = order, .placed = now, .promised = promised};
   next_->order.serial = ++serial_;
-  supplier.hold_seat(now + supplier.round_trip + kAnswerWait);
+  supplier.hold_seat(now + supplier.round_trip + kWithdrawal);
   neighbors.send_status(supplier);
   repeat_at_ = now + supplier.round_trip + 30ms;
 }
@@ -74,17 +76,18 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
     Neighbor* supplier = neighbors.find((*placed)->supplier);
     // When nobody at all is heard, the fault is ours.
     const bool failed =
-        supplier == nullptr || (placed == &next_ ? now - next_->placed > supplier->round_trip + kAnswerWait
-                                                 : neighbors.heard() - supplier->heard >
-                                                           tuning::kSupplierSilence + neighbors.slack() &&
-                                                       now - neighbors.heard() < tuning::kKeepalive);
+        supplier == nullptr ||
+        (placed == &next_
+             ? now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack()
+             : neighbors.heard() - supplier->heard > tuning::kSupplierSilence + neighbors.slack() &&
+                   now - neighbors.heard() < tuning::kKeepalive);
     if (failed) {
       if (supplier != nullptr) supplier->given_up = true;
       if (placed == &current_) changed_ = now;
       withdraw(*placed, now + kRefusalRest, neighbors);
       continue;
     }
-    supplier->hold_seat(now + supplier->round_trip + 100ms);
+    supplier->hold_seat(now + supplier->round_trip + kWithdrawal);
     if (placed == &next_ && now >= repeat_at_) {
       neighbors.send_status(*supplier);
       repeat_at_ = now + supplier->round_trip / 2 + 30ms;

@@ -73,7 +73,7 @@ void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrde
     return neighbors_.post(from, wire::RepairRefusal{order.segment});
   }
 
-  from.hold_seat(now + 2 * kRepairWait);
+  from.hold_seat(now + kRepairSeatHold);
   if (segment != nullptr && segment->body()) return push_repair(now, from.id, order);
   waiting_packets_ += order.count;
   waiting_.push_back({from.id, order, now + kRepairWait});

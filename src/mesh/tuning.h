@@ -63,6 +63,7 @@ inline constexpr Duration kRepairMargin = 50ms;  // Then a repair order is given
 // packet.
 inline constexpr int kBlocksPerSpare = 16;
 
+inline constexpr int kPlayingBid = 20;
 inline constexpr int kPatientLanes = 0;
 inline constexpr Duration kPatience = 3000ms;
 inline constexpr Duration kLongWait = 6000ms;

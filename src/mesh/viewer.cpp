@@ -244,8 +244,8 @@ void Viewer::schedule(Instant now) {
 }
 
 void Viewer::report_presence(Instant now) {
-  const bool receiving = now - exchange_.store.last_verified() < 1s;
-  if (now - reported_ < 500ms) return;
+  const bool receiving = exchange_.store.flowing(now) || now - exchange_.store.last_verified() < 1s;
+  if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
   const auto sent = static_cast<std::int64_t>(exchange_.counters.bytes_sent - reported_bytes_);
   trackers_.set_presence({.receiving = receiving,
                           .spare_lanes = exchange_.supplier.free_places(),

@@ -1,0 +1,74 @@
+#include "wire/codec.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast::wire {
+namespace {
+
+Bytes encode(std::initializer_list<Message> messages) {
+  Bytes bytes(2000);
+  Writer out{bytes};
+  out.u16(0x1234);
+  for (const Message& message : messages) write(out, message);
+  bytes.resize(out.size());
+  return bytes;
+}
+
+Status largest_status() {
+  Status status{.echo = Echo{1, 2},
+                .holdings = {.newest = 1'799'000'000'000, .bits = 5, .since_keyframe = 3}};
+  status.offer.lanes[2] = {120ms, 44};
+  for (Lane lane = 0; lane < kLanes; ++lane) {
+    status.orders.push_back(
+        {.lane = lane, .serial = 9, .bid = 80, .sealed = true, .from = 100, .until = 108});
+    status.grants.push_back({lane, 7, Standing::kCrowded, Path(Path::static_capacity, 0xbeef)});
+  }
+  return status;
+}
+
+TEST(Codec, AStatusAndACodedPacketShareADatagram) {
+  const Bytes row{1, 2, 3};
+  const SegmentHeader header{
+      .id = 77, .size = 9212, .born_ms = 65535, .first_lane = 5, .spares = 2, .keyframe = true};
+  const Bytes bytes =
+      encode({largest_status(), Coded{.header = header, .lane = 4, .verified = true, .row = row}});
+
+  Packet packet;
+  ASSERT_TRUE(parse(bytes, packet));
+  const auto& status = std::get<Status>(packet.messages.at(0));
+  EXPECT_EQ(status.offer.lanes[2].age, 120ms);
+  EXPECT_EQ(status.offer.lanes[3].age, std::nullopt);
+  EXPECT_TRUE(status.holdings.has(1'799'000'000'000 - 2));
+  EXPECT_FALSE(status.holdings.has(1'799'000'000'000 - 1));
+  EXPECT_EQ(status.orders.at(5).until, 108);
+  EXPECT_EQ(status.grants.at(5).path.back(), 0xbeef);
+  const auto& coded = std::get<Coded>(packet.messages.at(1));
+  EXPECT_EQ(coded.header, header);
+  EXPECT_EQ(coded.lane, 4);
+  EXPECT_TRUE(std::ranges::equal(coded.row, row));
+}
+
+TEST(Codec, TheDeclaredSizesAreTrue) {
+  EXPECT_EQ(encode({largest_status()}).size(), kStampBytes + kMaxStatusBytes);
+  EXPECT_EQ(encode({Status{.echo = Echo{}}}).size(), kStampBytes + kMinStatusBytes);
+  EXPECT_EQ(encode({Coded{}}).size(), kStampBytes + kCodedOverhead);
+  EXPECT_EQ(encode({Probe{}}).size(), kStampBytes + kProbeOverhead);
+  EXPECT_LE(encode({Lead{}}).size(), kStampBytes + kMaxNoteBytes);
+}
+
+TEST(Codec, RejectsAStatusThatIsCutAnywhere) {
+  const Bytes bytes = encode({largest_status()});
+  Packet packet;
+  for (std::size_t size = kStampBytes + 1; size < bytes.size(); ++size) {
+    EXPECT_FALSE(parse(ByteView{bytes}.first(size), packet)) << size;
+  }
+}
+
+TEST(Codec, RejectsUnknownKindsAndLanes) {
+  Packet packet;
+  EXPECT_FALSE(parse(Bytes{0, 0, 200}, packet));
+  EXPECT_FALSE(parse(encode({Wish{.lane = kLanes}}), packet));
+}
+
+}  // namespace
+}  // namespace mixcast::wire
