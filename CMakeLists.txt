@@ -59,7 +59,7 @@ mixcast_layer(mixcast_watch src/watch DEPENDS mixcast_monitor)
 mixcast_layer(mixcast_broadcast src/broadcast DEPENDS mixcast_monitor mixcast_process)
 mixcast_layer(mixcast_doctor src/doctor DEPENDS mixcast_host)
 mixcast_layer(mixcast_cli src/cli DEPENDS mixcast_broadcast mixcast_watch mixcast_doctor)
-mixcast_layer(mixcast_ingest src/ingest DEPENDS mixcast_process rtmp srt)
+mixcast_layer(mixcast_ingest src/ingest DEPENDS mixcast_process srt)
 set_property(SOURCE src/monitor/vitals.cpp PROPERTY COMPILE_DEFINITIONS MIXCAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(mixcast-ingest src/ingest/main.cpp)

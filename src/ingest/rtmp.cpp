@@ -1,4 +1,3 @@
-#include <librtmp/log.h>
 #include <sodium.h>
 
 #include <deque>
@@ -34,7 +33,7 @@ void publish(RtmpSession& session) {
 // `stranger` keeps our place among those who may be hung up on.
 void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::string& stream_key,
            Stage& stage) {
-  RtmpSession session{dup(stranger->get())};
+  RtmpSession session{Fd{dup(stranger->get())}};
   const auto key = session.await_publish();
   stranger.reset();
   if (!key) return;
@@ -74,7 +73,6 @@ void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
 }  // namespace
 
 Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage) {
-  RTMP_LogSetCallback([](int, const char*, va_list) {});
   return open_port(SOCK_STREAM, address).map([&](std::shared_ptr<Fd> port) -> Listener {
     return [port, stream_key, &stage] { accept_encoders(port->get(), stream_key, stage); };
   });

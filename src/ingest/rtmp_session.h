@@ -1,22 +1,18 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 
-#include "base/bytes.h"
-
-struct RTMP;
-struct RTMPPacket;
+#include "host/system.h"
+#include "ingest/rtmp_chunks.h"
 
 namespace mixcast::ingest {
 
-// The server's side of one encoder's RTMP connection. librtmp does the chunks and AMF; this is
-// the conversation. FFmpeg's own listener will not do: it only warns of a wrong key, then takes the stream.
+// The server's side of one encoder's RTMP connection. It checks nothing but the key, and looks into no media:
+// that goes on to FFmpeg as FLV. FFmpeg's own listener will not do, since it takes a stream with any key.
 class RtmpSession {
  public:
-  // Takes over the socket.
-  explicit RtmpSession(int socket);
+  explicit RtmpSession(Fd socket) : socket_(std::move(socket)) {}
 
   // Answers the encoder until it asks to publish. Returns the stream key that it gave.
   [[nodiscard]] std::optional<std::string> await_publish();
@@ -29,15 +25,15 @@ class RtmpSession {
   [[nodiscard]] std::optional<Bytes> read_flv_tag();
 
  private:
-  class Message;
-  class Call;
-  class Reply;
+  bool shake_hands();
+  std::optional<RtmpMessage> read();
+  void send_number(RtmpMessage::Type type, std::uint64_t value);
+  void send_command(Bytes body, std::uint8_t stream);
 
-  bool read(Message& message);
-  void answer(const Call& call);
-  void send(Reply& reply, int stream);
-
-  std::unique_ptr<RTMP, void (*)(RTMP*)> rtmp_;
+  Fd socket_;
+  RtmpChunkReader chunks_;
+  std::uint64_t received_ = 0;
+  std::uint64_t acknowledged_ = 0;
   bool trusted_ = false;
 };
 
