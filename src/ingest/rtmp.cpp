@@ -19,13 +19,16 @@ bool same_secret(const std::string& given, const std::string& wanted) {
   return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
-void publish(RtmpSession& session) {
+void publish(RtmpSession& session, Stage::Turn& turn) {
   Pipe flv = Pipe::open();
   auto remuxer = Child::start(remux_flv(flv.reading.get()));
   flv.reading = {};
   if (!remuxer) return tell(remuxer.error());
   std::optional<Bytes> next = RtmpSession::flv_header();
-  while (next && write_all(flv.writing.get(), *next)) next = session.read_flv_tag();
+  while (next && write_all(flv.writing.get(), *next)) {
+    turn.note_heard();
+    next = session.read_flv_tag();
+  }
   flv.writing = {};
   remuxer->wait();
 }
@@ -41,10 +44,10 @@ void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::stri
     tell_refusal(who, "wrong stream key");
     return session.refuse("Wrong stream key.");
   }
-  const auto turn = stage.claim(who);
+  const auto turn = stage.claim(who, [&] { session.hang_up(); });
   if (!turn) return session.refuse("Another encoder is already publishing.");
   session.accept();
-  publish(session);
+  publish(session, *turn);
 }
 
 void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
@@ -61,7 +64,7 @@ void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
     socklen_t from_size = sizeof from;
     auto caller = std::make_shared<Fd>(accept4(listening, &from.any, &from_size, SOCK_CLOEXEC));
     if (caller->get() < 0) continue;
-    limit_silence(*caller);
+    limit_silence(*caller, kDropAfterSilence);
     make_room(strangers);
     strangers.push_back(caller);
     std::thread{serve, std::move(caller), "RTMP from " + to_address(from).to_string(), stream_key,

@@ -108,6 +108,8 @@ void RtmpSession::refuse(std::string_view why) {
   send_command(Reply{"onStatus", 0}.status("error", "NetStream.Publish.BadName", why).bytes(), kMediaStream);
 }
 
+void RtmpSession::hang_up() { shutdown(socket_.get(), SHUT_RDWR); }
+
 Bytes RtmpSession::flv_header() { return {'F', 'L', 'V', 1, 0b101, 0, 0, 0, 9, 0, 0, 0, 0}; }
 
 std::optional<Bytes> RtmpSession::read_flv_tag() {

@@ -18,6 +18,8 @@ class RtmpSession {
   [[nodiscard]] std::optional<std::string> await_publish();
   void accept();
   void refuse(std::string_view why);
+  // Safe from another thread.
+  void hang_up();
 
   // What an FLV stream begins with.
   static Bytes flv_header();

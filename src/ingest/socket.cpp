@@ -1,7 +1,5 @@
 #include "ingest/socket.h"
 
-#include "ingest/stage.h"
-
 namespace mixcast::ingest {
 
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
@@ -19,8 +17,8 @@ Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   return port;
 }
 
-void limit_silence(const Fd& socket) {
-  const timeval limit{.tv_sec = std::chrono::ceil<std::chrono::seconds>(kSilenceLimit).count()};
+void limit_silence(const Fd& socket, Duration span) {
+  const timeval limit{.tv_sec = span / 1s};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
   }

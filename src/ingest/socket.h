@@ -13,7 +13,7 @@ namespace mixcast::ingest {
 // A blocking socket, SOCK_STREAM or SOCK_DGRAM, that encoders can reach.
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
 
-// Makes reads and writes fail after kSilenceLimit.
-void limit_silence(const Fd& socket);
+// Makes reads and writes fail after this long.
+void limit_silence(const Fd& socket, Duration span);
 
 }  // namespace mixcast::ingest

@@ -28,7 +28,7 @@ void tell_of_wrong_passphrase(void*, int, const char*, int, const char*, const c
 }
 
 void serve(SRTSOCKET socket, const std::string& who, Stage& stage) {
-  if (const auto turn = stage.claim(who)) {
+  if (const auto turn = stage.claim(who, [socket] { srt_close(socket); })) {
     std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
     for (int size = 0;
          (size = srt_recv(socket, reinterpret_cast<char*>(message.data()), message.size())) > 0;) {
@@ -53,7 +53,7 @@ Result<Listener> listen_srt(const Address& address, const std::string& passphras
   srt_startup();
   srt_setloghandler(nullptr, tell_of_wrong_passphrase);
   const SRTSOCKET port = srt_create_socket();
-  const int silence_ms = static_cast<int>(to_ms(kSilenceLimit));
+  const int silence_ms = static_cast<int>(to_ms(kDropAfterSilence));
   const int no = 0;
   const SocketAddress local = to_socket_address(address, address.is_v4());
   const bool listening =

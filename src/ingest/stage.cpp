@@ -33,28 +33,46 @@ void tell_refusal(std::string_view who, std::string_view why) {
   tell(fmt::format("refused {}: {}", who, why));
 }
 
-Stage::Turn::Turn(Stage& stage, std::string who) : stage_(stage), who_(std::move(who)) {
+Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
+    : stage_(stage), who_(std::move(who)), hang_up_(std::move(hang_up)), heard_(host_now()) {
   tell(fmt::format("{} is publishing", who_));
 }
 
 Stage::Turn::~Turn() {
+  const std::lock_guard lock{stage_.mutex_};
   tell(fmt::format("{} has stopped publishing", who_));
-  stage_.taken_ = false;
+  stage_.turn_ = nullptr;
+  stage_.freed_.notify_all();
 }
 
 void Stage::Turn::write(ByteView bytes) {
+  note_heard();
   partial_.insert(partial_.end(), bytes.begin(), bytes.end());
   write_all(STDOUT_FILENO, take_whole_packets(partial_));
 }
 
-std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who) {
-  if (!taken_.exchange(true)) return std::make_unique<Turn>(*this, who);
-  tell_refusal(who, kTaken);
-  return nullptr;
+void Stage::Turn::note_heard() { heard_ = host_now(); }
+
+bool Stage::Turn::silent() const { return host_now() - heard_.load() >= kYieldAfterSilence; }
+
+std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
+  std::unique_lock lock{mutex_};
+  if (turn_ != nullptr && turn_->silent()) {
+    turn_->hang_up_();
+    freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
+  }
+  if (turn_ != nullptr) {
+    tell_refusal(who, kTaken);
+    return nullptr;
+  }
+  auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
+  turn_ = turn.get();
+  return turn;
 }
 
-bool Stage::turns_away(const std::string& who) const {
-  const bool taken = taken_;
+bool Stage::turns_away(const std::string& who) {
+  const std::lock_guard lock{mutex_};
+  const bool taken = turn_ != nullptr && !turn_->silent();
   if (taken) tell_refusal(who, kTaken);
   return taken;
 }

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/bytes.h"
@@ -9,8 +12,10 @@
 
 namespace mixcast::ingest {
 
-// An encoder that has sent nothing for this long is gone, even if its connection never said so.
-inline constexpr Duration kSilenceLimit = 2s;
+// An encoder may be silent for seconds while its lookahead fills or its line stalls, so it is kept for long.
+// But one that reconnects must not be locked out by its own dead connection, so it is soon made to yield.
+inline constexpr Duration kYieldAfterSilence = 2s;
+inline constexpr Duration kDropAfterSilence = 15s;
 
 // One line on stderr, for the organizer.
 void tell(std::string_view line);
@@ -22,26 +27,35 @@ class Stage {
   // The right to write, for as long as it lives.
   class Turn {
    public:
-    Turn(Stage& stage, std::string who);
+    Turn(Stage& stage, std::string who, std::function<void()> hang_up);
     Turn(const Turn&) = delete;
     ~Turn();
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
+    // For a publisher whose bytes go to stdout by another way.
+    void note_heard();
+    [[nodiscard]] bool silent() const;
 
    private:
+    friend Stage;
     Stage& stage_;
     std::string who_;
+    std::function<void()> hang_up_;
+    std::atomic<Instant> heard_;
     Bytes partial_;
   };
 
-  // Null, and a refusal is told, while another publisher is on.
-  [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who);
+  // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
+  // must make the turn end soon.
+  [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
   // Tells a refusal if so.
-  [[nodiscard]] bool turns_away(const std::string& who) const;
+  [[nodiscard]] bool turns_away(const std::string& who);
 
  private:
-  std::atomic<bool> taken_ = false;
+  std::mutex mutex_;
+  std::condition_variable freed_;
+  Turn* turn_ = nullptr;
 };
 
 }  // namespace mixcast::ingest

@@ -12,7 +12,7 @@ class UdpPublisher {
   void receive(const Address& from, ByteView datagram) {
     if (!turn_ || from != sender_) {
       if (host_now() < next_claim_) return;
-      auto turn = stage_.claim("UDP from " + from.to_string());
+      auto turn = stage_.claim("UDP from " + from.to_string(), [] {});  // It drops itself.
       if (!turn) {
         next_claim_ = host_now() + 1s;  // One refusal a second, not one a datagram.
         return;
@@ -20,24 +20,22 @@ class UdpPublisher {
       turn_ = std::move(turn);
       sender_ = from;
     }
-    heard_ = host_now();
     turn_->write(datagram);
   }
 
   void drop_if_silent() {
-    if (host_now() - heard_ >= kSilenceLimit) turn_.reset();
+    if (turn_ && turn_->silent()) turn_.reset();
   }
 
  private:
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
-  Instant heard_;
   Instant next_claim_;
 };
 
 [[noreturn]] void receive_forever(const Fd& port, Stage& stage) {
-  limit_silence(port);
+  limit_silence(port, 1s);
   UdpPublisher publisher{stage};
   Bytes buffer(65'536);
   for (;;) {

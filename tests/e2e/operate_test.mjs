@@ -93,6 +93,19 @@ test("a stream that is too fast, with keyframes too far apart, gets warnings tha
     await until("the control room has both", async () => (await show.controlRoom()).warnings.length === 2);
   }));
 
+test("--max-upload caps the upload, and --no-upload turns it off", () =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", "test", "--upload-kbps", 6000);
+    const [capped, closed] = await Promise.all([show.watch("--max-upload", 1500), show.watch("--no-upload", "--metrics", `${show.origin}:9700`)]);
+    await show.audience(3, "--no-upload"); // More than the origin can feed, so upload is wanted.
+    await until("the capped viewer uploads", async () => (await capped.status()).upload_kbps > 700);
+    const rates = [];
+    await until("5 s have passed", async () => rates.push((await capped.status()).upload_kbps) === 100);
+    assert.ok(Math.max(...rates) < 1500 * 1.05, `${Math.max(...rates)} kbit/s`);
+    assert.match(await (await fetch(`http://${show.origin}:9700/metrics`)).text(), /^mixcast_viewer_sent_packets_total 0$/m);
+    assert.ok((await closed.status()).upload_kbps < 150);
+  }));
+
 test("a flag beats the environment, which beats the file", () =>
   Show.of(async (show) => {
     const check = async (text, env = {}, ...flags) => {

@@ -1,9 +1,10 @@
 // An evening in headless Chromium.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { get } from "node:http";
 import { test } from "node:test";
 
-import { openPage, untilLive } from "./browser.mjs";
+import { openPage, pictureAge, untilLive } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
 const DELAY_MS = 1500;
@@ -55,6 +56,31 @@ test("the page plays through lost suppliers, a skip and an origin restart", () =
     await badgeSays(/Ended/);
     assert.deepEqual([await origin.exited, await me.exited], [0, 0]);
     assert.deepEqual([...page.troubles, ...room.troubles], []);
+  }));
+
+test("the page waits for an encoder, and goes on when one hangs, reconnects, or takes the ingest down", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 2);
+    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--input", `srt://${show.origin}:8890`);
+    const rtmp = `-f flv ${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
+    const srt = `-f mpegts ${await origin.printed("SRT address")}`;
+    const page = await openPage(show, (await show.watch()).url);
+    const badgeSays = (text) => until(`the badge says ${text}`, async () => (await page.textContent("#badge")) === text);
+    const publish = async (output) => {
+      await badgeSays("Waiting");
+      const encoder = show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy ${output}`);
+      await badgeSays("Live");
+      await until("pictures are shown", () => pictureAge(page).then((age) => age !== null));
+      return encoder.child;
+    };
+
+    (await publish(rtmp)).kill("SIGSTOP");
+    (await publish(srt)).kill("SIGSTOP");
+    await publish(rtmp);
+    const { pid } = origin.child;
+    process.kill(Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")), "SIGKILL");
+    await origin.says(/crashed and was started again[^]*ready/);
+    await publish(rtmp);
   }));
 
 test("other sites can neither read nor steer the local ports", () =>
