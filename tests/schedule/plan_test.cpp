@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/random.h"
 #include "schedule/lane_plan.h"
 #include "schedule/repair_plan.h"
