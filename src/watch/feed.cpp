@@ -24,14 +24,14 @@ void end_all(auto& streams) {
 
 }  // namespace
 
-void Feed::add_player(std::weak_ptr<http::Stream> stream) { add(players_.waiting, std::move(stream)); }
+void PlayerFeed::add_player(std::weak_ptr<http::Stream> stream) { add(players_.waiting, std::move(stream)); }
 
-void Feed::add_page(std::weak_ptr<http::Stream> stream) {
+void PlayerFeed::add_page(std::weak_ptr<http::Stream> stream) {
   for (const Chunk& chunk : since_keyframe_) stream.lock()->send(chunk);
   add(since_keyframe_.empty() ? pages_.waiting : pages_.receiving, std::move(stream));
 }
 
-void Feed::play(Segment segment) {
+void PlayerFeed::play(Segment segment) {
   note_break(segment);
   const Chunk chunk = std::make_shared<const Bytes>(std::move(segment.media));
   remember(chunk, segment.keyframe);
@@ -39,7 +39,7 @@ void Feed::play(Segment segment) {
   pages_.send(chunk, segment.keyframe);
 }
 
-void Feed::end() {
+void PlayerFeed::end() {
   since_keyframe_.clear();
   for (Clients* clients : {&players_, &pages_}) {
     end_all(clients->waiting);
@@ -47,7 +47,7 @@ void Feed::end() {
   }
 }
 
-void Feed::note_break(const Segment& next) {
+void PlayerFeed::note_break(const Segment& next) {
   const bool missing = last_id_ && next.id != *last_id_ + 1;
   if (missing) move_all(players_.receiving, players_.waiting);
   if (missing || next.born - last_born_ > kLongestSilence) {
@@ -58,12 +58,12 @@ void Feed::note_break(const Segment& next) {
   last_born_ = next.born;
 }
 
-void Feed::remember(const Chunk& chunk, bool keyframe) {
+void PlayerFeed::remember(const Chunk& chunk, bool keyframe) {
   if (keyframe || since_keyframe_.size() == kMaxRemembered) since_keyframe_.clear();
   if (keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(chunk);
 }
 
-void Feed::Clients::send(const Chunk& chunk, bool keyframe) {
+void PlayerFeed::Clients::send(const Chunk& chunk, bool keyframe) {
   if (keyframe) move_all(waiting, receiving);
   std::erase_if(receiving, [](const auto& stream) { return stream.expired(); });
   for (const auto& stream : receiving) stream.lock()->send(chunk);

@@ -9,7 +9,7 @@
 namespace mixcast {
 
 // Hands played segments to HTTP clients, so that none ever sees a frame without the keyframe before it.
-class Feed {
+class PlayerFeed {
  public:
   // For VLC and its kind. It begins at the next keyframe, since they never make up for an older one, and it
   // goes on across breaks.

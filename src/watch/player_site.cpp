@@ -32,7 +32,7 @@ int most_hops(const ViewerStats& stats) {
 
 struct PlayerSite::Site {
   std::optional<Rate> max_upload;
-  Feed feed;
+  PlayerFeed feed;
   Progress progress;
   ViewerStats stats;
   RateMeter upload;
@@ -66,8 +66,8 @@ struct PlayerSite::Site {
         return {.status = 410, .body = "the event has ended\n"};
       return {.type = "video/mp2t", .stream = std::bind_front(add, &feed)};
     };
-    if (request.path == "/live.ts") return stream(&Feed::add_player);
-    if (request.path == "/unbroken.ts") return stream(&Feed::add_page);
+    if (request.path == "/live.ts") return stream(&PlayerFeed::add_player);
+    if (request.path == "/unbroken.ts") return stream(&PlayerFeed::add_page);
     if (request.path == "/status.json") {
       return {.type = "application/json",
               .body = status(now).dump(-1, ' ', false, json::error_handler_t::replace)};

@@ -25,7 +25,7 @@ struct FeedTest : testing::Test {
     }
   }
 
-  Feed feed;
+  PlayerFeed feed;
   std::shared_ptr<Client> client = std::make_shared<Client>();
 };
 
