@@ -6,7 +6,7 @@ namespace mixcast::lab {
 namespace {
 
 // Polling at a fixed pace costs far less than a wakeup for each packet, and adds about this much to a hop.
-constexpr Duration kPollPeriod = 250us;
+constexpr Duration kPollPeriod = 500us;
 constexpr int kReadsPerPoll = 256;
 
 // Datagrams are encrypted, so only its size tells a coded packet. A thin stream has smaller blocks.

@@ -1,5 +1,7 @@
 #include "host/loop.h"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 
 #include "host/stop.h"
@@ -22,14 +24,18 @@ timespec time_until(Instant deadline) {
 
 }  // namespace
 
-Loop::Loop(UdpSocket& socket, Node& node, int send_threads) : socket_(socket), node_(node) {
-  if (send_threads > 0) sender_.emplace(socket, send_threads);
+Loop::Loop(UdpSocket& socket, Node& node, const LoopOptions& options) : socket_(socket), node_(node) {
+  if (options.send_threads > 0) sender_.emplace(socket, options.send_threads);
+  if (!options.batches) return;
+  batcher_.emplace();
+  prctl(PR_SET_TIMERSLACK, Batcher::kSlack / 1ns);
 }
 
 void Loop::turn(Instant deadline, std::span<pollfd> others) {
-  const bool readable = sleep(more_to_send_ ? kLongAgo : std::min(deadline, node_.next_wakeup()), others);
-  const bool socket_empty = !readable || receive();
-  wake(socket_empty);
+  const bool readable = sleep(deadline, others);
+  const std::size_t received = readable ? receive() : 0;
+  more_to_read_ = received == UdpSocket::kBatch;
+  wake();
   if (stop_requested()) stop();
   transmit();
 }
@@ -55,27 +61,33 @@ void Loop::stop() {
 // Returns whether the socket is worth reading.
 bool Loop::sleep(Instant deadline, std::span<pollfd> others) {
   MIXCAST_CHECK(others.size() <= kMaxOthers);
+  if (batcher_ && batcher_->flowing() && !more_to_read_ && !more_to_send_) {
+    // While nobody waits on the socket, whoever delivers a datagram has nobody to wake either.
+    const timespec timeout = time_until(batcher_->next_turn() - Batcher::kSlack);
+    ppoll(others.data(), others.size(), &timeout, nullptr);
+    return true;
+  }
   std::array<pollfd, 2 + kMaxOthers> fds{{{socket_.fd(), POLLIN}, {stopping_ ? -1 : stop_fd(), POLLIN}}};
   std::ranges::copy(others, fds.begin() + 2);
-  const timespec timeout = time_until(deadline);
+  const timespec timeout = time_until(more_to_send_ ? kLongAgo : std::min(deadline, node_.next_wakeup()));
   const bool interrupted = ppoll(fds.data(), 2 + others.size(), &timeout, nullptr) < 0;
   std::copy_n(fds.begin() + 2, others.size(), others.begin());
   return interrupted || fds[0].revents != 0;
 }
 
-// Returns whether that emptied the socket.
-bool Loop::receive() {
+std::size_t Loop::receive() {
   const auto datagrams = socket_.receive();
   const Instant now = host_now();
+  if (batcher_) batcher_->note_turn(now, !datagrams.empty());
   for (const Datagram& datagram : datagrams) node_.handle_datagram(now, datagram);
-  return datagrams.size() < UdpSocket::kBatch;
+  return datagrams.size();
 }
 
-void Loop::wake(bool socket_empty) {
+void Loop::wake() {
   const Instant now = host_now();
   const bool due = now >= node_.next_wakeup();
   wakeup_held_since_ = std::min(wakeup_held_since_, now);
-  if (due && !socket_empty && now - wakeup_held_since_ < kMaxWakeupHold) return;
+  if (due && more_to_read_ && now - wakeup_held_since_ < kMaxWakeupHold) return;
   wakeup_held_since_ = kNever;
   if (due) node_.handle_wakeup(now);
 }

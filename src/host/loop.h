@@ -5,17 +5,22 @@
 #include <span>
 
 #include "base/node.h"
+#include "host/batcher.h"
 #include "host/parallel_sender.h"
 #include "host/udp_socket.h"
 
 namespace mixcast {
 
+struct LoopOptions {
+  int send_threads = 0;  // Without any it sends by itself, which is quicker unless it is very busy.
+  bool batches = false;  // See Batcher. Deadlines are then met only at its turns.
+};
+
 // Drives a Node with a socket and the host's clock. Its owner calls turn() until done, and tends its other
 // inputs and outputs in between. Every turn is short, whatever is flooding the socket.
 class Loop {
  public:
-  // Without `send_threads` it sends by itself, which is quicker unless it is very busy.
-  Loop(UdpSocket& socket, Node& node, int send_threads = 0);
+  Loop(UdpSocket& socket, Node& node, const LoopOptions& options = {});
 
   // Sleeps until the node has work, one of `others` is ready (see their revents) or `deadline` comes.
   // Then it hands the node what came, and sends what the node has to say.
@@ -29,13 +34,15 @@ class Loop {
 
  private:
   bool sleep(Instant deadline, std::span<pollfd> others);
-  bool receive();
-  void wake(bool socket_empty);
+  std::size_t receive();
+  void wake();
 
   UdpSocket& socket_;
   Node& node_;
   std::optional<ParallelSender> sender_;
+  std::optional<Batcher> batcher_;
   bool stopping_ = false;
+  bool more_to_read_ = false;
   bool more_to_send_ = true;
   Instant wakeup_held_since_ = kNever;
 };

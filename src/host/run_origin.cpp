@@ -34,7 +34,7 @@ class OriginHost {
         origin_(host_now(), real_crypto(), config, fresh_seed()),
         shared_port_(share_port(origin_, config.event, options.own_tracker)),
         loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
-              config.uplink > kOneCoreUplink ? 1 : 0),
+              {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         ingest_(host_now(), options.input),
         archive_(std::move(archive), options.keep_bytes) {}
 

@@ -11,7 +11,7 @@ Result<> run_tracker(const TrackerOptions& options) {
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
-    Loop loop{socket, tracker, kSendThreads};
+    Loop loop{socket, tracker, {.send_threads = kSendThreads}};
     SecondTicker ticker;
     while (!tracker.finished()) {
       loop.turn(ticker.next());

@@ -15,7 +15,7 @@ class ViewerHost {
       : options_(options),
         events_(events),
         viewer_(host_now(), real_crypto(), std::move(config), fresh_seed()),
-        loop_(socket, viewer_),
+        loop_(socket, viewer_, {.batches = true}),
         playout_(std::move(output), events) {}
 
   Result<> run() {
