@@ -2,11 +2,13 @@
 BUILD ?= build
 SCENARIO ?= scenarios/finals.toml
 SEED ?= 1
+SEEDS ?= 1 2 3
+MODE ?= sim
 JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test sanitize fuzz bench demo package test-package format format-check clean
+.PHONY: all packages test sanitize fuzz bench compare demo package test-package format format-check clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -39,6 +41,10 @@ bench: all
 	tests/e2e/run $(BUILD) bench/source_to_screen.mjs
 	$(BUILD)/bin/mixcast-lab run $(SCENARIO) --seed $(SEED) --out out/bench
 	@tools/figures out/bench/report.json
+
+# MODE=run compares them as real processes.
+compare: all
+	@tools/compare $(BUILD)/bin/mixcast-lab $(MODE) $(SCENARIO) "$(SEEDS)" $(JOBS) docs/strategies.svg
 
 demo: all
 	@tools/install-packages demo

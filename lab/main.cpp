@@ -5,6 +5,7 @@
 #include "lab/run/run.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
+#include "lab/strategy/strategy.h"
 #include "lab/sweep/sweep.h"
 
 // jemalloc's settings. A simulation walks through gigabytes, which huge pages make cheaper.
@@ -18,7 +19,7 @@ struct Arguments {
   std::filesystem::path scenario;
   std::optional<int> viewers;
   std::optional<std::uint64_t> seed;
-  std::int64_t delay_ms = kDefaultDelay / 1ms;
+  std::optional<std::int64_t> delay_ms;
   Options options;
 };
 
@@ -29,11 +30,12 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
   mode.add_option("--viewers", arguments.viewers, "Replaces audience.viewers")
       ->check(CLI::Range(1, kMaxViewers));
   mode.add_option("--seed", arguments.seed, "Replaces the scenario's seed");
-  mode.add_option("--delay-ms", arguments.delay_ms, "The playback delay")
-      ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}))
-      ->capture_default_str();
+  mode.add_option("--delay-ms", arguments.delay_ms,
+                  fmt::format("The playback delay: {} by default, {} for a rival strategy",
+                              kDefaultDelay / 1ms, kMaxDelay / 1ms))
+      ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   mode.add_option("--strategy", arguments.options.strategy, "How viewers get their packets")
-      ->check(CLI::IsMember({"mixcast"}))
+      ->check(CLI::IsMember({"mixcast", "gates", "whole", "pull", "blind"}))
       ->capture_default_str();
   return mode;
 }
@@ -69,6 +71,11 @@ CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   peer.add_option("--events", options.events);
   peer.add_option("--behavior", options.behavior);
   peer.add_option("--strategy", options.strategy);
+  peer.add_option("--key", options.key);
+  peer.add_option("--data", options.data);
+  peer.add_option("--upload-kbps", options.upload_kbps);
+  peer.add_option("--delay-ms", options.delay_ms);
+  peer.add_option("--input");
   return peer;
 }
 
@@ -84,7 +91,13 @@ Result<Scenario> prepare(Arguments& arguments) {
   if (!scenario) return scenario;
   scenario->audience.viewers = arguments.viewers.value_or(scenario->audience.viewers);
   scenario->seed = arguments.seed.value_or(scenario->seed);
-  arguments.options.delay = arguments.delay_ms * 1ms;
+  const bool rival = find_rival(arguments.options.strategy) != nullptr;
+  arguments.options.delay = arguments.delay_ms ? *arguments.delay_ms * 1ms
+                            : rival            ? kMaxDelay
+                                               : kDefaultDelay;
+  const auto honest = [](const ViewerClass& kind) { return kind.behavior == Behavior::kHonest; };
+  if (rival && !std::ranges::all_of(scenario->audience.classes, honest))
+    return fail("strategy {} runs only among honest viewers", arguments.options.strategy);
   return make_folder(arguments.options.out).map([&] { return *scenario; });
 }
 

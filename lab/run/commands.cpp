@@ -47,10 +47,13 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
 }
 
 Command Commands::origin(const Host& host, const std::filesystem::path& data) const {
-  return with_trackers({program_, "origin", "--key", key_, "--data", data, "--listen",
-                        endpoint(private_ip(kOriginHost)), "--upload-kbps",
-                        std::to_string(host.upload.bits_per_second / 1000), "--input", "-", "--delay-ms",
-                        std::to_string(delay_ / 1ms), "--events", kEventsPath});
+  Command command{program_, "origin"};
+  if (strategy_ != Options{}.strategy) command = {lab_, "peer", "--strategy", strategy_};
+  command.insert(command.end(),
+                 {"--key", key_, "--data", data, "--listen", endpoint(private_ip(kOriginHost)),
+                  "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
+                  "--delay-ms", std::to_string(delay_ / 1ms), "--events", kEventsPath});
+  return with_trackers(command);
 }
 
 Command Commands::tracker(HostId id) const {

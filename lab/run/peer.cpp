@@ -3,30 +3,44 @@
 #include <unistd.h>
 
 #include "host/hex.h"
+#include "host/key_file.h"
 #include "host/run_viewer.h"
 #include "host/stop.h"
 #include "lab/hostile/hostile.h"
+#include "lab/strategy/hosts.h"
 
 namespace mixcast::lab {
 
 Result<> run_peer(const PeerOptions& options, char** argv) {
-  const auto channel = from_hex(options.channel);
   const auto listen = Address::parse(options.listen);
-  if (!channel || !listen) return fail("--channel or --listen is malformed");
-  ViewerConfig config{.channel = *channel};
+  if (!listen) return fail("--listen: {}", listen.error());
+  ViewerConfig config;
   for (const std::string& text : options.trackers) {
     const auto tracker = Address::parse(text);
     if (!tracker) return fail("--tracker: {}", tracker.error());
     config.trackers.push_back(*tracker);
   }
 
+  handle_signals();
+  const Strategy* rival = find_rival(options.strategy);
+  if (rival != nullptr && !options.key.empty()) {
+    return read_key_file(options.key).and_then([&](const EventKey& key) {
+      return run_rival_origin(
+          *rival, {.listen = *listen, .data = options.data, .events = options.events},
+          {{key, config.trackers, options.delay_ms * 1ms}, Rate::kbps(options.upload_kbps)});
+    });
+  }
+
+  const auto channel = from_hex(options.channel);
+  if (!channel) return fail("--channel is malformed");
+  config.channel = *channel;
   ViewerOptions host{.listen = *listen, .output = options.output, .events = options.events};
+  if (rival != nullptr) return run_rival_viewer(*rival, host, config);
   if (const auto life = lifetime(options.behavior)) {
     host.on_stats = [argv, end = host_now() + *life](const ViewerStats&) {
       if (host_now() >= end && !stop_requested()) execv("/proc/self/exe", argv);
     };
   }
-  handle_signals();
   return run_viewer(host, behaving(options.behavior, Random(getpid()), std::move(config)));
 }
 

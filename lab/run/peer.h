@@ -17,6 +17,11 @@ struct PeerOptions {
   std::string events;
   Behavior behavior = Behavior::kHonest;
   std::string strategy = "mixcast";
+  // With a key, it is a rival strategy's `mixcast origin`.
+  std::string key;
+  std::string data;
+  double upload_kbps = 0;
+  int delay_ms = 0;
 };
 
 // `argv` is this process's own, for a viewer that starts itself again.

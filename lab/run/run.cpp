@@ -23,8 +23,7 @@ constexpr Duration kTendPeriod = 10ms;
 constexpr Duration kMaxForwarderError = 5ms;
 constexpr Duration kMaxCoreWait = 1ms;
 
-Result<> check_supported(const std::vector<Host>& hosts, const Options& options) {
-  if (options.strategy != "mixcast") return fail("strategy {} runs only in the simulator", options.strategy);
+Result<> check_supported(const std::vector<Host>& hosts) {
   if (std::ranges::count(hosts, Behavior::kRelay, &Host::behavior) > 0)
     return fail("relays run only in the simulator");
   rlimit files{};
@@ -87,7 +86,7 @@ void note_machine(Record& record, const Forwarder::Outcome& carried, Duration co
 
 Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& options, Record& record) {
   const std::vector<Host> hosts = draw_hosts(scenario);
-  auto devices = check_supported(hosts, options)
+  auto devices = check_supported(hosts)
                      .and_then([&] { return make_empty_folder(work); })
                      .and_then([&] { return make_empty_folder(options.out / "logs"); })
                      .and_then([&] { return enter_namespace(forwarder_threads(scenario)); });

@@ -1,6 +1,8 @@
 #include <deque>
 
 #include "lab/sim/launch.h"
+#include "lab/strategy/recut.h"
+#include "lab/strategy/rival.h"
 #include "mesh/origin.h"
 
 namespace mixcast::lab {
@@ -20,11 +22,12 @@ OriginConfig config_of(const World& world, Duration now) {
 }
 
 // Reads the source, cuts it, and publishes each segment once it is on disk.
+template <typename OriginType>
 class OriginProcess final : public Process {
  public:
-  OriginProcess(World& world, const Tick& now, const Seed& seed)
+  OriginProcess(World& world, const Tick& now, const Seed& seed, const auto&... strategy)
       : world_(world),
-        origin_(now.local, world.crypto, config_of(world, now.at), seed),
+        origin_(now.local, world.crypto, config_of(world, now.at), seed, strategy...),
         frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {}
 
   Node& node() override { return origin_; }
@@ -59,17 +62,26 @@ class OriginProcess final : public Process {
   }
 
   void cut(const Tick& now, const Frame& frame, std::size_t from) {
-    const Segment segment = origin_.number({.born = now.local - kQuietInput,
-                                            .keyframe = frame.keyframe && from == 0,
-                                            .size = std::min(frame.size - from, kMaxSegmentBytes)});
-    writes_.push_back({segment,
-                       {.segment = segment.id,
-                        .born = frame.due,
-                        .filled = frame.due,
-                        .published = now.at + kDiskSync,
-                        .offset = frame.offset + from,
-                        .size = segment.size,
-                        .keyframe = segment.keyframe}});
+    const Cut part{.born = now.local - kQuietInput,
+                   .keyframe = frame.keyframe && from == 0,
+                   .size = std::min(frame.size - from, kMaxSegmentBytes)};
+    std::size_t offset = frame.offset + from - open_.size;
+    if (world_.rival == nullptr) return write(now, frame, part, offset);
+    for (const Cut& cut : recut(*world_.rival, open_, part))
+      write(now, frame, cut, std::exchange(offset, offset + cut.size));
+  }
+
+  void write(const Tick& now, const Frame& frame, const Cut& cut, std::size_t offset) {
+    const Segment segment = origin_.number(cut);
+    writes_.push_back(
+        {segment,
+         {.segment = segment.id,
+          .born = std::prev(std::ranges::upper_bound(world_.frames, offset, {}, &Frame::offset))->due,
+          .filled = frame.due,
+          .published = now.at + kDiskSync,
+          .offset = offset,
+          .size = segment.size,
+          .keyframe = segment.keyframe}});
   }
 
   void publish(const Tick& now) {
@@ -81,7 +93,8 @@ class OriginProcess final : public Process {
   }
 
   World& world_;
-  Origin origin_;
+  OriginType origin_;
+  Cut open_;                       // What a rival has gathered.
   std::span<const Frame> frames_;  // Still to come.
   bool live_ = false;              // It is ready, and has seen a keyframe since.
   std::deque<Write> writes_;
@@ -90,7 +103,9 @@ class OriginProcess final : public Process {
 }  // namespace
 
 std::unique_ptr<Process> start_origin(World& world, const Tick& now, const Seed& seed) {
-  return std::make_unique<OriginProcess>(world, now, seed);
+  if (world.rival != nullptr)
+    return std::make_unique<OriginProcess<RivalOrigin>>(world, now, seed, *world.rival);
+  return std::make_unique<OriginProcess<Origin>>(world, now, seed);
 }
 
 }  // namespace mixcast::lab

@@ -2,6 +2,7 @@
 #include "lab/hostile/hostile.h"
 #include "lab/scenario/facts_of.h"
 #include "lab/sim/launch.h"
+#include "lab/strategy/rival.h"
 #include "mesh/viewer.h"
 
 namespace mixcast::lab {
@@ -13,7 +14,6 @@ Duration stopwatch() {
   return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-// Behaviors and strategies other than the shipped one belong here.
 ViewerConfig config_of(const World& world, HostId host) {
   const Host& self = world.hosts[host];
   ViewerConfig config{
@@ -23,6 +23,7 @@ ViewerConfig config_of(const World& world, HostId host) {
 }
 
 // Shows all that a viewer does to its judge.
+template <typename ViewerType>
 class ViewerProcess final : public Process {
  public:
   ViewerProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
@@ -65,7 +66,11 @@ class ViewerProcess final : public Process {
 
  private:
   void start(const Tick& now) {
-    viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_);
+    if constexpr (std::is_same_v<ViewerType, RivalViewer>) {
+      viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_, *world_.rival);
+    } else {
+      viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_);
+    }
     if (const auto life = lifetime(world_.hosts[host_].behavior)) {
       restart_at_ = now.at + *life;
       seed_ = world_.crypto.derive(seed_, "next life");
@@ -93,14 +98,15 @@ class ViewerProcess final : public Process {
   Duration next_stats_;
   NeighborCounter neighbors_;
   bool relay_;  // A server, which the limit of 20 neighbors is not for.
-  std::optional<Viewer> viewer_;
+  std::optional<ViewerType> viewer_;
   ViewerJudge judge_;
 };
 
 }  // namespace
 
 std::unique_ptr<Process> start_viewer(World& world, HostId host, const Tick& now, const Seed& seed) {
-  return std::make_unique<ViewerProcess>(world, host, now, seed);
+  if (world.rival != nullptr) return std::make_unique<ViewerProcess<RivalViewer>>(world, host, now, seed);
+  return std::make_unique<ViewerProcess<Viewer>>(world, host, now, seed);
 }
 
 }  // namespace mixcast::lab

@@ -24,7 +24,8 @@ std::vector<Address> tracker_addresses(const Scenario& scenario) {
 }  // namespace
 
 World::World(Scenario plan, const Options& options, int threads)
-    : scenario(std::move(plan)),
+    : rival(find_rival(options.strategy)),
+      scenario(std::move(plan)),
       hosts(draw_hosts(scenario)),
       frames(plan_frames(scenario.stream, scenario.duration, scenario.seed)),
       crypto(stand_in_crypto()),

@@ -8,6 +8,7 @@
 #include "lab/record/record.h"
 #include "lab/scenario/options.h"
 #include "lab/sim/origin_disk.h"
+#include "lab/strategy/strategy.h"
 
 namespace mixcast::lab {
 
@@ -28,6 +29,7 @@ struct World {
 
   [[nodiscard]] EventTime wall_clock(HostId host, Duration now) const;
 
+  const Strategy* const rival;  // Null for mixcast itself.
   const Scenario scenario;
   const std::vector<Host> hosts;
   const std::vector<Frame> frames;

@@ -22,7 +22,8 @@ Scenario scenario_of(const MeshSetup& setup) {
 
 }  // namespace
 
-Mesh::Mesh(const MeshSetup& setup) : simulation_(scenario_of(setup), {}, setup.threads, launch_mixcast) {
+Mesh::Mesh(const MeshSetup& setup)
+    : simulation_(scenario_of(setup), setup.options, setup.threads, launch_mixcast) {
   run_for(kWarmUp);
 }
 

@@ -16,6 +16,7 @@ struct MeshSetup {
   double bitrate_kbps = 2500;
   std::string_view toml;  // Any other keys of a scenario, at that file's scale.
   int threads = 1;
+  Options options;
 };
 
 // The real protocol in the simulator, with every checker watching. Viewers arrive over the first two seconds.

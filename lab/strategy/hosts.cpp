@@ -1,0 +1,75 @@
+#include "lab/strategy/hosts.h"
+
+#include "host/archive_thread.h"
+#include "host/ingest.h"
+#include "host/loop.h"
+#include "host/playout.h"
+#include "lab/strategy/recut.h"
+#include "lab/strategy/rival.h"
+
+namespace mixcast::lab {
+
+Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options,
+                          const ViewerConfig& config) {
+  auto socket = UdpSocket::bind(options.listen);
+  auto events = EventLog::open(options.events);
+  auto output = Outlet::open(options.output);
+  if (!socket || !events || !output)
+    return fail("{}", !socket ? socket.error() : !events ? events.error() : output.error());
+
+  RivalViewer viewer{host_now(), real_crypto(), config, fresh_seed(), strategy};
+  Loop loop{*socket, viewer};
+  Playout playout{std::move(*output), *events};
+  for (SecondTicker ticker; !viewer.finished(); events->flush()) {
+    std::array others{events->interest(), playout.interest()};
+    loop.turn(playout.next_wakeup(host_now()), others);
+    while (auto event = viewer.poll_event()) {
+      if (const auto* decoded = std::get_if<Decoded>(&*event)) events->add(*decoded);
+      if (const auto* retry = std::get_if<RetryLater>(&*event)) events->add(*retry);
+      if (const auto* skipped = std::get_if<Skipped>(&*event)) playout.add(*skipped);
+      if (auto* played = std::get_if<Played>(&*event)) playout.add(host_now(), std::move(*played));
+    }
+    if (!playout.advance()) loop.stop();
+    if (ticker.take(host_now())) events->add(viewer.take_stats());
+  }
+  events->drain();
+  playout.drain();
+  return {};
+}
+
+Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options, OriginConfig config) {
+  Disk disk;
+  auto opened = Archive::open(options.data, disk);
+  auto socket = UdpSocket::bind(options.listen);
+  auto events = EventLog::open(options.events);
+  if (!socket || !events || !opened)
+    return fail("{}", !socket ? socket.error() : !events ? events.error() : opened.error());
+
+  config.event.last_stored = opened->last_stored();
+  config.event.wall_clock = wall_clock();
+  RivalOrigin origin{host_now(), real_crypto(), config, fresh_seed(), strategy};
+  Loop loop{*socket, origin};
+  Ingest ingest{host_now(), options.input};
+  ArchiveThread archive{std::move(*opened), std::nullopt};
+  for (Cut open; !origin.finished(); loop.transmit()) {
+    std::array others{ingest.interest(), archive.interest(), events->interest()};
+    loop.turn(ingest.next_wakeup(), others);
+    if (auto advanced = ingest.advance(host_now(), others[0].revents != 0); !advanced) return advanced;
+    if (!origin.ready()) ingest.drop_stale();
+    while (origin.ready() && ingest.has_cut()) {
+      for (Cut& cut : recut(strategy, open, *ingest.poll_cut())) archive.store(origin.number(std::move(cut)));
+    }
+    if (others[1].revents == 0) continue;
+    const auto stored = archive.take_stored();
+    if (!stored) return fail("{}", stored.error());
+    for (const auto& [segment, sha256] : *stored) {
+      events->published(segment, sha256);
+      origin.publish(host_now(), segment);
+    }
+    events->flush();
+  }
+  events->drain();
+  return {};
+}
+
+}  // namespace mixcast::lab

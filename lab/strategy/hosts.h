@@ -1,0 +1,13 @@
+#pragma once
+
+#include "host/run_origin.h"
+#include "host/run_viewer.h"
+#include "lab/strategy/strategy.h"
+
+// The rivals as real processes. They run until they are told to stop.
+namespace mixcast::lab {
+
+Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options, const ViewerConfig& config);
+Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options, OriginConfig config);
+
+}  // namespace mixcast::lab
