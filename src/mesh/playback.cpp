@@ -13,6 +13,8 @@ static_assert(kMaxDelay + kLatest <= 6s - 200ms, "the clock may be off by a litt
 constexpr Duration kLongestSilence = 3600ms;
 // For this long, a joiner passes over a keyframe that it would stumble after.
 constexpr Duration kChoosy = 7s;
+// A segment that is still missing at this age may well never come.
+constexpr Duration kOverdue = 1200ms;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ bool Playback::can_start_with(Instant now, const HeldSegment& segment) const {
   if (now - started_ > kChoosy) return true;
   SegmentId expected = segment.header().id;
   for (const auto& [id, next] : store_.from(expected)) {
-    if (next->born() > segment.born() + 300ms) break;
+    if (next->born() > std::max(segment.born() + 300ms, now - kOverdue)) break;
     if (id != expected++ || !next->body()) return false;
   }
   return true;
