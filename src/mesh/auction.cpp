@@ -61,7 +61,7 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
   for (Place& place : places_) {
     place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
-    if (place.standing == Standing::kEvicted) continue;
+    if (place.standing == Standing::kEvicted || place.order.until != wire::kNoEnd) continue;
 
     const bool new_host = hosts.size() < hosts.capacity() && std::ranges::count(hosts, place.neighbor) == 0;
     const Room needed{taken_.places + 1, taken_.hosts + (new_host ? 1 : 0)};

@@ -27,6 +27,7 @@ Duration keyframe_lookback(const Lanes::Context& context) {
 
 SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::Context& context) {
   const wire::Holdings& held = neighbor.holdings;
+  if (held.newest == 0) return 0;
   const Duration delay = context.delay;
   if (context.playing)
     return held.newest -
@@ -79,13 +80,14 @@ void Lanes::tick(Instant now, const Context& context) {
   choose_home(now, receivers);
 
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
-  const double bookable = exchange_.supplier.bookable_lanes();
+  // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
+  const bool unmeasured = exchange_.uplink.capacity() == Rate{} && exchange_.uplink.worth_probing();
+  const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
   const double seniority = context.playing
                                ? tuning::kPlayingBid
-                               : std::min(8 * to_seconds(context.waited), tuning::kPlayingBid * 0.7) +
-                                     25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
+                               : 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
@@ -220,7 +222,7 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
   }
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
   start_ = std::max<SegmentId>(join_point(supplier, store, context), 0);
-  start_until_ = now + tuning::kStartHold;
+  if (start_ != 0) start_until_ = now + tuning::kStartHold;
   return start_;
 }
 

@@ -270,6 +270,7 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   refer_displaced(from, order);
 
   // What the gates let through before the order came.
+  if (order.from == 0) return;
   Instant turn = now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;

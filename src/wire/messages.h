@@ -100,7 +100,7 @@ struct StandingOrder {
   Bid bid = 0;
   bool urgent = false;  // The receiver has no other supplier.
   bool sealed = false;  // No mixes of unverified rows: sealed rows as they came, or else wait until verified.
-  SegmentId from = 0;
+  SegmentId from = 0;   // 0: whatever comes next.
   SegmentId until = kNoEnd;  // Exclusive.
 };
 
