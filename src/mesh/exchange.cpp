@@ -203,7 +203,7 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   status.echo = to.echo;
   status.holdings = store.holdings();
   supplier.describe(now, to, status);
-  if (config_.add_orders) config_.add_orders(to.id, status);
+  if (config_.add_orders) config_.add_orders(now, to.id, status);
   if (config_.conduct != nullptr) config_.conduct->amend(now, status);
 
   std::array<std::uint8_t, wire::kMaxStatusBytes> encoded;

@@ -14,7 +14,7 @@ struct ExchangeConfig {
   std::optional<Rate> known_uplink;  // A server is told its own.
   std::optional<Rate> max_upload;
   // Adds what the host wants from a neighbor to a status for it.
-  std::function<void(NeighborId, wire::Status&)> add_orders;
+  std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
 };
 

@@ -13,13 +13,15 @@ HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& head
   }
 }
 
-bool HeldSegment::add(const wire::Coded& packet, PeerId sender) {
+bool HeldSegment::add(const wire::Coded& packet, PeerId sender, bool seal_holds) {
   if (packet.lane && owed(*packet.lane) > 0) ++arrived_[*packet.lane];
   if (packet.lane) holdups_[*packet.lane] = packet.holdup;
-  if (!packet.seal.empty()) keep_sealed(packet);
+  if (seal_holds) keep_sealed(packet);
   if (body_ || !partial().rows.add(packet.row)) return false;
-  if (packet.verified && packet.seal.empty())
-    partial_->claims.emplace_back(partial_->rows.rank() - 1, sender);
+  if (seal_holds) return true;
+  if (!packet.verified && packet.seal.empty()) return partial_->mixed = true;
+  Vouched& claim = partial_->claims.emplace_back(Vouched{partial_->rows.rank() - 1, sender, packet.lane});
+  if (!packet.seal.empty()) std::ranges::copy(packet.seal, claim.seal.emplace().begin());
   return true;
 }
 
@@ -36,9 +38,9 @@ void HeldSegment::set_body(Body body) {
 
 std::vector<HeldSegment::Claim> HeldSegment::purge() {
   std::vector<Claim> claims;
-  for (const auto& [index, sender] : partial().claims) {
+  for (const auto& [index, sender, lane, seal] : partial().claims) {
     const ByteView row = partial_->rows.row(index);
-    claims.push_back({sender, header_, Bytes(row.begin(), row.end())});
+    claims.push_back({sender, lane, seal, header_, Bytes(row.begin(), row.end())});
   }
   partial_.reset();
   for (const SealedRow& kept : sealed_) partial().rows.add(kept.row);

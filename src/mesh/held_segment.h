@@ -20,17 +20,20 @@ class HeldSegment {
     Signature seal{};
     Bytes row;
   };
-  // A row whose sender claimed to have verified the segment.
+  // A row that its sender answers for: it came with a seal that is not checked yet, or as verified.
   struct Claim {
     PeerId sender{};
+    std::optional<wire::Lane> lane;
+    std::optional<Signature> seal;
     wire::SegmentHeader header;
     Bytes row;
   };
 
   HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born);
 
-  // Whether the packet raised the rank. Its header must match, and its seal, if any, must have been checked.
-  bool add(const wire::Coded& packet, PeerId sender);
+  // Whether the packet raised the rank. Its header must match. Only a row whose seal holds is passed on
+  // sealed.
+  bool add(const wire::Coded& packet, PeerId sender, bool seal_holds);
   // At full rank. If this fails, the rows are poisoned.
   bool verify(const Channel& channel);
   void set_body(Body body);
@@ -61,13 +64,22 @@ class HeldSegment {
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
   [[nodiscard]] const std::optional<Body>& body() const { return body_; }
+  // Whether any row is an early mix, which nobody answers for.
+  [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
   [[nodiscard]] bool proven() const { return body_ || !sealed_.empty(); }
 
  private:
+  struct Vouched {
+    int row = 0;
+    PeerId sender{};
+    std::optional<wire::Lane> lane;
+    std::optional<Signature> seal;
+  };
   struct Partial {
     coding::Generation rows;
-    std::vector<std::pair<int, PeerId>> claims;  // By row.
+    std::vector<Vouched> claims;
+    bool mixed = false;
   };
 
   Partial& partial();

@@ -147,7 +147,7 @@ void Origin::seal_rows(HeldSegment& segment) {
         .header = segment.header(), .lane = (segment.header().first_lane + i) % wire::kLanes, .row = row};
     const Signature seal = seal_of(channel_.crypto, key_, packet);
     packet.seal = seal;
-    segment.add(packet, exchange_.neighbors.self());
+    segment.add(packet, exchange_.neighbors.self(), true);
   }
 }
 

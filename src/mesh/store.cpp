@@ -40,6 +40,10 @@ void Store::note_verified(Instant now, const HeldSegment& segment) {
   last_verified_ = now;
 }
 
+void Store::drop(SegmentId id) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.id == id; });
+}
+
 void Store::drop_born_before(Instant time) {
   // Births rise with numbers, unless a neighbor made them up. Those wait their turn, or stand at the end.
   const auto old = [&](const Entry& entry) { return entry.segment->born() < time; };

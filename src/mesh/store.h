@@ -18,6 +18,7 @@ class Store {
   // Replaces any segment of that number. Null if the store is full.
   HeldSegment* add(Instant now, const Channel& channel, const wire::SegmentHeader& header, Instant born);
   void note_verified(Instant now, const HeldSegment& segment);
+  void drop(SegmentId id);
   void drop_born_before(Instant time);
 
   // All from this number on.

@@ -71,6 +71,9 @@ void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& 
 }
 
 void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store) {
+  // That segment was made up.
+  if (last_segment_ > store.holdings().newest && store.find(last_segment_) == nullptr)
+    last_segment_ = store.holdings().newest;
   for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);

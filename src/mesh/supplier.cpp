@@ -132,6 +132,11 @@ void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
   });
 }
 
+bool Supplier::serves(wire::Lane lane) const {
+  return std::ranges::any_of(auction(lane).places(),
+                             [&](const Auction::Place& place) { return place.order.lane == lane; });
+}
+
 Supplier::Load Supplier::load(wire::Lane lane) const {
   Load load;
   for (const Auction::Place& place : auction(lane).places()) {

@@ -43,6 +43,7 @@ class Supplier {
     int receivers = 0;
     bool sealed = false;  // Whether any of them wants sealed rows.
   };
+  [[nodiscard]] bool serves(wire::Lane lane) const;
   [[nodiscard]] Load load(wire::Lane lane) const;
   // How many lanes the uplink could carry, with the fraction.
   [[nodiscard]] double bookable_lanes() const;

@@ -23,7 +23,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
                  .kind = config.relay_uplink ? HostKind::kRelay : HostKind::kViewer,
                  .known_uplink = config.relay_uplink,
                  .max_upload = config.max_upload,
-                 .add_orders = [this](NeighborId to, wire::Status& status) { lanes_.add_orders(to, status); },
+                 .add_orders = std::bind_front(&Viewer::add_orders, this),
                  .conduct = std::move(config.conduct)},
                 seed),
       trackers_(now, crypto, config.channel, std::move(config.trackers), exchange_.neighbors.self(),
@@ -157,10 +157,10 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   const auto born = birth_of(now, packet.header);
   if (!ordered || !born) return;
 
-  const bool was_wary = assembler_.wary(now);
+  const bool passed_on = packet.lane && !packet.seal.empty() && exchange_.supplier.serves(*packet.lane);
   const auto outcome =
-      assembler_.take(now, packet, *born, from.peer, from.peer == trackers_.beacon()->origin);
-  if (outcome.purged && !was_wary) lanes_.start_over(now);
+      assembler_.take(now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin, passed_on});
+  if (outcome.start_over) lanes_.start_over(now);
   if (outcome.segment == nullptr) return;
 
   HeldSegment& segment = *outcome.segment;
@@ -178,6 +178,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 }
 
 void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
+  assembler_.hear_alarm(now, status.alarm);
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status);
   if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
@@ -194,6 +195,11 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire
   repairs_.note_verified(segment);
   const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : exchange_.store.decode_age();
   if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id, flight, last.holdup});
+}
+
+void Viewer::add_orders(Instant now, NeighborId to, wire::Status& status) const {
+  lanes_.add_orders(to, status);
+  status.alarm = assembler_.alarm().left(now);
 }
 
 void Viewer::ban(Instant now, PeerId culprit) {
@@ -263,7 +269,7 @@ Lanes::Context Viewer::context(Instant now) const {
   return {delay(),
           playback_.playing(),
           playback_.playing() ? 0ms : now - started_,
-          assembler_.wary(now),
+          assembler_.alarm().on(now),
           now - back_since_ + kUnnoticed,
           repairs_.repaired_through()};
 }

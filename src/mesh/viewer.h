@@ -29,6 +29,7 @@ class Viewer final : public Node {
   void handle_coded(Instant now, Neighbor& from, const wire::Coded& packet);
   void handle_status(Instant now, Neighbor& from, const wire::Status& status);
   void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
+  void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
   void tick(Instant now);
   void hand_over(Instant now);

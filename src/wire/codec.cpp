@@ -103,7 +103,8 @@ void get(Reader& in, Grant& m) {
 }
 
 void put(Writer& out, const Status& m) {
-  out.u8(m.orders.size() | m.grants.size() << 3 | m.echo.has_value() << 6);
+  out.u8(m.orders.size() | m.grants.size() << 3 | m.echo.has_value() << 6 | (m.alarm >= kAlarmStep) << 7);
+  if (m.alarm >= kAlarmStep) out.u8(m.alarm / kAlarmStep);
   if (m.echo) {
     out.u16(m.echo->sent);
     out.u16(m.echo->received);
@@ -120,6 +121,7 @@ void get(Reader& in, Status& m) {
   const int orders = flags & 7;
   const int grants = flags >> 3 & 7;
   if (orders > kLanes || grants > kLanes) return in.reject();
+  if (flags >> 7) m.alarm = in.u8() * kAlarmStep;
   if (flags >> 6 & 1) m.echo = Echo{.sent = in.u16(), .received = in.u16()};
   m.holdings = {.newest = in.u48(), .bits = in.u64(), .since_keyframe = in.u8()};
   get(in, m.offer);

@@ -18,7 +18,7 @@ inline constexpr std::size_t kCodedOverhead = 2 + kSegmentHeaderBytes;
 inline constexpr std::size_t kProbeOverhead = 3;
 inline constexpr std::size_t kMinStatusBytes = 39;
 inline constexpr std::size_t kMaxStatusBytes =
-    kMinStatusBytes + kLanes * (15 + 3 + 2 * Path::static_capacity);
+    kMinStatusBytes + 1 + kLanes * (15 + 3 + 2 * Path::static_capacity);
 inline constexpr std::size_t kMaxNoteBytes = 40;  // Any other message.
 
 // Views in `packet` point into `plaintext`. False if any part is malformed.

@@ -128,7 +128,9 @@ struct Status {
   Offer offer;
   Few<StandingOrder, kLanes> orders;
   Few<Grant, kLanes> grants;
+  Duration alarm{};  // How much longer its sender will be wary of poison.
 };
+inline constexpr Duration kAlarmStep = 4s;
 
 // "Push me `count` packets of this segment, as soon as you have verified it."
 struct RepairOrder {

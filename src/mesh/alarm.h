@@ -1,0 +1,29 @@
+#pragma once
+
+#include "wire/messages.h"
+
+namespace mixcast {
+
+// Whether there is poison in the mesh. Whoever meets some raises the alarm, and it spreads with every status:
+// within a second or two all lanes run sealed, and a joiner never takes a mix at all.
+//
+// Nobody need prove an alarm. Whoever could raise a false one could as well poison a packet.
+class Alarm {
+ public:
+  static constexpr Duration kLength = 10min;
+  static_assert(kLength <= UINT8_MAX * wire::kAlarmStep);
+
+  void raise(Instant now) { until_ = now + kLength; }
+  // Each hop takes a step off, so that an alarm cannot keep itself alive by going round.
+  void hear(Instant now, Duration left) {
+    until_ = std::max(until_, now + std::min(left, kLength) - wire::kAlarmStep);
+  }
+
+  [[nodiscard]] bool on(Instant now) const { return now < until_; }
+  [[nodiscard]] Duration left(Instant now) const { return std::max<Duration>(until_ - now, 0ms); }
+
+ private:
+  Instant until_ = kLongAgo;
+};
+
+}  // namespace mixcast
