@@ -6,8 +6,6 @@
 namespace mixcast::lab {
 namespace {
 
-constexpr wire::Bid kHighestBid = UINT8_MAX - 1;
-
 void append(Bytes& notes, const wire::Message& message) {
   std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
   Writer out{buffer};
@@ -30,7 +28,7 @@ void rewrite(Bytes& notes, Change change) {
 }  // namespace
 
 void Boaster::amend(Instant /*now*/, wire::Status& status) {
-  for (wire::StandingOrder& order : status.orders) order.bid = kHighestBid;
+  for (wire::StandingOrder& order : status.orders) order.bid = UINT8_MAX;
   for (wire::Grant& grant : status.grants) grant.standing = wire::Standing::kGranted;
   status.offer.lanes.fill({.age = 8ms});
   status.offer.room = status.offer.urgent_room = wire::kLanes;
@@ -63,7 +61,7 @@ void Glutton::amend(Instant /*now*/, wire::Status& status) {
     }
   }
   for (wire::StandingOrder& order : status.orders) {
-    order.bid = kHighestBid;
+    order.bid = UINT8_MAX;
     order.urgent = true;
   }
 }

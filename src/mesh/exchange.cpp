@@ -1,11 +1,14 @@
 #include "mesh/exchange.h"
 
+#include "mesh/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kLeads = 3;
+// Timeouts follow the round trip, and the neighbor can stretch it at will.
+constexpr Duration kLongestRoundTrip = 800ms;
 // Leads and introductions cost us more than they cost whoever asks.
 bool grant_favor(Instant now, Neighbor& to) {
   if (to.favors_from > now + 500ms) return false;
@@ -96,7 +99,7 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
     };
     const Duration elapsed = since(wire::stamp_of(arrived), status.echo->sent);
     const Duration round_trip =
-        std::max<Duration>(elapsed - since(from.echo->sent, status.echo->received), 0ms);
+        std::clamp<Duration>(elapsed - since(from.echo->sent, status.echo->received), 0ms, kLongestRoundTrip);
     const Duration change = round_trip - from.round_trip;
     from.round_trip += from.round_trip == 0ms || change < -50ms ? change
                        : change < 0ms                           ? change / 2
@@ -104,7 +107,8 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
     uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
                       neighbors.size());
   }
-  supplier.handle_orders(now, from, {status.orders.data(), status.orders.size()});
+  const auto orders = believed_orders(now, from, status);
+  supplier.handle_orders(now, from, {orders.data(), orders.size()});
 }
 
 void Exchange::handle_wish(Neighbor& from, const wire::Wish& wish) {

@@ -91,8 +91,8 @@ void Lanes::tick(Instant now, const Context& context) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    bids_[lane] =
-        static_cast<wire::Bid>(std::min(seniority + std::max(worth, 10.0 * receivers[lane]), 200.0));
+    const double bid = seniority + std::max(worth, 10.0 * receivers[lane]);
+    bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
 }
 

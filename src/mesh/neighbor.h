@@ -62,12 +62,16 @@ struct Neighbor {
   wire::Offer offer;
 
   // As our receiver.
-  std::uint8_t served_lanes = 0;  // One bit for each.
+  std::uint8_t served_lanes = 0;         // One bit for each.
+  wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
+  std::array<Instant, wire::kLanes> vouched_until{};
+  Instant extras_from = kLongAgo;  // Paces the repairs and backlog that it asks for.
 
   // As our supplier.
   Instant refusing_until = kLongAgo;
-  bool given_up = false;  // For dead.
-  Duration doubt{};       // How much worse than its word it has turned out.
+  bool delivered = false;  // Any packet that we ordered, ever.
+  bool given_up = false;   // For dead.
+  Duration doubt{};        // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
   [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }

@@ -56,7 +56,12 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
     return;
   }
   wire::Packet packet;
-  std::ignore = exchange_.receive(now, datagram, packet);
+  const Neighbor* from = exchange_.receive(now, datagram, packet);
+  if (from == nullptr) return;
+  for (const wire::Message& message : packet.messages) {
+    if (const auto* sources = std::get_if<wire::Sources>(&message))
+      audit_.handle_sources(now, *from, *sources, exchange_.neighbors);
+  }
 }
 
 void Origin::handle_wakeup(Instant now) {
@@ -66,6 +71,7 @@ void Origin::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
   exchange_.tick(now, delay_);
+  audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
   part_with_idlers(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }

@@ -2,6 +2,7 @@
 
 #include "base/node.h"
 #include "base/segment.h"
+#include "mesh/audit.h"
 #include "mesh/exchange.h"
 #include "tracker/announcer.h"
 
@@ -58,6 +59,7 @@ class Origin final : public Node {
   Channel channel_;
   Duration delay_;
   Exchange exchange_;
+  Audit audit_;
   Announcer announcer_;
   Random random_;
 

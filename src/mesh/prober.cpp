@@ -1,5 +1,7 @@
 #include "mesh/prober.h"
 
+#include "mesh/tuning.h"
+
 namespace mixcast {
 namespace {
 
@@ -49,6 +51,7 @@ void Prober::handle_report(Instant now, const Neighbor& from, const wire::ProbeR
 
 void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe,
                           Neighborhood& neighbors) {
+  if (!from.seated(arrived) && neighbors.free_seats(arrived) <= tuning::kRepairSeats) return;
   from.hold_seat(arrived + kSeatCooling);
   const auto train = std::ranges::find_if(incoming_, [&](const Incoming& known) {
     return known.from == from.id && known.first.train == probe.train;

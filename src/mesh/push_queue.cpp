@@ -16,7 +16,7 @@ bool leaves_later(const Push& a, const Push& b) {
 }  // namespace
 
 void PushQueue::add(const Push& push) {
-  if (heap_.size() == capacity_) return;
+  if (heap_.size() >= (push.backlog ? capacity_ / 2 : capacity_)) return;
   heap_.push_back(push);
   std::ranges::push_heap(heap_, leaves_later);
 }

@@ -14,6 +14,8 @@ constexpr Duration kLongestWait = 350ms;
 // lack.
 constexpr Duration kUnsure = 20ms;
 constexpr Duration kUnlikely = 120ms;
+// Each order counts against a neighbor that has never delivered, until it does.
+constexpr Duration kUntried = 30ms;
 // A neighbor that has let an order run out is not asked for the same segment again for this long.
 constexpr Duration kSecondChance = 300ms;
 
@@ -204,6 +206,7 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.offer.repair_room -= count;
+  if (!supplier.delivered) supplier.doubt += kUntried;
   supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
   exchange_.neighbors.post(supplier, wire::RepairOrder{open.id, static_cast<std::uint8_t>(count)});
   if (supplier.holdings.has(open.id) && exchange_.store.find(open.id) != nullptr)

@@ -11,6 +11,7 @@ constexpr Duration kAnswerWait = 120ms;  // Beyond a round trip.
 constexpr Duration kRefusalRest = 300ms;
 // Packets may still come for this long after we withdraw an order, if our word is lost.
 constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
+constexpr Duration kFirstPacketWait = 300ms;
 constexpr Duration kHandOver = 1s;
 // The usual spread between an offer and what comes of it.
 constexpr Duration kTolerance = 60ms;
@@ -20,7 +21,11 @@ constexpr Duration kTolerance = 60ms;
 void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
                          Neighborhood& neighbors) {
   if (ending_ && ending_->supplier == supplier.id) ending_.reset();
-  next_ = {.supplier = supplier.id, .order = order, .placed = now, .promised = promised};
+  next_ = {.supplier = supplier.id,
+           .order = order,
+           .placed = now,
+           .promised = promised,
+           .newest = supplier.holdings.newest};
   next_->order.serial = ++serial_;
   supplier.hold_seat(now + supplier.round_trip + kWithdrawal);
   neighbors.send_status(supplier);
@@ -61,6 +66,7 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant* 
 
 void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& segment) {
   owed_since_ = kNever;
+  if (current_ && current_->supplier == from) last_packet_ = now;
   if (segment.header().id <= last_segment_) return;
   last_segment_ = segment.header().id;
   // Backlog says nothing about the lane's pace.
@@ -134,6 +140,20 @@ Duration Subscription::age(Instant now) const {
   if (owed_since_ == kNever || !current_) return age_;
   // A lost packet or two is no sign of trouble.
   return std::max(age_, now - std::max(owed_since_, current_->placed - age_) - 150ms);
+}
+
+std::uint16_t Subscription::root(Instant now) const {
+  const bool coming = current_ && last_packet_ > changed_ && now - last_packet_ < 1s;
+  return coming && !current_->path.empty() ? current_->path.front() : 0;
+}
+
+Neighbor* Subscription::liar(Instant now, const Neighborhood& neighbors, const Store& store) const {
+  if (!current_ || cut_off() || now - changed_ < kFirstPacketWait + neighbors.slack()) return nullptr;
+  Neighbor* supplier = neighbors.find(current_->supplier);
+  if (supplier == nullptr || supplier->delivered) return nullptr;
+  // So many segments cannot all pass a lane by.
+  const SegmentId due = std::max(current_->order.from, current_->newest) + wire::kLanes;
+  return std::max(supplier->holdings.newest, store.holdings().newest) >= due ? supplier : nullptr;
 }
 
 void Subscription::take_over(Instant now, Neighborhood& neighbors) {

@@ -11,6 +11,7 @@ struct Placed {
   wire::StandingOrder order;
   Instant placed;
   Duration promised{};                     // The age at which its supplier said the packets would arrive.
+  SegmentId newest = 0;                    // That its supplier held then.
   std::optional<wire::Standing> standing;  // None until it is answered.
   wire::Path path;
 
@@ -48,6 +49,10 @@ class Subscription {
     return cut_off_since_ ? now - *cut_off_since_ : 0ms;
   }
   [[nodiscard]] bool cut_off() const { return cut_off_since_.has_value(); }
+  // The origin's receiver through which the lane's packets are coming, or 0.
+  [[nodiscard]] std::uint16_t root(Instant now) const;
+  // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
+  [[nodiscard]] Neighbor* liar(Instant now, const Neighborhood& neighbors, const Store& store) const;
   // When it last gained or lost a supplier.
   [[nodiscard]] Instant changed() const { return changed_; }
   // Whether the last supplier was the origin, or was fed by it.
@@ -64,6 +69,7 @@ class Subscription {
   Instant repeat_at_ = kNever;
   Instant changed_ = kLongAgo;
   std::optional<Instant> cut_off_since_;
+  Instant last_packet_ = kLongAgo;
   Duration age_{};
   Instant owed_since_ =
       kNever;  // The birth of the oldest segment that the lane has owed since its last packet.

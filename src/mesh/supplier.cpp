@@ -1,5 +1,6 @@
 #include "mesh/supplier.h"
 
+#include "mesh/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -69,7 +70,7 @@ void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrde
   const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
   const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
   if (hopeless || !affordable || !can_seat(now, from, tuning::kRepairSeats) ||
-      waiting_.size() == kMaxWaiting) {
+      waiting_.size() == kMaxWaiting || !allow_extras(now, from, order.count)) {
     return neighbors_.post(from, wire::RepairRefusal{order.segment});
   }
 
@@ -204,8 +205,9 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!can_supply(to, lane)) continue;
     const Duration off_lane = at_home_in(lane) ? 0ms : tuning::kOffLanePenalty;
+    const wire::Bid price = auction(lane).price(to, handicap(to, lane));
     offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
-                         seat ? auction(lane).price(to, handicap(to, lane)) : wire::Bid{UINT8_MAX}};
+                         seat && price <= credit(now, to, lane) ? price : wire::Bid{UINT8_MAX}};
   }
   if (can_seat(now, to, tuning::kRepairSeats)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   if (!seat) return offer;
@@ -241,6 +243,15 @@ int Supplier::repair_room(Instant now) const {
   return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
 }
 
+// One neighbor's repairs and backlog may take the whole uplink for a second, but in the long run only a
+// third.
+bool Supplier::allow_extras(Instant now, Neighbor& to, int packets) const {
+  if (to.extras_from > now + 3s) return false;
+  const Duration each = std::max(capacity_, Rate::kbps(100)).time_for(3 * kPacketBytes);
+  to.extras_from = std::max(to.extras_from, now) + each * std::max(packets, 1);
+  return true;
+}
+
 void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order) {
   Auction& market = auction(lane);
   Auction::Place* place = (from.served_lanes >> lane & 1) != 0 ? market.find(from.id, lane) : nullptr;
@@ -261,6 +272,7 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
   if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
     return admit(now, from, *order);
   }
+  std::erase_if(refusals_, [&](const auto& old) { return old.first == from.id && old.second.lane == lane; });
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
   neighbors_.send_status(from);
 }
@@ -279,6 +291,7 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   Instant turn = now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;
+    if (!allow_extras(now, from, segment->released(order.lane, order.sealed))) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
       queue_.add({turn += kRoundSpacing, id, from.id, order.lane, index, order.sealed, wire::Holdup::kBacklog,
                   true});

@@ -69,6 +69,7 @@ class Supplier {
   void set_room();
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   void handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order);
   void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
   void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);

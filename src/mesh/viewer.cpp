@@ -12,6 +12,8 @@ constexpr Duration kClockSlack = 500ms;
 // A fault may have been over for this long when the first answer comes.
 constexpr Duration kUnnoticed = 400ms;
 constexpr Duration kBan = 24h;
+// Silence, unlike poison, can have an honest cause.
+constexpr Duration kShun = 2min;
 
 }  // namespace
 
@@ -165,6 +167,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 
   HeldSegment& segment = *outcome.segment;
   if (outcome.useful) --stats_.coded_redundant;
+  if (!std::exchange(from.delivered, true)) from.doubt = 0ms;
   if (!outcome.useful && !packet.lane) exchange_.neighbors.add_slack(tuning::kSlackStep);
   if (outcome.first) {
     lanes_.note_segment(segment);
@@ -210,6 +213,22 @@ void Viewer::ban(Instant now, PeerId culprit) {
   exchange_.neighbors.avoid(culprit, now + kBan);
 }
 
+void Viewer::shun_liars(Instant now) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const Neighbor* liar = lanes_[lane].liar(now, exchange_.neighbors, exchange_.store);
+    if (liar != nullptr && liar->peer != trackers_.beacon()->origin)
+      exchange_.neighbors.avoid(liar->peer, now + kShun);
+  }
+}
+
+void Viewer::report_sources(Instant now) {
+  Neighbor* origin = trackers_.beacon() ? exchange_.neighbors.find(trackers_.beacon()->origin) : nullptr;
+  if (origin == nullptr) return;
+  wire::Sources sources;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) sources.roots[lane] = lanes_[lane].root(now);
+  exchange_.neighbors.post(*origin, sources);
+}
+
 void Viewer::tick(Instant now) {
   next_tick_ = now + tuning::kTick;
   if (leave_at_ != kNever) return hand_over(now);
@@ -222,6 +241,7 @@ void Viewer::tick(Instant now) {
 
   exchange_.tick(now, delay());
   assembler_.tick();
+  shun_liars(now);
   lanes_.tick(now, context(now));
   schedule(now);
   scout_.tick(now);
@@ -259,6 +279,7 @@ void Viewer::report_presence(Instant now) {
                           .upload_used = Rate::of(sent, now - reported_),
                           .decode_age = exchange_.store.decode_age(),
                           .on_time_share = playback_.on_time_share()});
+  report_sources(now);
   reported_ = now;
   reported_bytes_ = exchange_.counters.bytes_sent;
 }

@@ -31,6 +31,8 @@ class Viewer final : public Node {
   void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
   void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
+  void shun_liars(Instant now);
+  void report_sources(Instant now);
   void tick(Instant now);
   void hand_over(Instant now);
   void schedule(Instant now);

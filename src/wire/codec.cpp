@@ -191,6 +191,13 @@ void get(Reader& in, ProbeReport& m) { m = {.train = in.u8(), .gaps = in.u8(), .
 void put(Writer& /*out*/, const Goodbye& /*m*/) {}
 void get(Reader& /*in*/, Goodbye& /*m*/) {}
 
+void put(Writer& out, const Sources& m) {
+  for (const auto root : m.roots) out.u16(root);
+}
+void get(Reader& in, Sources& m) {
+  for (auto& root : m.roots) root = in.u16();
+}
+
 // A message's first byte is its place in the Message variant.
 template <std::size_t kKind = 0>
 void get_kind(Reader& in, std::size_t kind, Packet& packet) {

@@ -25,6 +25,8 @@ constexpr Stamp stamp_of(Instant time) { return static_cast<Stamp>(time.time_sin
 
 // What a lane is worth to a receiver: about ten for each neighbor that it can pass the lane on to.
 using Bid = std::uint8_t;
+// No bid counts for more, so a boaster cannot displace a receiver that is nearly as strong as any can be.
+inline constexpr Bid kHighestBid = 160;
 
 inline constexpr SegmentId kNoEnd = (SegmentId{1} << 48) - 1;
 
@@ -181,7 +183,12 @@ struct ProbeReport {
 
 struct Goodbye {};
 
+// For the origin: through which of its receivers each lane reaches us, as in a Path.
+struct Sources {
+  std::array<std::uint16_t, kLanes> roots{};  // 0 if it does not.
+};
+
 using Message = std::variant<Coded, Status, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
-                             Introduction, Probe, ProbeReport, Goodbye>;
+                             Introduction, Probe, ProbeReport, Goodbye, Sources>;
 
 }  // namespace mixcast::wire

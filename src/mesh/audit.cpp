@@ -1,0 +1,75 @@
+#include "mesh/audit.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kPeriod = 100ms;
+// Time to win receivers, and for one of them to be heard.
+constexpr Duration kTrial = 2500ms;
+constexpr Duration kTrialRest = 2min;
+constexpr Duration kVouching = 8s;
+constexpr wire::Bid kLeaf = tuning::kPlayingBid;
+// Too little to displace a strong receiver that is vouched for.
+constexpr wire::Bid kTrialCredit = 130;
+// A viewer has one home lane, and at most a few receivers in another. So its bids, from the highest down:
+constexpr std::array<wire::Bid, wire::kLanes> kPlausible{
+    wire::kHighestBid, kLeaf + 30, kLeaf, kLeaf, kLeaf, kLeaf};
+constexpr std::size_t kMaxTrials = 1 << 16;
+
+}  // namespace
+
+void Audit::handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
+                           const Neighborhood& neighbors) {
+  const Address site = site_of(neighbors.contact(witness).address);
+  for (Neighbor* root : neighbors.all()) {
+    for (wire::Lane lane = 0; root->served_lanes >> lane != 0; ++lane) {
+      if (sources.roots[lane] != path_tag(root->peer) || site_of(neighbors.contact(*root).address) == site)
+        continue;
+      root->vouched_until[lane] = now + kVouching;
+    }
+  }
+}
+
+void Audit::tick(Instant now, const Neighborhood& neighbors, bool flowing) {
+  if (now < next_round_) return;
+  next_round_ = now + kPeriod;
+  for (Neighbor* neighbor : neighbors.all()) {
+    const bool believed = on_trial(now, *neighbor, site_of(neighbors.contact(*neighbor).address), flowing);
+    neighbor->credit = believed ? kTrialCredit : kLeaf;
+  }
+  std::erase_if(trials_, [&](const auto& entry) { return now >= entry.second.forget_at; });
+}
+
+bool Audit::on_trial(Instant now, const Neighbor& neighbor, const Address& site, bool flowing) {
+  auto trial = trials_.find(site);
+  if (trial == trials_.end()) {
+    if (neighbor.served_lanes == 0 || trials_.size() == kMaxTrials) return neighbor.served_lanes == 0;
+    trial = trials_.emplace(site, Trial{kTrial, now + kTrialRest}).first;
+  }
+  Duration& left = trial->second.left;
+  // One that has done its job may begin anew in another lane.
+  if (std::ranges::max(neighbor.vouched_until) > now) left = kTrial;
+  if (neighbor.served_lanes != 0 && flowing) left -= kPeriod;
+  return left > 0ms;
+}
+
+wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const Neighbor& from,
+                                                             const wire::Status& status) {
+  auto orders = status.orders;
+  std::ranges::sort(orders, std::greater{}, [](const auto& order) {
+    return std::pair{order.bid, order.lane};
+  });
+  for (std::size_t i = 0; i < orders.size(); ++i) {
+    const bool vouched = now < from.vouched_until[orders[i].lane];
+    orders[i].bid = std::min({orders[i].bid, credit(now, from, orders[i].lane), kPlausible[vouched ? 0 : i]});
+  }
+  return orders;
+}
+
+wire::Bid credit(Instant now, const Neighbor& neighbor, wire::Lane lane) {
+  return now < neighbor.vouched_until[lane] ? wire::kHighestBid : neighbor.credit;
+}
+
+}  // namespace mixcast
