@@ -16,7 +16,8 @@ Bytes encode(std::initializer_list<Message> messages) {
 
 Status largest_status() {
   Status status{.echo = Echo{1, 2},
-                .holdings = {.newest = 1'799'000'000'000, .bits = 5, .since_keyframe = 3}};
+                .holdings = {.newest = 1'799'000'000'000, .bits = 5, .since_keyframe = 3},
+                .alarm = 8s};
   status.offer.lanes[2] = {120ms, 44};
   for (Lane lane = 0; lane < kLanes; ++lane) {
     status.orders.push_back(
@@ -40,6 +41,7 @@ TEST(Codec, AStatusAndACodedPacketShareADatagram) {
   EXPECT_EQ(status.offer.lanes[3].age, std::nullopt);
   EXPECT_TRUE(status.holdings.has(1'799'000'000'000 - 2));
   EXPECT_FALSE(status.holdings.has(1'799'000'000'000 - 1));
+  EXPECT_EQ(status.alarm, 8s);
   EXPECT_EQ(status.orders.at(5).until, 108);
   EXPECT_EQ(status.grants.at(5).path.back(), 0xbeef);
   const auto& coded = std::get<Coded>(packet.messages.at(1));
