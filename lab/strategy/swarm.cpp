@@ -159,7 +159,7 @@ void Swarm::handle_coded(Instant now, Mate& from, const wire::Coded& packet, con
   HeldSegment* segment = store.find(packet.header.id);
   if (segment == nullptr) segment = store.add(now, channel, packet.header, now - age);
   if (segment == nullptr) return;
-  const bool useful = segment->add(packet, from.contact.id);
+  const bool useful = segment->add(packet, from.contact.id, false);
   ++stats.coded_received;
   stats.coded_redundant += useful ? 0 : 1;
   stats.coded_repairs += tag.kind == Note::kOrdered ? 1 : 0;
