@@ -15,7 +15,7 @@ void OrderChecker::played(const Moment& now, const Publication& segment) {
   const bool interrupted = interrupted_at > segment.published;
   const Duration age = (interrupted ? *interrupted_at : now.at) - segment.born;
   now.tally.play_age_max = std::max(now.tally.play_age_max, age);
-  if (age > kMaxAge)
+  if (age > kMaxAge + now.record.facts.clock_error)
     now.broke(Promise::kOrder, "played segment {} at an age of {} ms", segment.segment, age / 1ms);
 }
 

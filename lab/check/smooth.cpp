@@ -40,7 +40,7 @@ void SmoothChecker::played(const Moment& now, std::size_t index) {
   Fate* fate = fate_of(index);
   if (!fate || fate->played) return;
   fate->played = true;
-  fate->on_time = age_of(now, index) <= now.record.facts.delay + kOnTimeSlack;
+  fate->on_time = age_of(now, index) <= now.record.facts.delay + kOnTimeSlack + now.record.facts.clock_error;
 }
 
 void SmoothChecker::changed(const Moment& now, Change change) {

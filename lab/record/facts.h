@@ -33,6 +33,7 @@ struct RunFacts {
   int viewers = 0;  // The nominal size.
   Duration duration{};
   Duration delay{};
+  Duration clock_error{};  // By how much an age may be off, when births and plays are timed on two machines.
   Duration keyframe_interval = 1s;
   std::optional<Span> overload;
   int regions = 1;

@@ -1,13 +1,14 @@
 #include "lab/run/commands.h"
 
-#include "base/address.h"
 #include "lab/network/nat.h"
 #include "lab/run/addresses.h"
 
 namespace mixcast::lab {
 namespace {
 
-std::string endpoint(std::uint32_t ip) { return Address::v4(ip, kListenPort).to_string(); }
+std::string beside_this_program(const char* name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
 
 // Processes of one machine share its wall clock, so libfaketime bends what this one reads.
 Command with_clock_skew(Duration skew, Command command) {
@@ -27,37 +28,43 @@ bool has_skew(const ViewerClass& kind) { return kind.clock_skew.low != 0s || kin
 
 }  // namespace
 
-Result<Commands> Commands::make(const Scenario& scenario, const Options& options,
-                                const std::filesystem::path& folder) {
+Result<Venue> make_local_venue(const std::filesystem::path& folder) {
+  const std::filesystem::path key = folder / "event.key";
+  return output_of({beside_this_program("mixcast"), "keygen", "--out", key})
+      .map([&](const std::string& line) {
+        return Venue{.key = key,
+                     .channel = line.substr(0, line.find('\n')),
+                     .bound = [](HostId host) { return Address::v4(private_ip(host), kListenPort); },
+                     .seen = [](HostId host) { return Address::v4(public_ip(host), kListenPort); }};
+      });
+}
+
+Result<Commands> Commands::make(const Scenario& scenario, const Options& options, Venue venue) {
   if (std::ranges::any_of(scenario.audience.classes, has_skew) && !can_skew_clocks()) {
     return fail("clock_skew_s needs the package libfaketime");
   }
   Commands commands;
-  std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe");
-  commands.program_ = self.replace_filename("mixcast");
-  commands.lab_ = self.replace_filename("mixcast-lab");
+  commands.program_ = beside_this_program("mixcast");
+  commands.lab_ = beside_this_program("mixcast-lab");
   commands.strategy_ = options.strategy;
-  commands.key_ = folder / "event.key";
+  commands.venue_ = std::move(venue);
   commands.trackers_ = scenario.origin.trackers;
   commands.delay_ = options.delay;
-  return output_of({commands.program_, "keygen", "--out", commands.key_}).map([&](const std::string& line) {
-    commands.channel_ = line.substr(0, line.find('\n'));
-    return commands;
-  });
+  return commands;
 }
 
 Command Commands::origin(const Host& host, const std::filesystem::path& data) const {
   Command command{program_, "origin"};
   if (strategy_ != Options{}.strategy) command = {lab_, "peer", "--strategy", strategy_};
   command.insert(command.end(),
-                 {"--key", key_, "--data", data, "--listen", endpoint(private_ip(kOriginHost)),
+                 {"--key", venue_.key, "--data", data, "--listen", venue_.bound(kOriginHost).to_string(),
                   "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
                   "--delay-ms", std::to_string(delay_ / 1ms), "--events", kEventsPath});
   return with_trackers(command);
 }
 
 Command Commands::tracker(HostId id) const {
-  return {program_, "tracker", "--channel", channel_, "--listen", endpoint(private_ip(id))};
+  return {program_, "tracker", "--channel", venue_.channel, "--listen", venue_.bound(id).to_string()};
 }
 
 Command Commands::viewer(HostId id, const Host& host) const {
@@ -66,8 +73,8 @@ Command Commands::viewer(HostId id, const Host& host) const {
     command = {lab_,         "peer",   "--behavior", std::to_string(static_cast<int>(host.behavior)),
                "--strategy", strategy_};
   }
-  command.insert(command.end(), {"--channel", channel_, "--listen", endpoint(private_ip(id)), "--output", "-",
-                                 "--events", kEventsPath});
+  command.insert(command.end(), {"--channel", venue_.channel, "--listen", venue_.bound(id).to_string(),
+                                 "--output", "-", "--events", kEventsPath});
   return with_clock_skew(host.clock_skew, with_trackers(command));
 }
 
@@ -77,7 +84,7 @@ Command Commands::archive(const std::string& verb, const std::filesystem::path& 
 
 Command Commands::with_trackers(Command command) const {
   for (HostId tracker = 1; tracker <= trackers_; ++tracker) {
-    command.insert(command.end(), {"--tracker", endpoint(public_ip(tracker))});
+    command.insert(command.end(), {"--tracker", venue_.seen(tracker).to_string()});
   }
   return command;
 }

@@ -1,24 +1,36 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
+#include "base/address.h"
 #include "lab/run/process.h"
 #include "lab/scenario/hosts.h"
 #include "lab/scenario/options.h"
 
 namespace mixcast::lab {
 
+// An event's key, and where its hosts are.
+struct Venue {
+  std::filesystem::path key;  // Needed only for the origin.
+  std::string channel;
+  std::function<Address(HostId)> bound;  // What a host listens on,
+  std::function<Address(HostId)> seen;   // and how others reach it.
+};
+
+// Makes a key in `folder`, for hosts behind the forwarder.
+Result<Venue> make_local_venue(const std::filesystem::path& folder);
+
 // The command lines of docs/contract.md, for the `mixcast` that lies beside this program.
 class Commands {
  public:
-  // Makes the event's key, in `folder`.
-  static Result<Commands> make(const Scenario& scenario, const Options& options,
-                               const std::filesystem::path& folder);
+  static Result<Commands> make(const Scenario& scenario, const Options& options, Venue venue);
 
   [[nodiscard]] Command origin(const Host& host, const std::filesystem::path& data) const;
   [[nodiscard]] Command tracker(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;
+  [[nodiscard]] Duration delay() const { return delay_; }
 
  private:
   [[nodiscard]] Command with_trackers(Command command) const;
@@ -26,8 +38,7 @@ class Commands {
   std::string program_;
   std::string lab_;  // Runs the viewers that are never shipped.
   std::string strategy_;
-  std::string key_;
-  std::string channel_;
+  Venue venue_;
   int trackers_ = 0;
   Duration delay_{};
 };

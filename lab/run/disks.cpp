@@ -16,7 +16,8 @@ void copy_folder(const fs::path& from, const fs::path& to) {
     fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
 }
 
-// An entry gets a fingerprint only if the listing and the exported bytes agree.
+}  // namespace
+
 std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const fs::path& data) {
   const std::string exported = output_of(commands.archive("export", data)).value_or("");
   std::istringstream listing(output_of(commands.archive("list", data)).value_or(""));
@@ -32,8 +33,6 @@ std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const 
   }
   return entries;
 }
-
-}  // namespace
 
 Disks::Disks(const Scenario& scenario, fs::path folder) : folder_(std::move(folder)) {
   runs_.push_back({.listed = Duration::max()});

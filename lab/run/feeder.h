@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "host/system.h"
 #include "lab/run/clock.h"
-#include "lab/source/frames.h"
+#include "lab/scenario/scenario.h"
 
 namespace mixcast::lab {
 
@@ -13,6 +13,7 @@ struct SourceStream {
   std::vector<Frame> frames;
   Bytes bytes;
 };
+SourceStream make_source(const Scenario& scenario);
 
 // A thread that writes each frame due from `from` on into `pipe`, at its time, until the origin dies.
 // At `until` it closes the pipe, which ends the event.

@@ -1,7 +1,5 @@
 #include "lab/run/origin_log.h"
 
-#include <nlohmann/json.hpp>
-
 #include "lab/run/fingerprint.h"
 
 namespace mixcast::lab {
@@ -24,9 +22,8 @@ void place(Publication& segment, std::size_t offset, const SourceStream& source)
 
 }  // namespace
 
-void OriginLog::add_event(Duration at, std::string_view line) {
-  const auto event = nlohmann::json::parse(line, nullptr, false);
-  if (!event.is_object() || event.value("event", "") != "published") return;
+void OriginLog::add_event(Duration at, const Event& event) {
+  if (event.value("event", "") != "published") return;
   lines_.push_back({.at = std::min(at, life_.to),
                     .segment = event.value("segment", SegmentId{-1}),
                     .size = event.value("bytes", std::size_t{0}),

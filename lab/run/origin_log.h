@@ -5,6 +5,7 @@
 #include "lab/record/facts.h"
 #include "lab/record/publications.h"
 #include "lab/run/feeder.h"
+#include "lab/run/transcript.h"
 
 namespace mixcast::lab {
 
@@ -14,7 +15,7 @@ class OriginLog {
   // It was fed the frames due in `life`, which ends when it was killed, if it was.
   explicit OriginLog(Span life) : life_(life) {}
 
-  void add_event(Duration at, std::string_view line);
+  void add_event(Duration at, const Event& event);
   // Finds each segment in the source by its SHA-256, which tells when it was born.
   void publish_into(Publications& publications, const SourceStream& source) const;
 

@@ -35,6 +35,13 @@ Result<> Processes::start(HostId host, const Command& command, Streams streams) 
   return spawn(command, streams).map([&](pid_t pid) { processes_[host] = {.pid = pid, .started = now}; });
 }
 
+void Processes::hurt(const Step& step) {
+  if (step.kind == Step::kStop) signal(step.host, SIGTERM);
+  if (step.kind == Step::kPause) signal(step.host, SIGSTOP);
+  if (step.kind == Step::kResume) signal(step.host, SIGCONT);
+  if (step.kind == Step::kKill) kill_and_wait(step.host);
+}
+
 void Processes::signal(HostId host, int number) {
   if (!runs(host)) return;
   if (number == SIGTERM) {

@@ -5,7 +5,7 @@
 #include "lab/record/record.h"
 #include "lab/run/clock.h"
 #include "lab/run/process.h"
-#include "lab/scenario/hosts.h"
+#include "lab/scenario/timeline.h"
 
 namespace mixcast::lab {
 
@@ -24,7 +24,7 @@ class Processes {
 
   Result<> start(HostId host, const Command& command, Streams streams);
   // These do nothing to a host that does not run.
-  void signal(HostId host, int number);
+  void hurt(const Step& step);  // Ignores steps that concern a link.
   void kill_and_wait(HostId host);
   // Notes the peak memory of a few processes, in turn: it cannot be read once they have exited.
   void sample_some();
@@ -46,6 +46,7 @@ class Processes {
     ProcessLoad load;
   };
 
+  void signal(HostId host, int number);
   void sample(HostId host);
   std::optional<Exit> reap(pid_t pid, int flags);
   [[nodiscard]] std::filesystem::path log_of(HostId host) const;

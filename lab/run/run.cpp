@@ -11,7 +11,6 @@
 #include "lab/run/namespace.h"
 #include "lab/run/stage.h"
 #include "lab/scenario/facts_of.h"
-#include "lab/source/transport_stream.h"
 
 namespace mixcast::lab {
 namespace {
@@ -91,10 +90,10 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
                      .and_then([&] { return make_empty_folder(options.out / "logs"); })
                      .and_then([&] { return enter_namespace(forwarder_threads(scenario)); });
   if (!devices) return tl::unexpected{devices.error()};
-  const auto commands = Commands::make(scenario, options, work);
+  const auto commands = make_local_venue(work).and_then(
+      [&](const Venue& venue) { return Commands::make(scenario, options, venue); });
   if (!commands) return tl::unexpected{commands.error()};
-  SourceStream source{.frames = plan_frames(scenario.stream, scenario.duration, scenario.seed)};
-  source.bytes = render_stream(source.frames, scenario.seed);
+  const SourceStream source = make_source(scenario);
 
   const RunClock clock(-kWarmUp);
   Timeline timeline(scenario, hosts);

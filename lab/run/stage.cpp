@@ -1,15 +1,16 @@
 #include "lab/run/stage.h"
 
-#include <csignal>
-
+#include "lab/run/addresses.h"
 #include "lab/scenario/facts_of.h"
 
 namespace mixcast::lab {
 namespace {
 
-constexpr int kViewersPerReader = 250;
 constexpr int kMaxComplaints = 5;
-constexpr Duration kEndGrace = 4s;
+
+int host_behind(const Address& address) { return static_cast<int>(host_of_public(address.v4_ip())); }
+
+}  // namespace
 
 std::optional<Change> change_of(Step::Kind kind) {
   switch (kind) {
@@ -30,8 +31,6 @@ std::optional<Change> change_of(Step::Kind kind) {
   }
 }
 
-}  // namespace
-
 Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const SourceStream& source,
              const Commands& commands, const std::filesystem::path& work, const std::filesystem::path& logs,
              RunClock clock, Record& record)
@@ -42,17 +41,12 @@ Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const Sou
       record_(record),
       disks_(scenario, work),
       hindered_(hosts.size()),
-      processes_(hosts, logs, clock) {
-  const int pairs = 1 + scenario.audience.viewers / kViewersPerReader;
-  for (int i = 0; i < 2 * pairs; ++i) readers_.emplace_back(clock);
-}
+      taps_(clock, scenario.audience.viewers),
+      processes_(hosts, logs, clock) {}
 
 Result<> Stage::perform(const Step& step) {
   if (const auto change = change_of(step.kind)) note(step.host, *change);
-  if (step.kind == Step::kStop) processes_.signal(step.host, SIGTERM);
-  if (step.kind == Step::kPause) processes_.signal(step.host, SIGSTOP);
-  if (step.kind == Step::kResume) processes_.signal(step.host, SIGCONT);
-  if (step.kind == Step::kKill) processes_.kill_and_wait(step.host);
+  processes_.hurt(step);
   if (step.kind == Step::kKill && step.host == kOriginHost) disks_.end_run(step.at, step.disk);
   if (step.kind != Step::kStart) return {};
 
@@ -67,24 +61,18 @@ Result<> Stage::start_origin(Duration at) {
       origin_logs_.size() < outages.size() ? outages[origin_logs_.size()].from : Duration::max();
   OriginLog& log = origin_logs_.emplace_back(Span{at, killed});
   Pipe input = make_pipe();
-  Pipe events = make_pipe();
-  reader_for(kOriginHost, false)
-      .watch(std::move(events.read), by_line(std::bind_front(&OriginLog::add_event, &log)));
+  Streams streams = taps_.open(std::bind_front(&OriginLog::add_event, &log));
+  streams.input = std::move(input.read);
   feeders_.push_back(feed(source_, std::move(input.write), clock_, at, record_.facts.duration));
   disks_.begin_run(at);
   return processes_.start(kOriginHost, commands_.origin(hosts_[kOriginHost], disks_.data()),
-                          {.input = std::move(input.read), .events = std::move(events.write)});
+                          std::move(streams));
 }
 
 Result<> Stage::start_viewer(HostId host) {
   ViewerLog& log = viewer_logs_.try_emplace(host, clock_.now()).first->second;
-  Pipe output = make_pipe();
-  Pipe events = make_pipe();
-  reader_for(host, true).watch(std::move(output.read), std::bind_front(&ViewerLog::add_output, &log));
-  reader_for(host, false)
-      .watch(std::move(events.read), by_line(std::bind_front(&ViewerLog::add_event, &log)));
   return processes_.start(host, commands_.viewer(host, hosts_[host]),
-                          {.output = std::move(output.write), .events = std::move(events.write)});
+                          taps_.open(std::bind_front(&ViewerLog::add_event, &log)));
 }
 
 Result<> Stage::tend(Timeline& timeline) {
@@ -108,12 +96,12 @@ void Stage::close(Timeline& timeline) {
     if (processes_.runs(host) && hosts_[host].role != Role::kTracker) complain(host, "outlived the event");
     processes_.kill_and_wait(host);
   }
-  for (PipeReader& reader : readers_) reader.stop();
+  taps_.stop();
   if (complaints_ > kMaxComplaints)
     record_.warnings.push_back(fmt::format("and {} more", complaints_ - kMaxComplaints));
 
   for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
-  for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]));
+  for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]), host_behind);
   record_.archives = disks_.list(commands_);
   record_.usage = processes_.viewer_usage();
 }
@@ -140,11 +128,6 @@ void Stage::complain(HostId host, std::string_view trouble) {
   if (++complaints_ > kMaxComplaints) return;
   const std::string who = host == kOriginHost ? "the origin" : fmt::format("host {}", host);
   record_.warnings.push_back(fmt::format("{} {} at {:.2f} s", who, trouble, to_seconds(clock_.now())));
-}
-
-// All viewers play at the same instant. Threads of their own keep that burst from delaying events.
-PipeReader& Stage::reader_for(HostId host, bool output) {
-  return readers_[2 * (host % (readers_.size() / 2)) + (output ? 1 : 0)];
 }
 
 }  // namespace mixcast::lab

@@ -5,12 +5,18 @@
 
 #include "lab/run/disks.h"
 #include "lab/run/origin_log.h"
-#include "lab/run/pipe_reader.h"
 #include "lab/run/processes.h"
+#include "lab/run/taps.h"
 #include "lab/run/viewer_log.h"
 #include "lab/scenario/timeline.h"
 
 namespace mixcast::lab {
+
+// After the source has ended and the delay has passed, processes get this long to exit.
+inline constexpr Duration kEndGrace = 4s;
+
+// What a step does to a viewer.
+std::optional<Change> change_of(Step::Kind kind);
 
 // Starts and hurts the hosts' processes, and takes down all that they say.
 class Stage {
@@ -34,7 +40,6 @@ class Stage {
   void note(HostId host, Change change);
   void complain(HostId host, std::string_view trouble);
   void await_end(Timeline& timeline);
-  PipeReader& reader_for(HostId host, bool output);
 
   const std::vector<Host>& hosts_;
   const SourceStream& source_;
@@ -47,7 +52,7 @@ class Stage {
   std::vector<bool> hindered_;
   int complaints_ = 0;
   // These two end once the processes have, so those come last.
-  std::deque<PipeReader> readers_;
+  Taps taps_;
   std::vector<std::jthread> feeders_;
   Processes processes_;
 };

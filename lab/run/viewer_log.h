@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <mutex>
-#include <string>
 
 #include "lab/record/observation.h"
 #include "lab/record/record.h"
+#include "lab/run/transcript.h"
 
 namespace mixcast::lab {
 
@@ -15,21 +15,15 @@ class ViewerLog {
  public:
   explicit ViewerLog(Duration started) : started_(started) {}
 
-  void add_event(Duration at, std::string_view line);
-  void add_output(Duration at, std::string_view bytes);
+  void add_event(Duration at, const Event& event);  // Of its Transcript.
   void add_change(Duration at, Change change);
 
-  // Once nothing is added any more.
-  void judge(Record& record, const ViewerFacts& viewer);
+  // Once nothing is added any more. `host_at` tells whom a ban hit.
+  void judge(Record& record, const ViewerFacts& viewer, int (*host_at)(const Address&));
 
  private:
-  void match_output(Duration at);
-
   Duration started_;
   std::mutex mutex_;
-  // A segment is played when both its line and its last byte have come. Skips keep their place in that queue.
-  std::deque<Observation> announced_;
-  std::string output_;
   std::deque<std::pair<Duration, Observation>> observations_;
   std::deque<std::pair<Duration, ViewerStats>> samples_;
 };

@@ -5,11 +5,6 @@
 namespace mixcast::lab {
 namespace {
 
-struct NoTraffic final : RecentTraffic {
-  [[nodiscard]] std::int64_t recently_sent(Duration, HostId) const override { return 0; }
-  [[nodiscard]] std::int64_t recently_from_origin(Duration, HostId) const override { return 0; }
-};
-
 // For each server, from a rehearsal without viewers.
 std::vector<std::vector<Span>> outages(const Scenario& scenario) {
   std::vector<Host> servers = draw_hosts(scenario);

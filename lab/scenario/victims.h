@@ -16,6 +16,11 @@ class RecentTraffic {
   [[nodiscard]] virtual std::int64_t recently_from_origin(Duration now, HostId host) const = 0;
 };
 
+struct NoTraffic final : RecentTraffic {
+  [[nodiscard]] std::int64_t recently_sent(Duration, HostId) const override { return 0; }
+  [[nodiscard]] std::int64_t recently_from_origin(Duration, HostId) const override { return 0; }
+};
+
 // The hosts that are running and under no fault.
 class Victims {
  public:
