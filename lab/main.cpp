@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "lab/machines/machines.h"
 #include "lab/report/conclude.h"
 #include "lab/run/peer.h"
 #include "lab/run/run.h"
@@ -14,7 +15,7 @@
 namespace mixcast::lab {
 namespace {
 
-// What `run` and `sim` both take.
+// What all that follow a scenario take.
 struct Arguments {
   std::filesystem::path scenario;
   std::optional<int> viewers;
@@ -47,6 +48,31 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
   sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
       ->delimiter(',');
   return sim;
+}
+
+CLI::App& add_host(CLI::App& app, Arguments& arguments, HostOptions& options) {
+  CLI::App& host = add_mode(app, "host", "One machine's share of a run across several", arguments);
+  host.get_option("--out")->description("A new folder for this machine's record");
+  host.add_option("--me", options.me, "This machine's IPv4 address")->required();
+  host.add_option("--origin", options.machines.origin, "The origin's machine")->required();
+  host.add_option("--trackers", options.machines.trackers,
+                  "IP,IP...: the first keeps the time, and must stay up")
+      ->required()
+      ->delimiter(',');
+  host.add_option("--region", options.machines.regions, "IP,IP...: once for each region's viewers")
+      ->required()
+      ->delimiter(',');
+  host.add_option("--channel", options.channel, "As `mixcast keygen` printed it")->required();
+  host.add_option("--key", options.key, "For the origin");
+  host.add_option("--data", options.data, "For the origin");
+  host.add_option("--shape", options.shape, "Limits the hosts' uplinks on this network device");
+  return host;
+}
+
+CLI::App& add_judge(CLI::App& app, Arguments& arguments, std::vector<std::filesystem::path>& records) {
+  CLI::App& judge = add_mode(app, "judge", "Checks what `host` recorded", arguments);
+  judge.add_option("RECORD", records, "Every folder that it wrote, on any machine")->required();
+  return judge;
 }
 
 CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
@@ -109,6 +135,10 @@ Result<int> run(int argc, char** argv) {
   SweepOptions sweep_options{.jobs = available_cores()};
   const CLI::App& processes = add_mode(app, "run", "Real processes on shaped links", arguments);
   add_sim(app, arguments, sim_options);
+  HostOptions host_options;
+  const CLI::App& host = add_host(app, arguments, host_options);
+  std::vector<std::filesystem::path> records;
+  const CLI::App& judge = add_judge(app, arguments, records);
   const CLI::App& sweep = add_sweep(app, sweep_options);
   PeerOptions peer_options;
   const CLI::App& peer = add_peer(app, peer_options);
@@ -123,6 +153,8 @@ Result<int> run(int argc, char** argv) {
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
   const auto scenario = prepare(arguments);
   if (!scenario) return fail("{}", scenario.error());
+  if (host.parsed()) return record_machine(*scenario, arguments.options, host_options).map([] { return 0; });
+  if (judge.parsed()) return judge_machines(*scenario, arguments.options, records);
   if (processes.parsed()) return run_processes(*scenario, arguments.options);
   return run_simulation(*scenario, arguments.options, sim_options);
 }

@@ -1,0 +1,71 @@
+#include "lab/machines/evidence.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Reads one record's hosts into the evidence.
+class HostsReader {
+ public:
+  HostsReader(Evidence& evidence, const MachineLog& machine)
+      : evidence_(evidence), machine_(machine), last_line_(machine.life.to) {}
+
+  void add(Duration at, HostId host, const Event& event) {
+    last_line_ = std::max(last_line_, at);
+    const std::string name = event.value("event", "");
+    if (name == "started") start(at, host);
+    if (!bytes_sent_.contains(host)) return;
+    if (name == "stats") count_traffic(at, host, event);
+    if (name == "trouble")
+      evidence_.warnings.push_back(
+          fmt::format("host {} {} at {:.2f} s", host, event.value("what", ""), to_seconds(at)));
+    if (host == kOriginHost) evidence_.origin_runs.back().log.add_event(at, event);
+    if (host < evidence_.first_viewer) return;
+
+    Evidence::Viewer& viewer = evidence_.viewers.at(host);
+    if (name == "changed") return viewer.hindrances.add_change(at, event["change"]);
+    viewer.hindrances.advance(at);
+    viewer.log.add_event(at, event);
+  }
+
+  // All that ran on the machine ended with its recorder.
+  void end() {
+    for (const auto& [host, sent] : bytes_sent_) {
+      if (host == kOriginHost) evidence_.origin_runs.back().life.to = last_line_;
+      if (host >= evidence_.first_viewer)
+        evidence_.viewers.at(host).hindrances.add_change(last_line_, Change::kStopped);
+    }
+  }
+
+ private:
+  void start(Duration at, HostId host) {
+    bytes_sent_[host] = 0;
+    if (host == kOriginHost)
+      evidence_.origin_runs.push_back({{at, at}, machine_.finished, OriginLog({at, Duration::max()})});
+    if (host >= evidence_.first_viewer) evidence_.viewers.try_emplace(host, at, machine_.cuts);
+  }
+
+  void count_traffic(Duration at, HostId host, const Event& stats) {
+    const auto sent = stats.value("bytes_sent", std::int64_t{0});
+    const auto more = std::max<std::int64_t>(sent - std::exchange(bytes_sent_[host], sent), 0);
+    Traffic& traffic = evidence_.traffic;
+    if (host < evidence_.first_viewer) return traffic.server_sent(at, more);
+    traffic.viewer_sent(at, more);
+    evidence_.links_max = std::max(evidence_.links_max, stats.value("neighbors", 0));
+  }
+
+  Evidence& evidence_;
+  const MachineLog& machine_;
+  Duration last_line_;
+  std::map<HostId, std::int64_t> bytes_sent_;  // By each host that was started.
+};
+
+}  // namespace
+
+Result<> Evidence::add(const std::filesystem::path& record, const MachineLog& machine) {
+  HostsReader reader(*this, machine);
+  return read_record_file(record / kHostsFile, std::bind_front(&HostsReader::add, &reader)).map([&] {
+    reader.end();
+  });
+}
+
+}  // namespace mixcast::lab

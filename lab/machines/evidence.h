@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "lab/machines/hindrances.h"
+#include "lab/machines/machine_log.h"
+#include "lab/run/origin_log.h"
+
+namespace mixcast::lab {
+
+// What the hosts of all records said, in the form that a run on one machine leaves it in.
+struct Evidence {
+  struct Viewer {
+    Viewer(Duration started, std::span<const Span> cuts) : log(started), hindrances(log, started, cuts) {}
+
+    ViewerLog log;
+    Hindrances hindrances;
+  };
+  struct OriginRun {
+    Span life;
+    bool finished = false;
+    OriginLog log;
+  };
+
+  // Records must be added in the order in which they began.
+  Result<> add(const std::filesystem::path& record, const MachineLog& machine);
+
+  std::map<HostId, Viewer> viewers;
+  std::vector<OriginRun> origin_runs;
+  Traffic traffic;  // These two by the hosts' own word.
+  int links_max = 0;
+  std::vector<std::string> warnings;
+  HostId first_viewer = 0;
+};
+
+}  // namespace mixcast::lab

@@ -1,0 +1,122 @@
+#include <set>
+
+#include "lab/machines/evidence.h"
+#include "lab/machines/machines.h"
+#include "lab/report/conclude.h"
+#include "lab/scenario/facts_of.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr Duration kMaxCoreWait = 1ms;
+
+struct Source {
+  std::filesystem::path record;
+  MachineLog machine;
+};
+
+Result<std::vector<Source>> read_machines(const std::vector<std::filesystem::path>& records,
+                                          const Event& terms) {
+  std::vector<Source> sources;
+  for (const auto& record : records) {
+    const auto machine = read_machine_log(record);
+    if (!machine) return tl::unexpected{machine.error()};
+    if (machine->terms != terms)
+      return fail("{} is of another run: {}", record.string(), machine->terms.dump());
+    sources.push_back({record, *machine});
+  }
+  std::ranges::sort(sources, {}, [](const Source& source) { return source.machine.life.from; });
+  return sources;
+}
+
+// What is missing would be excused: without a keeper of time, all others seem cut off.
+Result<> check_complete(const std::vector<Source>& sources, const Evidence& evidence, int viewers) {
+  if (std::ranges::none_of(sources,
+                           [](const Source& s) { return s.machine.keeps_time && s.machine.finished; }))
+    return fail("the first tracker's machine keeps the time, and its record is missing or unfinished");
+  if (evidence.origin_runs.empty() || !evidence.origin_runs.back().finished)
+    return fail("no record has the origin's archive at the end");
+  if (std::ssize(evidence.viewers) != viewers)
+    return fail("the records have {} of {} viewers", evidence.viewers.size(), viewers);
+  return {};
+}
+
+template <typename Figure>
+auto most(const std::vector<Source>& sources, Figure figure) {
+  auto most = std::invoke(figure, sources.front().machine);
+  for (const Source& source : sources) most = std::max(most, std::invoke(figure, source.machine));
+  return most;
+}
+
+std::vector<Mark> faults_of(const MachineLog& machine, Duration duration) {
+  std::vector<Mark> faults = machine.wall_jumps;
+  for (const Span& cut : machine.cuts) {
+    if (cut.from < duration) faults.push_back({cut, "cut off"});
+  }
+  if (!machine.finished) faults.push_back({{machine.life.to, machine.life.to}, "went down"});
+  for (Mark& fault : faults) fault.label = fmt::format("{} {}", machine.name, fault.label);
+  return faults;
+}
+
+RunFacts with_faults(RunFacts facts, const std::vector<Source>& sources, const Evidence& evidence) {
+  for (std::size_t run = 1; run < evidence.origin_runs.size(); ++run)
+    facts.origin_outages.push_back(
+        {evidence.origin_runs[run - 1].life.to, evidence.origin_runs[run].life.from});
+  // An age is the difference between two machines' clocks.
+  facts.clock_error = 2 * most(sources, &MachineLog::clock_error);
+  for (const Source& source : sources) {
+    for (const Mark& fault : faults_of(source.machine, facts.duration)) {
+      fmt::print("{:7.2f} to {:7.2f} s  {}\n", to_seconds(fault.span.from), to_seconds(fault.span.to),
+                 fault.label);
+      facts.marks.push_back(fault);
+    }
+  }
+  return facts;
+}
+
+void note_machines(Record& record, const std::vector<Source>& sources) {
+  std::set<std::string> names;
+  for (const auto& [folder, machine] : sources) {
+    names.insert(machine.name);
+    if (machine.archive)
+      record.archives = {
+          {.started = Duration::min(), .listed = Duration::max(), .entries = *machine.archive}};
+    if (machine.core_wait > kMaxCoreWait)
+      record.warnings.push_back(fmt::format("{} was a limit: a viewer waited {:.2f} ms for a core",
+                                            machine.name, to_ms(machine.core_wait)));
+  }
+  record.usage = {most(sources, [](const MachineLog& machine) { return machine.usage.viewer_cpu_percent; }),
+                  most(sources, [](const MachineLog& machine) { return machine.usage.viewer_rss_mb; })};
+  record.driver_figures = {{"machines", names.size()},
+                           {"clock_error_ms", to_ms(record.facts.clock_error)},
+                           {"clock_round_trip_ms", to_ms(most(sources, &MachineLog::round_trip))},
+                           {"core_wait_mean_ms", to_ms(most(sources, &MachineLog::core_wait))}};
+}
+
+}  // namespace
+
+Result<int> judge_machines(const Scenario& scenario, const Options& options,
+                           const std::vector<std::filesystem::path>& records) {
+  const auto sources = read_machines(records, terms_of(scenario, options));
+  if (!sources) return tl::unexpected{sources.error()};
+  Evidence evidence{.first_viewer = first_viewer(scenario)};
+  for (const auto& [folder, machine] : *sources) {
+    if (auto added = evidence.add(folder, machine); !added) return tl::unexpected{added.error()};
+  }
+  const std::vector<Host> hosts = draw_hosts(scenario);
+  return check_complete(*sources, evidence, std::ssize(hosts) - evidence.first_viewer).map([&] {
+    Record record(with_faults(facts_of(scenario, options, Mode::kProcesses), *sources, evidence), 1);
+    record.tallies.front().traffic = evidence.traffic;
+    record.warnings = evidence.warnings;
+    note_machines(record, *sources);
+    record.driver_figures.emplace_back("links_max", evidence.links_max);
+    record.warnings.emplace_back("neighbors and uplink queues are not measured across machines");
+    const SourceStream source = make_source(scenario);
+    for (const auto& run : evidence.origin_runs) run.log.publish_into(record.publications, source);
+    for (auto& [host, viewer] : evidence.viewers)
+      viewer.log.judge(record, facts_of(host, hosts[host]), host_at);
+    return conclude(record, options.out);
+  });
+}
+
+}  // namespace mixcast::lab

@@ -1,0 +1,37 @@
+#include "lab/machines/layout.h"
+
+#include <span>
+
+namespace mixcast::lab {
+namespace {
+
+// Higher ports are the kernel's to hand out.
+constexpr std::size_t kMaxHosts = 32768 - kListenPort;
+
+}  // namespace
+
+Result<std::vector<Address>> lay_out(const Scenario& scenario, const std::vector<Host>& hosts,
+                                     const Machines& machines) {
+  const std::size_t regions = scenario.network.region_shares.size();
+  if (std::ssize(machines.trackers) != scenario.origin.trackers || machines.regions.size() != regions)
+    return fail("the scenario has {} trackers and {} regions", scenario.origin.trackers, regions);
+  if (hosts.size() > kMaxHosts) return fail("{} hosts are more than there are ports", hosts.size());
+
+  std::vector<std::string> ips{machines.origin};
+  ips.insert(ips.end(), machines.trackers.begin(), machines.trackers.end());
+  std::vector<std::size_t> dealt(regions);
+  for (const Host& viewer : std::span{hosts}.subspan(ips.size())) {
+    const auto& region = machines.regions[viewer.region];
+    ips.push_back(region[dealt[viewer.region]++ % region.size()]);
+  }
+
+  std::vector<Address> addresses;
+  for (const std::string& ip : ips) {
+    const auto address = Address::parse(fmt::format("{}:{}", ip, kListenPort + addresses.size()));
+    if (!address || !address->is_v4()) return fail("{} is no IPv4 address", ip);
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+}  // namespace mixcast::lab
