@@ -11,5 +11,7 @@ namespace mixcast::lab {
 [[nodiscard]] ViewerConfig behaving(Behavior behavior, Random random, ViewerConfig config);
 // After this long the driver starts the viewer again, under a new key at the same address.
 [[nodiscard]] std::optional<Duration> lifetime(Behavior behavior);
+// Until the neighbors of one life have given it up, so that they are not counted with those of the next.
+inline constexpr Duration kBetweenLives = 3s;
 
 }  // namespace mixcast::lab

@@ -1,5 +1,6 @@
 #include "lab/run/peer.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include "host/hex.h"
@@ -38,7 +39,9 @@ Result<> run_peer(const PeerOptions& options, char** argv) {
   if (rival != nullptr) return run_rival_viewer(*rival, host, config);
   if (const auto life = lifetime(options.behavior)) {
     host.on_stats = [argv, end = host_now() + *life](const ViewerStats&) {
-      if (host_now() >= end && !stop_requested()) execv("/proc/self/exe", argv);
+      if (host_now() < end) return;
+      pollfd stop{.fd = stop_fd(), .events = POLLIN};
+      if (poll(&stop, 1, kBetweenLives / 1ms) == 0) execv("/proc/self/exe", argv);
     };
   }
   return run_viewer(host, behaving(options.behavior, Random(getpid()), std::move(config)));

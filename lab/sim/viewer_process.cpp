@@ -66,13 +66,16 @@ class ViewerProcess final : public Process {
 
  private:
   void start(const Tick& now) {
+    ViewerConfig config = config_of(world_, host_);
+    resting_ = viewer_ && !resting_;
+    if (resting_) config.channel = {};  // Nobody answers it.
     if constexpr (std::is_same_v<ViewerType, RivalViewer>) {
-      viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_, *world_.rival);
+      viewer_.emplace(now.local, world_.crypto, std::move(config), seed_, *world_.rival);
     } else {
-      viewer_.emplace(now.local, world_.crypto, config_of(world_, host_), seed_);
+      viewer_.emplace(now.local, world_.crypto, std::move(config), seed_);
     }
     if (const auto life = lifetime(world_.hosts[host_].behavior)) {
-      restart_at_ = now.at + *life;
+      restart_at_ = now.at + (resting_ ? kBetweenLives : *life);
       seed_ = world_.crypto.derive(seed_, "next life");
     }
   }
@@ -94,6 +97,7 @@ class ViewerProcess final : public Process {
   const World& world_;
   HostId host_;
   Seed seed_;
+  bool resting_ = false;
   Duration restart_at_ = Duration::max();
   Duration next_stats_;
   NeighborCounter neighbors_;

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxNotesBytes = 160;
 constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;
+// Keys cost nothing, so an address is refused too. Not for long: others may share it.
+constexpr Duration kLongestSiteBan = 5min;
 // A longer gap is an outage, and what fell into it is better repaired than replaced.
 constexpr std::uint64_t kMaxGap = 16;
 
@@ -34,7 +36,7 @@ int Neighborhood::free_seats(Instant now) const {
 }
 
 void Neighborhood::dial(Instant now, const Contact& peer) {
-  if (peer.id != self() && !avoids(now, peer.id)) links_.dial(now, peer);
+  if (peer.id != self() && !avoids(now, peer)) links_.dial(now, peer);
 }
 
 void Neighborhood::part(Neighbor& neighbor) {
@@ -51,10 +53,14 @@ void Neighborhood::close(Neighbor& neighbor) {
   forget(neighbor);
 }
 
-void Neighborhood::avoid(PeerId peer, Instant until) {
+void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
   if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
-  avoided_.push_back({peer, until});
-  if (Neighbor* neighbor = find(peer)) part(*neighbor);
+  Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
+  Neighbor* neighbor = find(peer);
+  if (neighbor == nullptr) return;
+  entry.site = site_of(contact(*neighbor).address);
+  entry.site_until = now + std::min(span, kLongestSiteBan);
+  part(*neighbor);
 }
 
 void Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {
@@ -150,7 +156,7 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           // A handshake that spans a fault takes seconds.
                                           .round_trip = std::min<Duration>(link.round_trip, 400ms)});
   Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
-  avoids(now, neighbor.peer) ? part(neighbor) : send_status(neighbor);
+  avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
 }
 
 void Neighborhood::forget(Neighbor& neighbor) {
@@ -182,9 +188,11 @@ void Neighborhood::note_counter(Instant now, Neighbor& neighbor, std::uint64_t c
   neighbor.next_counter = counter + 1;
 }
 
-bool Neighborhood::avoids(Instant now, PeerId peer) const {
-  return std::ranges::any_of(avoided_,
-                             [&](const Avoided& entry) { return entry.peer == peer && now < entry.until; });
+bool Neighborhood::avoids(Instant now, const Contact& peer) const {
+  const Address site = site_of(peer.address);
+  return std::ranges::any_of(avoided_, [&](const Avoided& entry) {
+    return (entry.peer == peer.id && now < entry.until) || (entry.site == site && now < entry.site_until);
+  });
 }
 
 }  // namespace mixcast

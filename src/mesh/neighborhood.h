@@ -45,8 +45,9 @@ class Neighborhood {
   // Says goodbye, then closes.
   void part(Neighbor& neighbor);
   void close(Neighbor& neighbor);
-  // Parts with the peer, and refuses it until then.
-  void avoid(PeerId peer, Instant until);
+  // Parts with the peer, and refuses it for that long. New links from its address are refused for a while
+  // too.
+  void avoid(Instant now, PeerId peer, Duration span);
 
   void post(Neighbor& neighbor, const wire::Message& message);
   void send_status(Neighbor& neighbor);
@@ -68,13 +69,15 @@ class Neighborhood {
   struct Avoided {
     PeerId peer{};
     Instant until;
+    Address site;
+    Instant site_until = kLongAgo;
   };
 
   void open(Instant now, const LinkOpened& link);
   void forget(Neighbor& neighbor);
   void queue(Neighbor& neighbor);
   void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);
-  [[nodiscard]] bool avoids(Instant now, PeerId peer) const;
+  [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
 
   Links links_;
   int seats_;

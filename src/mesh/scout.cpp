@@ -131,7 +131,7 @@ void Scout::prune(Instant now) {
   }
   if (worst == nullptr) return;
   if (worst->doubt > kDoubtful && neighbors.size() > tuning::kFewestNeighbors) {
-    neighbors.avoid(worst->peer, now + 30s);
+    neighbors.avoid(now, worst->peer, 30s);
   } else if (neighbors.size() > (idle > 2 ? tuning::kEnoughNeighbors : kViewerSeats)) {
     neighbors.part(*worst);
   }

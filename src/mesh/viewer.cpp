@@ -210,14 +210,14 @@ void Viewer::ban(Instant now, PeerId culprit) {
   const Neighbor* neighbor = exchange_.neighbors.find(culprit);
   if (neighbor != nullptr && stats_.convicts.size() < kMaxSamples)
     stats_.convicts.push_back(exchange_.neighbors.contact(*neighbor).address);
-  exchange_.neighbors.avoid(culprit, now + kBan);
+  exchange_.neighbors.avoid(now, culprit, kBan);
 }
 
 void Viewer::shun_liars(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const Neighbor* liar = lanes_[lane].liar(now, exchange_.neighbors, exchange_.store);
     if (liar != nullptr && liar->peer != trackers_.beacon()->origin)
-      exchange_.neighbors.avoid(liar->peer, now + kShun);
+      exchange_.neighbors.avoid(now, liar->peer, kShun);
   }
 }
 

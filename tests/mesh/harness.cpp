@@ -1,7 +1,5 @@
 #include "tests/mesh/harness.h"
 
-#include "lab/sim/launch.h"
-
 namespace mixcast::lab {
 namespace {
 
@@ -23,7 +21,7 @@ Scenario scenario_of(const MeshSetup& setup) {
 }  // namespace
 
 Mesh::Mesh(const MeshSetup& setup)
-    : simulation_(scenario_of(setup), setup.options, setup.threads, launch_mixcast) {
+    : simulation_(scenario_of(setup), setup.options, setup.threads, setup.launcher) {
   run_for(kWarmUp);
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/report/report.h"
+#include "lab/sim/launch.h"
 #include "lab/sim/simulation.h"
 
 namespace mixcast::lab {
@@ -17,6 +18,7 @@ struct MeshSetup {
   std::string_view toml;  // Any other keys of a scenario, at that file's scale.
   int threads = 1;
   Options options;
+  Launcher launcher = launch_mixcast;
 };
 
 // The real protocol in the simulator, with every checker watching. Viewers arrive over the first two seconds.
