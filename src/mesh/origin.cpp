@@ -137,7 +137,7 @@ void Origin::spread(Instant now, const Segment& segment) {
       exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
   held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
-  // No seals: a wary viewer is served only by those who have verified the segment.
+  seal_rows(*held);
   exchange_.store.note_verified(now, *held);
   exchange_.supplier.release(now, *held);
 }
