@@ -19,7 +19,7 @@ class Alarm {
     until_ = std::max(until_, now + std::min(left, kLength) - wire::kAlarmStep);
   }
 
-  [[nodiscard]] bool on(Instant /*now*/) const { return true; }
+  [[nodiscard]] bool on(Instant now) const { return now < until_; }
   [[nodiscard]] Duration left(Instant now) const { return std::max<Duration>(until_ - now, 0ms); }
 
  private:
