@@ -14,14 +14,18 @@ std::array<std::uint8_t, 12> expand_nonce(std::uint64_t nonce) {
   return bytes;
 }
 
+// What a signature covers. BLAKE2b is quicker than Ed25519's own SHA-512, and needs no copy of a segment.
 // The context's length comes first, so that no two pairs of context and message look alike.
-Bytes in_context(std::string_view context, ByteView message) {
-  Bytes bytes(4 + context.size() + message.size());
-  Writer writer{bytes};
-  writer.u32(context.size());
-  writer.bytes(bytes_of(context));
-  writer.bytes(message);
-  return bytes;
+std::array<std::uint8_t, 64> in_context(std::string_view context, ByteView message) {
+  std::array<std::uint8_t, 4> length;
+  Writer{length}.u32(context.size());
+  std::array<std::uint8_t, 64> digest;
+  crypto_generichash_state state;
+  crypto_generichash_init(&state, nullptr, 0, digest.size());
+  for (const ByteView part : {ByteView{length}, bytes_of(context), message})
+    crypto_generichash_update(&state, part.data(), part.size());
+  crypto_generichash_final(&state, digest.data(), digest.size());
+  return digest;
 }
 
 class Sodium final : public Crypto {
@@ -35,7 +39,7 @@ class Sodium final : public Crypto {
   }
 
   Signature sign(const EventKey& key, std::string_view context, ByteView message) const override {
-    const Bytes text = in_context(context, message);
+    const auto text = in_context(context, message);
     Signature signature;
     crypto_sign_detached(signature.data(), nullptr, text.data(), text.size(), key.secret.data());
     return signature;
@@ -43,7 +47,7 @@ class Sodium final : public Crypto {
 
   bool verify(const ChannelId& channel, std::string_view context, ByteView message,
               const Signature& signature) const override {
-    const Bytes text = in_context(context, message);
+    const auto text = in_context(context, message);
     return crypto_sign_verify_detached(signature.data(), text.data(), text.size(), channel.data()) == 0;
   }
 
