@@ -27,6 +27,7 @@ Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options
       if (const auto* decoded = std::get_if<Decoded>(&*event)) events->add(*decoded);
       if (const auto* retry = std::get_if<RetryLater>(&*event)) events->add(*retry);
       if (const auto* skipped = std::get_if<Skipped>(&*event)) playout.add(*skipped);
+      if (std::holds_alternative<Ended>(*event)) loop.stop();
       if (auto* played = std::get_if<Played>(&*event)) playout.add(host_now(), std::move(*played));
     }
     if (!playout.advance()) loop.stop();
@@ -58,6 +59,10 @@ Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options
     if (!origin.ready()) ingest.drop_stale();
     while (origin.ready() && ingest.has_cut()) {
       for (Cut& cut : recut(strategy, open, *ingest.poll_cut())) archive.store(origin.number(std::move(cut)));
+    }
+    if (ingest.ended() && origin.ready()) {
+      if (open.size > 0) archive.store(origin.number(std::exchange(open, {})));
+      if (archive.pending_bytes() == 0) origin.end_event(host_now());
     }
     if (others[1].revents == 0) continue;
     const auto stored = archive.take_stored();

@@ -4,7 +4,7 @@
 #include "host/run_viewer.h"
 #include "lab/strategy/strategy.h"
 
-// The rivals as real processes. They run until they are told to stop.
+// The rivals as real processes.
 namespace mixcast::lab {
 
 Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options, const ViewerConfig& config);

@@ -31,6 +31,8 @@ void RivalViewer::handle_wakeup(Instant now) {
   playback_.break_silence(now, "waiting for the stream");
   const auto clock = trackers_->event_time(now);
   if (!clock || !trackers_->beacon()) return;
+  if (const auto end = trackers_->beacon()->end)
+    playback_.expect_end(*end, now + trackers_->beacon()->delay + 500ms);
   playback_.advance(now, *clock, trackers_->beacon()->delay);
   swarm_.floor = std::max(swarm_.floor, playback_.cursor());
   swarm_.tick(now, trackers_->beacon()->delay);
@@ -129,6 +131,12 @@ void RivalOrigin::publish(Instant now, const Segment& segment) {
   swarm_.policy->handle_gain(now, *held, held->blocks(), nullptr);
 }
 
+void RivalOrigin::end_event(Instant now) {
+  if (stop_at_ != kNever) return;
+  trackers_->end_event(now, *trackers_->first_segment() + numbered_);
+  stop_at_ = now + delay_;
+}
+
 void RivalOrigin::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
   if (!is_tracker_datagram(datagram.bytes)) return swarm_.handle_datagram(now, datagram, std::nullopt);
@@ -138,6 +146,7 @@ void RivalOrigin::handle_datagram(Instant now, const Datagram& datagram) {
 
 void RivalOrigin::handle_wakeup(Instant now) {
   if (!take_tick(now)) return;
+  if (now >= stop_at_) return handle_stop(now);
   swarm_.tick(now, delay_);
   choose_seeds(now);
   trackers_->set_spare_lanes(std::max(seeds_ - static_cast<int>(swarm_.mates.size()), 0));

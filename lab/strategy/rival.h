@@ -76,6 +76,8 @@ class RivalOrigin final : public RivalNode<Announcer> {
   [[nodiscard]] bool ready() const { return trackers_->first_segment().has_value(); }
   [[nodiscard]] Segment number(Cut cut);
   void publish(Instant now, const Segment& segment);
+  // After the last publish().
+  void end_event(Instant now);
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   [[nodiscard]] std::optional<std::string> poll_warning() { return trackers_->poll_warning(); }
@@ -86,6 +88,7 @@ class RivalOrigin final : public RivalNode<Announcer> {
   EventKey key_;
   Duration delay_;
   int seeds_;
+  Instant stop_at_ = kNever;
   SegmentId numbered_ = 0;
   std::optional<Instant> first_published_;
   std::int64_t published_bytes_ = 0;
