@@ -7,12 +7,12 @@
 namespace mixcast::lab {
 namespace {
 
-constexpr int kSlots = 12;  // Gates count in these parts of a segment too.
+constexpr int kSlots = 14;  // Gates count in these parts of a segment too.
 constexpr double kRaise = 2;
-constexpr double kLower = 0.01;
+constexpr double kLower = 0.003;
 constexpr double kBookable = 0.82;
 constexpr double kOriginBookable = 0.9;
-constexpr Duration kStall = 60ms;
+constexpr Duration kStall = 40ms;
 constexpr Duration kMovePeriod = 100ms;
 constexpr Duration kMoveMargin = 30ms;
 constexpr Duration kAgeStep = 16ms;

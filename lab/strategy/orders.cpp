@@ -7,8 +7,8 @@ namespace mixcast::lab {
 namespace {
 
 constexpr Duration kPatience = 150ms;   // An order that could not be filled in this time is refused.
-constexpr Duration kRescueAge = 700ms;  // Older segments go first, with a quarter of the uplink.
-constexpr Duration kHeadStart = 100ms;  // Of a receiver with an uplink of kStrong over one with none.
+constexpr Duration kRescueAge = 900ms;  // Older segments go first, with a quarter of the uplink.
+constexpr Duration kHeadStart = 200ms;  // Of a receiver with an uplink of kStrong over one with none.
 constexpr Rate kStrong = Rate::kbps(8000);
 constexpr Duration kStuck = 250ms;
 constexpr Duration kExpirySlack = 100ms;

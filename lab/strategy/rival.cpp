@@ -33,6 +33,9 @@ void RivalViewer::handle_wakeup(Instant now) {
   if (!clock || !trackers_->beacon()) return;
   if (const auto end = trackers_->beacon()->end)
     playback_.expect_end(*end, now + trackers_->beacon()->delay + 500ms);
+  // A joiner that meets a fault starts after the gap, not before it.
+  if (!playback_.playing() && (swarm_.cut_off(now) || swarm_.floor == wire::kNoEnd))
+    swarm_.store.drop_born_before(now);
   playback_.advance(now, *clock, trackers_->beacon()->delay);
   swarm_.floor = std::max(swarm_.floor, playback_.cursor());
   swarm_.tick(now, trackers_->beacon()->delay);

@@ -48,7 +48,8 @@ void Swarm::handle_datagram(Instant now, const Datagram& datagram, std::optional
   wire::Packet packet;
   if (!wire::parse(in.bytes(in.remaining()), packet)) return;
   // After a pause or a cut, what was missed is not worth the wait.
-  if (now - std::exchange(heard_, now) > 1s && !is_origin) floor = wire::kNoEnd;
+  if (cut_off(now) && !is_origin) floor = wire::kNoEnd;
+  heard_ = now;
   from->heard = datagram.arrived;
   from->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
   if (now - datagram.arrived > 1s) return;

@@ -34,6 +34,7 @@ class Swarm {
   void part(Instant now, Mate& mate);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_sent(Instant now, const Transmit& transmit);
+  [[nodiscard]] bool cut_off(Instant now) const { return now - heard_ > 1s; }
   [[nodiscard]] Instant next_push() const { return jobs.empty() ? kNever : uplink.resume_at(); }
 
   [[nodiscard]] Rate stream_rate() const {
