@@ -14,6 +14,9 @@ using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
 using ByteSpan = std::span<std::uint8_t>;
 
+// GCC 12's std::ranges::copy moves const bytes one at a time.
+inline void copy_bytes(ByteView from, ByteSpan to) { std::copy(from.begin(), from.end(), to.begin()); }
+
 // Writes little-endian fields. The caller has made sure that they fit.
 class Writer {
  public:
@@ -24,7 +27,7 @@ class Writer {
   void u32(std::uint64_t value) { integer<4>(value); }
   void u48(std::uint64_t value) { integer<6>(value); }
   void u64(std::uint64_t value) { integer<8>(value); }
-  void bytes(ByteView data) { std::ranges::copy(data, reserve(data.size()).begin()); }
+  void bytes(ByteView data) { copy_bytes(data, reserve(data.size())); }
   void address(const Address& value) {
     u8(value.is_v4() ? 4 : 6);
     bytes(ByteView{value.ip}.last(value.is_v4() ? 4 : 16));
@@ -76,7 +79,7 @@ class Reader {
     rest_ = rest_.subspan(count);
     return taken;
   }
-  void copy_to(ByteSpan out) { std::ranges::copy(bytes(out.size()), out.begin()); }
+  void copy_to(ByteSpan out) { copy_bytes(bytes(out.size()), out); }
   Address address() {
     const int family = u8();
     if (family != 4 && family != 6) reject();

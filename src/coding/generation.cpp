@@ -31,7 +31,7 @@ void Source::plain(int block, ByteSpan row) const {
 bool Source::explains(ByteView row) const {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   const ByteSpan truth = ByteSpan{buffer}.first(row.size());
-  std::ranges::copy(row.first(shape_.blocks), truth.begin());
+  copy_bytes(row.first(shape_.blocks), truth);
   fill_payload(truth);
   return std::ranges::equal(row, truth);
 }
@@ -54,7 +54,7 @@ bool Generation::add(ByteView row) {
 
   const ByteSpan fresh = reduced(rank_);
   std::ranges::fill(fresh, 0);
-  std::ranges::copy(row.first(shape_.blocks), fresh.begin());
+  copy_bytes(row.first(shape_.blocks), fresh);
   fresh[shape_.blocks + rank_] = 1;
 
   // The earlier rows are fully reduced, so one combination of them clears all their pivots.
@@ -73,7 +73,7 @@ bool Generation::add(ByteView row) {
   combine(scale, rest.data(), 0, fresh);
   for (int i = 0; i < rank_; ++i) add_multiple(reduced(i)[pivot], fresh, reduced(i));
 
-  std::ranges::copy(row, memory_.data() + shape_.blocks * reduced_bytes_ + rank_ * row.size());
+  copy_bytes(row, ByteSpan{memory_}.subspan(shape_.blocks * reduced_bytes_ + rank_ * row.size()));
   pivots_[rank_++] = static_cast<std::uint8_t>(pivot);
   return true;
 }

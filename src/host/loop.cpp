@@ -64,7 +64,7 @@ bool Loop::sleep(Instant deadline, std::span<pollfd> others) {
   if (batcher_ && batcher_->flowing() && !more_to_read_ && !more_to_send_) {
     // While nobody waits on the socket, whoever delivers a datagram has nobody to wake either.
     const timespec timeout = time_until(batcher_->next_turn() - Batcher::kSlack);
-    ppoll(others.data(), others.size(), &timeout, nullptr);
+    nanosleep(&timeout, nullptr);
     return true;
   }
   std::array<pollfd, 2 + kMaxOthers> fds{{{socket_.fd(), POLLIN}, {stopping_ ? -1 : stop_fd(), POLLIN}}};

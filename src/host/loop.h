@@ -13,7 +13,7 @@ namespace mixcast {
 
 struct LoopOptions {
   int send_threads = 0;  // Without any it sends by itself, which is quicker unless it is very busy.
-  bool batches = false;  // See Batcher. Deadlines are then met only at its turns.
+  bool batches = false;  // See Batcher. Deadlines and `others` then wait for its turns, and get no revents.
 };
 
 // Drives a Node with a socket and the host's clock. Its owner calls turn() until done, and tends its other

@@ -109,6 +109,7 @@ Address UdpSocket::local_address() const {
 
 std::span<const Datagram> UdpSocket::receive() {
   const std::size_t count = std::max(0, recvmmsg(fd(), in_->headers.data(), kBatch, 0, nullptr));
+  if (count == 0) return {};
   // The wall clock first: a pause between the two readings then makes an arrival later, never earlier.
   const Duration wall = kernel_wall_clock();
   clock_.set_time(host_now(), wall);
