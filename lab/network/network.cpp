@@ -5,7 +5,7 @@
 namespace mixcast::lab {
 
 Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
-    : region_rtt_(scenario.network.region_rtt) {
+    : region_rtt_(scenario.network.region_rtt), hiccup_(scenario.network.hiccup), hiccup_every_(std::max<Duration>(scenario.network.hiccup_every, 1ms)) {
   lines_.reserve(hosts.size());
   for (const Host& host : hosts) {
     places_.push_back({.region = static_cast<std::uint8_t>(host.region),
@@ -15,6 +15,7 @@ Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
                       .loss{host.loss, host.loss_burst},
                       .random = random_for(scenario, "line", lines_.size()),
                       .nat = Nat{host.nat},
+ .hiccups = hiccup_ > 0ms && random_for(scenario, "hiccups", lines_.size()).chance(scenario.network.hiccup_share),
                       .jitter = Jitter{scenario.network.jitter}});
     if (host.download) lines_.back().downlink.emplace(*host.download, host.queue);
   }
@@ -24,6 +25,7 @@ Sent Network::send(Duration now, HostId from, Endpoint to, int ip_bytes) {
   Line& line = lines_[from];
   line.sent.add(now, ip_bytes);
   if (line.cut) return {};
+  if (line.hiccups && now > hiccup_) now += std::max<Duration>(hiccup_ - now % hiccup_every_, 0ms);
   const std::uint16_t port = line.nat.send(now, to);
   const auto passage = line.uplink.push(now, ip_bytes);
   if (!passage) return {};

@@ -67,6 +67,7 @@ class Network final : public RecentTraffic {
     Random random;
     Nat nat;
     bool cut = false;
+    bool hiccups = false;
     int side = 0;
     RecentBytes sent;
     RecentBytes from_origin;
@@ -76,6 +77,8 @@ class Network final : public RecentTraffic {
   [[nodiscard]] Duration path_delay(HostId from, HostId to) const;
 
   std::vector<std::vector<Duration>> region_rtt_;
+  Duration hiccup_;
+  Duration hiccup_every_;
   std::vector<Place> places_;
   std::vector<Line> lines_;
 };

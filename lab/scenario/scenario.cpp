@@ -40,6 +40,9 @@ void read_network(Section section, NetworkSpec& network) {
   section.read("region_shares", network.region_shares, kShare);
   section.read("region_rtt_ms", network.region_rtt, kMilliseconds);
   section.read("jitter_ms", network.jitter, kMilliseconds);
+  section.read("hiccup_ms", network.hiccup, kMilliseconds);
+  section.read("hiccup_every_s", network.hiccup_every, kSeconds);
+  section.read("hiccup_share", network.hiccup_share, kShare);
   section.reject_unknown_keys();
   const auto& shares = network.region_shares;
   const auto one_a_region = [&](const auto& list) { return list.size() == shares.size(); };

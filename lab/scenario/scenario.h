@@ -34,6 +34,9 @@ struct NetworkSpec {
   std::vector<std::vector<Duration>> region_rtt{
       {20ms, 70ms, 110ms}, {70ms, 20ms, 150ms}, {110ms, 150ms, 20ms}};
   Duration jitter = 2ms;
+  Duration hiccup{};
+  Duration hiccup_every = 10s;
+  double hiccup_share = 1;
 };
 
 enum class NatKind { kNone, kPortRestricted, kSymmetric };

@@ -1,5 +1,7 @@
 #include "mesh/lanes.h"
 
+#include <cmath>
+
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -83,6 +85,9 @@ void Lanes::tick(Instant now, const Context& context) {
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
   const bool unmeasured = exchange_.uplink.capacity() == Rate{} && exchange_.uplink.worth_probing();
   const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
+  Duration nearest = 1s;
+  for (const Neighbor* neighbor : exchange_.neighbors.all()) nearest = std::min(nearest, neighbor->round_trip);
+  const double nearness = std::pow(40 / std::clamp(to_ms(nearest), 25.0, 80.0), tuning::kNearPower);
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
   const double seniority = context.playing
@@ -90,7 +95,7 @@ void Lanes::tick(Instant now, const Context& context) {
                                : 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
-        exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
+        exchange_.supplier.at_home_in(lane) ? (10 * fan_out + std::min(bookable - fan_out, 20.0)) * nearness : 0;
     const double bid = seniority + std::max(worth, 10.0 * receivers[lane]);
     bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }

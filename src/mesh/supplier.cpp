@@ -163,7 +163,7 @@ double Supplier::lanes_in(double share) const {
   const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
   if (stream == Rate{}) return 0;
   const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share;
-  return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100))).to_kbps(), 0.0, 1e5);
+  return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0, 1e5);
 }
 
 int Supplier::booked() const {
@@ -282,7 +282,7 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
   // Those who are on their way out get their grace only while the uplink has room for it.
-  if (booked() > lanes_in(tuning::kOverbookable)) auction(order.lane).end_grace(now, neighbors_);
+  if (booked() > lanes_in(1) + tuning::kOverbooked) auction(order.lane).end_grace(now, neighbors_);
   neighbors_.send_status(from);
   refer_displaced(from, order);
 

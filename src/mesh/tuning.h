@@ -19,7 +19,10 @@ inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.80;
 inline constexpr double kUrgentBookable = 0.92;
-inline constexpr double kOverbookable = 1.0;
+inline constexpr double kOverbooked = 1;
+inline constexpr double kNearPower = 0;
+inline constexpr double kFarBonus = 0;
+inline constexpr Duration kHedge = 0ms;
 inline constexpr Duration kEvictedLag = 40ms;
 inline constexpr double kOriginBookable = 0.82;
 inline constexpr double kOriginUrgentBookable = 0.86;
