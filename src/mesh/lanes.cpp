@@ -71,22 +71,22 @@ void Lanes::start_over(Instant now) {
 }
 
 void Lanes::tick(Instant now, const Context& context) {
-  std::array<int, wire::kLanes> receivers{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     lanes_[lane].tick(now, exchange_.neighbors, exchange_.store);
     const Supplier::Load load = exchange_.supplier.load(lane);
-    receivers[lane] = load.receivers;
+    receivers_[lane] = load.receivers;
     keep_sealing(now, lane, context.wary || load.sealed);
     exchange_.supplier.set_feed(lane, feed(now, lane));
   }
-  choose_home(now, receivers);
+  choose_home(now);
 
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
   const bool unmeasured = exchange_.uplink.capacity() == Rate{} && exchange_.uplink.worth_probing();
   const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
   Duration nearest = 1s;
-  for (const Neighbor* neighbor : exchange_.neighbors.all()) nearest = std::min(nearest, neighbor->round_trip);
+  for (const Neighbor* neighbor : exchange_.neighbors.all())
+    nearest = std::min(nearest, neighbor->round_trip);
   const double nearness = std::pow(40 / std::clamp(to_ms(nearest), 25.0, 80.0), tuning::kNearPower);
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
@@ -94,9 +94,10 @@ void Lanes::tick(Instant now, const Context& context) {
                                ? tuning::kPlayingBid
                                : 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const double worth =
-        exchange_.supplier.at_home_in(lane) ? (10 * fan_out + std::min(bookable - fan_out, 20.0)) * nearness : 0;
-    const double bid = seniority + std::max(worth, 10.0 * receivers[lane]);
+    const double worth = exchange_.supplier.at_home_in(lane)
+                             ? (10 * fan_out + std::min(bookable - fan_out, 20.0)) * nearness
+                             : 0;
+    const double bid = seniority + std::max(worth, 10.0 * receivers_[lane]);
     bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
 }
@@ -131,6 +132,9 @@ void Lanes::add_orders(NeighborId to, wire::Status& status) const {
 
 bool Lanes::urgent(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
+  // A leaf can live on repairs for a moment, and so leaves the free places to those on whom others depend.
+  const auto silent = lanes_[lane].silent_for(now);
+  if (silent && (receivers_[lane] > 0 || *silent > tuning::kLeafPatience)) return true;
   return !current || current->standing == Standing::kEvicted ||
          lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
          (lanes_[lane].age(now) > kHopeless && exchange_.store.flowing(now));
@@ -157,9 +161,10 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   if (urgent(now, lane)) return true;
   // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
   // they all moved too, they would tear the tree apart, and take the places that it needs.
-  if (lanes_[lane].cut_off() || !exchange_.store.flowing(now)) return false;
-  return now - lanes_[lane].changed() > tuning::kSwitchRest ||
-         lanes_[lane].age(now) > lanes_[lane].usual_age();
+  if (lanes_[lane].cut_off() || lanes_[lane].silent_for(now) || !exchange_.store.flowing(now)) return false;
+  if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
+  return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
+         now - lanes_[lane].changed() > tuning::kSwitchRest;
 }
 
 std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane) const {
@@ -209,7 +214,7 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
   const auto held = store.from(0);
   const auto& current = lanes_[lane].current();
   if (const Neighbor* old = current ? exchange_.neighbors.find(current->supplier) : nullptr;
-      old != nullptr && lanes_[lane].age(now) == lanes_[lane].usual_age() &&
+      old != nullptr && !lanes_[lane].silent_for(now) && lanes_[lane].age(now) == lanes_[lane].usual_age() &&
       lanes_[lane].last_segment() != 0) {
     // Far enough ahead for the grant to come back, and for the old supplier to hear of it.
     return lanes_[lane].last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
@@ -235,7 +240,7 @@ Feed Lanes::feed(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
   Feed feed{.path = current ? current->path : wire::Path{}};
   feed.path.push_back(path_tag(exchange_.neighbors.self()));
-  if (current && !lanes_[lane].cut_off() && exchange_.store.flowing(now) &&
+  if (current && !lanes_[lane].cut_off() && !lanes_[lane].silent_for(now) && exchange_.store.flowing(now) &&
       lanes_[lane].age(now) < kHopeless) {
     feed.age = lanes_[lane].age(now);
   }
@@ -250,13 +255,14 @@ void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Contex
                                   .sealed = now < sealed_until_[lane],
                                   .from = first_segment(now, supplier, lane, context)};
   const Duration promised = *supplier.offer.lanes[lane].age + supplier.one_way();
+  if (!order.urgent) moved_until_ = std::max(moved_until_, now) + tuning::kMovePeriod;
   lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);
 }
 
-void Lanes::choose_home(Instant now, const std::array<int, wire::kLanes>& receivers) {
-  if (receivers[home_] > 0 || home_served_ == kNever) home_served_ = now;
-  const auto busiest = static_cast<wire::Lane>(std::ranges::max_element(receivers) - receivers.begin());
-  if (receivers[busiest] > receivers[home_] + 2) {
+void Lanes::choose_home(Instant now) {
+  if (receivers_[home_] > 0 || home_served_ == kNever) home_served_ = now;
+  const auto busiest = static_cast<wire::Lane>(std::ranges::max_element(receivers_) - receivers_.begin());
+  if (receivers_[busiest] > receivers_[home_] + 2) {
     home_ = busiest;
   } else if (now - home_served_ > kUnwanted) {
     // The lane that reaches us last is the one that is short of upload around here.

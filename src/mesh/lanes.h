@@ -53,7 +53,7 @@ class Lanes {
                                         const Context& context);
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane) const;
   void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
-  void choose_home(Instant now, const std::array<int, wire::kLanes>& receivers);
+  void choose_home(Instant now);
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
   Exchange& exchange_;
@@ -65,6 +65,8 @@ class Lanes {
   // Where the first lane began after a join or a fault, so that the others can begin there too.
   SegmentId start_ = 0;
   Instant start_until_ = kLongAgo;
+  std::array<int, wire::kLanes> receivers_{};
+  Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.
   Instant next_plan_ = kLongAgo;
 };
 

@@ -87,16 +87,22 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
     return nullptr;
   }
   neighbor->heard = std::max(neighbor->heard, datagram.arrived);
+  note_gap(std::max(datagram.arrived - heard_, now - datagram.arrived));
   heard_ = std::max(heard_, datagram.arrived);
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
-  if (std::exchange(neighbor->given_up, false)) add_slack(40ms);
+  if (std::exchange(neighbor->given_up, false)) {
+    add_slack(tuning::kFalseAlarmSlack);
+    tremor_ = std::max(tremor_, tuning::kTremor);
+  }
   note_counter(now, *neighbor, message->counter, packet);
   return neighbor;
 }
 
 void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  note_gap(now - std::exchange(ticked_, now));
   slack_ -= std::min<Duration>(slack_, tuning::kTick / 100);
+  tremor_ -= std::min<Duration>(tremor_, tuning::kTick / tuning::kTremorFade);
   std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = *open_[i];
@@ -163,6 +169,12 @@ void Neighborhood::forget(Neighbor& neighbor) {
   if (neighbor.seat_until != kLongAgo) cooling_seats_.push_back(neighbor.seat_until);
   std::erase(open_, &neighbor);
   by_link_[neighbor.id.link].reset();
+}
+
+// A short time in which we did not run, or heard nobody, is a stall that many share. A long one is our own
+// fault.
+void Neighborhood::note_gap(Duration gap) {
+  if (gap > tuning::kStall && gap < 600ms) tremor_ = std::max(tremor_, tuning::kTremor);
 }
 
 void Neighborhood::queue(Neighbor& neighbor) {

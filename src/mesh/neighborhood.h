@@ -35,7 +35,10 @@ class Neighborhood {
   [[nodiscard]] Instant heard() const { return heard_; }
   // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
   // busy host we do not answer delay with more traffic.
-  [[nodiscard]] Duration slack() const { return slack_; }
+  [[nodiscard]] Duration slack() const { return slack_ + tremor_; }
+  // Whether everything has just been late at once. Then other suppliers only look better: their offers are
+  // older.
+  [[nodiscard]] bool shaken() const { return tremor_ > 0ms; }
   void add_slack(Duration more) { slack_ = std::min<Duration>(slack_ + more, 300ms); }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
@@ -76,6 +79,7 @@ class Neighborhood {
   void open(Instant now, const LinkOpened& link);
   void forget(Neighbor& neighbor);
   void queue(Neighbor& neighbor);
+  void note_gap(Duration gap);
   void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);
   [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
 
@@ -91,6 +95,8 @@ class Neighborhood {
   std::vector<Avoided> avoided_;
   Instant heard_ = kLongAgo;
   Duration slack_{};
+  Duration tremor_{};  // Slack for a moment, after a stall.
+  Instant ticked_ = kLongAgo;
   std::uint64_t malformed_ = 0;
 };
 

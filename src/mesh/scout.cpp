@@ -94,14 +94,16 @@ void Scout::search(Instant now) {
 void Scout::call_for_help(Instant now) {
   Neighborhood& neighbors = exchange_.neighbors;
   const bool stranded = now - neighbors.heard() > 500ms;
-  bool starving = false;
+  bool urgent = false;
   bool near_origin = false;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!lanes_.urgent(now, lane)) continue;
-    starving = starving || now - lanes_[lane].changed() > 300ms;
+    urgent = true;
     near_origin = near_origin || lanes_[lane].near_origin();
   }
 
+  if (!urgent) content_ = now;
+  const bool starving = now - content_ > 300ms;
   const bool few = neighbors.size() < tuning::kFewestNeighbors - 2;
   if (stranded || now - asked_trackers_ > (starving ? 500ms : few ? 2s : 15s)) {
     asked_trackers_ = now;

@@ -29,6 +29,7 @@ class Scout {
   Instant searched_ = kLongAgo;
   Instant asked_trackers_ = kLongAgo;
   Instant referred_ = kLongAgo;
+  Instant content_ = kLongAgo;  // When all lanes last had a supplier worth keeping.
   Instant redialed_ = kLongAgo;
   int searches_ = 0;
   int dials_left_ = 0;                  // In this search.

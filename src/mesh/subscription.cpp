@@ -73,7 +73,7 @@ void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& 
   if (!current_ || current_->supplier != from || segment.born() + age_ < current_->placed + 100ms) return;
   // It falls fast and rises slowly, so that keyframes and losses do not count as usual.
   const Duration change = now - segment.born() - age_;
-  age_ += change < 0ms ? change / 4 : std::min<Duration>(change / 8, 4ms);
+  age_ += change < 0ms ? change / 4 : std::min<Duration>(change / 8, tuning::kAgeRise);
 }
 
 void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store) {
@@ -83,13 +83,9 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
   for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);
-    // When nobody at all is heard, the fault is ours.
-    const bool failed =
-        supplier == nullptr ||
-        (placed == &next_
-             ? now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack()
-             : neighbors.heard() - supplier->heard > tuning::kSupplierSilence + neighbors.slack() &&
-                   now - neighbors.heard() < tuning::kKeepalive);
+    const bool failed = supplier == nullptr ||
+                        (placed == &next_ &&
+                         now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack());
     if (failed) {
       if (supplier != nullptr) supplier->given_up = true;
       if (placed == &current_) changed_ = now;
@@ -102,12 +98,7 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
       repeat_at_ = now + supplier->round_trip / 2 + 30ms;
     }
   }
-  const Neighbor* supplier = current_ ? neighbors.find(current_->supplier) : nullptr;
-  if (supplier == nullptr || supplier->offer.lanes[current_->order.lane].age) {
-    cut_off_since_.reset();
-  } else if (!cut_off_since_ || !store.flowing(now)) {
-    cut_off_since_ = now;
-  }
+  watch_supplier(now, neighbors, store);
   if (ending_ && (store.holdings().has(ending_->order.until - 1) || now - changed_ > kHandOver)) {
     withdraw(ending_, now, neighbors);
   }
@@ -131,7 +122,8 @@ bool Subscription::uses(NeighborId neighbor) const {
 
 const Placed* Subscription::covering(SegmentId id) const {
   for (const std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
-    if (*placed && (*placed)->covers(id)) return &**placed;
+    const bool silent = placed == &current_ && silent_since_;
+    if (*placed && !silent && (*placed)->covers(id)) return &**placed;
   }
   return nullptr;
 }
@@ -139,7 +131,7 @@ const Placed* Subscription::covering(SegmentId id) const {
 Duration Subscription::age(Instant now) const {
   if (owed_since_ == kNever || !current_) return age_;
   // A lost packet or two is no sign of trouble.
-  return std::max(age_, now - std::max(owed_since_, current_->placed - age_) - 150ms);
+  return std::max(age_, now - std::max(owed_since_, current_->placed - age_) - tuning::kDry);
 }
 
 std::uint16_t Subscription::root(Instant now) const {
@@ -148,7 +140,8 @@ std::uint16_t Subscription::root(Instant now) const {
 }
 
 Neighbor* Subscription::liar(Instant now, const Neighborhood& neighbors, const Store& store) const {
-  if (!current_ || cut_off() || now - changed_ < kFirstPacketWait + neighbors.slack()) return nullptr;
+  if (!current_ || cut_off() || silent_since_ || now - changed_ < kFirstPacketWait + neighbors.slack())
+    return nullptr;
   Neighbor* supplier = neighbors.find(current_->supplier);
   if (supplier == nullptr || supplier->delivered) return nullptr;
   // So many segments cannot all pass a lane by.
@@ -156,17 +149,39 @@ Neighbor* Subscription::liar(Instant now, const Neighborhood& neighbors, const S
   return std::max(supplier->holdings.newest, store.holdings().newest) >= due ? supplier : nullptr;
 }
 
+void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const Store& store) {
+  Neighbor* supplier = current_ ? neighbors.find(current_->supplier) : nullptr;
+  if (supplier == nullptr || supplier->offer.lanes[current_->order.lane].age) {
+    cut_off_since_.reset();
+  } else if (!cut_off_since_ || !store.flowing(now)) {
+    cut_off_since_ = now;
+  }
+
+  if (supplier == nullptr || (silent_since_ && !supplier->given_up)) {
+    if (std::exchange(silent_since_, std::nullopt) && supplier != nullptr) withdraw(next_, now, neighbors);
+    return;
+  }
+  // When nobody at all is heard, the fault is ours.
+  const bool silent = neighbors.heard() - supplier->heard > tuning::kSupplierSilence + neighbors.slack() &&
+                      now - neighbors.heard() < tuning::kKeepalive;
+  if (!silent || silent_since_) return;
+  silent_since_ = now;
+  supplier->given_up = true;
+}
+
 void Subscription::take_over(Instant now, Neighborhood& neighbors) {
   withdraw(ending_, now, neighbors);
   if (Neighbor* old = current_ ? neighbors.find(current_->supplier) : nullptr) {
     const Duration offered = old->offer.lanes[current_->order.lane].age.value_or(age(now)) + old->one_way();
-    old->doubt = std::max(old->doubt, age(now) - offered - kTolerance);
+    if (!silent_since_ && !neighbors.shaken())
+      old->doubt = std::max(old->doubt, age(now) - offered - kTolerance);
     ending_ = current_;
     ending_->order.until = next_->order.from;
     neighbors.send_status(*old);
   }
   current_ = std::exchange(next_, std::nullopt);
   age_ = current_->promised;
+  silent_since_.reset();
   owed_since_ = kNever;
   changed_ = now;
 }

@@ -53,12 +53,17 @@ class Subscription {
   [[nodiscard]] std::uint16_t root(Instant now) const;
   // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
   [[nodiscard]] Neighbor* liar(Instant now, const Neighborhood& neighbors, const Store& store) const;
+  // For how long the supplier has been overdue to say anything. Until another is found, it may yet come back.
+  [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
+    return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;
+  }
   // When it last gained or lost a supplier.
   [[nodiscard]] Instant changed() const { return changed_; }
   // Whether the last supplier was the origin, or was fed by it.
   [[nodiscard]] bool near_origin() const { return near_origin_; }
 
  private:
+  void watch_supplier(Instant now, Neighborhood& neighbors, const Store& store);
   void take_over(Instant now, Neighborhood& neighbors);
   void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
 
@@ -68,6 +73,7 @@ class Subscription {
   std::uint8_t serial_ = 0;
   Instant repeat_at_ = kNever;
   Instant changed_ = kLongAgo;
+  std::optional<Instant> silent_since_;
   std::optional<Instant> cut_off_since_;
   Instant last_packet_ = kLongAgo;
   Duration age_{};

@@ -21,7 +21,7 @@ inline constexpr double kBookable = 0.80;
 inline constexpr double kUrgentBookable = 0.92;
 inline constexpr double kOverbooked = 1;
 inline constexpr double kNearPower = 0;
-inline constexpr double kFarBonus = 0;
+
 inline constexpr Duration kHedge = 0ms;
 inline constexpr Duration kEvictedLag = 40ms;
 inline constexpr double kOriginBookable = 0.82;
@@ -68,6 +68,14 @@ inline constexpr int kBlocksPerSpare = 30;
 
 inline constexpr int kPlayingBid = 20;
 inline constexpr double kGuessedLanes = 4;
+inline constexpr Duration kStall = 75ms;
+inline constexpr Duration kTremor = 100ms;
+inline constexpr int kTremorFade = 12;
+inline constexpr Duration kFalseAlarmSlack = 20ms;
+inline constexpr Duration kLeafPatience = 120ms;
+inline constexpr Duration kDry = 300ms;
+inline constexpr Duration kAgeRise = 2ms;
+inline constexpr Duration kMovePeriod = 1000ms;
 inline constexpr int kPatientLanes = 0;
 inline constexpr Duration kPatience = 3000ms;
 inline constexpr Duration kLongWait = 6000ms;

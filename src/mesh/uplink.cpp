@@ -58,7 +58,11 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
   }
   const bool confirmed =
       std::ssize(witnesses) >= std::min<int>(neighbors, static_cast<int>(witnesses.capacity()));
-  if (confirmed && sent - queueing_->sent >= kPersistent) cut(now, sent, queued);
+  if (!confirmed || sent - queueing_->sent < kPersistent) return;
+  // A queue that is going down came from a stall, and the line is no slower than we are.
+  if (queued > queueing_->queued - 10ms) return cut(now, sent, queued);
+  queueing_->sent = sent;
+  queueing_->queued = queued;
 }
 
 std::uint32_t Uplink::sent_by(Instant time) const {
