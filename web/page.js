@@ -12,8 +12,8 @@ export function show(texts) {
 export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
 
 export function rate(kbps) {
-  if (kbps >= 1e6) return `${(kbps / 1e6).toFixed(1)} Gbit/s`;
-  return kbps >= 1000 ? `${(kbps / 1000).toFixed(1)} Mbit/s` : `${Math.round(kbps)} kbit/s`;
+  const [value, unit] = kbps >= 1e6 ? [kbps / 1e6, "G"] : kbps >= 1000 ? [kbps / 1000, "M"] : [kbps, "k"];
+  return `${value.toFixed(value > 0 && value < 10 ? 1 : 0)} ${unit}bit/s`;
 }
 
 // Calls `render` with each answer, and with null while mixcast does not answer.

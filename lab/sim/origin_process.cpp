@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kQuietInput = 1ms;  // From a frame's arrival to its cut.
 constexpr Duration kDiskSync = 1500us;
 
+std::vector<Address> relays_of(const World& world) {
+  std::vector<Address> relays;
+  for (HostId host = 0; host < std::ssize(world.hosts); ++host) {
+    if (world.hosts[host].behavior == Behavior::kRelay) relays.push_back(address_of({host}));
+  }
+  return relays;
+}
+
 OriginConfig config_of(const World& world, Duration now) {
   return {.event{.key = world.key,
                  .trackers = world.trackers,
@@ -18,6 +26,7 @@ OriginConfig config_of(const World& world, Duration now) {
                  .wall_clock = world.wall_clock(kOriginHost, now),
                  .last_stored = world.disk.last_stored()},
           .uplink = world.hosts[kOriginHost].upload,
+          .relays = relays_of(world),
           .omit_media = true};
 }
 

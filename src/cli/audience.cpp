@@ -127,6 +127,8 @@ void add_relay_command(CLI::App& app) {
       command, "--upload-kbps", [flags](Rate rate) { flags->config.relay_uplink = rate; },
       "How much of this host's uplink to give")
       ->required();
+  command.footer(
+      "Give this host's address to `mixcast broadcast --relay`, or it has to compete for the stream.");
   make_role(command, {.check = [flags] { return check_join(*flags); },
                       .run = [flags](const Report& report) { return relay(*flags, report); }});
 }

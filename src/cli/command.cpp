@@ -12,6 +12,22 @@ Address parse_address(const std::string& flag, const std::string& text) {
   return *address;
 }
 
+void add_relays(CLI::App& command, std::vector<Address>& relays) {
+  const auto parse = [&](const std::vector<std::string>& texts) {
+    relays.clear();
+    for (const std::string& text : texts) {
+      const auto relay = Address::parse(text + ":0");
+      if (!relay)
+        throw CLI::ValidationError{"--relay", "'" + text + "' is not like 192.0.2.1 or [2001:db8::1]"};
+      relays.push_back(*relay);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--relay", parse, "A relay of yours, to be served before any viewer; repeat it for each")
+      ->type_name("IP");
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Result<>()> run) {
@@ -57,6 +73,7 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
           "Prune the archive to about this size; by default all is kept")
       ->type_name("N")
       ->check(CLI::Range(1, 1'000'000'000).description(""));
+  add_relays(command, config.relays);
   return uplink;
 }
 

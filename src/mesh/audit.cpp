@@ -36,6 +36,8 @@ void Audit::tick(Instant now, const Neighborhood& neighbors, bool flowing) {
   if (now < next_round_) return;
   next_round_ = now + kPeriod;
   for (Neighbor* neighbor : neighbors.all()) {
+    neighbor->appointed =
+        std::ranges::count(relays_, neighbors.contact(*neighbor).address.ip, &Address::ip) > 0;
     const bool believed = on_trial(now, *neighbor, site_of(neighbors.contact(*neighbor).address), flowing);
     neighbor->credit = believed ? kTrialCredit : kLeaf;
   }
@@ -58,6 +60,7 @@ bool Audit::on_trial(Instant now, const Neighbor& neighbor, const Address& site,
 wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const Neighbor& from,
                                                              const wire::Status& status) {
   auto orders = status.orders;
+  if (from.appointed) return orders;
   std::ranges::sort(orders, std::greater{}, [](const auto& order) {
     return std::pair{order.bid, order.lane};
   });
@@ -69,7 +72,7 @@ wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const 
 }
 
 wire::Bid credit(Instant now, const Neighbor& neighbor, wire::Lane lane) {
-  return now < neighbor.vouched_until[lane] ? wire::kHighestBid : neighbor.credit;
+  return neighbor.appointed || now < neighbor.vouched_until[lane] ? wire::kHighestBid : neighbor.credit;
 }
 
 }  // namespace mixcast

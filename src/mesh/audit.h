@@ -14,6 +14,9 @@ namespace mixcast {
 // someone at another address vouches for it, so that any honest bidder displaces one who passes nothing on.
 class Audit {
  public:
+  // A relay bids as no viewer plausibly could, so those at these addresses are taken on the organizer's word.
+  explicit Audit(std::vector<Address> relays) : relays_(std::move(relays)) {}
+
   void handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
                       const Neighborhood& neighbors);
   // Sets every neighbor's credit. Trials run only while there is a stream to pass on.
@@ -27,6 +30,7 @@ class Audit {
 
   [[nodiscard]] bool on_trial(Instant now, const Neighbor& neighbor, const Address& site, bool flowing);
 
+  std::vector<Address> relays_;
   Instant next_round_ = kLongAgo;
   std::map<Address, Trial> trials_;  // By site, since keys cost nothing.
 };

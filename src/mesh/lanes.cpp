@@ -79,6 +79,7 @@ void Lanes::tick(Instant now, const Context& context) {
     exchange_.supplier.set_feed(lane, feed(now, lane));
   }
   choose_home(now);
+  if (exchange_.supplier.is_relay()) return bids_.fill(wire::kHighestBid);
 
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.

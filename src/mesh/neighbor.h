@@ -62,6 +62,7 @@ struct Neighbor {
   wire::Offer offer;
 
   // As our receiver.
+  bool appointed = false;                // A relay that the organizer has named to the origin.
   std::uint8_t served_lanes = 0;         // One bit for each.
   wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
   std::array<Instant, wire::kLanes> vouched_until{};

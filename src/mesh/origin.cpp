@@ -21,6 +21,7 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
                  .kind = HostKind::kOrigin,
                  .known_uplink = config.uplink},
                 seed),
+      audit_(std::move(config.relays)),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
       random_(derive_random(crypto, seed, "spares")),

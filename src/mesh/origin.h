@@ -11,7 +11,8 @@ namespace mixcast {
 struct OriginConfig {
   AnnouncerConfig event;
   Rate uplink;
-  bool omit_media = false;  // For simulations: segments are manifests that stand for their media.
+  std::vector<Address> relays;  // Served first, from any port.
+  bool omit_media = false;      // For simulations: segments are manifests that stand for their media.
 };
 
 struct OriginStats {

@@ -99,7 +99,7 @@ void Scout::call_for_help(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!lanes_.urgent(now, lane)) continue;
     urgent = true;
-    near_origin = near_origin || lanes_[lane].near_origin();
+    near_origin = near_origin || lanes_[lane].near_origin() || exchange_.supplier.is_relay();
   }
 
   if (!urgent) content_ = now;

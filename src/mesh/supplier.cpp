@@ -163,7 +163,8 @@ double Supplier::lanes_in(double share) const {
   const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
   if (stream == Rate{}) return 0;
   const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share;
-  return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0, 1e5);
+  return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0,
+                    1e5);
 }
 
 int Supplier::booked() const {
@@ -173,6 +174,7 @@ int Supplier::booked() const {
 }
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
+  if (neighbor.appointed) return -wire::kHighestBid;
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap);
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }

@@ -23,6 +23,7 @@ class Supplier {
   void set_feed(wire::Lane lane, const Feed& feed);
   // A relay has upload enough to be at home in every lane.
   [[nodiscard]] bool at_home_in(wire::Lane lane) const { return is_origin_ || is_relay_ || lane == home_; }
+  [[nodiscard]] bool is_relay() const { return is_relay_; }
   void set_home(wire::Lane lane) { home_ = lane; }
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
