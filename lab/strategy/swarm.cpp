@@ -126,8 +126,8 @@ void Swarm::open(Instant now, const LinkOpened& link) {
 
 void Swarm::forget(Mate& mate) {
   if (mate.link >= 0) links.close(mate.link);
-  // It may go on pushing until it misses us.
-  if (mate.heard > mate.opened) cooling_.push_back(mate.heard + 600ms);
+  // Once it has had a status, it may go on pushing until it misses us.
+  if (mate.status_due != kLongAgo) cooling_.push_back(mate.heard + 600ms);
   policy->forget(mate);
   std::erase_if(jobs, [&](const Job& job) { return job.to == &mate; });
   mates.remove_if([&](const Mate& other) { return &other == &mate; });
