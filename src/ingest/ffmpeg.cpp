@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "process/pipe.h"
+
 namespace mixcast::ingest {
 namespace {
 
@@ -46,6 +48,12 @@ std::string clock_filter() {
 }
 
 }  // namespace
+
+Result<> find_ffmpeg() {
+  const Pipe unread = Pipe::open();
+  if (Child::start({.words = {"ffmpeg", "-version"}, .output = unread.writing.get()})) return {};
+  return fail("this input needs FFmpeg, which is not installed (apt install ffmpeg)");
+}
 
 Command remux_flv(int input) {
   Command command = ffmpeg(

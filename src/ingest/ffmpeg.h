@@ -7,6 +7,9 @@
 // The runs of FFmpeg that write MPEG-TS to our stdout, each frame as soon as it is there.
 namespace mixcast::ingest {
 
+// Better to learn that it is missing now than when the encoder connects.
+Result<> find_ffmpeg();
+
 Command remux_flv(int input);
 Command play_file(const std::string& path);
 
