@@ -27,13 +27,13 @@ class Batcher {
   // If not, the loop should wait for the socket.
   [[nodiscard]] bool flowing() const { return turned_ - received_ < kQuiet; }
   [[nodiscard]] Instant next_turn() const {
-    return turned_ + std::min(kPeriod + 8 * lateness_, kLongestPeriod);
+    return turned_ + std::min(kPeriod + 6 * lateness_, kLongestPeriod);
   }
 
  private:
-  // The pacer sends 9 ms ahead. With longer between turns, the uplink would stand idle.
-  static constexpr Duration kLongestPeriod = 8ms;
-  static constexpr Duration kQuiet = 40ms;
+  // With longer between turns than the pacer may send ahead, the uplink would stand idle.
+  static constexpr Duration kLongestPeriod = 16ms;
+  static constexpr Duration kQuiet = 100ms;
 
   Instant turned_ = kLongAgo + kQuiet;
   Instant received_ = kLongAgo;

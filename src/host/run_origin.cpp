@@ -131,6 +131,7 @@ class OriginHost {
 }  // namespace
 
 Result<> run_origin(const OriginOptions& options, OriginConfig config) {
+  claim_priority();
   Disk disk;
   auto archive = Archive::open(options.data, disk);
   if (!archive) return fail("{}", archive.error());

@@ -8,6 +8,7 @@ namespace mixcast {
 constexpr int kSendThreads = 3;
 
 Result<> run_tracker(const TrackerOptions& options) {
+  claim_priority();
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include <ctime>
+#include <tuple>
 
 namespace mixcast {
 namespace {
@@ -24,6 +25,8 @@ Seed fresh_seed() {
   MIXCAST_CHECK(getentropy(seed.data(), seed.size()) == 0);
   return seed;
 }
+
+void claim_priority() { std::ignore = nice(-10); }
 
 Result<Bytes> read_file(const Path& path, std::size_t max_bytes) {
   const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};

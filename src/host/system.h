@@ -21,6 +21,9 @@ using Path = std::filesystem::path;
 Instant host_now();
 EventTime wall_clock();
 Seed fresh_seed();
+// Puts this thread, and those that it starts, ahead of other programs, where that is allowed. On a machine
+// that is short of cores, a server that gets only its fair share holds up every viewer.
+void claim_priority();
 
 // Tell the operator something, on stderr.
 void log(std::string_view level, std::string_view message);

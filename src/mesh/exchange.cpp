@@ -43,6 +43,7 @@ Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet&
 void Exchange::tick(Instant now, Duration delay) {
   store.drop_born_before(now - delay - 400ms);
   neighbors.tick(now);
+  uplink.set_lag(neighbors.lag() * 5 / 4);
   supplier.tick(now, uplink.capacity());
   prober_.tick(now, neighbors, uplink, random_);
 }

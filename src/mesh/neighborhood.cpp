@@ -89,6 +89,7 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
   neighbor->heard = std::max(neighbor->heard, datagram.arrived);
   note_gap(std::max(datagram.arrived - heard_, now - datagram.arrived));
   heard_ = std::max(heard_, datagram.arrived);
+  lag_.note(now, datagram.arrived);
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
   if (std::exchange(neighbor->given_up, false)) {
     add_slack(tuning::kFalseAlarmSlack);

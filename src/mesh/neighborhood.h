@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "mesh/lag.h"
 #include "mesh/neighbor.h"
 #include "wire/codec.h"
 
@@ -35,10 +36,11 @@ class Neighborhood {
   [[nodiscard]] Instant heard() const { return heard_; }
   // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
   // busy host we do not answer delay with more traffic.
-  [[nodiscard]] Duration slack() const { return slack_ + tremor_; }
+  [[nodiscard]] Duration slack() const { return slack_ + tremor_ + lag_.strain(); }
+  [[nodiscard]] Duration lag() const { return lag_.worst(); }
   // Whether everything has just been late at once. Then other suppliers only look better: their offers are
   // older.
-  [[nodiscard]] bool shaken() const { return tremor_ > 0ms; }
+  [[nodiscard]] bool shaken() const { return tremor_ + lag_.strain() > 0ms; }
   void add_slack(Duration more) { slack_ = std::min<Duration>(slack_ + more, 300ms); }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
@@ -96,6 +98,7 @@ class Neighborhood {
   Instant heard_ = kLongAgo;
   Duration slack_{};
   Duration tremor_{};  // Slack for a moment, after a stall.
+  Lag lag_;
   Instant ticked_ = kLongAgo;
   std::uint64_t malformed_ = 0;
 };

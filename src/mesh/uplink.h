@@ -22,7 +22,7 @@ class Uplink {
 
   // Zero until it has been measured.
   [[nodiscard]] Rate capacity() const { return std::min(capacity_, cap_); }
-  [[nodiscard]] bool may_send(Instant now) const { return drained_at_ - now < kBurst; }
+  [[nodiscard]] bool may_send(Instant now) const { return drained_at_ - now < burst_; }
   // When to go on after may_send() has turned false.
   [[nodiscard]] Instant resume_at() const { return drained_at_ - kBurst / 3; }
   // Whether a probe could teach us anything: the rate is not given, and the line is not queueing.
@@ -30,6 +30,8 @@ class Uplink {
   [[nodiscard]] bool settled() const { return measured_ == measurements_.size(); }
 
   void note_sent(Instant now, std::size_t bytes);
+  // The host may take this long to come back, and the line should not stand idle meanwhile.
+  void set_lag(Duration lag) { burst_ = std::clamp<Duration>(lag + 1ms, kBurst, kLongestBurst); }
   void note_probe(Rate measured);
   // The datagram that left at `sent` queued this long on its way to that neighbor.
   void note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors);
@@ -37,6 +39,7 @@ class Uplink {
  private:
   // How far ahead of the line we send. It saves wakeups, and is all the queue that we cause.
   static constexpr Duration kBurst = 9ms;
+  static constexpr Duration kLongestBurst = 22ms;  // Less than what passes for a queue.
   static constexpr Duration kHistoryStep = 16ms;
 
   struct Queueing {
@@ -52,6 +55,7 @@ class Uplink {
   Rate cap_;
   Rate capacity_;
   Instant drained_at_ = kLongAgo;
+  Duration burst_ = kBurst;
 
   std::array<Rate, 3> measurements_{};
   std::size_t measured_ = 0;

@@ -24,15 +24,15 @@ TEST_F(Batching, WaitsForTheSocketUnlessDatagramsFlow) {
   take_turns(1, 0ms, true);
   take_turns(3, 0ms, false);
   EXPECT_TRUE(batcher.flowing());
-  take_turns(20, 0ms, false);
+  take_turns(30, 0ms, false);
   EXPECT_FALSE(batcher.flowing());
 }
 
 TEST_F(Batching, TakesFewerTurnsWhileTheMachineIsShortOfCores) {
   take_turns(100, 0ms, true);
   EXPECT_EQ(period(), Batcher::kPeriod);
-  take_turns(100, 2ms, true);
-  EXPECT_EQ(period(), 8ms);
+  take_turns(100, 4ms, true);
+  EXPECT_EQ(period(), 16ms);
   take_turns(300, 0ms, true);
   EXPECT_LT(period(), Batcher::kPeriod + 500us);
 }
