@@ -21,10 +21,15 @@ std::vector<Span> intersect(const std::vector<Span>& first, const std::vector<Sp
   return common;
 }
 
-// The times without the origin or without any tracker, in order of their beginning.
-std::vector<Span> service_outages(const RunFacts& facts) {
+std::vector<Span> trackerless(const RunFacts& facts) {
   std::vector<Span> outages{{Duration::zero(), facts.duration}};
   for (const auto& of_tracker : facts.tracker_outages) outages = intersect(outages, of_tracker);
+  return outages;
+}
+
+// The times without the origin or without any tracker, in order of their beginning.
+std::vector<Span> service_outages(const RunFacts& facts) {
+  std::vector<Span> outages = trackerless(facts);
   outages.insert(outages.end(), facts.origin_outages.begin(), facts.origin_outages.end());
   std::ranges::sort(outages, {}, &Span::from);
   return outages;
@@ -40,6 +45,13 @@ bool is_excused(const RunFacts& facts, Duration born) {
   return std::ranges::any_of(facts.origin_outages, [born](Span outage) {
     return Span{outage.from - kOriginGrace, outage.to + kOriginGrace}.contains(born);
   });
+}
+
+Duration tracker_up_from(const RunFacts& facts, Duration at) {
+  for (const Span& outage : trackerless(facts)) {
+    if (outage.contains(at)) return outage.to;
+  }
+  return at;
 }
 
 bool service_was_up(const RunFacts& facts, Span span, Duration length) {

@@ -164,6 +164,29 @@ TEST_F(Exact, CatchesAnOriginThatChangesItsInput) {
   EXPECT_EQ(broken(), "exact");
 }
 
+// The origin's first segment is born at 10 s.
+struct LateOrigin : Checker {
+  LateOrigin() {
+    published.erase(published.begin(), published.begin() + 100);
+    omit(0, 99);
+  }
+};
+
+TEST_F(LateOrigin, MayWaitWhileNoTrackerIsUp) {
+  facts.tracker_outages = {{{0s, 7s}}};
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(LateOrigin, IsCaughtWaitingOnAfterATrackerIsBack) {
+  facts.tracker_outages = {{{0s, 6900ms}}};
+  EXPECT_THAT(broken(), testing::HasSubstr("exact"));
+}
+
+TEST_F(LateOrigin, IsCaughtWaitingWhileAnotherTrackerIsUp) {
+  facts.tracker_outages = {{{0s, 7s}}, {}};
+  EXPECT_THAT(broken(), testing::HasSubstr("exact"));
+}
+
 TEST_F(Exact, CatchesAnOriginThatLeavesInputOut) {
   published.erase(published.begin() + 70);
   omit(70, 70);
