@@ -105,6 +105,8 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
     from.round_trip += from.round_trip == 0ms || change < -50ms ? change
                        : change < 0ms                           ? change / 2
                                                                 : std::min<Duration>(change / 8, 30ms);
+    // With few neighbors, a burst of losses falls on one of them, and could cost us its lease.
+    from.missing_us = neighbors.size() <= 3 && elapsed > from.round_trip + tuning::kIdleStatusPeriod + 100ms;
     uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
                       neighbors.size());
   }
@@ -217,7 +219,9 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   if (draft.size() > room) return;
   out.bytes(draft.written());
   const bool busy = !status.orders.empty() || !status.grants.empty();
-  to.status_due = now + (busy ? tuning::kStatusPeriod : tuning::kIdleStatusPeriod);
+  to.status_due = now + (to.missing_us ? tuning::kKeepalive
+                         : busy        ? tuning::kStatusPeriod
+                                       : tuning::kIdleStatusPeriod);
 }
 
 }  // namespace mixcast

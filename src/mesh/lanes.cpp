@@ -1,7 +1,5 @@
 #include "mesh/lanes.h"
 
-#include <cmath>
-
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -20,9 +18,10 @@ bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
 
 // How old a keyframe a joiner takes. An older one starts the picture sooner, but is fetched as a backlog.
 Duration keyframe_lookback(const Lanes::Context& context) {
-  // With a long delay, starting at the newest keyframe would mean a long wait for it to play.
-  return std::max(std::min(context.waited + tuning::kJoinHeadStart, tuning::kJoinLookback),
-                  context.delay - 2s);
+  // With a long delay, a viewer makes do with a slower start, and so keeps the backlog short.
+  const Duration head_start =
+      std::max(std::min<Duration>(context.delay, 2s) - tuning::kQuickStart, context.delay - 2500ms);
+  return head_start + std::min(context.waited, tuning::kJoinLookback);
 }
 
 }  // namespace
@@ -33,9 +32,11 @@ SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::
   const Duration delay = context.delay;
   if (context.playing)
     return held.newest -
-           store.segments_in(std::min(context.missed, delay - 400ms) - neighbor.offer.decode_age);
+           store.segments_in(std::min(context.missed, std::max<Duration>(delay - 400ms, 400ms)) -
+                             neighbor.offer.decode_age);
   const Duration lookback = keyframe_lookback(context) - neighbor.offer.decode_age;
-  if (lookback > 1s) return held.newest - store.segments_in(lookback);
+  // Holdings name only the newest keyframe.
+  if (lookback > 1500ms) return held.newest - store.segments_in(lookback);
   return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
                                                             : held.newest + 1;
 }
@@ -85,19 +86,15 @@ void Lanes::tick(Instant now, const Context& context) {
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
   const bool unmeasured = exchange_.uplink.capacity() == Rate{} && exchange_.uplink.worth_probing();
   const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
-  Duration nearest = 1s;
-  for (const Neighbor* neighbor : exchange_.neighbors.all())
-    nearest = std::min(nearest, neighbor->round_trip);
-  const double nearness = std::pow(40 / std::clamp(to_ms(nearest), 25.0, 80.0), tuning::kNearPower);
+
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
   // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
   const double seniority = context.playing
                                ? tuning::kPlayingBid
                                : 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const double worth = exchange_.supplier.at_home_in(lane)
-                             ? (10 * fan_out + std::min(bookable - fan_out, 20.0)) * nearness
-                             : 0;
+    const double worth =
+        exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double bid = seniority + std::max(worth, 10.0 * receivers_[lane]);
     bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
@@ -226,7 +223,7 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
     // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
     const Duration age = now - segment->born();
     const bool recent = context.playing || begun
-                            ? age < context.delay - 500ms
+                            ? age < std::max<Duration>(context.delay - 500ms, 400ms)
                             : segment->header().keyframe && age < keyframe_lookback(context);
     begun = begun || recent;
     if (recent && !segment->body() && segment->owed(lane) > 0) return id;

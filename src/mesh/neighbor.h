@@ -58,6 +58,7 @@ struct Neighbor {
 
   // What it last said.
   std::optional<Instant> status_heard;
+  bool missing_us = false;  // It has heard nothing from us for too long.
   wire::Holdings holdings;
   wire::Offer offer;
 

@@ -6,7 +6,7 @@ namespace mixcast {
 namespace {
 
 // A missing segment holds up the next for this long, which still leaves that one on time.
-constexpr Duration kGrace = 120ms;
+constexpr Duration kGrace = 160ms;
 // Later than this, a segment is old video.
 constexpr Duration kLatest = 300ms;
 static_assert(kMaxDelay + kLatest <= 6s - 200ms, "the clock may be off by a little");
@@ -14,7 +14,7 @@ constexpr Duration kLongestSilence = 3600ms;
 // For this long, a joiner passes over a keyframe that it would stumble after.
 constexpr Duration kChoosy = 7s;
 // A segment that is still missing at this age may well never come.
-constexpr Duration kOverdue = 1200ms;
+constexpr Duration kOverdue = 1100ms;
 
 }  // namespace
 
@@ -55,10 +55,12 @@ const HeldSegment* Playback::next_verified() const {
 
 bool Playback::can_start_with(Instant now, const HeldSegment& segment) const {
   if (now - started_ > kChoosy) return true;
+  const Instant horizon = std::max(segment.born() + 100ms, now - kOverdue);
   SegmentId expected = segment.header().id;
   for (const auto& [id, next] : store_.from(expected)) {
-    if (next->born() > std::max(segment.born() + 300ms, now - kOverdue)) break;
-    if (id != expected++ || !next->body()) return false;
+    if (id != expected++) return false;
+    if (next->born() > horizon) break;
+    if (!next->body()) return false;
   }
   return true;
 }

@@ -144,7 +144,7 @@ bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
   const Duration age = std::min<Duration>(
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), 500ms);
   const Instant due = std::max(open.born + age, placed->placed + supplier->round_trip);
-  const Instant overdue = std::max({due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin, open.born + std::min<Duration>(exchange_.store.decode_age(), 250ms) + tuning::kHedge});
+  const Instant overdue = std::max(due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin);
   return now < std::min(overdue, due + kLongestWait) + exchange_.neighbors.slack();
 }
 
