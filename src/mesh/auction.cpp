@@ -32,8 +32,7 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, i
 }
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
-  if (normal_room(bidder) > 0)
-    return reserve_ > 0 ? std::clamp(static_cast<int>(reserve_) + handicap, 0, UINT8_MAX) : 0;
+  if (normal_room(bidder) > 0) return 0;
   if (!lowest_granted_) return UINT8_MAX;
   const int to_beat =
       *lowest_granted_ + static_cast<int>(std::max(*lowest_granted_, 0) * (tuning::kOutbid - 1));
@@ -57,12 +56,6 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   drop_lapsed(now, neighbors);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
-  // A place that falls free goes first at nearly the price it had, so that it is not simply the quickest who
-  // gets it.
-  const bool full = taken_.places >= normal_.places || taken_.hosts >= normal_.hosts;
-  const double fall =
-      tuning::kReserveFall * to_seconds(std::min<Duration>(now - std::exchange(settled_, now), 1s));
-  reserve_ = full ? tuning::kReserve * (lowest_granted_.value_or(0) - tuning::kPlayingBid) : reserve_ - fall;
   taken_ = {};
   lowest_granted_.reset();
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.

@@ -57,8 +57,7 @@ class Auction {
   Room urgent_;
   Room taken_;
   std::optional<int> lowest_granted_;
-  double reserve_ = 0;
-  Instant settled_ = kLongAgo;
+
   std::vector<Place> places_;
 };
 

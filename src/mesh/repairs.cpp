@@ -97,8 +97,8 @@ bool Repairs::plan(Instant now, Duration delay, bool patient) {
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
   for (Open& open : open_) {
-    const auto [packets, uncovered_lanes, late_lanes] = shortfall(now, open);
-    if (packets <= 0 || (patient && uncovered_lanes > tuning::kPatientLanes)) continue;
+    const auto [packets, uncovered, late_lanes] = shortfall(now, open);
+    if (packets <= 0 || (patient && uncovered)) continue;
     const bool seat = exchange_.neighbors.free_seats(now) > tuning::kRepairSeats;
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       const auto wait =
@@ -155,7 +155,7 @@ Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : 2;
     if (owed == 0) continue;
-    if (lanes_[lane].covering(open.id) == nullptr) ++result.uncovered_lanes;
+    result.uncovered = result.uncovered || lanes_[lane].covering(open.id) == nullptr;
     counts_on(now, open, lane) ? result.packets -= owed : result.late_lanes |= 1U << lane;
   }
   for (const Order& order : open.orders) {

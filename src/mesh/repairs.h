@@ -46,7 +46,7 @@ class Repairs {
   };
   struct Shortfall {
     int packets = 0;
-    int uncovered_lanes = 0;
+    bool uncovered = false;  // Some lane has no order for it.
     unsigned late_lanes = 0;
   };
 

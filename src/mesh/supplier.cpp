@@ -226,7 +226,7 @@ void Supplier::set_room() {
     if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
     return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
   }
-  const auto urgent = static_cast<int>(lanes_in(tuning::kOriginUrgentBookable));
+  const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto share = [&](int total) { return Room{std::max((total + lane) / wire::kLanes, 1), INT_MAX}; };
     auctions_[lane].set_room(share(normal), share(urgent));
@@ -284,7 +284,7 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
   // Those who are on their way out get their grace only while the uplink has room for it.
-  if (booked() > lanes_in(1) + tuning::kOverbooked) auction(order.lane).end_grace(now, neighbors_);
+  if (booked() > lanes_in(1) + 1) auction(order.lane).end_grace(now, neighbors_);
   neighbors_.send_status(from);
   refer_displaced(from, order);
 

@@ -12,76 +12,74 @@ inline constexpr Duration kTick = 20ms;
 inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
 inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
 inline constexpr Duration kKeepalive = 40ms;          // A supplier is never quiet for longer,
-inline constexpr Duration kSupplierSilence = 105ms;   // so one that is has failed.
+inline constexpr Duration kSupplierSilence = 105ms;   // so one that is has probably failed.
 inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
 inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
+
+// Slack, which is added to every wait for a neighbor.
+inline constexpr Duration kStall = 75ms;            // Not to run or hear anything for this long
+inline constexpr Duration kTremor = 100ms;          // adds this much,
+inline constexpr int kTremorFade = 12;              // which fades over so many times as long.
+inline constexpr Duration kFalseAlarmSlack = 20ms;  // For each silent supplier that spoke again.
+inline constexpr Duration kSlackStep = 3ms;         // For each repair that was not needed.
 
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.82;
 inline constexpr double kUrgentBookable = 0.92;
-inline constexpr double kOverbooked = 1;
-
-inline constexpr Duration kEvictedLag = 40ms;
 inline constexpr double kOriginBookable = 0.87;
-inline constexpr double kOriginUrgentBookable = 0.92;
 // Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
 inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
+inline constexpr int kRepairSeats =
+    4;  // Repair takes no new seat unless more are free: lanes need them more.
 
 // The auction.
-inline constexpr double kOutbid = 1.3;       // A newcomer must bid this much more than whom it displaces.
+inline constexpr int kPlayingBid = 20;  // Added to all its bids, so that joiners displace each other first.
+inline constexpr double kOutbid = 1.4;  // A newcomer must bid this much more than whom it displaces.
 inline constexpr int kOffLaneHandicap = 12;  // Off a bid for any lane but the supplier's home lane.
 inline constexpr double kFarHandicap = 0.7;  // Off a bid at the origin, for each ms of round trip.
 inline constexpr Duration kEvictionGrace = 800ms;
 inline constexpr Duration kOffLanePenalty = 10ms;  // Added to the offered age, to keep lanes apart.
 inline constexpr Duration kLoadPenalty = 32ms;     // Added at full load: a keyframe queues for longer there.
-inline constexpr Duration kHeadStart = 16ms;  // Of the highest bidder over the lowest, in the send queue.
+inline constexpr Duration kHeadStart = 12ms;   // Of the highest bidder over the lowest, in the send queue.
+inline constexpr Duration kEvictedLag = 40ms;  // And of the lowest over the evicted.
 
-// Choosing suppliers.
-inline constexpr Duration kSwitchMargin = 34ms;
-inline constexpr Duration kSwitchRest = 300ms;  // A lane that has a supplier moves no more often.
+// Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
+inline constexpr Duration kSwitchMargin = 42ms;
+inline constexpr Duration kSwitchRest = 300ms;  // Of one lane, between moves for the better.
+inline constexpr Duration kMovePeriod = 800ms;  // The mean time between those, over all lanes.
 inline constexpr Duration kCrowdedPenalty = 100ms;
 inline constexpr Duration kSharingPenalty = 18ms;
+inline constexpr Duration kAgeRise = 2ms;  // The most that one packet adds to a lane's usual age.
+inline constexpr Duration kDry = 400ms;    // A lane that is this overdue counts as late, and growing later.
+inline constexpr Duration kLeafPatience = 120ms;  // With a silent supplier, if nobody gets the lane from us.
 inline constexpr Duration kStrandedWait = 600ms;  // For a break further up the lane to be mended.
-inline constexpr int kRepairSeats = 4;
-inline constexpr Duration kSpeculation = 350ms;
-inline constexpr Duration kSearchPeriod = 3000ms;
-inline constexpr int kEagerSearches = 5;  // A joiner has taken the first suppliers that it met.
-inline constexpr Duration kEagerSearchPeriod = 300ms;
-inline constexpr int kDials = 2;
-inline constexpr int kUrgentDials = 3;
-inline constexpr Duration kSlackStep = 3ms;
+
+// Finding neighbors.
 inline constexpr int kFewestNeighbors = 12;
 inline constexpr int kEnoughNeighbors = 16;
+inline constexpr Duration kSearchPeriod = 4000ms;
+inline constexpr int kEagerSearches = 5;  // A joiner has taken the first suppliers that it met.
+inline constexpr Duration kEagerSearchPeriod = 300ms;
+inline constexpr int kDials = 2;  // In one search.
+inline constexpr int kUrgentDials = 3;
 
-// Repair begins when a lane's packet is this much later than usual, and the lane has also been still this
-// long.
-inline constexpr Duration kLateMargin = 70ms;
-inline constexpr Duration kStillMargin = 40ms;
-inline constexpr Duration kRepairMargin = 50ms;  // Then a repair order is given up, and placed elsewhere.
+// Repair.
+inline constexpr Duration kLateMargin =
+    70ms;  // It begins when a lane's packet is this much later than usual,
+inline constexpr Duration kStillMargin = 40ms;   // and the lane has been still for this long.
+inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
+inline constexpr Duration kSpeculation =
+    350ms;                                  // This long past a neighbor's usual time, we wait for its advert.
+inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
 
-// One spare packet is dealt for this many blocks. Only large segments get any: they nearly always lose a
-// packet.
-inline constexpr int kBlocksPerSpare = 30;
-
-inline constexpr int kPlayingBid = 20;
-inline constexpr double kGuessedLanes = 4;
-inline constexpr Duration kStall = 75ms;
-inline constexpr Duration kTremor = 100ms;
-inline constexpr int kTremorFade = 12;
-inline constexpr Duration kFalseAlarmSlack = 20ms;
-inline constexpr Duration kLeafPatience = 120ms;
-inline constexpr Duration kDry = 300ms;
-inline constexpr Duration kAgeRise = 3ms;
-inline constexpr Duration kMovePeriod = 600ms;
-inline constexpr double kReserve = 0;
-inline constexpr double kReserveFall = 60;
-inline constexpr int kPatientLanes = 0;
-inline constexpr Duration kPatience = 3000ms;
-inline constexpr Duration kLongWait = 6000ms;
-inline constexpr Duration kStartHold = 350ms;
-inline constexpr Duration kQuickStart = 1380ms;
-// A joiner fetches the last keyframe if it is younger than this. Otherwise it waits for the next.
-inline constexpr Duration kJoinLookback = 650ms;
+// Joining.
+inline constexpr Duration kQuickStart =
+    1380ms;  // A joiner takes a keyframe that plays this soon after its start,
+inline constexpr Duration kJoinLookback = 650ms;  // unless finding suppliers has taken longer than this.
+inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
+inline constexpr double kGuessedLanes = 4;        // What it bids before it has measured its uplink.
+inline constexpr Duration kPatience = 3000ms;  // Until then, it waits for lanes instead of living on repairs.
+inline constexpr Duration kLongWait = 6000ms;  // From then on, its bids rise.
 
 }  // namespace mixcast::tuning
