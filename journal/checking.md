@@ -28,7 +28,7 @@ The first estimate was 150 viewers a thread. It was wrong.
 In the first row `perf` showed a tenth of the time in futex calls, mostly for the allocator's locks. In the last, 46% went to
 waking the receiving process from inside `write()`, and 13% to the polling sleep. In the second the lab used about 11 cores, and
 the viewers were starved by it and by the builds; the lab said so. It now takes a thread for each 40 viewers, up to half of the cores,
-and polls every 250 µs instead of 120.
+and polls every 500 µs instead of 120 (250 when these figures were taken).
 
 No probe packets are needed to see how long packets lie unread: none can be older than the last time its device was empty.
 

@@ -31,7 +31,8 @@ among three rests each second:
 | 2 ms | 293, and a wakeup to end each rest | 3.06 |
 | 5 ms | 184 | 2.40 |
 
-A sixth of the CPU is not worth up to 5 ms at every hop, so there is no rest. **The goal of 1% is missed on this machine**:
+A sixth of the CPU did not seem worth up to 5 ms at every hop, until 1,000 viewers filled the machine: see [cpu.md](cpu.md).
+**The goal of 1% is missed on this machine**:
 runs gave 2.6 and 2.8%, in 7 MB. Of that, `perf` puts 48% in the kernel, 21% in libsodium and 19% in our own code.
 
 ## A gigabit origin
