@@ -9,7 +9,7 @@ constexpr Duration kPeriod = 100ms;
 // Time to win receivers, and for one of them to be heard.
 constexpr Duration kTrial = 2500ms;
 constexpr Duration kTrialRest = 2min;
-constexpr Duration kVouching = 8s;
+constexpr Duration kVouching = 4s;
 constexpr wire::Bid kLeaf = tuning::kPlayingBid;
 // Too little to displace a strong receiver that is vouched for.
 constexpr wire::Bid kTrialCredit = 130;

@@ -61,6 +61,8 @@ void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
   entry.site = site_of(contact(*neighbor).address);
   entry.site_until = now + std::min(span, kLongestSiteBan);
   part(*neighbor);
+  // Twice: it is in the middle of pushing, and if it misses our word it goes on after its seat is given away.
+  goodbyes_.push_back(goodbyes_.back());
 }
 
 void Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {

@@ -12,6 +12,8 @@ constexpr Duration kRefusalRest = 300ms;
 // Packets may still come for this long after we withdraw an order, if our word is lost.
 constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
 constexpr Duration kFirstPacketWait = 300ms;
+// A polluter is found out sooner than this.
+constexpr Duration kProving = 600ms;
 constexpr Duration kHandOver = 1s;
 // The usual spread between an offer and what comes of it.
 constexpr Duration kTolerance = 60ms;
@@ -66,7 +68,10 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant* 
 
 void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& segment) {
   owed_since_ = kNever;
-  if (current_ && current_->supplier == from) last_packet_ = now;
+  // A packet that someone had to decode first did not come down the lane from its root.
+  if (current_ && current_->supplier == from &&
+      segment.holdup(current_->order.lane, 0) != wire::Holdup::kRank)
+    last_packet_ = now;
   if (segment.header().id <= last_segment_) return;
   last_segment_ = segment.header().id;
   // Backlog says nothing about the lane's pace.
@@ -135,7 +140,7 @@ Duration Subscription::age(Instant now) const {
 }
 
 std::uint16_t Subscription::root(Instant now) const {
-  const bool coming = current_ && last_packet_ > changed_ && now - last_packet_ < 1s;
+  const bool coming = current_ && last_packet_ > changed_ + kProving && now - last_packet_ < 1s;
   return coming && !current_->path.empty() ? current_->path.front() : 0;
 }
 

@@ -45,7 +45,7 @@ inline constexpr std::size_t kSegmentHeaderBytes = 11;
 inline constexpr int kMaxSpares = 15;
 inline constexpr std::size_t kSealBytes = 64;
 
-// What has held a packet up on its way, beside queues. Only for reports: nothing depends on it.
+// What has held a packet up on its way, beside queues. For reports, and for Sources.
 enum class Holdup : std::uint8_t {
   kNone,
   kLoss,     // It replaces a lost packet.
