@@ -15,6 +15,11 @@ bool contradicts(const wire::SegmentHeader& header, const wire::SegmentHeader& t
   return header.id > truth.id ? later_ms < -kSlackMs : later_ms > kSlackMs;
 }
 
+bool restore(HeldSegment& segment, const HeldSegment::Claim& claim) {
+  return segment.add({.header = claim.header, .lane = claim.lane, .verified = true, .row = claim.row},
+                     claim.sender, false);
+}
+
 }  // namespace
 
 Assembler::Outcome Assembler::take(Instant now, const wire::Coded& packet, const Arrival& arrival) {
@@ -27,7 +32,7 @@ Assembler::Outcome Assembler::take(Instant now, const wire::Coded& packet, const
   const bool check_seal = sealed && (arrival.passed_on || !known);
   Outcome outcome;
   if (check_seal && !channel_.seal_holds(packet)) {
-    convicted_.push_back(arrival.sender);
+    convict(arrival.sender, outcome);
     meet_poison(now, outcome);
     return outcome;
   }
@@ -62,7 +67,7 @@ void Assembler::hear_alarm(Instant now, Duration left) {
 bool Assembler::may_open(Instant now, const wire::Coded& packet, PeerId sender, Outcome& outcome) {
   const HeldSegment* newest = store_.find(store_.holdings().newest);
   if (newest != nullptr && newest->body() && contradicts(packet.header, newest->header())) {
-    if (packet.verified) convicted_.push_back(sender);
+    if (packet.verified) convict(sender, outcome);
     meet_poison(now, outcome);
     return false;
   }
@@ -78,7 +83,7 @@ bool Assembler::may_replace(Instant now, HeldSegment& held, const wire::Coded& p
                             bool proven, Outcome& outcome) {
   meet_poison(now, outcome);
   if (held.proven()) {
-    if (packet.verified) convicted_.push_back(sender);
+    if (packet.verified) convict(sender, outcome);
     return false;
   }
   ++poisoned_;
@@ -88,24 +93,46 @@ bool Assembler::may_replace(Instant now, HeldSegment& held, const wire::Coded& p
 }
 
 void Assembler::check(Instant now, HeldSegment& segment, Outcome& outcome) {
+  const std::vector<PeerId> claimers = alarm_.on(now) ? segment.claimers() : std::vector<PeerId>{};
   outcome.verified = segment.verify(channel_);
-  if (outcome.verified) {
-    store_.note_verified(now, segment);
-    for (const PeerId liar : disputes_.settle(segment)) convicted_.push_back(liar);
-    return drop_made_up(now, segment, outcome);
-  }
+  if (!outcome.verified) return handle_failure(now, segment, outcome);
+  store_.note_verified(now, segment);
+  for (const PeerId peer : claimers) disputes_.note_truthful(peer);
+  for (const PeerId liar : disputes_.settle(segment)) convict(liar, outcome);
+  drop_made_up(now, segment, outcome);
+}
+
+void Assembler::handle_failure(Instant now, HeldSegment& segment, Outcome& outcome) {
   ++poisoned_;
   outcome.purged = true;
-  const bool mixed = segment.holds_mixes();
+  outcome.start_over = segment.holds_mixes();
   const std::size_t convicted = convicted_.size();
-  std::vector<HeldSegment::Claim> claims = purge(segment);
+  Claims claims = purge(segment);
   // With no early mix and no false seal to explain the failure, one of the claims is false.
-  const bool blame = !mixed && convicted_.size() == convicted && !claims.empty();
-  const auto by_first = [&](const HeldSegment::Claim& claim) { return claim.sender == claims[0].sender; };
-  if (blame && std::ranges::all_of(claims, by_first)) convicted_.push_back(claims[0].sender);
+  const bool blame = !outcome.start_over && convicted_.size() == convicted && !claims.empty();
+  const PeerId first = blame ? claims[0].sender : PeerId{};
+  const bool alone =
+      blame && std::ranges::count(claims, first, &HeldSegment::Claim::sender) == std::ssize(claims);
+  // Those who have been truthful so far are doubted only when nobody else is left.
+  const auto truthful = [&](const HeldSegment::Claim& claim) { return disputes_.truthful(claim.sender); };
+  if (!std::ranges::all_of(claims, truthful))
+    std::erase_if(claims, [&](const auto& claim) { return truthful(claim) && restore(segment, claim); });
   disputes_.file(segment.header().id, std::move(claims), blame);
-  outcome.start_over = mixed;
+  if (alone) convict(first, outcome);
   meet_poison(now, outcome);
+}
+
+// Its rows in other segments go at once, so that those need not fail first.
+void Assembler::convict(PeerId culprit, Outcome& outcome) {
+  if (std::ranges::count(convicted_, culprit) > 0) return;
+  convicted_.push_back(culprit);
+  for (const auto& [id, segment] : store_.from(0)) {
+    if (segment->holds_mixes() || std::ranges::count(segment->claimers(), culprit) == 0) continue;
+    outcome.purged = true;
+    for (const HeldSegment::Claim& claim : purge(*segment)) {
+      if (claim.sender != culprit) restore(*segment, claim);
+    }
+  }
 }
 
 void Assembler::drop_made_up(Instant now, const HeldSegment& truth, Outcome& outcome) {
@@ -135,8 +162,8 @@ void Assembler::meet_poison(Instant now, Outcome& outcome) {
 }
 
 // Leaves the segment with the rows whose seals hold, and returns the claims that have no seal.
-std::vector<HeldSegment::Claim> Assembler::purge(HeldSegment& segment) {
-  std::vector<HeldSegment::Claim> claims = segment.purge();
+Assembler::Claims Assembler::purge(HeldSegment& segment) {
+  Claims claims = segment.purge();
   std::erase_if(claims, [&](const HeldSegment::Claim& claim) {
     if (!claim.seal) return false;
     const wire::Coded packet{

@@ -43,14 +43,18 @@ class Assembler {
   [[nodiscard]] std::uint64_t poisoned() const { return poisoned_; }
 
  private:
+  using Claims = std::vector<HeldSegment::Claim>;
+
   [[nodiscard]] bool takes_mixes(Instant now) const { return !alarm_.on(now) || now < mixes_until_; }
   [[nodiscard]] bool may_open(Instant now, const wire::Coded& packet, PeerId sender, Outcome& outcome);
   [[nodiscard]] bool may_replace(Instant now, HeldSegment& held, const wire::Coded& packet, PeerId sender,
                                  bool proven, Outcome& outcome);
   void check(Instant now, HeldSegment& segment, Outcome& outcome);
+  void handle_failure(Instant now, HeldSegment& segment, Outcome& outcome);
+  void convict(PeerId culprit, Outcome& outcome);
   void drop_made_up(Instant now, const HeldSegment& truth, Outcome& outcome);
   void meet_poison(Instant now, Outcome& outcome);
-  [[nodiscard]] std::vector<HeldSegment::Claim> purge(HeldSegment& segment);
+  [[nodiscard]] Claims purge(HeldSegment& segment);
 
   Channel channel_;
   Store& store_;

@@ -42,6 +42,12 @@ std::vector<PeerId> Disputes::settle(const HeldSegment& truth) {
   return liars;
 }
 
+void Disputes::note_truthful(PeerId peer) {
+  if (truthful(peer)) return;
+  if (truthful_.size() == truthful_.capacity()) truthful_.erase(truthful_.begin());
+  truthful_.push_back(peer);
+}
+
 void Disputes::drop_all_but(const Store& store) {
   std::erase_if(disputes_, [&](const Dispute& dispute) { return store.find(dispute.segment) == nullptr; });
 }

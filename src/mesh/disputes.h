@@ -14,6 +14,10 @@ class Disputes {
   [[nodiscard]] std::vector<PeerId> settle(const HeldSegment& truth);
   void drop_all_but(const Store& store);
 
+  // Its claims have been part of a segment that held.
+  void note_truthful(PeerId peer);
+  [[nodiscard]] bool truthful(PeerId peer) const { return std::ranges::count(truthful_, peer) > 0; }
+
  private:
   struct Dispute {
     SegmentId segment = 0;
@@ -22,6 +26,7 @@ class Disputes {
   };
 
   std::vector<Dispute> disputes_;
+  wire::Few<PeerId, 32> truthful_;
 };
 
 }  // namespace mixcast

@@ -48,6 +48,12 @@ std::vector<HeldSegment::Claim> HeldSegment::purge() {
   return claims;
 }
 
+std::vector<PeerId> HeldSegment::claimers() const {
+  std::vector<PeerId> senders;
+  if (partial_) std::ranges::transform(partial_->claims, std::back_inserter(senders), &Vouched::sender);
+  return senders;
+}
+
 bool HeldSegment::mix(Random& random, ByteSpan buffer, wire::Coded& packet) const {
   if (deficit() == blocks()) return false;
   const ByteSpan row = buffer.first(shape_.row_bytes());

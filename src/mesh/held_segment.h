@@ -64,6 +64,8 @@ class HeldSegment {
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
   [[nodiscard]] const std::optional<Body>& body() const { return body_; }
+  // The sender of each claim.
+  [[nodiscard]] std::vector<PeerId> claimers() const;
   // Whether any row is an early mix, which nobody answers for.
   [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
