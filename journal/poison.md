@@ -1,0 +1,42 @@
+# Poison
+
+**Problem.** Viewers mix packets before they can check them, so one wrong packet spoils a whole subtree, and the host
+that hands it over is usually honest. With 4% polluters, nearly every viewer is below one.
+
+All figures are simulated: `mixcast-lab sim scenarios/NAME.toml --seed 1`, 1,000 viewers, delay 1,500 ms, one run each.
+The simulator counts a seal's bytes but not its CPU time.
+
+| Defence | Commit | finals p99, overhead | hostile p99, overhead | hostile promises |
+| --- | --- | --- | --- | --- |
+| Seals, each viewer wary by itself for a minute and more | d1d1317 | 355 ms, 13.5% | 567 ms, 22.5% | held; worst stretch 99.29% |
+| Alarm, then the top gate only (no seals) | 201affe | as with the alarm: none is raised | 6,000 ms | 0.8% on time |
+| Always sealed | 67b6d7f | 388 ms, 18.9% | 469 ms, 20.8% | held; 99.80% |
+| **Alarm, then seals** | e9ef6a6 | 355 ms, 13.5% | 469 ms, 20.8% | held; 99.57% |
+
+The first row also lacks the defences of [liars.md](liars.md). No run banned an honest viewer.
+
+- **The top gate does not work with lanes.** A viewer needs all six lanes to decode, and each comes from a host that is
+  waiting to decode too. Only repair is left, and it does not keep up. It was not tuned.
+- **Always sealed** is the simplest, and costs 9% of the delay and 5 points of overhead when nobody attacks.
+- **Wary by itself** left every joiner to be poisoned once. With the alarm it hears of it in its first status.
+
+## Details that mattered
+
+- A signature check (49 µs) for each packet would be over 1% of a core. A viewer is a leaf in most lanes, so it checks
+  only the seals that it passes on, and the first of each segment. The others are checked if the segment fails.
+- One forged number far ahead made a lane's next order begin there. Births rise with numbers, so the next verified
+  segment exposes it.
+- A failed segment used to cast doubt on all who had claimed a row of it. Keeping the rows of those who had been
+  truthful, and dropping a convict's rows at once, cut failed segments from 4,121, 6,928 and 3,666 to 2,829, 3,745 and
+  2,752 (400 viewers, 8% polluters, 60 s, three seeds). The p99 did not move clearly.
+
+## Still weak: the first seconds of an event
+
+While the audience doubles every second or two, the p99 is above 1 s and there is little room for an attack. In
+hostile.toml cut to 13 s, 16 seeds missed 6 to 81 segments each over all viewers, nearly all born in the first 5 s. An
+early viewer that leaves soon after 30 s can fall below 99% that way; earlier commits did so.
+
+Wrong guesses, in segments missed over 12 seeds with polluters but no liars (208 and 263 for two near-equal commits):
+it is not the moment of the alarm (always sealed: 231), nor the seals left unchecked (all checked: 192). Sealing as such
+is half of it: with free riders only, 11 became 133. Booking the seals' bytes gave 131, but with liars too it made
+things worse (535 to 742 over 16 seeds), and was dropped.
