@@ -7,6 +7,8 @@ namespace {
 
 // Long enough to span keyframes, short enough to follow an encoder's swings.
 constexpr Duration kRateWindow = 4s;
+// By this age, its neighbors have normally decoded a segment and said so.
+constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
@@ -73,6 +75,7 @@ void Origin::handle_wakeup(Instant now) {
   next_tick_ = now + tuning::kTick;
   exchange_.tick(now, delay_);
   audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
+  exchange_.supplier.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }
@@ -156,6 +159,18 @@ void Origin::seal_rows(HeldSegment& segment) {
     packet.seal = seal;
     segment.add(packet, exchange_.neighbors.self(), true);
   }
+}
+
+// Whether none of our neighbors has been able to decode some segment that is still of use.
+bool Origin::has_stuck_segment(Instant now) const {
+  return std::ranges::any_of(exchange_.store.from(0), [&](const Store::Entry& entry) {
+    const Duration age = now - entry.segment->born();
+    const auto holds = [&](const Neighbor* neighbor) {
+      return neighbor->holdings.has(entry.id) || neighbor->holdings.newest - entry.id >= 64;
+    };
+    return age > kStuck && age < delay_ - kStuck / 2 &&
+           std::ranges::none_of(exchange_.neighbors.all(), holds);
+  });
 }
 
 void Origin::part_with_idlers(Instant now) {

@@ -54,6 +54,7 @@ class Origin final : public Node {
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment);
   void seal_rows(HeldSegment& segment);
+  [[nodiscard]] bool has_stuck_segment(Instant now) const;
   void part_with_idlers(Instant now);
 
   EventKey key_;

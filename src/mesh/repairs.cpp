@@ -49,8 +49,9 @@ void Repairs::note_packet(Instant now, NeighborId from, const wire::Coded& packe
   }
 }
 
-void Repairs::note_verified(const HeldSegment& segment) {
+void Repairs::note_verified(Instant now, const HeldSegment& segment) {
   const SegmentId id = segment.header().id;
+  if (now - segment.born() > exchange_.store.decode_age() + tuning::kSpeculation) announce(now, id);
   Open* open = find(id);
   if (open == nullptr) return;
   const auto tell = [&](NeighborId supplier) {
@@ -131,6 +132,15 @@ bool Repairs::ordered(SegmentId segment, NeighborId from) const {
 Repairs::Open* Repairs::find(SegmentId id) {
   const auto found = std::ranges::find(open_, id, &Open::id);
   return found == open_.end() ? nullptr : &*found;
+}
+
+void Repairs::announce(Instant now, SegmentId id) {
+  if (exchange_.neighbors.shaken()) return;
+  for (Neighbor* neighbor : exchange_.neighbors.all()) {
+    // One that is merely behind will get it from its lanes.
+    const bool hole = id < neighbor->holdings.newest && !neighbor->holdings.has(id);
+    if (hole) neighbor->status_due = std::min(neighbor->status_due, now);
+  }
 }
 
 void Repairs::open(SegmentId id, Instant born) {

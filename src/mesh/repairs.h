@@ -18,7 +18,8 @@ class Repairs {
   void note_segment(const HeldSegment& segment);
   void note_packet(Instant now, NeighborId from, const wire::Coded& packet);
   // Tells those who may still push for the segment that there is no need.
-  void note_verified(const HeldSegment& segment);
+  // If it comes very late, also tells those who lack it: they have stopped asking.
+  void note_verified(Instant now, const HeldSegment& segment);
   // Learns of segments from `first` on of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
@@ -51,6 +52,7 @@ class Repairs {
   };
 
   [[nodiscard]] Open* find(SegmentId id);
+  void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;

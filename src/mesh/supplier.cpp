@@ -235,7 +235,7 @@ void Supplier::set_room() {
 
 // How often the uplink has time for a packet beside its standing orders.
 Duration Supplier::spare_spacing() const {
-  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), 0.05);
+  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), rescuing_ ? 0.3 : 0.05);
   return (std::max(capacity_, Rate::kbps(100)) * free_share).time_for(kPacketBytes);
 }
 

@@ -25,6 +25,8 @@ class Supplier {
   [[nodiscard]] bool at_home_in(wire::Lane lane) const { return is_origin_ || is_relay_ || lane == home_; }
   [[nodiscard]] bool is_relay() const { return is_relay_; }
   void set_home(wire::Lane lane) { home_ = lane; }
+  // While a segment is not spreading, repairs get time even on a full uplink.
+  void set_rescuing(bool rescuing) { rescuing_ = rescuing; }
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
   void tick(Instant now, Rate capacity);
@@ -82,6 +84,7 @@ class Supplier {
   bool is_relay_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
+  bool rescuing_ = false;
   bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;

@@ -195,7 +195,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
 
 void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last) {
   trackers_.note_birth(now, segment.body()->born());
-  repairs_.note_verified(segment);
+  repairs_.note_verified(now, segment);
   const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : exchange_.store.decode_age();
   if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id, flight, last.holdup});
 }
