@@ -1,0 +1,58 @@
+"""Uplinks, loss and cuts on the loopback device of a private network namespace. A host is known by its port."""
+
+import asyncio
+import json
+import subprocess
+
+RULES = """
+table ip audit {
+  set cut { type inet_service; }
+  set island { type inet_service; }
+  set listening { type inet_service; }
+  set trackers { type inet_service; }
+  counter other_ports {}
+  counter oversize {}
+  counter from_trackers {}
+  chain sent {
+    type filter hook output priority 0
+    ip protocol tcp counter name other_ports
+    udp sport != @listening counter name other_ports
+    udp sport @trackers counter name from_trackers
+  }
+  chain arrived {
+    type filter hook prerouting priority -500
+    ip frag-off & 0x3fff != 0 counter name oversize
+    udp sport @cut drop
+    udp dport @cut drop
+    udp sport @island udp dport != @island drop
+    udp dport @island udp sport != @island drop
+    numgen random mod 1000 < %d drop
+  }
+}"""
+
+
+def shell(script):
+    return subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.PIPE).stdout
+
+
+class Network:
+    def __init__(self, loss):
+        shell("ip link set lo mtu 1500 up; ip route add local 10.9.0.0/16 dev lo; tc qdisc add dev lo root handle 1: htb")
+        subprocess.run(["nft", "-f", "-"], input=(RULES % (loss * 1000)).encode(), check=True)
+
+    def add_host(self, port, kbps):
+        shell(f"""nft add element ip audit listening {{ {port} }}
+            tc class add dev lo parent 1: classid 1:{port} htb rate {kbps}kbit quantum 1514
+            tc qdisc add dev lo parent 1:{port} bfifo limit {kbps * 25}
+            tc filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {port} 0xffff flowid 1:{port}""")
+
+    async def set_rate(self, port, kbps):
+        await asyncio.to_thread(shell, f"tc class change dev lo classid 1:{port} htb rate {kbps}kbit quantum 1514")
+
+    async def edit(self, verb, name, hosts):
+        ports = ", ".join(str(host.port) for host in hosts)
+        await asyncio.to_thread(shell, f"nft {verb} element ip audit {name} {{ {ports} }}")
+
+    def counters(self):
+        items = json.loads(shell("nft -j list counters"))["nftables"]
+        return {item["counter"]["name"]: item["counter"]["bytes"] for item in items if "counter" in item}

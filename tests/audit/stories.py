@@ -1,0 +1,248 @@
+"""The audit's stories. Times are seconds from a story's beginning. Viewers 0, 7, 14... have the best uplinks."""
+
+import asyncio
+from signal import SIGKILL, SIGTERM
+
+from stream import Stream
+
+STORIES = {}
+
+
+def story(name=None, **setting):
+    def add(function):
+        STORIES[name or function.__name__] = function, setting
+        return function
+
+    return add
+
+
+@story(viewers=24)
+async def churn(s):
+    """The best uploaders die, freeze and are cut off, while others come and go."""
+    await s.open(20)
+    v = s.viewers
+    await s.at(10)
+    s.meanwhile(v[0].stop(SIGKILL), v[7].stop(SIGKILL), s.hurt("pause", [v[3]], 8), s.hurt("cut", [v[5]], 7))
+    await s.at(15)
+    s.join(host=v[0].host)
+    s.join(4)
+    await s.at(20)
+    s.meanwhile(s.hurt("pause", [v[14]], 2), s.hurt("cut", [v[10]], 1), s.throttle(v[17], 10), v[2].stop(SIGTERM))
+    await s.at(26)
+    s.meanwhile(s.hurt("island", [v[1], v[9], v[12], v[13]], 6))
+    await s.at(64)
+
+
+@story("restarts_ragged", viewers=14, trackers=1, delay_ms=2500, stream=Stream(write_bytes=1000, sound=True))
+@story(viewers=14)
+async def restarts(s):
+    """The origin comes back with each kind of disk, and once at once. A ragged source resumes inside a packet."""
+    await s.open(12)
+    old = await s.copy_disk()
+    await s.at(9.4)
+    await s.restart_origin(0)
+    await s.at(18.2)
+    s.meanwhile(s.hurt("pause", [s.viewers[3]], 9), s.hurt("cut", [s.viewers[4]], 9))
+    await s.restart_origin(4, old)
+    await s.at(32.7)
+    s.meanwhile(s.restart_origin(7, "empty"))
+    await s.at(35)
+    s.join(2)
+    await s.at(48.5)
+    await s.restart_origin(1, how=SIGTERM)
+    await s.at(62)
+
+
+@story(viewers=16)
+async def tracker_loss(s):
+    """Both trackers are gone for 20 s under churn. Then they and the origin lose everything at once."""
+    await s.open(12)
+    await s.at(6)
+    await s.kill_trackers(1)
+    s.join(2)
+    await s.at(10)
+    await s.kill_trackers(1)
+    await s.at(13)
+    s.join(2)
+    s.meanwhile(s.viewers[0].stop(SIGKILL), s.hurt("cut", [s.viewers[2]], 9), s.hurt("pause", [s.viewers[4]], 9))
+    await s.at(30)
+    s.start_trackers()
+    await s.at(42.3)
+    await asyncio.gather(s.kill_trackers(2), s.stop_origin())
+    await s.at(45)
+    s.start_trackers()
+    s.start_origin("empty")
+    await s.at(66)
+
+
+@story(viewers=8, trackers=1)
+async def no_safe_number(s):
+    """The origin comes back with an empty disk while the only tracker is down."""
+    await s.open(8)
+    await s.at(8)
+    await s.kill_trackers(1)
+    await s.restart_origin(2, "empty")
+    await s.at(18)
+    s.start_trackers()
+    await s.at(42)
+
+
+@story("same_instant_800", viewers=20, delay_ms=800, one_address=True)
+@story(viewers=20, trackers=1)
+async def same_instant(s):
+    """Everything starts at once, and the event ends."""
+    s.start_origin()
+    s.start_source()
+    s.join(20)
+    s.start_trackers()
+    await s.at(36)
+    await s.end_input()
+    await s.at(49)
+
+
+@story(viewers=20)
+async def early_birds(s):
+    """Viewers come before the trackers, the trackers before the origin, and the origin long before the first byte."""
+    s.join(20)
+    await s.at(6)
+    s.start_trackers()
+    await s.at(11)
+    s.start_origin()
+    await s.at(17)
+    s.start_source()
+    await s.at(52)
+
+
+@story(viewers=14, delay_ms=5500, stream=Stream(keyframe_s=4, keyframe_weight=12))
+async def longest_delay(s):
+    """250 ms lie between on time and too old. Pauses end at every age, and the event ends with some away."""
+    await s.open(14)
+    await s.at(9)
+    s.meanwhile(*(s.hurt("pause", [s.viewers[n]], seconds) for n, seconds in [(1, 0.4), (2, 0.7), (4, 3), (6, 6.2)]))
+    s.meanwhile(s.hurt("cut", [s.viewers[8]], 8))
+    await s.at(48)
+    s.meanwhile(s.hurt("pause", [s.viewers[9]], 7), s.hurt("cut", [s.viewers[11]], 7))
+    await s.at(50)
+    await s.end_input()
+    await s.at(72)
+
+
+@story(viewers=14, delay_ms=800, stream=Stream(write_bytes=1316))
+async def shortest_delay(s):
+    await s.open(14)
+    await s.at(10)
+    s.meanwhile(s.viewers[0].stop(SIGKILL), s.hurt("cut", [s.viewers[4]], 5), s.hurt("pause", [s.viewers[3]], 5))
+    await s.at(48)
+
+
+@story(viewers=14)
+async def stuck_players(s):
+    """Players stop reading, one for good. Two viewers are hurt before they have played. The encoder stalls."""
+    await s.open(12)
+    await s.at(6)
+    s.meanwhile(s.hurt("stuck", [s.viewers[0]], 10), s.hurt("stuck", [s.viewers[7]], 20))
+    late = s.join(2)
+    s.meanwhile(s.hurt("cut", late[:1], 6), s.hurt("pause", late[1:], 6))
+    await s.at(20)
+    await s.viewers[7].stop(SIGTERM)
+    await s.at(28.5)
+    s.source.cancel()
+    await s.at(38)
+    s.start_source()
+    await s.at(54)
+
+
+@story(viewers=8, stream=Stream(kbps=8000, fps=60, keyframe_s=2, keyframe_weight=15))
+async def large_keyframes(s):
+    await s.open(8)
+    await s.at(8)
+    s.meanwhile(s.viewers[0].stop(SIGKILL), s.hurt("cut", [s.viewers[2]], 4))
+    await s.at(44)
+
+
+@story(viewers=4, delay_ms=2500, sync_fault="delay_exit=300000", sync_delay=0.3)
+async def slow_disk(s):
+    """Every sync takes 300 ms, so a segment that is out sooner was not synced."""
+    await s.open(4)
+    await s.at(37)
+
+
+@story("frozen_origin_2500", viewers=4, delay_ms=2500)
+@story("frozen_origin_5500", viewers=4, delay_ms=5500)
+@story(viewers=4)
+async def frozen_origin(s):
+    """The origin is paused, so that it reads its input late. Too short for promise 3, which nothing could keep here."""
+    await s.open(4)
+    await s.at(9)
+    await s.hurt("pause", [s.origin], 1)
+    await s.at(12)
+    await s.hurt("pause", [s.origin], 7)
+    await s.at(29)
+
+
+@story("long_frozen_origin_4000", viewers=4, delay_ms=4000)
+@story(viewers=4)
+async def long_frozen_origin(s):
+    """The pause is far longer than the input pipe is deep."""
+    await s.open(4)
+    await s.at(6)
+    await s.hurt("pause", [s.origin], 12)
+    await s.at(28)
+
+
+@story(viewers=4, sync_fault="delay_exit=7000000:when=200")
+async def stalled_disk(s):
+    """One sync takes 7 s. Too short for promise 3."""
+    await s.open(4)
+    await s.at(26)
+
+
+@story(viewers=8)
+async def cut_off_servers(s):
+    """The origin is cut off before anyone's stretch begins, and later the trackers freeze and are cut off."""
+    await s.open(8)
+    await s.at(5)
+    await asyncio.gather(s.hurt("cut", [s.origin], 8), s.hurt("cut", s.viewers, 8))
+    await s.at(20)
+    await s.hurt("pause", list(s.trackers.values()), 8)
+    await s.at(32)
+    await s.hurt("cut", list(s.trackers.values()), 8)
+    await s.at(48)
+
+
+@story(viewers=6)
+async def clock_set_back(s):
+    """Trackers and disk are lost at once, and the origin's clock is an hour off, first ahead and then behind."""
+    await s.open(6)
+    for time, error in (8, 3600), (20, -3600):
+        await s.at(time)
+        await asyncio.gather(s.kill_trackers(2), s.stop_origin())
+        s.start_trackers()
+        s.start_origin("empty", error)
+    await s.at(40)
+
+
+@story(viewers=6)
+async def second_event(s):
+    """An event ends, and another begins under the same key, disk and trackers."""
+    await s.open(3)
+    await s.at(6)
+    await s.end_input()
+    await s.at(12)
+    await s.restart_origin(0)
+    s.start_source()
+    await s.at(13)
+    s.join(3)
+    await s.at(30)
+
+
+@story("layout_sound", viewers=2, stream=Stream(sound=True, video_type=0x24, odd_tables="network"))
+@story("layout_pointer", viewers=2, stream=Stream(video_type=0x02, odd_tables="pointer stuffed"))
+@story("layout_long_pmt", viewers=2, stream=Stream(sound=True, odd_tables="long"))
+@story("layout_drip", viewers=2, stream=Stream(kbps=60, fps=5, keyframe_weight=1, write_bytes=188))
+@story("layout_slides", viewers=2, stream=Stream(kbps=300, fps=1, keyframe_s=2, keyframe_weight=2))
+async def layout(s):
+    await s.open(2)
+    await s.at(8)
+    await s.end_input()
+    await asyncio.wait([asyncio.create_task(viewer.gone.wait()) for viewer in s.viewers], timeout=13)
