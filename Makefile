@@ -8,7 +8,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test sanitize fuzz bench compare demo package test-package format format-check clean
+.PHONY: all packages test sanitize audit fuzz bench compare demo package test-package format format-check clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -26,6 +26,11 @@ test: all
 
 sanitize:
 	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
+
+# Needs root, and about ten minutes. STORIES picks some by name.
+audit: all
+	@tools/install-packages audit
+	tests/audit/audit.py $(BUILD)/bin out/audit $(STORIES)
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.
 fuzz: | packages

@@ -1,0 +1,61 @@
+# The audit
+
+Someone who wrote none of the system, and read neither `src/` nor `lab/`, listed its promises from the contract and the
+documents, and checked them with a source, a recorder and a checker of their own: `make audit`, in `tests/audit/`.
+
+**How.** Each *story* starts the real `mixcast` with the contract's flags in a network namespace: 2 to 25 viewers with
+uplinks of 1 to 8 Mbit/s, a 10 Mbit/s origin, 0.5% loss, an MTU of 1,500. It records every input byte, event line and
+output byte on one clock. Events come through a FIFO or a file. There is no path delay and no NAT in the stories, so five
+fresh scenario files add those, and up to 1,000 viewers, through `mixcast-lab`; these rest on the lab's checkers.
+`sabotage` spoils a good record in 15 ways, to show that the checker notices.
+
+## The promises
+
+The first column is the name under which the checker complains.
+
+| Name | Promise | Tried with |
+| --- | --- | --- |
+| exact | A played segment is the published one, byte for byte. | every story |
+| complete | What is published is the input, whole packets, nothing left out but the wait for a keyframe. | restarts, also inside a packet; frames in one write, trickled, or ten seconds at once |
+| skips | Every published number between two played ones is reported as skipped, before the next `played`, and is not played later. | kills, pauses, cuts, a partition |
+| order, live | Played numbers rise, and nothing is older than 6 s. | pauses of 0.4 to 9 s at a delay of 5,500; stuck players; a paused origin; a 7 s sync |
+| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes |
+| starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM |
+| speaks, retry | Never 4 s without a word; `after_ms` is at most 5,000, with a reason. | no tracker, no origin, no first byte; a stalled encoder; cuts |
+| synced | `published` follows the sync, and precedes every `decoded`. A failed sync publishes nothing. | syncs slowed or failed by `strace` |
+| archive | `archive list` holds every `published` line, and `export` matches it. | after every kill |
+| numbers | Numbers rise across restarts. Without a safe one the origin waits and says why. | kept, old and empty disks; fresh trackers; its clock an hour off either way |
+| cutting | A segment spans at most 1 s. A keyframe begins one, with its PAT and PMT. Playback starts with such a one. | sound first and marked as random access; program 0; pointer fields; stuffing; a PMT of two packets; 1 frame a second |
+| paced | A segment is written at its playback time: here, at most 250 ms early. | every story |
+| output, decoded, events | `played` lines add up to the output; each segment is `decoded` once, before it; one JSON object a line. | every story |
+| ends | When the input ends, all of it is published, viewers play what is left, and all exit 0. | viewers paused or cut across the end; a second event under the same key |
+| sigterm | SIGTERM stops any role within 2 s. | a stuck player; an event pipe that is full, or never opened |
+| ports, mtu, trackers | No port but `--listen`; no fragments; trackers carry no media. | nftables counters, every story |
+| `commands` | `keygen` prints the id alone; `--data` is created; a delay over 5,500 is refused; a tracker amplifies no junk; the lab exits 1 and 2 as it should. | one call each |
+| the lab's | The report has every key. At most 20 neighbors. No honest viewer is banned. NATs and wrong clocks do no harm. | the scenario files |
+
+**Promised, and not audited:** all of `broadcast`, `watch`, `relay` and `doctor`; config, metrics, pruning and the package;
+IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
+floods; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
+
+## Two rulings on changed tests
+
+- **An origin that starts while no tracker is up** (`sweep --seed 57`) waited for a safe number, and the lab called the wait
+  input left out. The checker was wrong: promise 5 needs the wait, and input held through it would only come out too late
+  for promise 3. Its replacement counts the allowance from the first tracker's return, and its tests fail 100 ms beyond that,
+  or if any tracker was up. That is as strict. But promise 1 as written names no such wait, and it holds for a kept disk too.
+- **`e2e.relay`** failed once the origin began to doubt boasters, and now names its relay to the origin. That is **not** as
+  strict, and the old test was not wrong: an unnamed relay no longer rescues a starved event ([relay.md](relay.md)).
+
+## Results
+
+On a 32-core AMD EPYC VM, shared, at a load of 40 to 55. The audited processes ran at nice -15. Each story ran once a round.
+
+**First round, 9af60f6, default delay 1,500 ms: 29 of 34 passed.** 272,000 plays and 194 stretches, with no wrong byte,
+wrong order, age over 6 s, silence or lost segment on disk. The recorder was at worst 97 ms late.
+
+| Failed | What happened |
+| --- | --- |
+| `early_birds` | 20 viewers waited for the first byte. Two started at segment 0 though they lacked most of the next second, and had 96.9% on time. |
+| `sim_beheading` (simulated) | Ten of the origin's receivers were cut off, and 6 s later the best 5% throttled. 173 others broke promise 3; the worst had 97.5%. |
+| `frozen_origin`, at three delays | A paused origin dates its backlog to the start of the pause, so viewers played some of it up to 1 s early. What had not fitted the pipe was dated too late instead, and once played at an age of 5.5 s where 1.5 s was due. |
