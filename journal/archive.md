@@ -11,14 +11,18 @@ cutting, the archive, playout and the loop". Every run is shown, in ms.
 
 | | median | 99th percentile |
 | --- | --- | --- |
-| **Append** | 1.45, 1.18, 1.42, 1.35 | 3.0, 3.5, 7.0, 4.2 |
-| Overwrite zeros written ahead | 1.12, 0.99, 0.91, 0.82 | 5.2, 5.8, 5.1, 4.4 |
+| Append | 1.45, 1.18, 1.42, 1.35 | 3.0, 3.5, 7.0, 4.2 |
+| **Overwrite zeros written ahead** | 1.12, 0.99, 0.91, 0.82 | 5.2, 5.8, 5.1, 4.4 |
 | Append, while 1,000 other files grow | 1.06, 2.42 | 9.1, 15.2 |
 | Zeros, while 1,000 other files grow | 1.14, 1.00 | 9.6, 8.4 |
 
 We built the zeros first, expecting a sync that changes no metadata to have a much shorter tail. It won 0.4 ms at the
 median and nothing clear at the tail. It also writes every byte twice, and on a disk of 1 MiB/s each 512 KiB of zeros
-would hold up the stream for half a second. We took it out. A file system with a journal may gain more; we had none to measure.
+would hold up the stream for half a second. We took it out.
+
+Then a real disk of 20 operations a second, with a journal, [broke promise 3](real-machines.md): a sync took 500 ms after
+an append or `fallocate`, and 100 to 200 ms over zeros. So they are back, in the commit that would grow the file anyway.
+The price is as feared: at 1 MiB/s the 99th percentile of decode age rose from 427 to 995 ms, and a disk needs twice the stream's rate.
 
 The sync runs on a thread of its own. What gathers during one sync shares the next, so a disk that takes 400 ms a sync
 adds age but does not fall behind: with `strace` adding that delay, 8 s of ffmpeg's video took 23 syncs instead of 250,

@@ -11,6 +11,8 @@
 namespace mixcast {
 namespace {
 
+constexpr std::size_t kZerosAhead = 512 << 10;
+
 bool create_folders(const Path& folder, Disk& disk) {
   Path partial;
   for (const Path& name : folder) {
@@ -51,15 +53,30 @@ Result<> Archive::commit(std::span<const Segment> segments) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
   const Bytes records = encode_commit(segments, end_);
-  if (!disk_.write(chunk_, end_, records) || !disk_.sync(chunk_)) {
+  if (!write(records) || !disk_.sync(chunk_)) {
     auto failure = fail_errno("cannot store segment {} in {}", first, folder_.string());
     // Or the next run would read back, from memory, records that the disk may never have got.
-    std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
+    cut_tail();
     return failure;
   }
   end_ += records.size();
   for (const Segment& segment : segments) note_stored(segment);
   return {};
+}
+
+// A sync of blocks that the file already has spares the file system's journal, and so most of a slow disk's
+// time. The zeros stop where the chunk is full, so that none is left in it.
+bool Archive::write(Bytes records) {
+  const std::size_t end = end_ + records.size();
+  if (end > zeros_end_ && end < kChunkBytes) {
+    zeros_end_ = std::min(end + kZerosAhead, kChunkBytes);
+    records.resize(zeros_end_ - end_);
+  }
+  return disk_.write(chunk_, end_, records);
+}
+
+void Archive::cut_tail() {
+  if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
 }
 
 // Only the newest chunk can be torn, since each run begins a new one after this.
@@ -79,7 +96,8 @@ Result<> Archive::recover_chunk(const Path& path) {
   for (const std::size_t offset : chunk->damage) {
     warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
   }
-  if (chunk->torn) warn(fmt::format("cutting a torn write off {} at byte {}", path.string(), chunk->end));
+  if (chunk->tail == Tail::kTorn)
+    warn(fmt::format("cutting a torn write off {} at byte {}", path.string(), chunk->end));
 
   // The last run may have died between a write and its sync.
   const Fd file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
@@ -93,7 +111,7 @@ Result<> Archive::recover_chunk(const Path& path) {
 bool Archive::open_chunk(SegmentId first) {
   const Path path = chunk_path(folder_, first);
   chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
-  end_ = 0;
+  end_ = zeros_end_ = 0;
   return chunk_ && disk_.sync_entry(path);
 }
 

@@ -14,6 +14,8 @@ class Archive {
  public:
   // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
   static Result<Archive> open(const Path& folder, Disk& disk);
+  Archive(Archive&&) = default;
+  ~Archive() { cut_tail(); }
 
   // They are durable when it returns.
   Result<> commit(std::span<const Segment> segments);
@@ -29,6 +31,8 @@ class Archive {
   Result<> recover();
   Result<> recover_chunk(const Path& path);
   bool open_chunk(SegmentId first);
+  [[nodiscard]] bool write(Bytes records);
+  void cut_tail();
   void note_stored(const Segment& segment);
 
   Path folder_;
@@ -36,6 +40,7 @@ class Archive {
   Disk& disk_;
   Fd chunk_;
   std::size_t end_ = 0;
+  std::size_t zeros_end_ = 0;
   SegmentId last_segment_ = -1;
   std::optional<EventTime> last_stored_;
 };

@@ -52,6 +52,11 @@ std::optional<Record> read_record(ByteView chunk, std::size_t offset) {
                 (flags & kOpensCommit) != 0};
 }
 
+Tail kind_of(ByteView tail) {
+  if (tail.empty()) return Tail::kNone;
+  return std::ranges::any_of(tail, std::identity{}) ? Tail::kTorn : Tail::kZeros;
+}
+
 }  // namespace
 
 Bytes encode_commit(std::span<const Segment> segments, std::size_t offset) {
@@ -82,7 +87,7 @@ Chunk parse_chunk(ByteView bytes) {
     doubtful.clear();
     chunk.end = offset;
   }
-  chunk.torn = chunk.end < bytes.size();
+  chunk.tail = kind_of(bytes.subspan(chunk.end));
   return chunk;
 }
 

@@ -18,11 +18,14 @@ namespace mixcast {
 
 inline constexpr std::size_t kChunkBytes = 16 << 20;  // A commit that begins beyond this goes to a new chunk.
 
+// Only the newest chunk may have one.
+enum class Tail { kNone, kZeros, kTorn };
+
 struct Chunk {
   std::vector<Segment> segments;
   std::vector<std::size_t> damage;  // Where unreadable bytes begin that had been synced.
   std::size_t end = 0;              // Of the last of `segments`.
-  bool torn = false;                // Something follows `end`.
+  Tail tail = Tail::kNone;          // What follows `end`.
 };
 
 // The records of one commit, to be written at `offset`.

@@ -5,8 +5,18 @@
 namespace mixcast {
 namespace {
 
+// A reader that an origin overtakes sees zeros with records behind them. Real damage is there a second time.
+Result<Chunk> read_live_chunk(const Path& path) {
+  Result<Chunk> chunk = read_chunk(path);
+  for (std::vector<std::size_t> seen; chunk && !chunk->damage.empty() && chunk->damage != seen;) {
+    seen = chunk->damage;
+    chunk = read_chunk(path);
+  }
+  return chunk;
+}
+
 Result<> check_intact(const Path& path, const Chunk& chunk, bool newest) {
-  if (chunk.damage.empty() && (newest || !chunk.torn)) return {};
+  if (chunk.damage.empty() && (newest || chunk.tail == Tail::kNone)) return {};
   return fail("{} is damaged at byte {}: segments are missing there", path.string(),
               chunk.damage.empty() ? chunk.end : chunk.damage.front());
 }
@@ -18,7 +28,7 @@ Result<> read_archive(const Path& folder, const std::function<Result<>(const Seg
   if (!paths) return fail("{}", paths.error());
   Result<> outcome;
   for (const Path& path : *paths) {
-    const auto chunk = read_chunk(path);
+    const auto chunk = read_live_chunk(path);
     if (outcome)
       outcome =
           chunk.and_then([&](const Chunk& read) { return check_intact(path, read, path == paths->back()); });

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "host/archive_chunk.h"
 #include "host/archive_reader.h"
@@ -160,6 +161,18 @@ TEST_F(Archiving, AFailedWriteOrSyncIsAnErrorAndLeavesOnlyWhatWasPublished) {
     EXPECT_LT(published.size(), 18);
     EXPECT_EQ(list(folder).ids, published) << "step " << step;
   }
+}
+
+TEST_F(Archiving, MostCommitsLeaveTheFilesSizeAlone) {
+  Archive archive = open();
+  std::set<std::uintmax_t> sizes;
+  for (SegmentId id = 1; id <= 100; ++id) {
+    ASSERT_TRUE(commit(archive, {id}));
+    sizes.insert(fs::file_size(newest()));
+  }
+  EXPECT_EQ(sizes.size(), 2);
+  EXPECT_EQ(list(folder).ids.size(), 100);
+  EXPECT_TRUE(list(folder).outcome);
 }
 
 TEST_F(Archiving, ATornLastRecordIsCutOff) {
