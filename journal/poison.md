@@ -40,3 +40,15 @@ Wrong guesses, in segments missed over 12 seeds with polluters but no liars (208
 it is not the moment of the alarm (always sealed: 231), nor the seals left unchecked (all checked: 192). Sealing as such
 is half of it: with free riders only, 11 became 133. Booking the seals' bytes gave 131, but with liars too it made
 things worse (535 to 742 over 16 seeds), and was dropped.
+
+## Where it stands
+
+`hostile.toml`, simulated, 1,000 viewers, seeds 1 to 3, with the mesh of 0556d70 as it was before its last rebase. Every
+promise held, and no honest viewer was banned.
+
+| Delay | p99, ms | Worst stretch | Told to retry | Most neighbors |
+| --- | --- | --- | --- | --- |
+| 1,500 ms | 537, 463, 474 | 99.58% | 0.3% at most | 20 |
+| 4,000 ms | 568, 895, 573 | 99.91% | 3.5%, 1.0%, 0.8% | 20, 21, 20 |
+
+At 4,000 ms two runs miss the contract's conditions for quoting a figure: retries on seed 1, neighbors on seed 2.
