@@ -12,7 +12,7 @@ remember nothing. The origin must publish while every tracker is down, and be ba
 | **A run begins at the event clock's milliseconds** | A run uses about 30 numbers a second and the clock passes 1,000, so only the clock has to survive. Everybody keeps it anyway. |
 
 **Where the clock comes from** (`run_start.h`): a tracker's running clock; else the latest that viewers retell; else a
-tracker's wall clock that a second host confirms within 2 s. The disk and the beacons only refute. With none of these the
+tracker's wall clock that a second host confirms within 2 s. The disk, the mark and the beacons only refute. With none of these the
 origin waits and says why. Each reading is an upper bound, so a restart steps the clock forward, by about a round trip.
 
 The origin's own wall clock is only a witness. Taking the latest of all wall clocks looks safer and is not: an origin an
@@ -22,10 +22,16 @@ hour fast would start the event an hour ahead, and the next blind start, with it
 nine restarts (three disks, clock right or an hour off either way), stepping forward by under 30 ms. With one tracker
 down: under 100 ms on a restart, under 300 ms on a first start.
 
+**The mark beside the key.** At first an empty disk, fresh trackers and all clocks set back alike passed for a first start,
+and in `mixcast broadcast` one clock is all of them. Waiting for viewers would slow every first start by seconds. The key's creation
+time misses a clock that is set back to after it, and stops a first start if the key was made under a fast clock. But an origin always
+has its key, so before each publication it writes how far it has come to `KEY.used`: one `pwrite`, synced once a run. That refutes
+like the disk, and a fresh key has none. `tests/end_to_end/restart_test.cpp` tries it with real processes.
+
 **What it cannot do.**
-- An empty disk, fresh trackers, *all* their wall clocks set back alike, and no viewer heard yet look exactly like a
-  first start. The tracker inside `mixcast broadcast` shares the origin's clock, so there one setting does it. Waiting a
-  heartbeat for viewers would narrow this, and slow every first start by seconds. Viewers never accept the lower run's
-  beacon; once they retell theirs, the origin warns, and a restart is then safe.
+- If the mark is lost or old as well (the key came from a backup, or its folder is read-only, of which the origin warns), then
+  an empty disk, fresh trackers, *all* their wall clocks set back alike, and no viewer heard yet look exactly like a
+  first start. Viewers never accept the lower run's beacon; once they retell theirs, the origin warns, and a restart is then safe.
+- A power cut can leave the mark half a minute old. That matters only if it also empties the disk, and all those clocks land in that half minute.
 - Restarts leave the event clock a round trip each ahead of the wall clocks. If then all trackers and viewers are lost along
-  with the disk, the clock falls back by that much, less the time that the origin was down.
+  with the disk and the mark, the clock falls back by that much, less the time that the origin was down.

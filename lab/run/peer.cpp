@@ -27,7 +27,8 @@ Result<> run_peer(const PeerOptions& options, char** argv) {
   if (rival != nullptr && !options.key.empty()) {
     return read_key_file(options.key).and_then([&](const EventKey& key) {
       return run_rival_origin(
-          *rival, {.listen = *listen, .data = options.data, .events = options.events},
+          *rival,
+          {.listen = *listen, .data = options.data, .key_file = options.key, .events = options.events},
           {{key, config.trackers, options.delay_ms * 1ms}, Rate::kbps(options.upload_kbps)});
     });
   }

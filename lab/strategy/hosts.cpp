@@ -51,7 +51,8 @@ Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options
   RivalOrigin origin{host_now(), real_crypto(), config, fresh_seed(), strategy};
   Loop loop{*socket, origin};
   Ingest ingest{host_now(), options.input};
-  ArchiveThread archive{std::move(*opened), std::nullopt};
+  ArchiveThread archive{std::move(*opened), KeyMark{options.key_file, config.event.key.channel},
+                        std::nullopt};
   for (Cut open; !origin.finished(); loop.transmit()) {
     std::array others{ingest.interest(), archive.interest(), events->interest()};
     loop.turn(ingest.next_wakeup(), others);

@@ -120,6 +120,7 @@ class Director {
 }  // namespace
 
 Result<> run_broadcast(BroadcastOptions options, const Report& report) {
+  if (options.origin.key_file.empty()) options.origin.key_file = options.origin.data / "event.key";
   const auto identity = establish_identity(options);
   if (!identity) return fail("{}", identity.error());
   options.config.event.key = identity->key;

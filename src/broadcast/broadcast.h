@@ -7,10 +7,9 @@
 namespace mixcast {
 
 struct BroadcastOptions {
-  OriginOptions origin;
-  OriginConfig config;  // Its trackers are those besides our own.
+  OriginOptions origin;  // Its key is made if it is missing. Empty is event.key in the archive's folder.
+  OriginConfig config;   // Its trackers are those besides our own.
   std::vector<Source> sources;
-  Path key;                 // Made if it is missing. Empty is event.key in the archive's folder.
   std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
   std::string stream_key;   // Empty is one that follows from the event's key.
   Address control;

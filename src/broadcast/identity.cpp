@@ -53,8 +53,7 @@ std::string public_name_of(const BroadcastOptions& options) {
   return guess.to_string();
 }
 
-Result<EventKey> make_or_read_key(const BroadcastOptions& options) {
-  const Path path = options.key.empty() ? options.origin.data / "event.key" : options.key;
+Result<EventKey> make_or_read_key(const Path& path) {
   std::error_code ignored;  // What cannot be done shows in the next step.
   std::filesystem::create_directories(path.parent_path(), ignored);
   return std::filesystem::exists(path, ignored) ? read_key_file(path) : create_key_file(path);
@@ -73,7 +72,7 @@ Result<Identity> establish_identity(const BroadcastOptions& options) {
   const std::string name = public_name_of(options);
   const auto address = resolve(name);
   if (!address) return fail("--public: {}", address.error());
-  return make_or_read_key(options).map([&](const EventKey& key) {
+  return make_or_read_key(options.origin.key_file).map([&](const EventKey& key) {
     EventLink link{.trackers = {name}, .channel = key.channel};
     for (const Address& tracker : options.config.event.trackers) link.trackers.push_back(tracker.to_string());
     return Identity{

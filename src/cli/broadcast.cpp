@@ -74,7 +74,7 @@ void add_broadcast_command(CLI::App& app) {
                   "The folder for the key and the archive; by default ~/.local/state/mixcast")
       ->type_name("DIR");
   command
-      .add_option("--key", options.key,
+      .add_option("--key", options.origin.key_file,
                   "The event's secret key, made if it is missing; by default event.key in that folder")
       ->type_name("FILE");
   command

@@ -14,7 +14,6 @@ namespace {
 struct OriginFlags {
   OriginOptions options;
   OriginConfig config;
-  Path key;
 };
 
 struct ViewFlags {
@@ -24,7 +23,7 @@ struct ViewFlags {
 
 Result<> check_origin(OriginFlags& flags) {
   return check_reachable(flags.options.listen, flags.config.event.trackers)
-      .and_then([&] { return read_key_file(flags.key); })
+      .and_then([&] { return read_key_file(flags.options.key_file); })
       .map([&](const EventKey& key) { flags.config.event.key = key; });
 }
 
@@ -63,7 +62,9 @@ void add_origin_command(CLI::App& app) {
   const auto flags = std::make_shared<OriginFlags>();
   CLI::App& command =
       *app.add_subcommand("origin", "Publish a live MPEG-TS stream to the mesh, and archive it");
-  command.add_option("--key", flags->key, "The secret key that keygen wrote")->type_name("FILE")->required();
+  command.add_option("--key", flags->options.key_file, "The secret key that keygen wrote")
+      ->type_name("FILE")
+      ->required();
   command.add_option("--data", flags->options.data, "The archive's folder; created if it is missing")
       ->type_name("DIR")
       ->required();

@@ -13,8 +13,9 @@ constexpr Duration kPruneInterval = 10s;
 
 }  // namespace
 
-ArchiveThread::ArchiveThread(Archive archive, std::optional<std::uint64_t> keep_bytes)
+ArchiveThread::ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes)
     : archive_(std::move(archive)),
+      mark_(std::move(mark)),
       keep_bytes_(keep_bytes),
       news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -61,6 +62,7 @@ std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) 
 
 Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   if (auto committed = archive_.commit(batch); !committed) return committed;
+  mark_.advance(*archive_.last_stored());
   for (Segment& segment : batch) {
     std::string sha256 = sha256_hex(segment.media);
     const std::lock_guard lock{mutex_};

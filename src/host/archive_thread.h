@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "host/archive.h"
+#include "host/key_mark.h"
 
 namespace mixcast {
 
@@ -21,7 +22,7 @@ class ArchiveThread {
   };
 
   // With `keep_bytes`, it prunes the archive to that size as it goes.
-  ArchiveThread(Archive archive, std::optional<std::uint64_t> keep_bytes);
+  ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes);
 
   void store(Segment segment);
   // Those that have become durable, in order. After a failure no more come.
@@ -40,6 +41,7 @@ class ArchiveThread {
 
   // The thread's own.
   Archive archive_;
+  KeyMark mark_;
   std::optional<std::uint64_t> keep_bytes_;
   Instant next_prune_ = kLongAgo;
   // The caller's own.

@@ -28,7 +28,7 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
 class OriginHost {
  public:
   OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
-             Archive archive)
+             Archive archive, KeyMark mark)
       : options_(options),
         events_(events),
         origin_(host_now(), real_crypto(), config, fresh_seed()),
@@ -36,7 +36,7 @@ class OriginHost {
         loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
               {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         ingest_(host_now(), options.input),
-        archive_(std::move(archive), options.keep_bytes) {}
+        archive_(std::move(archive), std::move(mark), options.keep_bytes) {}
 
   Result<> run() {
     if (options_.on_started) options_.on_started();
@@ -139,9 +139,10 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!socket) return fail("{}", socket.error());
   auto events = EventLog::open(options.events);
   if (!events) return fail("{}", events.error());
-  config.event.last_stored = archive->last_stored();
+  KeyMark mark{options.key_file, config.event.key.channel};
+  config.event.last_stored = std::max(archive->last_stored(), mark.found());
   config.event.wall_clock = wall_clock();
-  return OriginHost{options, config, *socket, *events, std::move(*archive)}.run();
+  return OriginHost{options, config, *socket, *events, std::move(*archive), std::move(mark)}.run();
 }
 
 }  // namespace mixcast

@@ -11,6 +11,7 @@ namespace mixcast {
 struct OriginOptions {
   Address listen;
   Path data;
+  Path key_file;
   std::optional<std::uint64_t> keep_bytes;  // The archive's retention limit.
   int input = STDIN_FILENO;                 // MPEG-TS. Its end is the end of the event.
   Path events;                              // Empty is nowhere.

@@ -1,11 +1,16 @@
 #include <csignal>
 
+#include "tests/end_to_end/fake_clock.h"
 #include "tests/end_to_end/stage.h"
 
 namespace mixcast::testing {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool says(const Program& program, std::string_view words) {
+  return program.errors().find(words) != std::string::npos;
+}
 
 class OriginRestart : public Stage {
  protected:
@@ -59,6 +64,40 @@ TEST_F(OriginRestart, WithATornLastRecord) {
     std::ofstream{fs::directory_iterator{data} -> path(), std::ios::app} << "MXSG and no more";
   });
   expect_archived(first);
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAndSaysWhy) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  fs::remove_all(data);
+  const FakeClock clock;
+  clock.set("-1h");
+  const lab::Command track{"tracker", "--channel", channel, "--listen", tracker_address};
+  tracker.emplace(track, lab::Streams{}, clock.wrapper());
+
+  Program& second = start_origin(clock.wrapper());
+  const auto has_published = [&] { return !second.events("published").empty(); };
+  ASSERT_TRUE(
+      run_until([&] { return has_published() || says(second, "behind what this event has already"); }));
+  EXPECT_FALSE(has_published());
+
+  second.signal(SIGKILL);
+  ASSERT_TRUE(second.wait());
+  tracker.emplace(track);
+  Program& third = start_origin();
+  ASSERT_TRUE(run_until([&] { return !third.events("published").empty(); }));
+  EXPECT_GT(third.events("published")[0]["segment"], first.events("published").back()["segment"]);
+}
+
+TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  lab::Command command = origin_command(free_address());
+  std::ranges::replace(command, data.string(), (scratch / "other").string());
+  lab::Pipe silence = lab::make_pipe();
+  const Program second{command, {.input = std::move(silence.read)}};
+
+  EXPECT_TRUE(run_until([&] { return says(first, "another origin") && says(second, "another origin"); }));
 }
 
 }  // namespace

@@ -235,7 +235,7 @@ TEST_F(Archiving, PruningRemovesOldChunksButNeverTheNewest) {
 }
 
 TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
-  ArchiveThread thread{open(), std::nullopt};
+  ArchiveThread thread{open(), KeyMark{scratch / "key", {}}, std::nullopt};
   std::size_t stored = 0;
   for (SegmentId id = 0; id < 600 || stored < 600;) {
     for (int i = 0; i < 150 && id < 600; ++i) thread.store(noise_segment(id++, kMaxSegmentBytes));
@@ -250,7 +250,7 @@ TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
 
 TEST_F(Archiving, TheThreadHandsBackWhatIsDurableAndThenTheFailure) {
   DyingDisk dying{5};  // Two folders, a file, a write and its sync.
-  ArchiveThread thread{Archive::open(folder, dying).value(), std::nullopt};
+  ArchiveThread thread{Archive::open(folder, dying).value(), KeyMark{scratch / "key", {}}, std::nullopt};
   const auto wait = [&] {
     pollfd news = thread.interest();
     poll(&news, 1, 60'000);

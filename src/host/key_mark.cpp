@@ -1,0 +1,37 @@
+#include "host/key_mark.h"
+
+#include <fcntl.h>
+
+#include <charconv>
+
+#include "host/hex.h"
+
+namespace mixcast {
+
+KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
+    : path_(key_file.string() + ".used"), prefix_(to_hex(channel) + " ") {
+  const Bytes bytes = read_file(path_, 4096).value_or(Bytes{});
+  const std::string line{bytes.begin(), bytes.end()};
+  if (!line.starts_with(prefix_)) return;
+  std::int64_t us = 0;
+  if (std::from_chars(line.data() + prefix_.size(), line.data() + line.size(), us).ec == std::errc{})
+    found_ = EventTime{Duration{us}};
+}
+
+void KeyMark::advance(EventTime reached) {
+  const bool first = !file_;
+  if (!first && !*file_) return;
+  if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  // Always as long, so that each covers the last.
+  const std::string line = fmt::format("{}{:020}\n", prefix_, reached.time_since_epoch().count());
+  Disk disk;
+  if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
+      (!first || (disk.sync(*file_) && disk.sync_entry(path_))))
+    return;
+  warn(fail_errno("if the archive is lost, only clocks keep segment numbers from repeating: cannot write {}",
+                  path_.string())
+           .value());
+  file_ = Fd{};
+}
+
+}  // namespace mixcast
