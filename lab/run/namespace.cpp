@@ -58,8 +58,10 @@ std::string routing_script(int devices) {
 
 }  // namespace
 
+bool unshare_network() { return unshare(CLONE_NEWNET) == 0 || become_root_in_namespace(); }
+
 Result<std::vector<Fd>> enter_namespace(int devices) {
-  if (unshare(CLONE_NEWNET) != 0 && !become_root_in_namespace()) return refusal("unshare");
+  if (!unshare_network()) return refusal("unshare");
   // Together these spare each delivered packet a second route lookup, for its source.
   for (const char* scope : {"all", "default"}) {
     write_setting(fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", scope), "0");

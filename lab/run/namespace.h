@@ -7,8 +7,11 @@
 
 namespace mixcast::lab {
 
-// Moves this process, which must have no other thread yet, into a network namespace of its own. There, all
-// that a host of block b sends comes out of the non-blocking TUN device `b % devices`.
+// Moves this process, which must have no other thread yet, into an empty network namespace where it is root.
+[[nodiscard]] bool unshare_network();
+
+// Does that, and lays routes: all that a host of block b sends comes out of the non-blocking TUN device `b %
+// devices`.
 Result<std::vector<Fd>> enter_namespace(int devices);
 
 // Packets that those devices dropped because nobody read them in time.

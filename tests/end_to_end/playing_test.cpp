@@ -10,7 +10,7 @@ namespace {
 using Playing = Stage;
 
 struct PlayingOverIpv6 : Stage {
-  PlayingOverIpv6() : Stage(true) {}
+  PlayingOverIpv6() : Stage("[::1]") {}
 };
 
 TEST_F(Playing, ViewersPlayTheInputToItsEndAndEverybodyExits) {

@@ -19,7 +19,7 @@ bool starts_with_tables(const Bytes& output) {
 
 }  // namespace
 
-Stage::Stage(bool v6) : v6_(v6), frames_(lab::plan_frames({}, 2 * kPatience, 1)) {
+Stage::Stage(std::string ip) : ip_(std::move(ip)), frames_(lab::plan_frames({}, 2 * kPatience, 1)) {
   std::signal(SIGPIPE, SIG_IGN);
   stream = lab::render_stream(frames_, 1);
   Program keygen{{"keygen", "--out", scratch / "key"}};
@@ -32,14 +32,26 @@ Stage::Stage(bool v6) : v6_(v6), frames_(lab::plan_frames({}, 2 * kPatience, 1))
 
 // Tests run side by side, so each takes loopback addresses that its process id makes its own.
 std::string Stage::free_address() {
-  if (v6_) return UdpSocket::bind(Address::parse("[::1]:0").value())->local_address().to_string();
+  if (!ip_.empty()) return UdpSocket::bind(Address::parse(ip_ + ":0").value())->local_address().to_string();
   return Address::v4(0x7f400000 + getpid(), 20'000 + ++hosts_).to_string();
 }
 
 lab::Command Stage::origin_command(const std::string& listen) const {
-  return {"origin", "--key",     scratch / "key", "--data",        data,    "--listen",
-          listen,   "--tracker", tracker_address, "--upload-kbps", "20000", "--input",
-          "-",      "--events",  lab::kEventsPath};
+  return {"origin",
+          "--key",
+          scratch / "key",
+          "--data",
+          data,
+          "--listen",
+          listen,
+          "--tracker",
+          tracker_address,
+          "--upload-kbps",
+          std::to_string(origin_kbps),
+          "--input",
+          "-",
+          "--events",
+          lab::kEventsPath};
 }
 
 lab::Command Stage::view_command(const std::string& listen) const {

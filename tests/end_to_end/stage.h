@@ -14,7 +14,8 @@ namespace mixcast::testing {
 // Tests wait for what should happen, not for a time, so a slow machine makes them slow and nothing worse.
 class Stage : public ::testing::Test {
  protected:
-  explicit Stage(bool v6 = false);
+  // With `ip`, such as "[::1]", everything that a test does not place elsewhere listens there.
+  explicit Stage(std::string ip = {});
 
   // Nobody listens there.
   [[nodiscard]] std::string free_address();
@@ -42,6 +43,7 @@ class Stage : public ::testing::Test {
   std::string channel;
   std::string tracker_address;
   std::string origin_address;
+  int origin_kbps = 20'000;
   std::optional<Program> tracker;
   Bytes stream;
   Bytes fed;  // What the latest origin was given.
@@ -49,7 +51,7 @@ class Stage : public ::testing::Test {
  private:
   void feed_due_frames();
 
-  bool v6_;
+  std::string ip_;
   int hosts_ = 0;
   std::vector<lab::Frame> frames_;
   std::size_t next_frame_ = 0;
