@@ -176,7 +176,7 @@ void Swarm::handle_coded(Instant now, Mate& from, const wire::Coded& packet, con
 void Swarm::handle_message(Instant now, Instant arrived, Mate& from, const wire::Message& message) {
   if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
     const auto bytes = static_cast<std::int64_t>(kMaxDatagram) + from.contact.address.header_bytes();
-    uplink.note_probe(Rate::of(report->gaps * bytes, std::max<Duration>(report->span, 1us)));
+    uplink.note_probe(now, Rate::of(report->gaps * bytes, std::max<Duration>(report->span, 1us)));
     next_probe_ = now + (uplink.settled() ? 30s : 200ms);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
     if (!from.first_probe || from.first_probe->first.train != probe->train)

@@ -45,7 +45,7 @@ void Exchange::tick(Instant now, Duration delay) {
   neighbors.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
   supplier.tick(now, uplink.capacity());
-  prober_.tick(now, neighbors, uplink, random_);
+  prober_.tick(now, neighbors, uplink);
 }
 
 void Exchange::leave() {

@@ -54,6 +54,7 @@ struct Neighbor {
   bool queued = false;  // For a control datagram.
   Bytes notes;          // Encoded messages that wait for one.
   BaseDelay base_delay;
+  Instant probed = kLongAgo;
   Instant favors_from = kLongAgo;  // Paces the leads and introductions that it asks for.
 
   // What it last said.

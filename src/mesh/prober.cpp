@@ -11,22 +11,28 @@ constexpr int kShortestTrain = 4;
 constexpr int kFirstTrain = 6;
 constexpr int kLongestTrain = 48;
 constexpr Duration kSettledPeriod = 30s;
+constexpr Duration kDiminishedPeriod = 5s;
+
+// Probes are as large as coded packets, so they too go only to those whose seat is in use. These take turns,
+// so that one liar has one vote.
+Neighbor* choose_target(Instant now, const Neighborhood& neighbors) {
+  Neighbor* target = nullptr;
+  for (Neighbor* candidate : neighbors.all()) {
+    const bool in_use = candidate->seat_until > now + kSeatCooling - 100ms;
+    if (in_use && (target == nullptr || candidate->probed < target->probed)) target = candidate;
+  }
+  return target;
+}
 
 }  // namespace
 
-void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& uplink, Random& random) {
+void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& uplink) {
   if (!uplink.settled()) next_train_ = std::min(next_train_, now + 1s);
-  if (now < next_train_ || !uplink.worth_probing() || neighbors.size() == 0) return;
-
-  // Probes are as large as coded packets, so they too go only to those who hold a seat.
-  const auto& all = neighbors.all();
-  Neighbor* target = nullptr;
-  for (std::size_t i = 0, first = random.below(all.size()); i < all.size() && target == nullptr; ++i) {
-    Neighbor* candidate = all[(first + i) % all.size()];
-    if (candidate->seat_until > now + kSeatCooling - 100ms) target = candidate;
-  }
+  if (now < next_train_ || !uplink.worth_probing()) return;
+  Neighbor* target = choose_target(now, neighbors);
   if (target == nullptr) return;
   target->hold_seat(now + kSeatCooling);
+  target->probed = now;
   target_ = target->id;
   ++train_;
   const auto fitting = static_cast<int>(uplink.capacity().bytes_in(kTrainLength) / kMaxDatagram);
@@ -45,24 +51,35 @@ void Prober::handle_report(Instant now, const Neighbor& from, const wire::ProbeR
   target_.reset();
   const bool first = uplink.capacity() == Rate{};
   uplink.note_probe(
-      Rate::of(std::int64_t{report.gaps} * datagram_bytes, std::max<Duration>(report.span, 1us)));
-  next_train_ = now + (uplink.settled() ? kSettledPeriod : first ? 0ms : 500ms);
+      now, Rate::of(std::int64_t{report.gaps} * datagram_bytes, std::max<Duration>(report.span, 1us)));
+  const Duration rest = uplink.diminished() ? kDiminishedPeriod : kSettledPeriod;
+  next_train_ = now + (uplink.growing() || first ? 0ms : uplink.settled() ? rest : 500ms);
 }
 
 void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe,
                           Neighborhood& neighbors) {
   if (!from.seated(arrived) && neighbors.free_seats(arrived) <= tuning::kRepairSeats) return;
   from.hold_seat(arrived + kSeatCooling);
-  const auto train = std::ranges::find_if(incoming_, [&](const Incoming& known) {
-    return known.from == from.id && known.first.train == probe.train;
-  });
+  const auto train = std::ranges::find_if(
+      incoming_, [&](const Incoming& known) { return known.from == from.id && known.train == probe.train; });
   if (train == incoming_.end()) {
     if (incoming_.size() == incoming_.capacity()) incoming_.erase(incoming_.begin());
-    incoming_.push_back({from.id, probe, arrived});
-  } else if (probe.left == 0) {
-    neighbors.post(from, wire::ProbeReport{probe.train, train->first.left, arrived - train->arrived});
+    incoming_.push_back({from.id, probe.train, arrived});
+    return;
+  }
+  // What a full buffer dropped took no time on the line.
+  ++train->gaps;
+  train->sum += arrived - train->arrived;
+  train->moment += (arrived - train->arrived) * train->gaps;
+  if (probe.left == 0 || train->gaps == kLongestTrain) {
+    neighbors.post(from, wire::ProbeReport{probe.train, train->gaps, train->span()});
     incoming_.erase(train);
   }
+}
+
+// From the least-squares line through all arrivals, which jitter moves less than it does the first and last.
+Duration Prober::Incoming::span() const {
+  return std::max<Duration>(6 * (2 * moment - gaps * sum) / ((gaps + 1) * (gaps + 2)), 0ms);
 }
 
 }  // namespace mixcast

@@ -9,6 +9,10 @@ constexpr Rate kMost = Rate::kbps(200'000);
 constexpr Duration kQueued = 25ms;
 // Longer than a probe's queue, or a host's hiccup.
 constexpr Duration kPersistent = 120ms;
+// On one neighbor's word.
+constexpr Rate kMostAtFirst = Rate::kbps(5'000);
+constexpr double kOwnShare = 1.0 / 3;
+constexpr Duration kOwnShareLasts = 3s;
 
 }  // namespace
 
@@ -28,20 +32,38 @@ void Uplink::note_sent(Instant now, std::size_t bytes) {
   sent_ += static_cast<std::uint32_t>(bytes);
 }
 
-void Uplink::note_probe(Rate measured) {
-  // After a cut, what a short train finds may be a burst allowance, or a gap in someone else's upload.
-  if (was_cut_) measured = std::min(measured, capacity_ * 2);
+void Uplink::note_probe(Instant now, Rate measured) {
+  if (queueing_ && queueing_->was_cut) return keep_own_share(now, measured);
+  // A train is sized for the rate that we believe. Far beyond that it shows jitter, a burst allowance or a
+  // lie.
+  const Rate credible = capacity_ > Rate{} ? capacity_ * 2 : kMostAtFirst;
+  growing_ = measured_ == 0 && measured > credible && credible < kMost;
+  if (growing_) {
+    capacity_ = credible;
+  } else {
+    add_measurement(std::min(measured, credible));
+  }
+}
+
+void Uplink::add_measurement(Rate measured) {
   std::shift_right(measurements_.begin(), measurements_.end(), 1);
   measurements_[0] = std::clamp(measured * 0.98, kLeast, kMost);
   measured_ = std::min(measured_ + 1, measurements_.size());
 
   auto sorted = measurements_;
   std::sort(sorted.begin(), sorted.begin() + static_cast<std::ptrdiff_t>(measured_));
-  capacity_ = settled() ? sorted[1] : measurements_[0];
+  capacity_ = sorted[(measured_ - 1) / 2];
   if (!settled()) return;
   // Readings that disagree mean that the line has changed: measure on.
   if (measurements_[0] > capacity_ * 1.25 || measurements_[0] < capacity_ * 0.75) --measured_;
-  was_cut_ = was_cut_ && !settled();
+  if (settled()) best_ = std::max(best_, capacity_);
+}
+
+void Uplink::keep_own_share(Instant now, Rate line) {
+  own_share_ = std::min(line, best_) * kOwnShare;
+  own_share_until_ = now + kOwnShareLasts;
+  // If the line has shrunk, this is quicker than cuts of a tenth.
+  capacity_ = std::max({std::clamp(line, capacity_ * 0.5, capacity_), own_share_, kLeast});
 }
 
 void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
@@ -76,12 +98,13 @@ void Uplink::cut(Instant now, Instant sent, Duration queued) {
   const Rate drained = Rate::of(sent_by(sent) - sent_by(queueing_->sent), span);
   // What went out since has piled up behind that datagram. Let it all drain.
   capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * 0.9), kLeast);
+  if (now < own_share_until_) capacity_ = std::max(capacity_, own_share_);
   const Instant clear_at = sent + queued + capacity_.time_for(sent_ - sent_by(sent));
   drained_at_ = std::clamp(clear_at, now, now + 1s);
   judged_until_ = drained_at_;
-  queueing_ = {judged_until_, queued};
+  queueing_ = {judged_until_, queued, true};
   measured_ = 0;
-  was_cut_ = true;
+  growing_ = false;
 }
 
 }  // namespace mixcast

@@ -15,6 +15,7 @@ namespace mixcast {
 //
 // This reads too high once the queue overflows, since dropped bytes count as sent; so each cut takes at least
 // a tenth. Behind another program's standing queue it reads our own rate, and the cuts make us yield.
+// A train still crosses such a queue at the line's rate, and we yield no further than to a third of that.
 class Uplink {
  public:
   // An origin is told its rate. A viewer may be given a cap.
@@ -25,14 +26,20 @@ class Uplink {
   [[nodiscard]] bool may_send(Instant now) const { return drained_at_ - now < burst_; }
   // When to go on after may_send() has turned false.
   [[nodiscard]] Instant resume_at() const { return drained_at_ - kBurst / 3; }
-  // Whether a probe could teach us anything: the rate is not given, and the line is not queueing.
-  [[nodiscard]] bool worth_probing() const { return !known_ && cap_ > Rate{} && !queueing_; }
+  // Whether a probe could teach us anything: the rate is not given, and no queue is being judged.
+  [[nodiscard]] bool worth_probing() const {
+    return !known_ && cap_ > Rate{} && (!queueing_ || queueing_->was_cut);
+  }
+  // Whether every probe so far has found more than one probe may show.
+  [[nodiscard]] bool growing() const { return growing_; }
+  // Whether the line has been much faster, and so may be again.
+  [[nodiscard]] bool diminished() const { return capacity_ < best_ * 0.75; }
   [[nodiscard]] bool settled() const { return measured_ == measurements_.size(); }
 
   void note_sent(Instant now, std::size_t bytes);
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { burst_ = std::clamp<Duration>(lag + 1ms, kBurst, kLongestBurst); }
-  void note_probe(Rate measured);
+  void note_probe(Instant now, Rate measured);
   // The datagram that left at `sent` queued this long on its way to that neighbor.
   void note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors);
 
@@ -45,10 +52,13 @@ class Uplink {
   struct Queueing {
     Instant sent;
     Duration queued{};
+    bool was_cut = false;
     wire::Few<NeighborId, 3> witnesses;
   };
 
   [[nodiscard]] std::uint32_t sent_by(Instant time) const;
+  void add_measurement(Rate measured);
+  void keep_own_share(Instant now, Rate line);
   void cut(Instant now, Instant sent, Duration queued);
 
   bool known_;
@@ -59,7 +69,10 @@ class Uplink {
 
   std::array<Rate, 3> measurements_{};
   std::size_t measured_ = 0;
-  bool was_cut_ = false;
+  bool growing_ = false;
+  Rate best_;
+  Rate own_share_;
+  Instant own_share_until_ = kLongAgo;
 
   std::optional<Queueing> queueing_;
   Instant judged_until_ = kLongAgo;           // Datagrams sent before this are old news.

@@ -1,0 +1,97 @@
+#include "tests/mesh/line.h"
+
+#include "lab/stand_in_crypto.h"
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kJitter = 3ms;
+
+Address address_of(int host) { return Address::v4(0x0b000001 + 256 * host, 7000); }
+int host_at(const Address& address) { return static_cast<int>(address.v4_ip() >> 8 & 0xff); }
+
+}  // namespace
+
+Line::Line(Rate rate, std::uint64_t seed) : rate(rate), random_(seed) {
+  for (int host = 0; host <= kNeighbors; ++host) {
+    Seed own{};
+    Writer{own}.u64(random_.next());
+    ExchangeConfig config{.max_links = kNeighbors};
+    if (host > 0) config.known_uplink = Rate::kbps(10'000);
+    hosts_.emplace_back(Channel{lab::stand_in_crypto()}, config, own);
+    if (host == 0) continue;
+    paths.push_back({host * 10ms});
+    hosts_[0].neighbors.dial(now_, {address_of(host), hosts_[host].neighbors.self()});
+  }
+}
+
+void Line::run_for(Duration span) {
+  for (const Instant end = now_ + span; now_ < end; now_ += 1ms) step();
+}
+
+Duration Line::take_queue_p95() {
+  std::vector<Duration> waits = std::exchange(waits_, {});
+  std::ranges::sort(waits);
+  return waits.at(waits.size() * 95 / 100);
+}
+
+void Line::step() {
+  while (!flights_.empty() && flights_.begin()->first <= now_) {
+    auto flight = flights_.extract(flights_.begin());
+    deliver(flight.key(), flight.mapped());
+  }
+  for (int host = 0; host <= kNeighbors; ++host) {
+    Exchange& exchange = hosts_[host];
+    // As between hosts that have an order between them.
+    for (Neighbor* neighbor : exchange.neighbors.all()) {
+      neighbor->hold_seat(now_ + kSeatCooling);
+      neighbor->status_due = std::min(neighbor->status_due, now_ + tuning::kStatusPeriod);
+    }
+    if (now_.time_since_epoch() % tuning::kTick == 0ms) exchange.tick(now_, kDefaultDelay);
+    while (const auto transmit = exchange.poll_transmit(now_, scratch_)) send(host, *transmit);
+  }
+  push_filler();
+}
+
+void Line::deliver(Instant arrived, Flight& flight) {
+  // Only probes are that large.
+  const bool lying = flight.to > 0 && paths[flight.to - 1].lies && flight.bytes.size() == kMaxDatagram;
+  if (lying) arrived -= arrived.time_since_epoch() % 1s;
+  wire::Packet packet;
+  std::ignore = hosts_[flight.to].receive(now_, {address_of(flight.from), flight.bytes, arrived}, packet);
+}
+
+void Line::push_filler() {
+  Exchange& viewer = hosts_[0];
+  next_filler_ = std::max(next_filler_, now_ - 10ms);
+  while (estimate() > Rate{} && next_filler_ <= now_ && viewer.uplink.may_send(now_)) {
+    Neighbor& to = *viewer.neighbors.all().at(random_.below(viewer.neighbors.size()));
+    Transmit transmit = viewer.neighbors.finish(now_, to, scratch_, Neighborhood::begin(now_, scratch_));
+    transmit.omitted = kMaxDatagram - transmit.size;
+    viewer.note_sent(now_, transmit);
+    send(0, transmit);
+    next_filler_ += (estimate() * load).time_for(kMaxDatagram + transmit.to.header_bytes());
+  }
+}
+
+void Line::send(int from, const Transmit& transmit) {
+  const int to = host_at(transmit.to);
+  Flight flight{from, to, Bytes(scratch_.data(), scratch_.data() + transmit.size)};
+  if (from > 0) {
+    flights_.emplace(now_ + paths[from - 1].delay, std::move(flight));
+  } else if (const auto left = leave_buffer(transmit.size + transmit.omitted + transmit.to.header_bytes())) {
+    Path& path = paths[to - 1];
+    path.last_arrival = std::max(path.last_arrival, *left + path.delay + random_.between(0ms, kJitter));
+    flights_.emplace(path.last_arrival, std::move(flight));
+  }
+}
+
+std::optional<Instant> Line::leave_buffer(std::size_t bytes) {
+  idle_at_ = std::max(idle_at_, now_ + others_queue);
+  if (idle_at_ - now_ > buffer) return std::nullopt;
+  waits_.push_back(idle_at_ - now_);
+  return idle_at_ += rate.time_for(static_cast<std::int64_t>(bytes));
+}
+
+}  // namespace mixcast
