@@ -1,0 +1,61 @@
+# How fast is my uplink?
+
+**Problem.** A viewer books standing orders against its uplink within a second of joining. Too high a guess queues everyone below
+it; too low a guess wastes the upload that the event lives on. And it is somebody's home line, with other programs on it.
+
+All figures are from a shared 32-core AMD EPYC VM, at the commit that added this file.
+
+## Probes, or delay alone
+
+**Simulated**: `build/tests/mesh_tests --gtest_filter='Estimate.*'` prints these. One line with a 300 ms buffer, five neighbors 10 to
+50 ms away, 3 ms of jitter, 20 seeds; median (worst). For comparison we turned probes off, started at 1 Mbit/s, and grew by a tenth
+each 250 ms while nothing queued, for 30 s.
+
+| 8 Mbit/s line | Time to find it | Highest estimate ÷ rate | The same, if only 30% is asked for | Queue p95 |
+| --- | --- | --- | --- | --- |
+| Delay alone | 4.8 s (4.9) | 1.36 (1.38) | 4.1 (4.1) | 62 ms (66) |
+| **Trains of 30 ms up, delay down** | 0.17 s (0.17) | 1.00 (1.06) | 0.99 (1.06) | 0.5 ms (0.5) |
+
+Delay alone learns only by causing the queue that we want to avoid, and nothing while the line is not full. With probes:
+
+| | |
+| --- | --- |
+| 1 Mbit/s | found in 0.15 s; estimate 0.95 to 1.03 of the rate; queue p95 10 ms (11) |
+| 8 Mbit/s cut to a quarter | 0.80 to 1.03 of the new rate 3 s later; then queue p95 4 ms (5) |
+| and restored | found in 6.9 s (11.3) |
+| cut to a tenth | found in 2.6 s (5.4) |
+| one path 200 ms slower | no change |
+| one neighbor reports every train as instant | found in 0.4 s (2.6) |
+
+## What the first version got wrong
+
+- **It believed one report.** A liar's reading overloaded the line so far that the next probes were dropped too: on no seed was the
+  estimate right after 100 s. Now a reading at most doubles the estimate, the first counts for 5 Mbit/s at most, and neighbors take turns.
+- **It came back slowly**: 21 s after a throttle, and on some seeds not in 40. Now it probes every 5 s while it is well below its best.
+- **It timed a train by its ends**: up to 10% off. A least-squares line through all arrivals gives 6%.
+- **It yielded everything.** Behind TCP's standing queue no cut helps, so it fell to 200 kbit/s and the event lost that supplier. A train
+  crosses that queue at the line's own rate, which tells a shared line from a slow one.
+
+Simulated `finals.toml` with 400 viewers, seeds 1 to 3, before and after these: `decode_p99_ms` 333, 358, 342 and 339, 347, 337;
+`start_p99_ms` 3502, 3402, 3354 and 3853, 3762, 3371.
+
+## Beside real TCP
+
+`tests/end_to_end/sharing_test.cpp`: a 4 Mbit/s `tbf`, and two neighbors who want all of it. TCP's share of the line, one run each:
+
+| | CUBIC | BBR | The viewer |
+| --- | --- | --- | --- |
+| 200 ms buffer, first 10 s | 0.67 | 0.65 | 1.3 Mbit/s, no skip |
+| 200 ms buffer, 100 s | 0.69 | 0.68 | no skip |
+| 20 ms buffer, 30 s | **0.16** | **0.16** | no skip |
+
+Our first test let those neighbors bid at the origin. Once TCP took its share, that event had 6.3 Mbit/s of upload for 7.5 of demand,
+and the viewer skipped when the others got their turn. It measured overload, so now they cannot reach the origin.
+
+## What it does not do
+
+- It does not yield to loss. Behind a buffer shorter than 25 ms TCP gets only what we leave unbooked. Loss of a few percent looks the
+  same on Wi-Fi, where yielding would give the uplink away for nothing.
+- A neighbor that always reports no delay stops every cut, and a liar that is the only one probed is believed.
+- With a liar, on 4 of 300 seeds the estimate was outside 0.75 to 1.15 of the rate at some time after the first 3 s. Those that we
+  traced were needless cuts, caused by our own trains on a line that was 90% full.
