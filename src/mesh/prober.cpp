@@ -7,8 +7,7 @@ namespace {
 
 // Long against a few milliseconds of jitter, short against what a game on the same line would notice.
 constexpr Duration kTrainLength = 30ms;
-constexpr int kShortestTrain = 4;
-constexpr int kFirstTrain = 6;
+constexpr int kFirstTrain = 4;
 constexpr int kLongestTrain = 48;
 constexpr Duration kSettledPeriod = 30s;
 constexpr Duration kDiminishedPeriod = 5s;
@@ -35,8 +34,8 @@ void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& upli
   target->probed = now;
   target_ = target->id;
   ++train_;
-  const auto fitting = static_cast<int>(uplink.capacity().bytes_in(kTrainLength) / kMaxDatagram);
-  unsent_ = uplink.capacity() == Rate{} ? kFirstTrain : std::clamp(fitting, kShortestTrain, kLongestTrain);
+  const auto gaps = static_cast<int>(uplink.capacity().bytes_in(kTrainLength) / kMaxDatagram) + 1;
+  unsent_ = uplink.capacity() == Rate{} ? kFirstTrain : std::min(gaps + 1, kLongestTrain);
   next_train_ = now + 1s;
 }
 

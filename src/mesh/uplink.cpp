@@ -23,7 +23,10 @@ Uplink::Uplink(std::optional<Rate> known, std::optional<Rate> cap)
 
 void Uplink::note_sent(Instant now, std::size_t bytes) {
   const Rate pace = capacity() > Rate{} ? std::max(capacity(), kLeast) : Rate::kbps(1000);
+  const bool behind_train = !queueing_ && drained_at_ - now > std::max(kQueued, burst_);
   drained_at_ = std::max(drained_at_, now) + pace.time_for(static_cast<std::int64_t>(bytes));
+  // A queue that we made on purpose says nothing about the line.
+  if (behind_train) judged_until_ = std::max(judged_until_, drained_at_);
 
   const std::int64_t step = (now - kLongAgo) / kHistoryStep;
   for (step_ = std::max<std::int64_t>(step_, step - std::ssize(history_)); step_ < step;) {
@@ -40,23 +43,25 @@ void Uplink::note_probe(Instant now, Rate measured) {
   growing_ = measured_ == 0 && measured > credible && credible < kMost;
   if (growing_) {
     capacity_ = credible;
-  } else {
-    add_measurement(std::min(measured, credible));
+    return;
   }
+  add_measurement(std::min(measured, credible));
+  if (!settled()) return;
+  best_ = std::max(best_, capacity_);
+  // Readings that disagree mean that the line has changed: measure on.
+  if (measured > capacity_ * 1.25 || measured < capacity_ * 0.75) --measured_;
 }
 
+// The first holds until there are enough for a median.
 void Uplink::add_measurement(Rate measured) {
   std::shift_right(measurements_.begin(), measurements_.end(), 1);
   measurements_[0] = std::clamp(measured * 0.98, kLeast, kMost);
   measured_ = std::min(measured_ + 1, measurements_.size());
 
   auto sorted = measurements_;
-  std::sort(sorted.begin(), sorted.begin() + static_cast<std::ptrdiff_t>(measured_));
-  capacity_ = sorted[(measured_ - 1) / 2];
-  if (!settled()) return;
-  // Readings that disagree mean that the line has changed: measure on.
-  if (measurements_[0] > capacity_ * 1.25 || measurements_[0] < capacity_ * 0.75) --measured_;
-  if (settled()) best_ = std::max(best_, capacity_);
+  std::ranges::sort(sorted);
+  if (measured_ == 1) capacity_ = measurements_[0];
+  if (settled()) capacity_ = sorted[1];
 }
 
 void Uplink::keep_own_share(Instant now, Rate line) {
