@@ -42,7 +42,11 @@ struct TwoHomesOverIpv6 : TwoHomes {
 TEST_F(TwoHomes, ExchangeCodedPacketsThroughBothNats) {
   begin();
   expect_both_play();
+  // Left alone, one of them may take every lane from the origin. So each loses the origin in turn.
+  other_home->block(origin_address);
   EXPECT_TRUE(relays(*viewer));
+  other_home->unblock();
+  home->block(origin_address);
   EXPECT_TRUE(relays(*other));
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include "base/address.h"
 #include "base/check.h"
 #include "lab/run/namespace.h"
 #include "lab/run/process.h"
@@ -22,6 +23,7 @@ constexpr const char* kFirewall = R"(
   nft 'table inet home {{
     chain input {{ type filter hook input priority filter; iif wan meta l4proto udp drop; }}
     chain forward {{ type filter hook forward priority filter; iif wan ct state new ct status ! dnat drop; }}
+    chain blocked {{ type filter hook forward priority filter; }}
     chain arrive {{ type nat hook prerouting priority dstnat; {forwarding} }}
     chain leave {{ type nat hook postrouting priority srcnat; oif wan meta nfproto ipv4 masquerade {ports}; }}
   }}')";
@@ -112,6 +114,10 @@ void Home::filter_icmp() const {
     nft 'table ip quiet { chain output { type filter hook output priority filter; ip protocol icmp drop; }; }')";
   router.run(rules);
   run_here(rules);
+}
+
+void Home::block(const std::string& address) const {
+  router.run(fmt::format("nft add rule inet home blocked udp dport {} drop", Address::parse(address)->port));
 }
 
 void Home::change_address() {

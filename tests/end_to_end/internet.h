@@ -59,6 +59,9 @@ class Home {
   void limit_mtu(int bytes) const;
   // From and to the router, as many firewalls do.
   void filter_icmp() const;
+  // No UDP goes out to that address's port, until unblock().
+  void block(const std::string& address) const;
+  void unblock() const { router.run("nft flush chain inet home blocked"); }
   // All of the router's mappings are lost with each of these.
   void change_address();
   void change_port() const;

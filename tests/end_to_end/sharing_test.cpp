@@ -53,8 +53,7 @@ TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
   for (int i = 0; i < 2; ++i) {
     Home& poor = add_home();
     poor.limit_uplink(Rate::kbps(400), 200ms);
-    poor.router.run(fmt::format("nft add rule inet home forward udp dport {} drop",
-                                Address::parse(origin_address)->port));
+    poor.block(origin_address);
     watch_at(poor);
   }
   ASSERT_TRUE(run_until([&] { return figure(viewer, "coded_sent") > 600; }));
