@@ -3,7 +3,7 @@
 **Problem.** A viewer books standing orders against its uplink within a second of joining. Too high a guess queues everyone below
 it; too low a guess wastes the upload that the event lives on. And it is somebody's home line, with other programs on it.
 
-All figures are from a shared 32-core AMD EPYC VM, at the commit that added this file.
+All figures are from a shared 32-core AMD EPYC VM, at the commit that added this file; the second table is from its last change.
 
 ## Probes, or delay alone
 
@@ -20,12 +20,12 @@ Delay alone learns only by causing the queue that we want to avoid, and nothing 
 
 | | |
 | --- | --- |
-| 1 Mbit/s | found in 0.15 s; estimate 0.95 to 1.03 of the rate; queue p95 10 ms (11) |
-| 8 Mbit/s cut to a quarter | 0.80 to 1.03 of the new rate 3 s later; then queue p95 4 ms (5) |
-| and restored | found in 6.9 s (11.3) |
-| cut to a tenth | found in 2.6 s (5.4) |
+| 1 Mbit/s | found in 0.13 s; estimate 0.94 to 1.02 of the rate; queue p95 10 ms (14) |
+| 8 Mbit/s cut to a quarter | 0.91 to 1.03 of the new rate 3 s later; then queue p95 4 ms (8) |
+| and restored | found in 2.5 s (6.9) |
+| cut to a tenth | found in 2.6 s (4.9) |
 | one path 200 ms slower | no change |
-| one neighbor reports every train as instant | found in 0.4 s (2.6) |
+| one neighbor reports every train as instant | found in 0.4 s (2.8) |
 
 ## What the first version got wrong
 
@@ -38,6 +38,9 @@ Delay alone learns only by causing the queue that we want to avoid, and nothing 
 
 Simulated `finals.toml` with 400 viewers, seeds 1 to 3, before and after these: `decode_p99_ms` 333, 358, 342 and 339, 347, 337;
 `start_p99_ms` 3502, 3402, 3354 and 3853, 3762, 3371.
+
+Then we shortened trains on slow lines, where four datagrams took 240 ms, and stopped judging the queue that a train makes, which had
+caused needless cuts. With 20 viewers at 500 kbit/s, the slowest start fell from 4.2 s to 4.0 s, as a mean of 40 seeds.
 
 ## Beside real TCP
 
@@ -57,5 +60,4 @@ and the viewer skipped when the others got their turn. It measured overload, so 
 - It does not yield to loss. Behind a buffer shorter than 25 ms TCP gets only what we leave unbooked. Loss of a few percent looks the
   same on Wi-Fi, where yielding would give the uplink away for nothing.
 - A neighbor that always reports no delay stops every cut, and a liar that is the only one probed is believed.
-- With a liar, on 4 of 300 seeds the estimate was outside 0.75 to 1.15 of the rate at some time after the first 3 s. Those that we
-  traced were needless cuts, caused by our own trains on a line that was 90% full.
+- A false first report overloads a slow line until the next probe gets through, and can cost it a few seconds.
