@@ -26,8 +26,13 @@ What that rule alone gets wrong:
 - **Tables** may be the end of one write and their keyframe the next. A PAT and what follows it are held back until the
   next video packet shows where they belong.
 - **A paused origin** would date five seconds of backlog "now", and viewers would play it at an age of 6.5 s. The reader
-  looks at its input every 50 ms, and after a longer gap dates the backlog to the last look (`InputDater`).
-- **A file** comes faster than live. Segments are also cut by presentation time, and numbered at most one a millisecond.
+  looks at its input every 50 ms, and after a longer gap dates the backlog by the stream's own pace (`InputDater`):
+  by its timestamps, or else by the frame rate measured before. The first version dated all that the pipe held to the
+  start of the pause and the rest "now". The audit found both halves wrong: viewers played up to 1 s early after a pause of
+  1 s, and at an age of 5.53 s, with a delay of 1.5 s, after one of 7 s. Dating by bytes would be thrown off by a varying
+  bitrate, and spreading the backlog over the pause dates it too late when the source has dropped some.
+  Without timestamps the error is that of the measured frame rate: 1% of the pause for 1%.
+- **A file** comes faster than live. Segments are also cut by their timestamps, and numbered at most one a millisecond.
 
 Junk between packets is left out with a warning, since one broken packet should not end a show. After four packets'
 worth with no packet in sight, the input is not MPEG-TS, and the origin stops with an error.

@@ -24,8 +24,8 @@ Ingest::Ingest(Instant now, int fd)
 
 Result<> Ingest::advance(Instant now, bool readable) {
   if (!reading()) return {};
-  const Instant born = dater_.look(now, readable);
-  Result<> outcome = readable ? read(now, born) : Result<>{};
+  dater_.look(now, readable);
+  Result<> outcome = readable ? read(now) : Result<>{};
   cutter_.handle_wakeup(now);
   while (auto cut = cutter_.poll_cut()) {
     if (needs_keyframe_ && !cut->keyframe) continue;
@@ -60,15 +60,17 @@ Instant Ingest::next_wakeup() const {
 
 bool Ingest::reading() const { return !ended_ && held_bytes_ < kMaxHeldBytes; }
 
-Result<> Ingest::read(Instant now, Instant born) {
+Result<> Ingest::read(Instant now) {
   const ssize_t count = ::read(fd_, buffer_.data(), buffer_.size());
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
   if (count < 0) return fail_errno("cannot read the input");
   if (count == 0) return end();
 
   empty_ = false;
-  framer_.feed(born, ByteView{buffer_}.first(count));
-  while (const auto framed = framer_.poll_packet()) cutter_.handle_packet(now, framed->born, framed->packet);
+  framer_.feed(now, ByteView{buffer_}.first(count));
+  while (const auto framed = framer_.poll_packet()) {
+    cutter_.handle_packet(now, dater_.date(framed->born, framed->packet), framed->packet);
+  }
   if (!framer_.lost()) return {};
   return end().and_then([]() -> Result<> { return fail("{}", kNotTs); });
 }

@@ -29,7 +29,7 @@ class Ingest {
 
  private:
   [[nodiscard]] bool reading() const;
-  Result<> read(Instant now, Instant born);
+  Result<> read(Instant now);
   Result<> end();
   void warn_of_oddities(Instant now);
 

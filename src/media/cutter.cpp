@@ -15,8 +15,9 @@ constexpr Duration kMeanSpacing = 25ms;
 constexpr Duration kSpacingCredit = 3 * kMeanSpacing;  // So that frames that come unevenly need not wait.
 constexpr Duration kMaxTablesWait = 250ms;
 constexpr std::size_t kMaxTablesBytes = 16 * kTsPacketBytes;
-// Half a second. It keeps a segment under the contract's 1 s when input comes faster than real time.
-constexpr std::int64_t kMaxPtsSpan = 45'000;
+// These keep a segment under the contract's 1 s when input comes faster than real time.
+constexpr std::int64_t kMaxDtsSpan = kTsTicksPerSecond / 2;
+constexpr Duration kMaxBirthSpan = 500ms;
 
 static_assert(kMaxSegmentBytes % kTsPacketBytes == 0 && kMaxTablesBytes < kMaxSegmentBytes);
 
@@ -61,7 +62,7 @@ Instant Cutter::next_wakeup() const {
 
 void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
   if (packet.random_access()) begin_keyframe();
-  limit_media_time(packet);
+  limit_media_time(born, packet);
   release_tables();
   append(born, packet.bytes());
   if (saw_keyframe_ && !open_video_since_) open_video_since_ = now;
@@ -81,11 +82,12 @@ void Cutter::begin_keyframe() {
   saw_keyframe_ = true;
 }
 
-void Cutter::limit_media_time(const TsPacket& packet) {
-  const auto pts = packet.pts();
-  if (!pts) return;
-  if (open_pts_ && std::abs(*pts - *open_pts_) > kMaxPtsSpan) cut();
-  if (!open_pts_) open_pts_ = pts;
+void Cutter::limit_media_time(Instant born, const TsPacket& packet) {
+  if (!open_.media.empty() && born - open_.born > kMaxBirthSpan) cut();
+  const auto dts = packet.dts();
+  if (!dts) return;
+  if (open_dts_ && std::abs(*dts - *open_dts_) > kMaxDtsSpan) cut();
+  if (!open_dts_) open_dts_ = dts;
 }
 
 void Cutter::release_tables() {
@@ -101,7 +103,7 @@ void Cutter::append(Instant born, ByteView packets) {
 }
 
 void Cutter::cut() {
-  open_pts_.reset();
+  open_dts_.reset();
   open_video_since_.reset();
   if (open_.media.empty()) return;
   open_.size = open_.media.size();

@@ -30,7 +30,7 @@ class Cutter {
   void add_video(Instant now, Instant born, const TsPacket& packet);
   void add_tables(Instant born, const TsPacket& packet);
   void begin_keyframe();
-  void limit_media_time(const TsPacket& packet);
+  void limit_media_time(Instant born, const TsPacket& packet);
   void release_tables();
   void append(Instant born, ByteView packets);
   void cut();
@@ -38,7 +38,7 @@ class Cutter {
   VideoFinder video_;
   Cut open_;
   std::optional<Instant> open_video_since_;
-  std::optional<std::int64_t> open_pts_;
+  std::optional<std::int64_t> open_dts_;
   // The latest PAT and what has followed it, held back until the next video shows whether they lead a
   // keyframe.
   Cut tables_;

@@ -9,6 +9,7 @@ namespace mixcast {
 inline constexpr std::size_t kTsPacketBytes = 188;
 inline constexpr std::uint8_t kTsSyncByte = 0x47;
 inline constexpr int kPatPid = 0;
+inline constexpr std::int64_t kTsTicksPerSecond = 90'000;
 
 // The few fields of an MPEG-TS packet (ISO/IEC 13818-1) that decide where a segment begins.
 class TsPacket {
@@ -32,13 +33,15 @@ class TsPacket {
     return pes[3];
   }
 
-  // The presentation time in ticks of 90 kHz, if a PES packet that has one begins here.
-  [[nodiscard]] std::optional<std::int64_t> pts() const {
+  // The time at which to decode the PES packet that begins here, if it has one. Unlike the presentation
+  // time, it rises from frame to frame.
+  [[nodiscard]] std::optional<std::int64_t> dts() const {
     const ByteView pes = payload();
-    if (!pes_stream() || pes.size() < 14 || (pes[6] & 0xc0) != 0x80 || (pes[7] & 0x80) == 0)
+    if (!pes_stream() || pes.size() < 19 || (pes[6] & 0xc0) != 0x80 || (pes[7] & 0x80) == 0)
       return std::nullopt;
-    return std::int64_t{pes[9] & 0x0e} << 29 | pes[10] << 22 | (pes[11] & 0xfe) << 14 | pes[12] << 7 |
-           pes[13] >> 1;
+    const ByteView time = pes.subspan((pes[7] & 0x40) != 0 ? 14 : 9);  // It is left out when the two agree.
+    return std::int64_t{time[0] & 0x0e} << 29 | time[1] << 22 | (time[2] & 0xfe) << 14 | time[3] << 7 |
+           time[4] >> 1;
   }
 
  private:

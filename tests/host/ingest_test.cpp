@@ -44,6 +44,28 @@ TEST_F(Ingesting, OlderInputIsDroppedUpToAKeyframe) {
   EXPECT_EQ(ingest.poll_cut().value().media, keyframe(4));
 }
 
+TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
+  write(keyframe(3));
+  for (int i = 0; i < 9; ++i) write(frame(1));
+  while (ingest.has_cut()) std::ignore = ingest.poll_cut();
+
+  const Instant paused = now;
+  Bytes backlog;
+  for (int i = 0; i < 30; ++i) backlog = join({backlog, frame(1)});
+  now += 3s;
+  ASSERT_EQ(::write(source.writer.get(), backlog.data(), backlog.size()), std::ssize(backlog));
+  ASSERT_TRUE(ingest.advance(now, true));
+  close();
+
+  Bytes media;
+  while (const auto cut = ingest.poll_cut()) {
+    EXPECT_EQ(cut->born, paused + 100ms * (media.size() / kTsPacketBytes));
+    EXPECT_LE(cut->size, 10 * kTsPacketBytes);
+    media = join({media, cut->media});
+  }
+  EXPECT_EQ(media, backlog);
+}
+
 TEST_F(Ingesting, AFewBytesOfTextAreNotTs) {
   write({'h', 'i'});
   close();

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "media/input_dater.h"
 #include "media/ts_framer.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
@@ -111,7 +110,7 @@ TEST_F(Cutting, ALargeKeyframeIsSplit) {
 }
 
 TEST_F(Cutting, InputThatComesAllAtOnceIsStillCutEverySecond) {
-  write(join({keyframe(2), frame(2, false, 1), frame(2, false, 2)}));
+  write(join({keyframe(2), frame(2, false, 1s), frame(2, false, 2s)}));
   EXPECT_EQ(segments.size(), 3);
 }
 
@@ -172,19 +171,6 @@ TEST_F(Cutting, SurvivesPacketsFullOfNoise) {
     write(bytes, 1ms);
   }
   EXPECT_EQ(framer.packets(), 20'000);
-}
-
-TEST(InputDater, WhatPiledUpInAPauseIsAsOldAsThePause) {
-  const Instant start{1h};
-  InputDater dater{start};
-  EXPECT_EQ(dater.look(start + 33ms, true), start + 33ms);
-
-  EXPECT_EQ(dater.look(start + 5s, true), start + 33ms);
-  dater.look(start + 5s + 1ms, false);
-  EXPECT_EQ(dater.look(start + 5s + 2ms, true), start + 33ms);
-
-  dater.look(dater.next_look(), false);
-  EXPECT_EQ(dater.look(start + 5s + 33ms, true), start + 5s + 33ms);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 
+#include "base/units.h"
 #include "media/ts_packet.h"
 
 // Hand-made MPEG-TS, for the odd cases that no encoder produces on request.
@@ -35,12 +36,13 @@ inline Bytes tables() {
                                 0x0f, 0xe1, 1,    0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0})});
 }
 
-inline Bytes frame(int packets, bool keyframe = false, int pts_seconds = 0) {
-  const int ticks = pts_seconds * 90'000;
+inline Bytes frame(int packets, bool keyframe = false, Duration time = {}) {
+  const std::int64_t ticks = time * kTsTicksPerSecond / 1s;
   const auto bits = [&](int shift, int marker) { return static_cast<std::uint8_t>(ticks >> shift | marker); };
-  Bytes bytes =
-      packet(kVideoPid, {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, bits(22, 0), bits(14, 1), bits(7, 0), 1},
-             keyframe);
+  Bytes bytes = packet(kVideoPid,
+                       {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, bits(22, 0), bits(14, 1), bits(7, 0),
+                        static_cast<std::uint8_t>(ticks << 1 | 1)},
+                       keyframe);
   for (int i = 1; i < packets; ++i) bytes = join({bytes, packet(kVideoPid)});
   return bytes;
 }

@@ -1,0 +1,133 @@
+#include "media/input_dater.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "tests/support/packets.h"
+
+namespace mixcast::testing {
+namespace {
+
+// A source, and a reader that can be paused. Each frame's date is compared with when it was due.
+class Dating : public ::testing::Test {
+ protected:
+  Dating() { date(tables()); }
+
+  void run_for(Duration span) {
+    for (const Instant until = now + span; now < until; now += 1ms) {
+      for (; next_due <= now; next_due += frame_time) {
+        if (unread.size() < source_holds) unread.push_back(next_due);
+      }
+      if (!paused) read();
+    }
+  }
+  void pause_for(Duration span) {
+    paused = true;
+    run_for(span);
+    paused = false;
+  }
+
+  static constexpr Instant kStart{1h};
+  Duration frame_time = 40ms;
+  Duration write_time = 0ms;  // How slowly the source hands over what it holds.
+  std::size_t source_holds = 10'000;
+  bool stamped = true;
+  Duration most_late{}, most_early{};
+  Instant now = kStart;
+  Instant next_write = kStart;
+
+ private:
+  void read() {
+    const bool found = !unread.empty() && now >= next_write;
+    if (found || now >= dater.next_look()) dater.look(now, found);
+    if (!found) return;
+    const Instant due = unread.front();
+    unread.pop_front();
+    const Instant born = date(frame(1, false, stamped ? due - kStart : 0s));
+    most_late = std::max(most_late, born - due);
+    most_early = std::max(most_early, due - born);
+    next_write = now + write_time;
+  }
+  Instant date(ByteView bytes) {
+    Instant born;
+    for (; !bytes.empty(); bytes = bytes.subspan(kTsPacketBytes))
+      born = dater.date(now, TsPacket{bytes.first(kTsPacketBytes)});
+    return born;
+  }
+
+  InputDater dater{kStart};
+  Instant next_due = kStart;
+  std::deque<Instant> unread;
+  bool paused = false;
+};
+
+struct DatingEitherWay : Dating, ::testing::WithParamInterface<bool> {
+  DatingEitherWay() { stamped = GetParam(); }
+  void SetUp() override { run_for(5s); }
+  void TearDown() override { EXPECT_LE(most_late, 50ms); }
+};
+INSTANTIATE_TEST_SUITE_P(Timestamps, DatingEitherWay, ::testing::Bool());
+
+TEST_P(DatingEitherWay, WhatPiledUpIsDatedWhenItWasDue) {
+  for (const Duration pause : {1s, 7s, 30s}) {
+    pause_for(pause);
+    run_for(3s);
+  }
+  EXPECT_LE(most_early, 50ms);
+}
+
+TEST_P(DatingEitherWay, ASourceThatCatchesUpSlowlyIsBehindUntilItHas) {
+  pause_for(7s);
+  write_time = 30ms;
+  run_for(30s);
+  EXPECT_LE(most_early, 50ms);
+}
+
+TEST_P(DatingEitherWay, ASourceThatIsSlowToWakeIsStillBehind) {
+  pause_for(7s);
+  run_for(50ms);
+  next_write = now + 3s;
+  run_for(5s);
+  EXPECT_LE(most_early, 50ms);
+}
+
+TEST_P(DatingEitherWay, ASecondPauseAddsToTheFirst) {
+  pause_for(7s);
+  run_for(50ms);
+  pause_for(2s);
+  run_for(3s);
+  EXPECT_LE(most_early, 50ms);
+}
+
+TEST_P(DatingEitherWay, ASourceThatDroppedInputIsSoonLiveAgain) {
+  source_holds = 50;
+  pause_for(12s);
+  run_for(600ms);
+  most_early = 0s;
+  run_for(3s);
+  EXPECT_EQ(most_early, 0s);
+}
+
+TEST_F(Dating, TimestampsFollowAChangeOfFrameRate) {
+  run_for(5s);
+  frame_time = 10ms;
+  pause_for(7s);
+  run_for(3s);
+  EXPECT_LE(most_late, 50ms);
+  EXPECT_LE(most_early, 50ms);
+}
+
+TEST(InputDater, AFileIsNeverDatedAheadOfTheClock) {
+  Instant now{1h};
+  InputDater dater{now};
+  for (int i = 0; i < 100; ++i) {
+    dater.look(now += i == 50 ? 1s : 1ms, true);
+    const Instant born = dater.date(now, TsPacket{frame(1, true, i * 40ms)});
+    EXPECT_LE(born, now);
+    EXPECT_EQ(born == now, i < 50 || i >= 75) << i;
+  }
+}
+
+}  // namespace
+}  // namespace mixcast::testing
