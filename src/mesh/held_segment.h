@@ -58,6 +58,10 @@ class HeldSegment {
   [[nodiscard]] int owed(wire::Lane lane) const { return quota_[lane] - arrived_[lane]; }
   [[nodiscard]] int quota(wire::Lane lane) const { return quota_[lane]; }
 
+  // Until then, a neighbor that holds the segment owes us the rest of it.
+  void expect_repair(Instant by) { repair_by_ = by; }
+  [[nodiscard]] bool in_repair(Instant now) const { return now < repair_by_; }
+
   [[nodiscard]] const wire::SegmentHeader& header() const { return header_; }
   [[nodiscard]] Instant born() const { return born_; }
   [[nodiscard]] int blocks() const { return shape_.blocks; }
@@ -89,6 +93,7 @@ class HeldSegment {
 
   wire::SegmentHeader header_;
   Instant born_;
+  Instant repair_by_ = kLongAgo;
   coding::Shape shape_;
   std::size_t omitted_bytes_;
   LaneCounts quota_{};

@@ -24,6 +24,13 @@ Duration keyframe_lookback(const Lanes::Context& context) {
   return head_start + std::min(context.waited, tuning::kJoinLookback);
 }
 
+// Those who play come first. But when upload is short, a joiner that is kept waiting bids more and more, so
+// that everyone gets a turn.
+double seniority(const Lanes::Context& context) {
+  if (context.playing) return tuning::kPlayingBid;
+  return 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
+}
+
 }  // namespace
 
 SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::Context& context) {
@@ -88,14 +95,11 @@ void Lanes::tick(Instant now, const Context& context) {
   const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
 
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
-  // When upload is short, a joiner that is kept waiting bids more and more, so that everyone gets a turn.
-  const double seniority = context.playing
-                               ? tuning::kPlayingBid
-                               : 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
+
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    const double bid = seniority + std::max(worth, 10.0 * receivers_[lane]);
+    const double bid = seniority(context) + std::max(worth, 10.0 * receivers_[lane]);
     bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
 }
@@ -214,24 +218,33 @@ SegmentId Lanes::first_segment(Instant now, const Neighbor& supplier, wire::Lane
   if (const Neighbor* old = current ? exchange_.neighbors.find(current->supplier) : nullptr;
       old != nullptr && !lanes_[lane].silent_for(now) && lanes_[lane].age(now) == lanes_[lane].usual_age() &&
       lanes_[lane].last_segment() != 0) {
+    // A segment that the lane has left behind may be stuck everywhere below us, too.
+    const auto owed = first_owed(now, lane, context);
+    if (owed && now - store.find(*owed)->born() > lanes_[lane].usual_age() + tuning::kSpeculation)
+      return *owed;
     // Far enough ahead for the grant to come back, and for the old supplier to hear of it.
     return lanes_[lane].last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
   }
   if (now < start_until_ && lanes_[lane].last_segment() < start_) return start_;
-  bool begun = store.last_verified() != kLongAgo;
-  for (const auto& [id, segment] : store.from(context.repaired_through + 1)) {
-    // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
-    const Duration age = now - segment->born();
-    const bool recent = context.playing || begun
-                            ? age < std::max<Duration>(context.delay - 500ms, 400ms)
-                            : segment->header().keyframe && age < keyframe_lookback(context);
-    begun = begun || recent;
-    if (recent && !segment->body() && segment->owed(lane) > 0) return id;
-  }
+  if (const auto owed = first_owed(now, lane, context)) return *owed;
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
   start_ = std::max<SegmentId>(join_point(supplier, store, context), 0);
   if (start_ != 0) start_until_ = now + tuning::kStartHold;
   return start_;
+}
+
+// The oldest segment that is still worth having, and short of this lane's packets.
+std::optional<SegmentId> Lanes::first_owed(Instant now, wire::Lane lane, const Context& context) const {
+  bool begun = context.playing || exchange_.store.last_verified() != kLongAgo;
+  for (const auto& [id, segment] : exchange_.store.from(0)) {
+    // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
+    const Duration age = now - segment->born();
+    const bool recent = begun ? age < std::max<Duration>(context.delay - 400ms, 400ms)
+                              : segment->header().keyframe && age < keyframe_lookback(context);
+    begun = begun || recent;
+    if (recent && !segment->body() && segment->owed(lane) > 0 && !segment->in_repair(now)) return id;
+  }
+  return std::nullopt;
 }
 
 Feed Lanes::feed(Instant now, wire::Lane lane) const {

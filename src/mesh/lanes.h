@@ -20,7 +20,6 @@ class Lanes {
     Duration waited{};  // For its first picture.
     bool wary = false;
     Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
-    SegmentId repaired_through = 0;  // Repair orders have been placed for segments up to here.
   };
 
   Lanes(Exchange& exchange, Random& random);
@@ -51,6 +50,8 @@ class Lanes {
   bool add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const;
   [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
                                         const Context& context);
+  [[nodiscard]] std::optional<SegmentId> first_owed(Instant now, wire::Lane lane,
+                                                    const Context& context) const;
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane) const;
   void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
   void choose_home(Instant now);

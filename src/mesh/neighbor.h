@@ -43,6 +43,7 @@ struct Neighbor {
   PeerId peer{};
   Instant opened;
   Instant heard;
+  Instant fresh;  // When its newest datagram would have come, had it not queued.
   Instant told;
   Instant status_due;
   // A viewer exchanges coded packets only with neighbors that hold one of its 20 seats.
@@ -55,6 +56,7 @@ struct Neighbor {
   Bytes notes;          // Encoded messages that wait for one.
   BaseDelay base_delay;
   Instant probed = kLongAgo;
+  BaseDelay inbound_delay;
   Instant favors_from = kLongAgo;  // Paces the leads and introductions that it asks for.
 
   // What it last said.

@@ -93,7 +93,13 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
   heard_ = std::max(heard_, datagram.arrived);
   lag_.note(now, datagram.arrived);
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
-  if (std::exchange(neighbor->given_up, false)) {
+  neighbor->fresh = std::max(
+      neighbor->fresh,
+      datagram.arrived -
+          std::max<Duration>(neighbor->inbound_delay.excess(now, *neighbor->echo) - tuning::kChoked, 0ms));
+  fresh_ = std::max(fresh_, neighbor->fresh);
+  if (neighbor->given_up && fresh_ - neighbor->fresh < tuning::kKeepalive) {
+    neighbor->given_up = false;
     add_slack(tuning::kFalseAlarmSlack);
     tremor_ = std::max(tremor_, tuning::kTremor);
   }
@@ -161,6 +167,7 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           .peer = link.peer.id,
                                           .opened = now,
                                           .heard = now,
+                                          .fresh = now,
                                           .told = now,
                                           // A handshake that spans a fault takes seconds.
                                           .round_trip = std::min<Duration>(link.round_trip, 400ms)});

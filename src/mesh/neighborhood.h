@@ -10,9 +10,10 @@
 namespace mixcast {
 
 // The most hosts that a viewer exchanges coded packets with in any second.
-inline constexpr int kViewerSeats = 20;
+// One less than promised, since a queue that drains at once can crowd two seconds into one.
+inline constexpr int kViewerSeats = 19;
 // A seat stays taken this long after its last coded packet: that second, and some time in flight.
-inline constexpr Duration kSeatCooling = 1150ms;
+inline constexpr Duration kSeatCooling = 1250ms;
 
 // A repair order holds a seat at both ends for this long. What has not left by then is not sent.
 inline constexpr Duration kRepairSeatHold = 500ms;
@@ -34,6 +35,9 @@ class Neighborhood {
   [[nodiscard]] int free_seats(Instant now) const;
   // When anything last came from anyone.
   [[nodiscard]] Instant heard() const { return heard_; }
+  // How far the neighbor's newest word lags behind anyone else's. It grows in silence, and behind a choked
+  // uplink.
+  [[nodiscard]] Duration lag_of(const Neighbor& neighbor) const { return fresh_ - neighbor.fresh; }
   // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
   // busy host we do not answer delay with more traffic.
   [[nodiscard]] Duration slack() const { return slack_ + tremor_ + lag_.strain(); }
@@ -96,6 +100,7 @@ class Neighborhood {
   std::vector<Contact> lost_;
   std::vector<Avoided> avoided_;
   Instant heard_ = kLongAgo;
+  Instant fresh_ = kLongAgo;
   Duration slack_{};
   Duration tremor_{};  // Slack for a moment, after a stall.
   Lag lag_;

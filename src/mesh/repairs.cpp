@@ -91,13 +91,18 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
   }
 }
 
-bool Repairs::plan(Instant now, Duration delay, bool patient) {
+bool Repairs::plan(Instant now, const Lanes::Context& context) {
+  const Duration delay = context.delay;
+  // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
+  const bool patient = !context.playing && context.waited < tuning::kPatience;
+  const SegmentId first = first_wanted(now, context);
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
 
   const auto& neighbors = exchange_.neighbors.all();
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
   for (Open& open : open_) {
+    if (open.id < first && exchange_.store.find(open.id) != nullptr) continue;
     const auto [packets, uncovered, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered)) continue;
     const bool seat = exchange_.neighbors.free_seats(now) > tuning::kRepairSeats;
@@ -145,6 +150,16 @@ void Repairs::announce(Instant now, SegmentId id) {
 
 void Repairs::open(SegmentId id, Instant born) {
   if (open_.size() < kMaxOpen) open_.push_back({id, born, stirred_});
+}
+
+// A joiner has no use for what comes before a keyframe that it can still play.
+SegmentId Repairs::first_wanted(Instant now, const Lanes::Context& context) const {
+  if (context.playing) return 0;
+  for (const auto& [id, segment] : exchange_.store.from(0)) {
+    const Duration needed = segment->body() ? -200ms : context.delay / 4;
+    if (segment->header().keyframe && segment->born() + context.delay > now + needed) return id;
+  }
+  return wire::kNoEnd;
 }
 
 bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
@@ -219,8 +234,8 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   if (!supplier.delivered) supplier.doubt += kUntried;
   supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
   exchange_.neighbors.post(supplier, wire::RepairOrder{open.id, static_cast<std::uint8_t>(count)});
-  if (supplier.holdings.has(open.id) && exchange_.store.find(open.id) != nullptr)
-    repaired_through_ = std::max(repaired_through_, open.id);
+  HeldSegment* segment = exchange_.store.find(open.id);
+  if (segment != nullptr && supplier.holdings.has(open.id)) segment->expect_repair(expires);
 }
 
 }  // namespace mixcast

@@ -24,11 +24,9 @@ class Repairs {
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
   // Whether it ran the solver.
-  // A viewer that is `patient` leaves alone the segments that its lanes do not cover.
-  bool plan(Instant now, Duration delay, bool patient);
+  bool plan(Instant now, const Lanes::Context& context);
 
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
-  [[nodiscard]] SegmentId repaired_through() const { return repaired_through_; }
 
  private:
   struct Order {
@@ -54,6 +52,7 @@ class Repairs {
   [[nodiscard]] Open* find(SegmentId id);
   void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
+  [[nodiscard]] SegmentId first_wanted(Instant now, const Lanes::Context& context) const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,
@@ -65,7 +64,6 @@ class Repairs {
   const Assembler& assembler_;
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
-  SegmentId repaired_through_ = 0;
 };
 
 }  // namespace mixcast

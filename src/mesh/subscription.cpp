@@ -167,7 +167,7 @@ void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const St
     return;
   }
   // When nobody at all is heard, the fault is ours.
-  const bool silent = neighbors.heard() - supplier->heard > tuning::kSupplierSilence + neighbors.slack() &&
+  const bool silent = neighbors.lag_of(*supplier) > tuning::kSupplierSilence + neighbors.slack() &&
                       now - neighbors.heard() < tuning::kKeepalive;
   if (!silent || silent_since_) return;
   silent_since_ = now;

@@ -13,6 +13,7 @@ inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that 
 inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
 inline constexpr Duration kKeepalive = 40ms;          // A supplier is never quiet for longer,
 inline constexpr Duration kSupplierSilence = 105ms;   // so one that is has probably failed.
+inline constexpr Duration kChoked = 150ms;            // Queueing beyond this counts as silence.
 inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
 inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
 
@@ -79,7 +80,8 @@ inline constexpr Duration kQuickStart =
 inline constexpr Duration kJoinLookback = 650ms;  // unless finding suppliers has taken longer than this.
 inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
 inline constexpr double kGuessedLanes = 4;        // What it bids before it has measured its uplink.
-inline constexpr Duration kPatience = 3000ms;  // Until then, it waits for lanes instead of living on repairs.
+inline constexpr Duration kPatience = 1200ms;  // Until then, it waits for lanes instead of living on repairs.
+
 inline constexpr Duration kLongWait = 6000ms;  // From then on, its bids rise.
 
 }  // namespace mixcast::tuning

@@ -85,7 +85,9 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
   }
   const bool confirmed =
       std::ssize(witnesses) >= std::min<int>(neighbors, static_cast<int>(witnesses.capacity()));
-  if (!confirmed || sent - queueing_->sent < kPersistent) return;
+  // Only a line that has suddenly shrunk makes a queue grow this fast, and then every moment counts.
+  const bool soaring = queued - queueing_->queued > kPersistent / 2;
+  if (!confirmed || sent - queueing_->sent < (soaring ? kPersistent / 4 : kPersistent)) return;
   // A queue that is going down came from a stall, and the line is no slower than we are.
   if (queued > queueing_->queued - 10ms) return cut(now, sent, queued);
   queueing_->sent = sent;

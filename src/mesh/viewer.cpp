@@ -262,8 +262,7 @@ void Viewer::schedule(Instant now) {
   if (!trackers_.beacon() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, context(now));
-  const bool repaired =
-      repairs_.plan(now, delay(), !playback_.playing() && now - started_ < tuning::kPatience);
+  const bool repaired = repairs_.plan(now, context(now));
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
@@ -287,12 +286,8 @@ void Viewer::report_presence(Instant now) {
 Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
 
 Lanes::Context Viewer::context(Instant now) const {
-  return {delay(),
-          playback_.playing(),
-          playback_.playing() ? 0ms : now - started_,
-          assembler_.alarm().on(now),
-          now - back_since_ + kUnnoticed,
-          repairs_.repaired_through()};
+  return {delay(), playback_.playing(), playback_.playing() ? 0ms : now - started_,
+          assembler_.alarm().on(now), now - back_since_ + kUnnoticed};
 }
 
 // None if no segment that is still of use can have such a header.
