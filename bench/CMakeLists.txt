@@ -1,6 +1,6 @@
 find_package(benchmark REQUIRED)
 
-# One program for each file: bench/coding_bench.cpp becomes build/bench/coding_bench.
+# One program for each file: bench/link_bench.cpp becomes build/bench/link_bench.
 # A file without a main() gets Google Benchmark's.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 

@@ -175,18 +175,18 @@ void run() {
   const pid_t tracker =
       lab::spawn({program, "tracker", "--channel", channel, "--listen", tracker_address.to_string()}, {})
           .value();
-  lab::Pipe input = lab::make_pipe();
+  Pipe input = Pipe::open();
   const pid_t origin = lab::spawn({program, "origin", "--key", scratch / "key", "--data", scratch / "data",
                                    "--listen", "127.0.0.1:0", "--tracker", tracker_address.to_string(),
                                    "--upload-kbps", kUploadKbps, "--input", "-"},
-                                  {.input = std::move(input.read)})
+                                  {.input = std::move(input.reading)})
                            .value();
   const Event event = ask_tracker(from_hex(channel).value(), tracker_address);
 
   const Instant start = host_now();
   std::array<Tally, kReceiverThreads> tallies;
   std::vector<std::jthread> threads;
-  threads.emplace_back([&] { feed(input.write, start); });
+  threads.emplace_back([&] { feed(input.writing, start); });
   for (Tally& tally : tallies) threads.emplace_back([&] { receive(event, start, tally); });
   const Duration before = cpu_time_at(start + kWarmUp, origin);
   const Duration after = cpu_time_at(start + kWarmUp + kMeasured, origin);

@@ -2,6 +2,8 @@
 
 #include "lab/run/stage.h"
 
+#include "lab/scenario/facts_of.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -54,9 +56,9 @@ Result<> Recorder::start(HostId host) {
   if (what.role == Role::kViewer)
     return processes_.start(host, share_.commands.viewer(host, what), std::move(streams));
 
-  Pipe input = make_pipe();
-  streams.input = std::move(input.read);
-  feeder_ = feed(share_.source, std::move(input.write), clock_, clock_.now(), share_.scenario.duration);
+  Pipe input = Pipe::open();
+  streams.input = std::move(input.reading);
+  feeder_ = feed(share_.source, std::move(input.writing), clock_, clock_.now(), share_.scenario.duration);
   return processes_.start(host, share_.commands.origin(what, share_.data), std::move(streams));
 }
 

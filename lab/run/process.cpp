@@ -1,6 +1,5 @@
 #include "lab/run/process.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -9,8 +8,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-
-#include "base/check.h"
 
 namespace mixcast::lab {
 namespace {
@@ -45,12 +42,6 @@ std::string read_all(const Fd& from) {
 
 }  // namespace
 
-Pipe make_pipe() {
-  int ends[2];
-  MIXCAST_CHECK(pipe2(ends, O_CLOEXEC) == 0);
-  return {Fd{ends[0]}, Fd{ends[1]}};
-}
-
 Result<pid_t> spawn(const Command& command, const Streams& streams) {
   std::vector<char*> arguments;
   for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
@@ -62,10 +53,10 @@ Result<pid_t> spawn(const Command& command, const Streams& streams) {
 }
 
 Result<std::string> output_of(const Command& command) {
-  Pipe pipe = make_pipe();
-  const auto child = spawn(command, {.output = std::move(pipe.write)});
+  Pipe pipe = Pipe::open();
+  const auto child = spawn(command, {.output = std::move(pipe.writing)});
   if (!child) return tl::unexpected{child.error()};
-  std::string output = read_all(pipe.read);
+  std::string output = read_all(pipe.reading);
   int status = 0;
   waitpid(*child, &status, 0);
   if (status != 0) return fail("`{}` failed", fmt::join(command, " "));

@@ -7,17 +7,11 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "host/system.h"
+#include "process/pipe.h"
 
 namespace mixcast::lab {
 
 using Command = std::vector<std::string>;
-
-struct Pipe {
-  Fd read;
-  Fd write;
-};
-Pipe make_pipe();
 
 // What a child gets as its descriptors 0 to 3. It shares ours where one is left empty.
 struct Streams {

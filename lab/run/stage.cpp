@@ -12,25 +12,6 @@ int host_behind(const Address& address) { return static_cast<int>(host_of_public
 
 }  // namespace
 
-std::optional<Change> change_of(Step::Kind kind) {
-  switch (kind) {
-    case Step::kStart:
-      return std::nullopt;
-    case Step::kStop:
-    case Step::kKill:
-      return Change::kStopped;
-    case Step::kPause:
-      return Change::kPaused;
-    case Step::kCut:
-    case Step::kPartition:
-      return Change::kCutOff;
-    case Step::kThrottle:
-      return Change::kThrottled;
-    default:
-      return Change::kRecovered;
-  }
-}
-
 Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const SourceStream& source,
              const Commands& commands, const std::filesystem::path& work, const std::filesystem::path& logs,
              RunClock clock, Record& record)
@@ -60,10 +41,10 @@ Result<> Stage::start_origin(Duration at) {
   const Duration killed =
       origin_logs_.size() < outages.size() ? outages[origin_logs_.size()].from : Duration::max();
   OriginLog& log = origin_logs_.emplace_back(Span{at, killed});
-  Pipe input = make_pipe();
+  Pipe input = Pipe::open();
   Streams streams = taps_.open(std::bind_front(&OriginLog::add_event, &log));
-  streams.input = std::move(input.read);
-  feeders_.push_back(feed(source_, std::move(input.write), clock_, at, record_.facts.duration));
+  streams.input = std::move(input.reading);
+  feeders_.push_back(feed(source_, std::move(input.writing), clock_, at, record_.facts.duration));
   disks_.begin_run(at);
   return processes_.start(kOriginHost, commands_.origin(hosts_[kOriginHost], disks_.data()),
                           std::move(streams));

@@ -15,9 +15,6 @@ namespace mixcast::lab {
 // After the source has ended and the delay has passed, processes get this long to exit.
 inline constexpr Duration kEndGrace = 4s;
 
-// What a step does to a viewer.
-std::optional<Change> change_of(Step::Kind kind);
-
 // Starts and hurts the hosts' processes, and takes down all that they say.
 class Stage {
  public:

@@ -11,11 +11,12 @@ Taps::Taps(RunClock clock, int processes) {
 Streams Taps::open(Transcript::Sink sink) {
   Transcript& transcript = transcripts_.emplace_back(std::move(sink));
   Readers& readers = readers_[transcripts_.size() % readers_.size()];
-  Pipe output = make_pipe();
-  Pipe events = make_pipe();
-  readers.output.watch(std::move(output.read), std::bind_front(&Transcript::add_output, &transcript));
-  readers.events.watch(std::move(events.read), by_line(std::bind_front(&Transcript::add_line, &transcript)));
-  return {.output = std::move(output.write), .events = std::move(events.write)};
+  Pipe output = Pipe::open();
+  Pipe events = Pipe::open();
+  readers.output.watch(std::move(output.reading), std::bind_front(&Transcript::add_output, &transcript));
+  readers.events.watch(std::move(events.reading),
+                       by_line(std::bind_front(&Transcript::add_line, &transcript)));
+  return {.output = std::move(output.writing), .events = std::move(events.writing)};
 }
 
 void Taps::stop() {

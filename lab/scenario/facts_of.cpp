@@ -55,4 +55,23 @@ ViewerFacts facts_of(HostId id, const Host& viewer) {
           .honest = viewer.behavior == Behavior::kHonest};
 }
 
+std::optional<Change> change_of(Step::Kind kind) {
+  switch (kind) {
+    case Step::kStart:
+      return std::nullopt;
+    case Step::kStop:
+    case Step::kKill:
+      return Change::kStopped;
+    case Step::kPause:
+      return Change::kPaused;
+    case Step::kCut:
+    case Step::kPartition:
+      return Change::kCutOff;
+    case Step::kThrottle:
+      return Change::kThrottled;
+    default:
+      return Change::kRecovered;
+  }
+}
+
 }  // namespace mixcast::lab

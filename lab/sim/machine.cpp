@@ -1,5 +1,7 @@
 #include "lab/sim/machine.h"
 
+#include "lab/scenario/facts_of.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -10,25 +12,6 @@ constexpr int kSocketBytesPerPacket = 1044;
 // Past these, a real driver would spin for ever.
 constexpr int kMaxIdleWakeups = 1000;
 constexpr int kMaxTransmitsAtOnce = 1'000'000;
-
-std::optional<Change> change_of(Step::Kind kind) {
-  switch (kind) {
-    case Step::kStart:
-      return std::nullopt;
-    case Step::kStop:
-    case Step::kKill:
-      return Change::kStopped;
-    case Step::kPause:
-      return Change::kPaused;
-    case Step::kCut:
-    case Step::kPartition:
-      return Change::kCutOff;
-    case Step::kThrottle:
-      return Change::kThrottled;
-    default:
-      return Change::kRecovered;
-  }
-}
 
 }  // namespace
 

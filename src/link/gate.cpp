@@ -28,24 +28,14 @@ bool Gate::honors(Instant now, const Address& address, Token token, Cookie shown
 }
 
 bool Gate::admit_reply(Instant now) {
-  const int per_second = kRepliesPerHello * hellos_per_second_;
-  return replies_.take(now, per_second, per_second / 2);
+  return replies_.take(now, 1, kRepliesPerHello * hellos_per_second_, 500ms);
 }
 
 bool Gate::admit_hello(Instant now, const Address& from) {
   // No cookie has this epoch, so none gives the hash away.
   constexpr std::uint64_t kNoEpoch = std::uint64_t{1} << 63;
-  Bucket& site = sites_[keyed_hash(site_of(from), 0, kNoEpoch) % sites_.size()];
-  return site.take(now, kMaxPerSite, kMaxPerSite) &&
-         hellos_.take(now, hellos_per_second_, hellos_per_second_);
-}
-
-bool Gate::Bucket::take(Instant now, int per_second, int burst) {
-  const Duration refill = Duration{1s} / per_second;
-  const Instant later = std::max(full, now) + refill;
-  if (later - now > burst * refill) return false;
-  full = later;
-  return true;
+  TokenBucket& site = sites_[keyed_hash(site_of(from), 0, kNoEpoch) % sites_.size()];
+  return site.take(now, 1, kMaxPerSite) && hellos_.take(now, 1, hellos_per_second_);
 }
 
 std::uint64_t Gate::keyed_hash(const Address& address, std::uint64_t first, std::uint64_t second) const {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "link/datagrams.h"
 
 namespace mixcast::linking {
@@ -13,7 +14,7 @@ class Gate {
 
   // Good for 4 to 8 s, from that address and with that token.
   [[nodiscard]] Cookie cookie(Instant now, const Address& address, Token token) const;
-  [[nodiscard]] bool honors(Instant now, const Address& address, Token token, Cookie cookie) const;
+  [[nodiscard]] bool honors(Instant now, const Address& address, Token token, Cookie shown) const;
 
   // A flood of knocks or probes must not fill our uplink with replies.
   [[nodiscard]] bool admit_reply(Instant now);
@@ -21,22 +22,15 @@ class Gate {
   [[nodiscard]] bool admit_hello(Instant now, const Address& from);
 
  private:
-  // A token bucket in one number: the time at which it will be full again.
-  struct Bucket {
-    Instant full = kLongAgo;
-
-    bool take(Instant now, int per_second, int burst);
-  };
-
   [[nodiscard]] std::uint64_t keyed_hash(const Address& address, std::uint64_t first,
                                          std::uint64_t second) const;
 
   const Crypto& crypto_;
   Key key_;
   int hellos_per_second_;
-  Bucket replies_;
-  Bucket hellos_;
-  std::vector<Bucket> sites_;  // Shared, by a hash that nobody else can compute.
+  TokenBucket replies_;
+  TokenBucket hellos_;
+  std::vector<TokenBucket> sites_;  // Shared, by a hash that nobody else can compute.
 };
 
 }  // namespace mixcast::linking

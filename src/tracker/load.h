@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tracker/token_bucket.h"
+#include "base/token_bucket.h"
 
 namespace mixcast::tracking {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "tracker/clock_bounds.h"
 #include "tracker/messages.h"
-#include "tracker/token_bucket.h"
 
 namespace mixcast::tracking {
 

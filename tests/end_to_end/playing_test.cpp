@@ -44,20 +44,20 @@ TEST_F(PlayingOverIpv6, Works) {
 
 TEST_F(Playing, AStuckPlayerGetsASkipAndThenLiveVideo) {
   start_origin();
-  lab::Pipe player = lab::make_pipe();
-  Program& viewer = start_viewer(std::move(player.write));
+  Pipe player = Pipe::open();
+  Program& viewer = start_viewer(std::move(player.writing));
   ASSERT_TRUE(
       run_until([&] { return !viewer.events("played").empty() && viewer.events("skipped").size() > 30; }));
 
   Bytes output;
   const std::size_t before = viewer.events("played").size();
   ASSERT_TRUE(run_until([&] {
-    read_available(player.read, output);
+    read_available(player.reading, output);
     return viewer.events("played").size() > before + 60;
   }));
   viewer.signal(SIGTERM);
   EXPECT_EQ(viewer.wait(), 0);
-  read_available(player.read, output);
+  read_available(player.reading, output);
   expect_exact(viewer, output);
 }
 
@@ -137,8 +137,8 @@ TEST_F(Playing, AViewerWithNoEventToJoinSaysSo) {
 
 TEST_F(Playing, SigtermStopsEveryRoleEvenWithAStuckPlayer) {
   Program& origin = start_origin();
-  lab::Pipe player = lab::make_pipe();
-  Program& viewer = start_viewer(std::move(player.write));
+  Pipe player = Pipe::open();
+  Program& viewer = start_viewer(std::move(player.writing));
   ASSERT_TRUE(
       run_until([&] { return !viewer.events("played").empty() && !viewer.events("skipped").empty(); }));
 
@@ -150,7 +150,7 @@ TEST_F(Playing, SigtermStopsEveryRoleEvenWithAStuckPlayer) {
 
 TEST_F(Playing, AViewerStopsWhenItsPlayerHasGone) {
   start_origin();
-  Program& viewer = start_viewer(lab::make_pipe().write);
+  Program& viewer = start_viewer(Pipe::open().writing);
   ASSERT_TRUE(run_until([&] { return viewer.status().has_value(); }));
   EXPECT_THAT(viewer.errors(), ::testing::HasSubstr("Broken pipe"));
 }

@@ -94,8 +94,8 @@ TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   lab::Command command = origin_command(free_address());
   std::ranges::replace(command, data.string(), (scratch / "other").string());
-  lab::Pipe silence = lab::make_pipe();
-  const Program second{command, {.input = std::move(silence.read)}};
+  Pipe silence = Pipe::open();
+  const Program second{command, {.input = std::move(silence.reading)}};
 
   EXPECT_TRUE(run_until([&] { return says(first, "another origin") && says(second, "another origin"); }));
 }

@@ -60,12 +60,12 @@ lab::Command Stage::view_command(const std::string& listen) const {
 }
 
 Program& Stage::start_origin(const lab::Command& wrapper) {
-  lab::Pipe pipe = lab::make_pipe();
-  fcntl(pipe.write.get(), F_SETPIPE_SZ, 1 << 20);
-  input_ = std::move(pipe.write);
+  Pipe pipe = Pipe::open();
+  fcntl(pipe.writing.get(), F_SETPIPE_SZ, 1 << 20);
+  input_ = std::move(pipe.writing);
   fed.clear();
   if (!source_start_) source_start_ = host_now();
-  return origins_.emplace_back(origin_command(origin_address), lab::Streams{.input = std::move(pipe.read)},
+  return origins_.emplace_back(origin_command(origin_address), lab::Streams{.input = std::move(pipe.reading)},
                                wrapper);
 }
 

@@ -14,18 +14,18 @@ class Ingesting : public ::testing::Test {
  protected:
   // A tenth of a second's input, for an origin that is not ready.
   void write(const Bytes& bytes) {
-    ASSERT_EQ(::write(source.writer.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+    ASSERT_EQ(::write(source.writing.get(), bytes.data(), bytes.size()), std::ssize(bytes));
     outcome = ingest.advance(now, true).and_then([&] { return ingest.advance(now += 100ms, false); });
     ingest.drop_stale();
   }
   void close() {
-    source.writer = Fd{};
+    source.writing = Fd{};
     outcome = ingest.advance(now, true);
   }
 
-  Pipe source;
+  Pipe source = Pipe::open();
   Instant now{1h};
-  Ingest ingest{now, source.reader.get()};
+  Ingest ingest{now, source.reading.get()};
   Result<> outcome;
 };
 
@@ -53,7 +53,7 @@ TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
   Bytes backlog;
   for (int i = 0; i < 30; ++i) backlog = join({backlog, frame(1)});
   now += 3s;
-  ASSERT_EQ(::write(source.writer.get(), backlog.data(), backlog.size()), std::ssize(backlog));
+  ASSERT_EQ(::write(source.writing.get(), backlog.data(), backlog.size()), std::ssize(backlog));
   ASSERT_TRUE(ingest.advance(now, true));
   close();
 

@@ -21,7 +21,7 @@ std::string skipped_line(SegmentId from, SegmentId to) {
 class Playing : public ::testing::Test {
  protected:
   void offer(SegmentId id, std::size_t size, Duration overdue = 0s, bool keyframe = true) {
-    if (!playout) playout.emplace(Outlet{std::move(player.writer)}, events);
+    if (!playout) playout.emplace(Outlet{std::move(player.writing)}, events);
     playout->add(host_now() + 1h,
                  {noise_segment(id, size, keyframe), host_now() + (overdue > 0s ? -overdue : 1h)});
     outcome = playout->advance();
@@ -32,13 +32,13 @@ class Playing : public ::testing::Test {
     return {bytes.begin(), bytes.end()};
   }
   const Bytes& read() {
-    read_available(player.reader, output);
+    read_available(player.reading, output);
     return output;
   }
 
   Scratch scratch;
   EventLog events = EventLog::open(scratch / "events").value();
-  Pipe player;
+  Pipe player = Pipe::open();
   std::optional<Playout> playout;
   Result<> outcome;
   Bytes output;
@@ -90,8 +90,8 @@ TEST_F(Playing, ASegmentThatASocketTakesInPartsIsCompleted) {
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
   const int small = 4096;
   setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &small, sizeof small);
-  player.reader = Fd{ends[0]};
-  player.writer = Fd{ends[1]};
+  player.reading = Fd{ends[0]};
+  player.writing = Fd{ends[1]};
 
   offer(1, 62'040);
   offer(2, 188, 1us);
@@ -104,7 +104,7 @@ TEST_F(Playing, ASegmentThatASocketTakesInPartsIsCompleted) {
 
 TEST_F(Playing, APlayerThatHasGoneIsAnError) {
   std::signal(SIGPIPE, SIG_IGN);
-  player.reader = Fd{};
+  player.reading = Fd{};
   offer(1, 188);
   EXPECT_FALSE(outcome);
 }

@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/segment.h"
-#include "host/system.h"
+#include "process/pipe.h"
 
 namespace mixcast::testing {
 
@@ -25,18 +25,6 @@ class Scratch {
 
  private:
   Path path_;
-};
-
-struct Pipe {
-  Pipe() {
-    std::array<int, 2> ends{};
-    MIXCAST_CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
-    reader = Fd{ends[0]};
-    writer = Fd{ends[1]};
-  }
-
-  Fd reader;
-  Fd writer;
 };
 
 // Appends what can be read without waiting.

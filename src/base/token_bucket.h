@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace mixcast::tracking {
+namespace mixcast {
 
 // An allowance that refills at a steady rate, and holds one second's worth.
 class TokenBucket {
@@ -13,10 +13,11 @@ class TokenBucket {
   [[nodiscard]] double level(Instant now) const {
     return 1 - std::chrono::duration<double>(std::max(full_at_ - Precise{now}, {})).count();
   }
-  // Takes `amount` from a bucket that refills by `per_second`, unless too little is left.
-  bool take(Instant now, double amount, double per_second) {
+  // Takes `amount` from a bucket that refills by `per_second`, unless too little is left. With a
+  // smaller `burst`, only so much of the second's worth can be taken at once.
+  bool take(Instant now, double amount, double per_second, Duration burst = 1s) {
     const Precise wanted = std::max(full_at_, Precise{now}) + Nanos{std::int64_t(1e9 * amount / per_second)};
-    if (wanted > now + 1s) return false;
+    if (wanted > now + burst) return false;
     full_at_ = wanted;
     return true;
   }
@@ -28,4 +29,4 @@ class TokenBucket {
   Precise full_at_{Nanos::min() / 4};
 };
 
-}  // namespace mixcast::tracking
+}  // namespace mixcast
