@@ -52,3 +52,6 @@ promise held, and no honest viewer was banned.
 | 4,000 ms | 568, 895, 573 | 99.91% | 3.5%, 1.0%, 0.8% | 20, 21, 20 |
 
 At 4,000 ms two runs miss the contract's conditions for quoting a figure: retries on seed 1, neighbors on seed 2.
+
+One run at 20,000 viewers (seed 1, 1,500 ms) kept every promise too, with no honest viewer banned: p99 529 ms, worst
+stretch 99.61%. It also misses those conditions, with 21 neighbors and 1.02% told to retry.
