@@ -164,11 +164,12 @@ TEST_F(Exact, CatchesAnOriginThatChangesItsInput) {
   EXPECT_EQ(broken(), "exact");
 }
 
-// The origin's first segment is born at 10 s.
+// The origin's first segment is born at 10 s. Until then the viewer says that it is waiting.
 struct LateOrigin : Checker {
   LateOrigin() {
     published.erase(published.begin(), published.begin() + 100);
     omit(0, 99);
+    for (const Duration at : {3s, 6s, 9s}) add(at, Retry{1s});
   }
 };
 
