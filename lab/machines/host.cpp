@@ -36,9 +36,12 @@ Result<Share> find_share(const Scenario& scenario, const Options& options, const
   const auto address_of = [all = *addresses](HostId id) { return all[id]; };
   return Commands::make(scenario, options, {host.key, host.channel, address_of, address_of})
       .map([&](Commands commands) {
-        return Share{
-            scenario, hosts, mine, commands, mine[kOriginHost] ? make_source(scenario) : SourceStream{},
-            host.data};
+        return Share{scenario,
+                     hosts,
+                     mine,
+                     std::move(commands),
+                     mine[kOriginHost] ? make_source(scenario) : SourceStream{},
+                     host.data};
       });
 }
 

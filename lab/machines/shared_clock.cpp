@@ -77,7 +77,7 @@ Result<RunClock> set_clock_by(const Address& keeper) {
 }
 
 Result<std::jthread> watch_clock(const Address& keeper, RunClock clock,
-                                 std::function<void(const ClockReading&)> sink) {
+                                 const std::function<void(const ClockReading&)>& sink) {
   return repeat_on(Address::v4(0, 0), [=](UdpSocket& socket) { ask(socket, keeper, clock, sink); });
 }
 

@@ -32,6 +32,6 @@ Result<RunClock> set_clock_by(const Address& keeper);
 // A thread that goes on asking, twenty times a second. That measures the clock's error, and the gaps tell
 // when this machine was cut off.
 Result<std::jthread> watch_clock(const Address& keeper, RunClock clock,
-                                 std::function<void(const ClockReading&)> sink);
+                                 const std::function<void(const ClockReading&)>& sink);
 
 }  // namespace mixcast::lab

@@ -71,7 +71,9 @@ ProcessLoad load_of(pid_t pid) {
   status >> peak_kib;
 
   std::ifstream schedule(fmt::format("/proc/{}/schedstat", pid));
-  std::int64_t ran_ns = 0, waited_ns = 0, turns = 0;
+  std::int64_t ran_ns = 0;
+  std::int64_t waited_ns = 0;
+  std::int64_t turns = 0;
   schedule >> ran_ns >> waited_ns >> turns;
   return {.peak_rss_mb = peak_kib / 1024, .waited = Duration{waited_ns / 1000}, .turns = turns};
 }

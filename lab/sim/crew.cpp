@@ -55,7 +55,7 @@ void Crew::work_through(int thread, std::uint32_t round) {
       ++done;
     }
   }
-  if (done > 0 && (unfinished_ -= done) == 0) unfinished_.notify_one();
+  if (done > 0 && unfinished_.fetch_sub(done) == done) unfinished_.notify_one();
 }
 
 }  // namespace mixcast::lab

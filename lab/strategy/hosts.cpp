@@ -8,6 +8,29 @@
 #include "lab/strategy/rival.h"
 
 namespace mixcast::lab {
+namespace {
+
+void handle(ViewerEvent& event, EventLog& events, Playout& playout, Loop& loop) {
+  if (const auto* decoded = std::get_if<Decoded>(&event)) events.add(*decoded);
+  if (const auto* retry = std::get_if<RetryLater>(&event)) events.add(*retry);
+  if (const auto* skipped = std::get_if<Skipped>(&event)) playout.add(*skipped);
+  if (std::holds_alternative<Ended>(event)) loop.stop();
+  if (auto* played = std::get_if<Played>(&event)) playout.add(host_now(), std::move(*played));
+}
+
+// `open` is the segment that the strategy is still filling.
+void store_cuts(const Strategy& strategy, Cut& open, Ingest& ingest, RivalOrigin& origin,
+                ArchiveThread& archive) {
+  if (!origin.ready()) return ingest.drop_stale();
+  while (ingest.has_cut()) {
+    for (Cut& cut : recut(strategy, open, *ingest.poll_cut())) archive.store(origin.number(std::move(cut)));
+  }
+  if (!ingest.ended()) return;
+  if (open.size > 0) archive.store(origin.number(std::exchange(open, {})));
+  if (archive.pending_bytes() == 0) origin.end_event(host_now());
+}
+
+}  // namespace
 
 Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options,
                           const ViewerConfig& config) {
@@ -23,13 +46,7 @@ Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options
   for (SecondTicker ticker; !viewer.finished(); events->flush()) {
     std::array others{events->interest(), playout.interest()};
     loop.turn(playout.next_wakeup(host_now()), others);
-    while (auto event = viewer.poll_event()) {
-      if (const auto* decoded = std::get_if<Decoded>(&*event)) events->add(*decoded);
-      if (const auto* retry = std::get_if<RetryLater>(&*event)) events->add(*retry);
-      if (const auto* skipped = std::get_if<Skipped>(&*event)) playout.add(*skipped);
-      if (std::holds_alternative<Ended>(*event)) loop.stop();
-      if (auto* played = std::get_if<Played>(&*event)) playout.add(host_now(), std::move(*played));
-    }
+    while (auto event = viewer.poll_event()) handle(*event, *events, playout, loop);
     if (!playout.advance()) loop.stop();
     if (ticker.take(host_now())) events->add(viewer.take_stats());
   }
@@ -57,14 +74,7 @@ Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options
     std::array others{ingest.interest(), archive.interest(), events->interest()};
     loop.turn(ingest.next_wakeup(), others);
     if (auto advanced = ingest.advance(host_now(), others[0].revents != 0); !advanced) return advanced;
-    if (!origin.ready()) ingest.drop_stale();
-    while (origin.ready() && ingest.has_cut()) {
-      for (Cut& cut : recut(strategy, open, *ingest.poll_cut())) archive.store(origin.number(std::move(cut)));
-    }
-    if (ingest.ended() && origin.ready()) {
-      if (open.size > 0) archive.store(origin.number(std::exchange(open, {})));
-      if (archive.pending_bytes() == 0) origin.end_event(host_now());
-    }
+    store_cuts(strategy, open, ingest, origin, archive);
     if (others[1].revents == 0) continue;
     const auto stored = archive.take_stored();
     if (!stored) return fail("{}", stored.error());

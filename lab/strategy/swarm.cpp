@@ -56,7 +56,7 @@ void Swarm::handle_datagram(Instant now, const Datagram& datagram, std::optional
   for (const Note& note : notes) handle_note(now, datagram.arrived, *from, note);
 
   if (packet.messages.empty()) return;
-  const auto* coded = std::get_if<wire::Coded>(&packet.messages[0]);
+  const auto* coded = std::get_if<wire::Coded>(&packet.messages.front());
   if (coded == nullptr) return handle_message(now, datagram.arrived, *from, packet.messages[0]);
   if (clock && !notes.empty()) handle_coded(now, *from, *coded, notes.front(), *clock);
 }

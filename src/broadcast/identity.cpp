@@ -95,7 +95,8 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::vector<So
         (at.is_wildcard() ? fmt::format("{}:{}", identity.host, at.port) : at.to_string());
     if (source.kind == "rtmp")
       handouts.insert(handouts.end(), {{"OBS server", url + "/live"}, {"OBS stream key", key, key}});
-    if (source.kind == "srt") handouts.push_back({"SRT address", url + "?passphrase=" + key, key});
+    if (source.kind == "srt")
+      handouts.push_back({"SRT address", fmt::format("{}?passphrase={}", url, key), key});
     if (source.kind == "udp") handouts.push_back({"UDP address", url + "?pkt_size=1316"});
   }
   return handouts;

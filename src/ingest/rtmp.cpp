@@ -76,7 +76,7 @@ void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
 }  // namespace
 
 Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage) {
-  return open_port(SOCK_STREAM, address).map([&](std::shared_ptr<Fd> port) -> Listener {
+  return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
     return [port, stream_key, &stage] { accept_encoders(port->get(), stream_key, stage); };
   });
 }

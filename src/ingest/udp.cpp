@@ -50,7 +50,7 @@ class UdpPublisher {
 }  // namespace
 
 Result<Listener> listen_udp(const Address& address, Stage& stage) {
-  return open_port(SOCK_DGRAM, address).map([&](std::shared_ptr<Fd> port) -> Listener {
+  return open_port(SOCK_DGRAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
     return [port, &stage] { receive_forever(*port, stage); };
   });
 }

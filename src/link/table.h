@@ -29,7 +29,7 @@ class Table {
   void release(Route route);
   // Turns a reservation into the slot's link, in place of any other.
   Slot& open(Route route, const Contact& peer, const Session& session);
-  void close(int slot);
+  void close(int index);
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_reserved(Route route) const;

@@ -18,7 +18,8 @@ ByteView after(ByteView bytes, std::size_t count) { return bytes.subspan(std::mi
 
 // What lies between a section's header and its CRC, as far as this packet holds it.
 ByteView section_body(const TsPacket& packet, int table) {
-  constexpr std::size_t kHeader = 8, kCountedOverhead = 9;
+  constexpr std::size_t kHeader = 8;
+  constexpr std::size_t kCountedOverhead = 9;
   const ByteView payload = packet.payload();
   if (!packet.starts_unit() || payload.empty()) return {};
   const ByteView section = after(payload, 1 + payload[0]);

@@ -23,7 +23,7 @@ std::string reason_for(Refusal refusal) {
 }  // namespace
 
 TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
-                             std::vector<Address> trackers, PeerId self, const Seed& seed)
+                             const std::vector<Address>& trackers, PeerId self, const Seed& seed)
     : crypto_(&crypto),
       channel_(channel),
       self_(self),

@@ -33,8 +33,8 @@ using TrackerNews = std::variant<Candidates, Introduction, RetryLater>;
 // A viewer's dealings with all of its trackers, and its reading of the event clock.
 class TrackerClient {
  public:
-  TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel, std::vector<Address> trackers,
-                PeerId self, const Seed& seed);
+  TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
+                const std::vector<Address>& trackers, PeerId self, const Seed& seed);
 
   void set_presence(const Presence& presence);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
