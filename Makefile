@@ -8,7 +8,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test sanitize audit fuzz bench compare demo package test-package format format-check clean
+.PHONY: all packages test simulate sanitize audit fuzz bench compare demo package test-package format format-check tidy clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -23,6 +23,13 @@ test: all
 	@tools/install-packages test
 	cmake --build $(BUILD) -j $(JOBS) --target tests
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+
+# The same scenarios each time, so that a failure is the change's.
+simulate: all
+	$(BUILD)/bin/mixcast-lab sweep --seed 1 --count 12 --jobs $(JOBS) --out out/sweep
+	@if [ "$$(nproc)" -ge 16 ]; then \
+	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --out out/finals-10000; \
+	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
 
 sanitize:
 	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
@@ -72,5 +79,10 @@ format-check:
 	@tools/install-packages format
 	@clang-format --dry-run --Werror $(SOURCES)
 
+tidy: | packages
+	@tools/install-packages tidy
+	cmake -B $(BUILD)-tidy -G Ninja -DCMAKE_CXX_COMPILER=clang++-16
+	find src lab -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
+
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-tidy
