@@ -80,6 +80,7 @@ void Neighborhood::send_status(Neighbor& neighbor) {
 }
 
 Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  wake_up(now);
   const auto message = links_.handle_datagram(now, datagram);
   while (const auto opened = links_.poll_opened()) open(now, *opened);
   Neighbor* neighbor = message ? by_link_[message->link].get() : nullptr;
@@ -109,14 +110,16 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
 
 void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  wake_up(now);
   note_gap(now - std::exchange(ticked_, now));
+
   slack_ -= std::min<Duration>(slack_, tuning::kTick / 100);
   tremor_ -= std::min<Duration>(tremor_, tuning::kTick / tuning::kTremorFade);
   std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = *open_[i];
     if (now - neighbor.heard > tuning::kLinkTimeout) {
-      if (lost_.size() < kMaxLost) lost_.push_back(contact(neighbor));
+      note_lost(neighbor);
       close(neighbor);
     } else if (now >= neighbor.status_due ||
                (neighbor.served_lanes != 0 && now - neighbor.told >= tuning::kKeepalive)) {
@@ -185,6 +188,24 @@ void Neighborhood::forget(Neighbor& neighbor) {
 // fault.
 void Neighborhood::note_gap(Duration gap) {
   if (gap > tuning::kStall && gap < 600ms) tremor_ = std::max(tremor_, tuning::kTremor);
+}
+
+// After a long pause, all that waits in the socket is stale, and its senders may have closed their links
+// since.
+void Neighborhood::wake_up(Instant now) {
+  if (ticked_ == kLongAgo || now - ticked_ < tuning::kLease) return;
+  while (!open_.empty()) {
+    Neighbor& neighbor = *open_.back();
+    const bool may_have_pushed = neighbor.seated(ticked_) && neighbor.served_lanes == 0;
+    if (may_have_pushed) neighbor.hold_seat(ticked_ + tuning::kLease + kSeatCooling);
+    note_lost(neighbor);
+    part(neighbor);
+  }
+  ticked_ = now;
+}
+
+void Neighborhood::note_lost(const Neighbor& neighbor) {
+  if (lost_.size() < kMaxLost) lost_.push_back(contact(neighbor));
 }
 
 void Neighborhood::queue(Neighbor& neighbor) {

@@ -84,6 +84,8 @@ class Neighborhood {
 
   void open(Instant now, const LinkOpened& link);
   void forget(Neighbor& neighbor);
+  void wake_up(Instant now);
+  void note_lost(const Neighbor& neighbor);
   void queue(Neighbor& neighbor);
   void note_gap(Duration gap);
   void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);

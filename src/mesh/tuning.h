@@ -11,8 +11,8 @@ inline constexpr Duration kTick = 20ms;
 // Liveness.
 inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
 inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
-inline constexpr Duration kKeepalive = 40ms;          // A supplier is never quiet for longer,
-inline constexpr Duration kSupplierSilence = 105ms;   // so one that is has probably failed.
+inline constexpr Duration kKeepalive = 45ms;          // A supplier is never quiet for longer,
+inline constexpr Duration kSupplierSilence = 110ms;   // so one that is has probably failed.
 inline constexpr Duration kChoked = 150ms;            // Queueing beyond this counts as silence.
 inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
 inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.

@@ -51,12 +51,7 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
   for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
-  // A tick that is nearly due runs now, which saves the host a wakeup.
-  if (now + tuning::kTick / 4 >= next_tick_ && now - datagram.arrived < tuning::kTick) {
-    tick(now);
-  } else if (schedule_due_) {
-    schedule(now);
-  }
+  if (schedule_due_) schedule(now);
 }
 
 void Viewer::handle_wakeup(Instant now) {
