@@ -62,6 +62,8 @@ Result<std::vector<Address>> EventLink::resolve_trackers() const {
 Result<Address> resolve(const std::string& host_and_port) {
   if (auto literal = Address::parse(host_and_port)) return literal;
   const std::string host = host_and_port.substr(0, host_and_port.rfind(':'));
+  // RFC 6761. Without an /etc/hosts, the resolver would ask the network.
+  if (host == "localhost") return Address::v4(INADDR_LOOPBACK, port_of(host_and_port));
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
