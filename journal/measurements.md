@@ -1,0 +1,54 @@
+# Measurements with real processes
+
+Every run of these series, in the order made, bad ones included. None was repeated to get a better figure. Earlier
+runs, made while fitting 1,000 viewers on one machine, are in [cpu.md](cpu.md).
+
+```
+make && build/bin/mixcast-lab run scenarios/NAME.toml --seed N [--delay-ms D] --out DIR
+```
+
+Each series had a fresh 32-core AMD EPYC VM with Debian 12 that ran nothing else, though its host had other tenants.
+**Idle** is the lowest and **steal** the highest share of the CPU in any 10 s, from `/proc/stat`. Times are in ms.
+**Missed** counts segments not played on time. **Safe** is `safe_delay_ms`. **CPU** is a viewer's mean share of one core.
+
+## 1. Choosing the baseline
+
+The two commits alternately, at a delay of 1,500.
+
+| commit | scenario, seed | promises | decode p50 / p99 | safe | missed | start p50 / p99 | redundant | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 87400b2 | quick 1 | held | 181 / 459 | 829 | 0 | 2,545 / 4,033 | 2.00% | 14.9% | 20 | 1.97% | 92% | 0% |
+| 87400b2 | finals 1 | **smooth: 935** | 295 / 6,000 | 6,000 | 221,098 | 2,003 / 10,432 | 4.37% | 23.8% | 21 | 1.98% | 7% | 23.9% |
+| c39010f | quick 1 | held | 190 / 415 | 669 | 0 | 2,157 / 3,555 | 1.48% | 13.0% | 20 | 1.70% | 93% | 0% |
+| c39010f | finals 1 | held | 223 / 392 | 1,233 | 0 | 1,947 / 3,683 | 1.51% | 12.4% | 20 | 1.91% | 23% | 9.2% |
+| 87400b2 | quick 2 | held | 191 / 555 | 1,177 | 5 | 2,545 / 4,112 | 1.96% | 14.9% | 20 | 1.80% | 93% | 0% |
+| 87400b2 | finals 2 | held | 237 / 434 | 989 | 1 | 1,962 / 3,797 | 2.05% | 13.4% | 20 | 2.01% | 18% | 18.9% |
+| c39010f | quick 2 | held | 184 / 426 | 868 | 0 | 2,184 / 3,783 | 1.39% | 13.1% | 20 | 1.79% | 93% | 0% |
+| c39010f | finals 2 | held | 224 / 407 | 1,065 | 11 | 1,930 / 3,461 | 1.56% | 12.4% | 20 | 1.96% | 22% | 1.7% |
+| 87400b2 | quick 3 | held | 172 / 504 | 973 | 0 | 2,194 / 3,792 | 1.89% | 14.4% | 20 | 1.70% | 93% | 0% |
+| 87400b2 | finals 3 | held | 228 / 439 | 1,093 | 0 | 1,943 / 3,827 | 2.03% | 13.3% | 20 | 2.09% | 17% | 1.0% |
+| c39010f | quick 3 | held | 175 / 374 | 767 | 0 | 2,117 / 3,943 | 1.26% | 12.7% | 20 | 1.52% | 94% | 0% |
+| c39010f | finals 3 | held | 223 / 416 | 719 | 4 | 1,934 / 3,591 | 1.54% | 12.4% | 20 | 1.94% | 23% | 1.0% |
+
+- In the broken run, the p99 of each second reached 6,000 at 110 s, as the last crowd finished arriving, and stayed there
+  for 25 s. The lab warned that the machine was a limit: packets 11 ms late, and 1.04 ms of waiting for a core.
+- In every other `finals` run the slowest seconds are the first five, as the audience pours in: a p99 of 1,150 to 1,710.
+
+## 2. The other scenarios, at f305ed2
+
+Seed 1, at a delay of 1,800 unless noted.
+
+| scenario | promises | decode p50 / p99 | safe | missed | start p50 / p99 | redundant | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| flash | held | 243 / 650 | 1,182 | 0 | 1,990 / 3,542 | 2.42% | 13.0% | 19 | 2.03% | 18% | 0.6% |
+| uneven | held | 233 / 476 | 1,047 | 0 | 2,529 / 4,007 | 2.22% | 13.4% | 19 | 2.06% | 21% | 0.3% |
+| outage | held | 246 / 830 | 1,217 | 9 | 1,993 / 6,813 | 2.98% | 14.2% | 19 | 1.91% | 15% | 0.5% |
+| overload | held | 229 / 385 | 1,042 | 0 | 2,040 / 10,699 | 2.69% | 34.3% | 20 | 2.08% | 9% | 0.1% |
+| hostile | held | 286 / 772 | 1,253 | 25 | 2,204 / 5,751 | 2.56% | 19.8% | 19 | 2.37% | 7% | 0.1% |
+| hostile, delay 4,000 | **smooth: 1,022** | 6,000 / 6,000 | 6,000 | 844,202 | 60,000 / 60,000 | 32.9% | 1,327% | 20 | 2.65% | 0% | 0.2% |
+
+- `hostile.toml` at a delay of 4,000 **collapsed** while the audience was arriving, and never recovered: 20% on time, and 59%
+  of joiners told to retry. The machine had no idle time from about 10 s on, and a viewer waited 5 ms for a core. The
+  hypervisor was not to blame. No other promise broke.
+- No honest viewer was banned in either `hostile` run.
+- The decode ages of `overload` leave out the overload itself, which the contract excuses.
