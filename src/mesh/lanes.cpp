@@ -18,9 +18,8 @@ bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
 
 // How old a keyframe a joiner takes. An older one starts the picture sooner, but is fetched as a backlog.
 Duration keyframe_lookback(const Lanes::Context& context) {
-  // With a long delay, a viewer makes do with a slower start, and so keeps the backlog short.
-  const Duration head_start =
-      std::max(std::min<Duration>(context.delay, 2s) - tuning::kQuickStart, context.delay - 2500ms);
+  // With a long delay, it makes do with a slower start: long backlogs for a whole crowd would swamp the mesh.
+  const Duration head_start = std::min(context.delay, kDefaultDelay) - tuning::kQuickStart;
   return head_start + std::min(context.waited, tuning::kJoinLookback);
 }
 
@@ -42,8 +41,7 @@ SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::
            store.segments_in(std::min(context.missed, std::max<Duration>(delay - 400ms, 400ms)) -
                              neighbor.offer.decode_age);
   const Duration lookback = keyframe_lookback(context) - neighbor.offer.decode_age;
-  // Holdings name only the newest keyframe.
-  if (lookback > 1500ms) return held.newest - store.segments_in(lookback);
+
   return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
                                                             : held.newest + 1;
 }
@@ -100,7 +98,9 @@ void Lanes::tick(Instant now, const Context& context) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double bid = seniority(context) + std::max(worth, 10.0 * receivers_[lane]);
-    bids_[lane] = static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
+    // One that is leaving makes way, so that its receivers can take its place before it goes.
+    bids_[lane] =
+        exchange_.supplier.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
 }
 

@@ -31,6 +31,11 @@ void Playback::advance(Instant now, EventTime clock, Duration delay) {
 
 void Playback::break_silence(Instant now, std::string_view reason) {
   if (now < speak_by_ || ended_) return;
+  const HeldSegment* waiting = playing_ ? nullptr : next_verified();
+  if (waiting != nullptr && waiting->header().id > cursor_) {
+    passed_from_ = passed_from_.value_or(waiting->header().id - 1);
+    cursor_ = waiting->header().id;
+  }
   if (playing_ || !passed_from_) return announce_retry(now, {1s, std::string{reason}});
   // All is well, but the first picture is still to come.
   events_.emplace_back(Skipped{*std::exchange(passed_from_, std::nullopt), cursor_ - 1});

@@ -29,6 +29,7 @@ class Supplier {
   void set_rescuing(bool rescuing) { rescuing_ = rescuing; }
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
+  [[nodiscard]] bool retired() const { return retired_; }
   void tick(Instant now, Rate capacity);
 
   void handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders);

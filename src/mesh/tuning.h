@@ -74,14 +74,12 @@ inline constexpr Duration kSpeculation =
     350ms;                                  // This long past a neighbor's usual time, we wait for its advert.
 inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
 
-// Joining.
-inline constexpr Duration kQuickStart =
-    1380ms;  // A joiner takes a keyframe that plays this soon after its start,
-inline constexpr Duration kJoinLookback = 650ms;  // unless finding suppliers has taken longer than this.
+// Joining. A joiner takes a keyframe that plays this soon after its own start,
+inline constexpr Duration kQuickStart = 1380ms;
+inline constexpr Duration kJoinLookback = 650ms;  // unless it has taken longer than this to get there.
 inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
 inline constexpr double kGuessedLanes = 4;        // What it bids before it has measured its uplink.
-inline constexpr Duration kPatience = 1200ms;  // Until then, it waits for lanes instead of living on repairs.
-
-inline constexpr Duration kLongWait = 6000ms;  // From then on, its bids rise.
+inline constexpr Duration kPatience = 1200ms;     // Until then, it waits for lanes and orders no repairs.
+inline constexpr Duration kLongWait = 6000ms;     // From then on, its bids rise.
 
 }  // namespace mixcast::tuning
