@@ -1,0 +1,91 @@
+# Real machines
+
+**Problem.** One machine cannot show that the origin syncs, and all its hosts share a kernel and a clock.
+
+## The tool
+
+[`mixcast-lab host` and `judge`](../docs/lab.md#real-machines). Two choices in them:
+
+- **Time.** A start time agreed by wall clocks fails just when the test gets interesting: a recorder that restarts on a
+  machine whose clock was set back. So one recorder keeps the time. The others were set to within 0.5 ms of it, and then
+  drifted by up to 8 ms in 200 s. The checkers allow twice the largest difference seen.
+- **Faults.** A list of faults with their times would be written by hand, and be wrong by however long each took. The
+  records tell instead. A partition ordered for 15.0 s was read as 14.98 to 15.18 s, and no cut was read where none was made.
+
+## The machines
+
+23 AMD EPYC VMs in three sites, with an MTU of 1,500: the origin (2 cores, 10 Mbit/s, ext4 with a journal), two trackers
+(1 core each), and 10, 6 and 4 machines of 4 cores with about 15 viewers each. Round trips were 70, 110 and 150 ms between
+sites and 20 ms inside one, with 2 ms of jitter. The viewers' machines lost 0.5% of what they sent, and were about 40% busy.
+The links were tunnels with that delay added, and such VMs vary in speed. Each viewer's upload was held to 1 to 8 Mbit/s.
+
+**This is kinder than `finals.toml`**: no access delay, no NAT, no limit on download, and neither delay nor loss between
+the viewers of one machine. Do not compare the ages with those of `mixcast-lab run`. Neighbors were not counted.
+
+```
+mixcast-lab host scenarios/machines.toml --seed N --delay-ms D --me IP --out RECORD --channel ID --key FILE --data DIR \
+    --origin IP --trackers IP,IP --region IP,... --region IP,... --region IP,... --shape DEVICE
+mixcast-lab judge scenarios/machines.toml RECORD... --seed N --delay-ms D --out DIR
+```
+
+## 300 viewers, 200 s, everything going wrong
+
+Viewers crash, pause, leave and join throughout. Besides:
+
+| Second | Fault |
+| --- | --- |
+| 31, 36 | The wall clocks of one site jump 45 s forward, and of another 120 s back. |
+| 46 to 50 | The origin loses power, and with it all that was not synced. |
+| 66 to 81 | The farthest site, a fifth of the audience, is cut off. |
+| 91 | The second tracker's machine is destroyed. |
+| 101 | The origin's clock jumps an hour back. |
+| 106 to 126 | Its disk manages 50 operations a second. |
+| 126 to 130 | It loses power again, and restarts with one tracker and that clock. |
+| 151 | A machine of viewers loses power. |
+| 161 | The remaining tracker's clock jumps 10 minutes forward. |
+
+| Commit, seed, delay | Promises | Decode p50, p99 | Missed, of due | Worst stretch | Start p50, p99, max | Told to retry | Published, all archived |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b5c8d83, 1, 1,500 | held | 117, 770 | 182 of 1,409,287 | 99.49% | 1,909, 4,847, 7,392 | 1.0% | 5,737 |
+| 3f8e95c, 2, 1,800 | held | 125, 482 | 1 of 1,419,527 | 99.92% | 1,942, 3,935, 7,032 | 1.5% | 5,740 |
+| fb059be, 1, 1,500 | held | 122, 495 | 33 of 1,407,147 | 99.87% | 1,835, 3,622, 6,738 | 1.0% | 5,710 |
+
+Times are in ms. In a typical second the 99th percentile was about 230; the slow disk sets the figure for the run.
+The weakest moment is a site's return: 60 viewers want suppliers at once, and what is born in the next second takes 1.5 s
+or is missed.
+
+With no faults and no churn, 300 viewers missed nothing in 60 s: decode p50 115 and p99 247 ms, start p99 2,619 ms,
+overhead 10.4% by their own count (fb059be, delay 1,800).
+
+## Smaller runs
+
+On six machines, with one for each site's viewers, at a delay of 1,500 ms.
+
+A first trial of 30 viewers, with a power cut, a partition, a clock jump and a slow disk, missed nothing.
+
+**Can the power cut fail?** Yes. With `fsync` and `fdatasync` replaced by stubs, a cut at 10 s lost 294 published
+segments, and the judge said so (b5c8d83).
+
+**Many viewers behind one address.** A host keeps at most 8 links to an address, and a tracker offers 8 viewers of it. 150
+viewers on just three addresses, for 60 s, missed nothing: decode p99 322 ms, start p99 3,849 ms (b5c8d83). The origin too
+can then reach only 24 viewers, which 10 Mbit/s never needs. A large uplink would be left idle.
+
+**A slower disk broke promise 3.** 30 viewers, 60 s, the disk slow from 20 to 40 s. At 20 operations a second a sync took
+500 ms. A frame waits for up to two, and then half a second of stream leaves at once. The cure was to
+[write zeros ahead](archive.md), and it has a price.
+
+| Disk | Archive | Viewers under 99% | Missed, of about 47,000 | Decode p99 |
+| --- | --- | --- | --- | --- |
+| 20 a second | appends (b5c8d83) | **25** | 893 | 6,000 |
+| 20 a second | appends (c39010f) | **6** | 259 | 1,576 |
+| 20 a second | zeros (c39010f and that change) | 0 | 9 | 1,172 |
+| 20 a second | zeros (fb059be) | 0 | 2 | 1,182 |
+| 1 MiB/s | appends (c39010f) | 0 | 0 | 427 |
+| 1 MiB/s | zeros (c39010f and that change) | 0 | 4 | 995 |
+
+Some disk will always be too slow: nothing may leave before it is synced, so the delay must cover two syncs and the mesh.
+
+**Three wrong clocks stop a new event.** We found this by accident, in three runs that followed the big one with the
+origin still an hour behind and a tracker 10 minutes ahead. With an empty disk and fresh trackers the origin
+[needs two wall clocks that agree](numbering.md). It published nothing and said why, and viewers were told to retry. That
+breaks promises 1 and 3, and is not fixed: the origin cannot tell it from a restart in which a guess would reuse numbers.
