@@ -13,7 +13,7 @@ Simulated, just before fceeadb. The last column is five scenarios that had broke
 | 2,000 | 377, 384 | 2,110, 2,087 | 2 |
 
 **We chose 1,800 ms**, with a joiner reaching 420 ms back before its own start. It costs about 10 ms of p99 against 1,500, keeps
-the median start just under 2 s, and let `flash.toml` keep every promise on ten seeds of ten. A median start of 1 s would
+the median start just under 2 s, and let `flash.toml`, cut to 50 s, keep every promise on ten seeds of ten. A median start of 1 s would
 need a second of backlog for every joiner, which alone would fill the slowest 1%. We did not go for it.
 
 Playing a joiner's first segments early, and easing into the event's delay, would avoid the trade. The contract says that each

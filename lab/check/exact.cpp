@@ -21,7 +21,8 @@ void check_segment(const Publication& segment, const Publication* before, Violat
 
 void check_run(const Record& record, Span run, Violations& violations) {
   // Without a tracker, an origin cannot know that its disk is not old, and so has no safe number.
-  Duration excused_until = tracker_up_from(record.facts, run.from) + record.facts.keyframe_interval + kOriginGrace;
+  Duration excused_until =
+      tracker_up_from(record.facts, run.from) + record.facts.keyframe_interval + kOriginGrace;
   const Publication* before = nullptr;
   for (const Publication& segment : record.publications.all()) {
     if (segment.published < run.from || (segment.published > run.to && run.to < record.facts.duration))

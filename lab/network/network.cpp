@@ -5,18 +5,22 @@
 namespace mixcast::lab {
 
 Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
-    : region_rtt_(scenario.network.region_rtt), hiccup_(scenario.network.hiccup), hiccup_every_(std::max<Duration>(scenario.network.hiccup_every, 1ms)) {
+    : region_rtt_(scenario.network.region_rtt),
+      hiccup_(scenario.network.hiccup),
+      hiccup_every_(std::max<Duration>(scenario.network.hiccup_every, 1ms)) {
   lines_.reserve(hosts.size());
   for (const Host& host : hosts) {
     places_.push_back({.region = static_cast<std::uint8_t>(host.region),
                        .access_us = static_cast<std::uint32_t>(host.access.count())});
-    lines_.push_back({.upload = host.upload,
-                      .uplink{host.upload, host.queue},
-                      .loss{host.loss, host.loss_burst},
-                      .random = random_for(scenario, "line", lines_.size()),
-                      .nat = Nat{host.nat},
- .hiccups = hiccup_ > 0ms && random_for(scenario, "hiccups", lines_.size()).chance(scenario.network.hiccup_share),
-                      .jitter = Jitter{scenario.network.jitter}});
+    lines_.push_back(
+        {.upload = host.upload,
+         .uplink{host.upload, host.queue},
+         .loss{host.loss, host.loss_burst},
+         .random = random_for(scenario, "line", lines_.size()),
+         .nat = Nat{host.nat},
+         .hiccups = hiccup_ > 0ms &&
+                    random_for(scenario, "hiccups", lines_.size()).chance(scenario.network.hiccup_share),
+         .jitter = Jitter{scenario.network.jitter}});
     if (host.download) lines_.back().downlink.emplace(*host.download, host.queue);
   }
 }

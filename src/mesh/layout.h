@@ -24,8 +24,8 @@ static_assert(kMaxSegmentBytes <= UINT16_MAX);
 // A typical coded packet as the uplink sees it.
 inline constexpr int kPacketBytes = 1400;
 
-// What one lane takes of an uplink: its share of the stream, with headers and coefficients, and of each segment's
-// manifest and odd packet.
+// What one lane takes of an uplink: its share of the stream, with headers and coefficients, and of each
+// segment's manifest and odd packet.
 constexpr Rate lane_rate(Rate stream, Duration segment_interval) {
   return Rate::kbps((stream.to_kbps() * 1.065 + Rate::of(120, segment_interval).to_kbps()) / wire::kLanes);
 }
