@@ -14,6 +14,7 @@ class Liar : public Conduct {
 // A liar that outbids everyone, so as to get next to the origin, and offers every lane sooner than anyone.
 class Boaster final : public Liar {
  public:
+  using Liar::amend;
   void amend(Instant now, wire::Status& status) override;
 };
 
@@ -31,6 +32,7 @@ class AdvertForger final : public Conduct {
 // Orders every lane from every neighbor, at the highest bid and from the start, and repairs on top of that.
 class Glutton final : public Liar {
  public:
+  using Liar::amend;
   void amend(Instant now, wire::Status& status) override;
   void amend(Instant now, Bytes& notes) override;
 

@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kQuiet = 1ms;
 constexpr Duration kMaxOpen = 30ms;  // For a source that is never quiet.
-constexpr Duration kMaxWaitForVideo =
-    45ms;  // Sound comes in many small writes. It rides with the next frame.
+// Sound comes in many small writes. It rides with the next frame.
+constexpr Duration kMaxWaitForVideo = 45ms;
 constexpr Duration kMeanSpacing = 25ms;
 constexpr Duration kSpacingCredit = 3 * kMeanSpacing;  // So that frames that come unevenly need not wait.
 constexpr Duration kMaxTablesWait = 250ms;

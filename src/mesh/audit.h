@@ -17,8 +17,8 @@ class Audit {
   // A relay bids as no viewer plausibly could, so those at these addresses are taken on the organizer's word.
   explicit Audit(std::vector<Address> relays) : relays_(std::move(relays)) {}
 
-  void handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
-                      const Neighborhood& neighbors);
+  static void handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
+                             const Neighborhood& neighbors);
   // Sets every neighbor's credit. Trials run only while there is a stream to pass on.
   void tick(Instant now, const Neighborhood& neighbors, bool flowing);
 

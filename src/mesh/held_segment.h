@@ -56,7 +56,6 @@ class HeldSegment {
   }
   // The lane's packets that have not come.
   [[nodiscard]] int owed(wire::Lane lane) const { return quota_[lane] - arrived_[lane]; }
-  [[nodiscard]] int quota(wire::Lane lane) const { return quota_[lane]; }
 
   // Until then, a neighbor that holds the segment owes us the rest of it.
   void expect_repair(Instant by) { repair_by_ = by; }

@@ -178,22 +178,27 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   return std::nullopt;
 }
 
+// Those that this neighbor supplies, and that cannot move now.
+int Lanes::fixed_lanes(Instant now, const Neighbor& neighbor) const {
+  int fixed = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (lanes_[lane].uses(neighbor.id) && !movable(now, lane)) ++fixed;
+  }
+  return fixed;
+}
+
 // Whether any of the neighbor's options is better than what we have.
 bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
   int& room = snapshot.neighbors.emplace_back().room;
   const bool alive =
       now - neighbor.heard < tuning::kIdleStatusPeriod + 60ms && now >= neighbor.refusing_until;
-  int fixed = 0;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (lanes_[lane].uses(neighbor.id) && !movable(now, lane)) ++fixed;
-  }
+  const Duration sharing = tuning::kSharingPenalty * fixed_lanes(now, neighbor);
 
   bool promising = false;
   int added_room = 0;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!movable(now, lane)) continue;
-    const Duration sharing = tuning::kSharingPenalty * fixed;
     if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
       snapshot.options.push_back({lane, index, cost(now, lane) + sharing});
       ++room;

@@ -47,6 +47,7 @@ class Lanes {
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor,
                                                     wire::Lane lane) const;
+  [[nodiscard]] int fixed_lanes(Instant now, const Neighbor& neighbor) const;
   bool add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const;
   [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
                                         const Context& context);

@@ -63,7 +63,7 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
     if (const auto* sources = std::get_if<wire::Sources>(&message))
-      audit_.handle_sources(now, *from, *sources, exchange_.neighbors);
+      Audit::handle_sources(now, *from, *sources, exchange_.neighbors);
   }
 }
 

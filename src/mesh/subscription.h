@@ -65,7 +65,7 @@ class Subscription {
  private:
   void watch_supplier(Instant now, Neighborhood& neighbors, const Store& store);
   void take_over(Instant now, Neighborhood& neighbors);
-  void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
+  static void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
 
   std::optional<Placed> ending_;
   std::optional<Placed> current_;
@@ -77,8 +77,8 @@ class Subscription {
   std::optional<Instant> cut_off_since_;
   Instant last_packet_ = kLongAgo;
   Duration age_{};
-  Instant owed_since_ =
-      kNever;  // The birth of the oldest segment that the lane has owed since its last packet.
+  // The birth of the oldest segment that the lane has owed since its last packet.
+  Instant owed_since_ = kNever;
   SegmentId last_segment_ = 0;
   bool near_origin_ = false;
 };

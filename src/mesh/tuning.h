@@ -31,8 +31,8 @@ inline constexpr double kOriginBookable = 0.87;
 // Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
 inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
-inline constexpr int kRepairSeats =
-    4;  // Repair takes no new seat unless more are free: lanes need them more.
+// Repair takes no new seat unless more are free: lanes need them more.
+inline constexpr int kRepairSeats = 4;
 
 // The auction.
 inline constexpr int kPlayingBid = 20;  // Added to all its bids, so that joiners displace each other first.
@@ -66,12 +66,11 @@ inline constexpr int kDials = 2;  // In one search.
 inline constexpr int kUrgentDials = 3;
 
 // Repair.
-inline constexpr Duration kLateMargin =
-    70ms;  // It begins when a lane's packet is this much later than usual,
+inline constexpr Duration kLateMargin = 70ms;    // It begins when a packet is this much later than usual,
 inline constexpr Duration kStillMargin = 40ms;   // and the lane has been still for this long.
 inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
-inline constexpr Duration kSpeculation =
-    350ms;                                  // This long past a neighbor's usual time, we wait for its advert.
+// This long past a neighbor's usual time, we wait for its advert.
+inline constexpr Duration kSpeculation = 350ms;
 inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
 
 // Joining. A joiner takes a keyframe that plays this soon after its own start,

@@ -28,7 +28,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
                  .add_orders = std::bind_front(&Viewer::add_orders, this),
                  .conduct = std::move(config.conduct)},
                 seed),
-      trackers_(now, crypto, config.channel, std::move(config.trackers), exchange_.neighbors.self(),
+      trackers_(now, crypto, config.channel, config.trackers, exchange_.neighbors.self(),
                 crypto.derive(seed, "trackers")),
       assembler_({crypto, config.channel, config.omit_media}, exchange_.store),
       lanes_(exchange_, random_),
