@@ -36,16 +36,21 @@ The first column is the name under which the checker complains.
 
 **Promised, and not audited:** all of `broadcast`, `watch`, `relay` and `doctor`; config, metrics, pruning and the package;
 IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
-floods; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
+floods; the README, which was not yet written; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
 
-## Two rulings on changed tests
+## Rulings on changed tests
 
 - **An origin that starts while no tracker is up** (`sweep --seed 57`) waited for a safe number, and the lab called the wait
   input left out. The checker was wrong: promise 5 needs the wait, and input held through it would only come out too late
   for promise 3. Its replacement counts the allowance from the first tracker's return, and its tests fail 100 ms beyond that,
   or if any tracker was up. That is as strict. But promise 1 as written names no such wait, and it holds for a kept disk too.
+  One of those tests was red at first, because its made-up viewer was silent; giving it `retry_later` weakens nothing.
 - **`e2e.relay`** failed once the origin began to doubt boasters, and now names its relay to the origin. That is **not** as
   strict, and the old test was not wrong: an unnamed relay no longer rescues a starved event ([relay.md](relay.md)).
+- **`TwoHomes.ExchangeCodedPackets`** expected two viewers to feed each other unaided, which nothing promises. It now takes the
+  origin from each in turn, and still needs both directions. As strict.
+- **`SharedUplink`** first had less upload than demand, so it measured overload ([uplink.md](uplink.md)). Its limits are said to be
+  unchanged. That is sound, but the first version was never committed, so this rests on the journal's account.
 
 ## Results
 
@@ -59,3 +64,14 @@ wrong order, age over 6 s, silence or lost segment on disk. The recorder was at 
 | `early_birds` | 20 viewers waited for the first byte. Two started at segment 0 though they lacked most of the next second, and had 96.9% on time. |
 | `sim_beheading` (simulated) | Ten of the origin's receivers were cut off, and 6 s later the best 5% throttled. 173 others broke promise 3; the worst had 97.5%. |
 | `frozen_origin`, at three delays | A paused origin dates its backlog to the start of the pause, so viewers played some of it up to 1 s early. What had not fitted the pipe was dated too late instead, and once played at an age of 5.5 s where 1.5 s was due. |
+
+**In between, cce6b6a, default delay now 1,800 ms: 30 of 34.** `early_birds` passed. `sim_beheading` still broke promise 3 for 27
+viewers, and `frozen_origin` failed as before.
+
+**Second round, 86deebf, the audit unchanged: 33 of 34.** 270,000 plays and 194 stretches, again with no wrong byte, wrong order, age
+over 6 s, silence or lost segment. The recorder was at worst 100 ms late. All that had failed passed. The longer default makes most
+stories easier, so `sim_beheading` also ran at 1,500 ms: it held, with 99.75% in the worst stretch.
+
+| Failed | What happened |
+| --- | --- |
+| `longest_delay`, which had passed twice | At a delay of 5,500 ms with a keyframe every 4 s, viewers paused for 3 and 6.2 s played nothing until the next keyframe. They missed 30 and 54 due segments; the worst had 94.8%. |
