@@ -4,11 +4,11 @@
 
 namespace mixcast::lab {
 
-RivalViewer::RivalViewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed,
+RivalViewer::RivalViewer(Instant now, const Crypto& crypto, const ViewerConfig& config, const Seed& seed,
                          const Strategy& strategy)
     : RivalNode(now, {crypto, config.channel, config.omit_media}, strategy, std::nullopt, seed),
       playback_(now, swarm_.store, events_) {
-  trackers_.emplace(now, crypto, config.channel, std::move(config.trackers), swarm_.links.self(),
+  trackers_.emplace(now, crypto, config.channel, config.trackers, swarm_.links.self(),
                     crypto.derive(seed, "trackers"));
 }
 

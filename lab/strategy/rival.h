@@ -48,7 +48,7 @@ class RivalNode : public Node {
 // Keeps 9 to 18 random neighbors, more on a stronger uplink, and now and then offers itself to the origin.
 class RivalViewer final : public RivalNode<TrackerClient> {
  public:
-  RivalViewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed,
+  RivalViewer(Instant now, const Crypto& crypto, const ViewerConfig& config, const Seed& seed,
               const Strategy& strategy);
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
