@@ -16,6 +16,12 @@ bool affordable(const wire::Offer::LaneOffer& offer, wire::Bid bid) {
   return bid >= offer.price && offer.price < UINT8_MAX;
 }
 
+// How far back a new standing order may begin. Its backlog travels on down the lane, where it makes others
+// late and move in turn, so a long delay must not lengthen it. What is older is left to repair.
+Duration longest_backlog(const Lanes::Context& context) {
+  return std::max<Duration>(std::min(context.delay, kDefaultDelay) - 400ms, 400ms);
+}
+
 // How old a keyframe a joiner takes. An older one starts the picture sooner, but is fetched as a backlog.
 Duration keyframe_lookback(const Lanes::Context& context) {
   // With a long delay, it makes do with a slower start: long backlogs for a whole crowd would swamp the mesh.
@@ -27,7 +33,11 @@ Duration keyframe_lookback(const Lanes::Context& context) {
 // that everyone gets a turn.
 double seniority(const Lanes::Context& context) {
   if (context.playing) return tuning::kPlayingBid;
-  return 25 * std::max(to_seconds(context.waited - tuning::kLongWait), 0.0);
+  // Waiting out a long delay is no hardship. And if a whole crowd bid without limit, no lane would have a
+  // top.
+  const Duration excess =
+      context.waited - tuning::kLongWait - std::max<Duration>(context.delay - kDefaultDelay, 0ms);
+  return std::clamp(25 * to_seconds(excess), 0.0, 2.5 * tuning::kPlayingBid);
 }
 
 }  // namespace
@@ -35,11 +45,11 @@ double seniority(const Lanes::Context& context) {
 SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::Context& context) {
   const wire::Holdings& held = neighbor.holdings;
   if (held.newest == 0) return 0;
-  const Duration delay = context.delay;
-  if (context.playing)
+
+  // One that has had the stream may still play what it holds, and must go on from there without a gap.
+  if (store.last_verified() != kLongAgo)
     return held.newest -
-           store.segments_in(std::min(context.missed, std::max<Duration>(delay - 400ms, 400ms)) -
-                             neighbor.offer.decode_age);
+           store.segments_in(std::min(context.missed, longest_backlog(context)) - neighbor.offer.decode_age);
   const Duration lookback = keyframe_lookback(context) - neighbor.offer.decode_age;
 
   return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
@@ -244,7 +254,7 @@ std::optional<SegmentId> Lanes::first_owed(Instant now, wire::Lane lane, const C
   for (const auto& [id, segment] : exchange_.store.from(0)) {
     // A joiner has no use for what comes before a keyframe, and little for an old keyframe.
     const Duration age = now - segment->born();
-    const bool recent = begun ? age < std::max<Duration>(context.delay - 400ms, 400ms)
+    const bool recent = begun ? age < longest_backlog(context)
                               : segment->header().keyframe && age < keyframe_lookback(context);
     begun = begun || recent;
     if (recent && !segment->body() && segment->owed(lane) > 0 && !segment->in_repair(now)) return id;

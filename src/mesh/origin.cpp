@@ -75,6 +75,7 @@ void Origin::handle_wakeup(Instant now) {
   next_tick_ = now + tuning::kTick;
   exchange_.tick(now, delay_);
   audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
+
   exchange_.supplier.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
@@ -168,7 +169,7 @@ bool Origin::has_stuck_segment(Instant now) const {
     const auto holds = [&](const Neighbor* neighbor) {
       return neighbor->holdings.has(entry.id) || neighbor->holdings.newest - entry.id >= 64;
     };
-    return age > kStuck && age < delay_ - kStuck / 2 &&
+    return age > kStuck && age < std::min(delay_, kDefaultDelay) - kStuck / 2 &&
            std::ranges::none_of(exchange_.neighbors.all(), holds);
   });
 }

@@ -24,6 +24,10 @@ class PushQueue {
   void add(const Push& push);
   // Skips what has waited so long that its receiver will have turned elsewhere.
   [[nodiscard]] std::optional<Push> take(Instant now);
+  // How long the next live push has been waiting past its turn.
+  [[nodiscard]] Duration lag(Instant now) const {
+    return empty() || heap_.front().backlog ? 0ms : now - heap_.front().turn;
+  }
   [[nodiscard]] bool empty() const { return heap_.empty(); }
 
   void note_sent(const Push& push, std::uint16_t counter);

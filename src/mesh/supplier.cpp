@@ -9,6 +9,7 @@ namespace {
 // Statuses, orders and handshakes.
 constexpr Rate kControlRate = Rate::kbps(70);
 
+constexpr double kSealCost = 1 + double{wire::kSealBytes} / kPacketBytes;
 constexpr Duration kRepairWait = 250ms;
 constexpr std::size_t kMaxWaiting = 256;
 // A repair that would wait longer for its turn is refused.
@@ -30,6 +31,8 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, s
 
 void Supplier::tick(Instant now, Rate capacity) {
   capacity_ = capacity;
+  sealing_ = std::ranges::any_of(auctions_[0].places(),
+                                 [](const Auction::Place& place) { return place.order.sealed; });
   set_room();
   if (queue_.empty()) spare_until_ = now;
   for (Auction& each : auctions_) each.settle(now, neighbors_);
@@ -162,7 +165,7 @@ double Supplier::lanes_in(double share) const {
   // Before the first segment, the origin guesses, so that viewers can be in place for it.
   const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
   if (stream == Rate{}) return 0;
-  const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share;
+  const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share / (sealing_ ? kSealCost : 1);
   return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0,
                     1e5);
 }
@@ -240,7 +243,9 @@ Duration Supplier::spare_spacing() const {
 }
 
 int Supplier::repair_room(Instant now) const {
-  if (capacity_ == Rate{}) return 0;
+  // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
+  if (capacity_ == Rate{} || queue_.lag(now) > (is_origin_ ? tuning::kOriginBehind : tuning::kBehind))
+    return 0;
   const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
   return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
 }

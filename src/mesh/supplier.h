@@ -86,6 +86,7 @@ class Supplier {
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
   bool rescuing_ = false;
+  bool sealing_ = false;
   bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;

@@ -71,6 +71,8 @@ inline constexpr Duration kStillMargin = 40ms;   // and the lane has been still 
 inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
 // This long past a neighbor's usual time, we wait for its advert.
 inline constexpr Duration kSpeculation = 350ms;
+inline constexpr Duration kBehind = 160ms;  // A host whose queue is this long takes no repair orders.
+inline constexpr Duration kOriginBehind = 50ms;
 inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
 
 // Joining. A joiner takes a keyframe that plays this soon after its own start,
