@@ -29,6 +29,24 @@ raised the run's p99 from about 380 to 770 ms. We added `network.hiccup_ms` to s
 
 The lesson we would keep: in this mesh *moving is the expensive thing*. Searching three times less often made it faster.
 
+## What the audit and the benchmarks found later
+
+| Failure | Cause | Rule now |
+| --- | --- | --- |
+| Two segments lost to everyone when a lane's top failed | new orders began after the hole, and adverts crept one period a hop | a new order reaches back to what the lane still owes; a late segment is announced at once |
+| The top 5% throttled: bystanders missed 10 to 25 segments | eviction notices waited in the choked queue, and a trickle never looked like silence | receivers watch their supplier's one-way delay; a soaring queue cuts the rate at once |
+| Back from a 2 s pause, half a second lost | orders went over links that the other end had closed | after a long pause, start afresh |
+| A cold start of 20 viewers took over 4 s on 17 seeds of 80 | far joiners lost the race for places, and would not repair for 3 s | repair after 1.2 s, from a keyframe on: 1 of 80 |
+| `hostile.toml` collapsed from the start on some seeds | **our own fix**: the origin gave stuck segments 30% more repair, which filled its queue, which kept segments stuck | a host that is behind takes no repairs |
+
+The last one first showed at a delay of 4,000 ms, so we blamed the long delay three times over: joiners' backlogs, rising bids,
+and the repair horizon. None was the cause. Running the same seed at the default delay, which should have been the first step,
+showed it there too, and the origin's own receivers were 280 ms late. After the fix (d3d5f59), the first 36 s of `hostile.toml` kept every
+promise on five seeds of five at 4,000 ms, and five of six at the default. In the sixth, the event's very first viewer missed 52 segments.
+
+Our first version of the one-way-delay rule counted any queueing, and a shared 130 ms stall then lost 1,142 segments. It now counts only
+what exceeds 150 ms.
+
 ## Leaving
 
 Three in seven departures in the finals are SIGTERM, which allows 2 s. A viewer now evicts its receivers and relays on
