@@ -48,7 +48,24 @@ Seed 1, at a delay of 1,800 unless noted.
 | hostile, delay 4,000 | **smooth: 1,022** | 6,000 / 6,000 | 6,000 | 844,202 | 60,000 / 60,000 | 32.9% | 1,327% | 20 | 2.65% | 0% | 0.2% |
 
 - `hostile.toml` at a delay of 4,000 **collapsed** while the audience was arriving, and never recovered: 20% on time, and 59%
-  of joiners told to retry. The machine had no idle time from about 10 s on, and a viewer waited 5 ms for a core. The
-  hypervisor was not to blame. No other promise broke.
+  of joiners told to retry. The machine had no idle time once they were in, and a viewer waited 5 ms for a core. The
+  cause was in the protocol: simulated, the same commit and seed collapse too (1,032 violations). No other promise broke.
 - No honest viewer was banned in either `hostile` run.
 - The decode ages of `overload` leave out the overload itself, which the contract excuses.
+
+## 3. The baseline against 86deebf
+
+`finals.toml`, alternately, each at its default delay: 1,500 for c39010f and 1,800 for 86deebf.
+
+| commit | seed | promises | decode p50 / p99 | safe | missed | start p50 / p99 | redundant | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c39010f | 1 | held | 254 / 539 | 887 | 11 | 1,958 / 3,461 | 1.86% | 13.0% | 20 | 2.08% | 11% | 12.0% |
+| 86deebf | 1 | held | 246 / 426 | 1,286 | 0 | 1,956 / 3,481 | 1.96% | 13.0% | 19 | 2.15% | 11% | 5.0% |
+| c39010f | 2 | held | 232 / 412 | 1,127 | 0 | 1,936 / 3,387 | 1.61% | 12.5% | 20 | 2.07% | 17% | 4.3% |
+| 86deebf | 2 | held | 242 / 412 | 1,203 | 0 | 1,942 / 3,622 | 1.96% | 13.0% | 20 | 2.13% | 14% | 3.4% |
+| c39010f | 3 | held | 229 / 410 | 1,022 | 0 | 1,941 / 3,556 | 1.56% | 12.5% | 20 | 2.12% | 14% | 0.6% |
+| 86deebf | 3 | held | 241 / 413 | 1,108 | 0 | 1,939 / 3,457 | 1.93% | 12.9% | 19 | 2.09% | 15% | 0.1% |
+
+**There is no gain in decode age over the baseline.** Its 539 came with a warning that the machine was a limit. The work
+between the two went into surviving faults, and cost about 10 ms at the median and 0.4 points of overhead. The baseline
+took more CPU on this VM than on the first, so machines differ by more than these commits do.
