@@ -36,7 +36,7 @@ The first column is the name under which the checker complains.
 
 **Promised, and not audited:** all of `broadcast`, `watch`, `relay` and `doctor`; config, metrics, pruning and the package;
 IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
-floods; the README, which was not yet written; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
+floods; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
 
 ## Rulings on changed tests
 
@@ -74,4 +74,12 @@ stories easier, so `sim_beheading` also ran at 1,500 ms: it held, with 99.75% in
 
 | Failed | What happened |
 | --- | --- |
-| `longest_delay`, which had passed twice | At a delay of 5,500 ms with a keyframe every 4 s, viewers paused for 3 and 6.2 s played nothing until the next keyframe. They missed 30 and 54 due segments; the worst had 94.8%. |
+| `longest_delay`, which had passed twice | At a delay of 5,500 ms with a keyframe every 4 s, two viewers were paused for 3 and 6.2 s before they had first played, and on waking waited for a new keyframe. They missed 30 and 54 due segments; the worst had 94.8%. |
+
+**Last round, d3d5f59, the audit unchanged: 33 of 34.** 271,000 plays and 194 stretches; the recorder was at worst 97 ms late.
+**`longest_delay` still fails**, with 94.9%. The auditor first blamed the way a playing viewer resumes, which was wrong. In the
+earlier rounds those two viewers had started from a keyframe born before they joined, and were playing when paused. Joiners now
+fetch less backlog, so they were not, and after the pause they passed over a keyframe 2 to 3 s old that would have kept the promise.
+The contract begins a stretch "when a fault of its own ends". The lab does so only for a viewer that has played
+([docs/lab.md](../docs/lab.md)), so it cannot see this. With a keyframe every second and the default delay, the same case
+passes (`stuck_players`).
