@@ -24,6 +24,9 @@ Duration longest_backlog(const Lanes::Context& context) {
 
 // How old a keyframe a joiner takes. An older one starts the picture sooner, but is fetched as a backlog.
 Duration keyframe_lookback(const Lanes::Context& context) {
+  // One that is back from a fault is owed all that was born since, so it takes any keyframe that can still
+  // play.
+  if (context.interrupted) return context.delay - 400ms;
   // With a long delay, it makes do with a slower start: long backlogs for a whole crowd would swamp the mesh.
   const Duration head_start = std::min(context.delay, kDefaultDelay) - tuning::kQuickStart;
   return head_start + std::min(context.waited, tuning::kJoinLookback);
@@ -46,14 +49,14 @@ SegmentId join_point(const Neighbor& neighbor, const Store& store, const Lanes::
   const wire::Holdings& held = neighbor.holdings;
   if (held.newest == 0) return 0;
 
-  // One that has had the stream may still play what it holds, and must go on from there without a gap.
-  if (store.last_verified() != kLongAgo)
-    return held.newest -
-           store.segments_in(std::min(context.missed, longest_backlog(context)) - neighbor.offer.decode_age);
   const Duration lookback = keyframe_lookback(context) - neighbor.offer.decode_age;
-
-  return held.since_keyframe <= store.segments_in(lookback) ? held.newest - held.since_keyframe
-                                                            : held.newest + 1;
+  const bool from_keyframe = !context.playing && held.since_keyframe <= store.segments_in(lookback);
+  const SegmentId start = from_keyframe ? held.newest - held.since_keyframe : held.newest + 1;
+  if (store.last_verified() == kLongAgo) return start;
+  // One that has had the stream may still play what it holds, and must go on from there without a gap.
+  const Duration missed = std::min(context.missed, longest_backlog(context)) - neighbor.offer.decode_age;
+  const SegmentId resume = held.newest - store.segments_in(missed);
+  return from_keyframe ? std::min(start, resume) : resume;
 }
 
 Lanes::Lanes(Exchange& exchange, Random& random)

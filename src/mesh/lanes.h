@@ -19,6 +19,7 @@ class Lanes {
     bool playing = false;
     Duration waited{};  // For its first picture.
     bool wary = false;
+    bool interrupted = false;  // It has been paused or cut off since it first heard from anyone.
     Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
   };
 

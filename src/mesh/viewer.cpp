@@ -41,7 +41,9 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
-  if (now - std::exchange(heard_, now) > kUnnoticed) back_since_ = now;
+  if (now - heard_ > kUnnoticed) back_since_ = now;
+  interrupted_ = interrupted_ || (heard_ != kLongAgo && now - heard_ > tuning::kLease);
+  heard_ = now;
   if (is_tracker_datagram(datagram.bytes)) {
     trackers_.handle_datagram(now, datagram);
     return handle_tracker_news(now);
@@ -281,8 +283,12 @@ void Viewer::report_presence(Instant now) {
 Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
 
 Lanes::Context Viewer::context(Instant now) const {
-  return {delay(), playback_.playing(), playback_.playing() ? 0ms : now - started_,
-          assembler_.alarm().on(now), now - back_since_ + kUnnoticed};
+  return {delay(),
+          playback_.playing(),
+          playback_.playing() ? 0ms : now - started_,
+          assembler_.alarm().on(now),
+          interrupted_,
+          now - back_since_ + kUnnoticed};
 }
 
 // None if no segment that is still of use can have such a header.

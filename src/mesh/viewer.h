@@ -61,6 +61,7 @@ class Viewer final : public Node {
   Instant leave_at_ = kNever;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
+  bool interrupted_ = false;
   bool schedule_due_ = false;
   bool stopping_ = false;
   bool finished_ = false;
