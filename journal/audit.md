@@ -83,3 +83,6 @@ fetch less backlog, so they were not, and after the pause they passed over a key
 The contract begins a stretch "when a fault of its own ends". The lab does so only for a viewer that has played
 ([docs/lab.md](../docs/lab.md)), so it cannot see this. With a keyframe every second and the default delay, the same case
 passes (`stuck_players`).
+
+**After one more fix, eef5341, the audit unchanged: 34 of 34.** A joiner that is back from a fault now takes any keyframe that can still
+play. The fix's author ran this round, not the auditor. A first attempt at the fix left `longest_delay` failing, and its round was stopped.
