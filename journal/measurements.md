@@ -69,3 +69,29 @@ Seed 1, at a delay of 1,800 unless noted.
 **There is no gain in decode age over the baseline.** Its 539 came with a warning that the machine was a limit. The work
 between the two went into surviving faults, and cost about 10 ms at the median and 0.4 points of overhead. The baseline
 took more CPU on this VM than on the first, so machines differ by more than these commits do.
+
+## 4. The last fixes, d3d5f59
+
+At a delay of 1,800 unless noted.
+
+| scenario, seed | promises | decode p50 / p99 | safe | missed | start p50 / p99 | redundant | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| hostile 1, delay 4,000 | **smooth: 1,062** | 6,000 / 6,000 | 6,000 | 1,676,693 | 5,569 / 60,000 | 14.6% | 287% | 20 | 2.59% | 2% | 3.6% |
+| hostile 1 | held | 278 / 549 | 1,190 | 48 | 2,223 / 5,680 | 2.08% | 19.0% | 19 | 2.34% | 7% | 2.8% |
+| finals 1 | held | 228 / 390 | 1,088 | 1 | 1,948 / 3,570 | 1.90% | 12.9% | 19 | 1.96% | 22% | 0.7% |
+| finals 2 | held | 233 / **400** | 1,384 | 0 | 1,946 / 3,671 | 1.96% | 13.0% | 19 | 1.95% | 22% | 0.1% |
+| finals 3 | held | 232 / 399 | 1,270 | 0 | 1,942 / 3,327 | 1.91% | 12.9% | 19 | 1.96% | 22% | 0.2% |
+| finals 1, delay 680 | held | 229 / 379 | 621 | 9 | 1,279 / 2,750 | 1.76% | 12.5% | 19 | 1.96% | 22% | 0.1% |
+
+- On `finals`, the worst `uplink_queue_p95_ms` was 8.2, `schedule_p99_us` 479, `viewer_rss_mb` 7.3 and `origin_share` 0.49%.
+  These runs did not alternate with the baseline, so 400 against its 416 is no evidence of a gain.
+- The delay of 680 is series 3's worst p99 plus about 250. It played 99.9997% on time.
+- **`hostile.toml` at a delay of 4,000 still collapses with real processes**, from about 20 s on: 30% on time. The machine was
+  saturated (a viewer waited 4.8 ms for a core), and simulated at 86deebf the same seed holds (p99 1,128). So a shortage of
+  CPU is the likely trigger, but we have not shown that. The mesh did not recover by itself.
+- No honest viewer was banned. In both `hostile` runs the lab warned of one or two hosts that outlived the event.
+
+## Not measured
+
+- `flash`, `uneven`, `outage`, `overload` and `hostile` ran on seed 1 only, and the first four not after f305ed2.
+- `quick` did not run in these series after c39010f.
