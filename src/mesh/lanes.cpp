@@ -66,7 +66,7 @@ Lanes::Lanes(Exchange& exchange, Random& random)
 
 void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
   for (const wire::Grant& grant : status.grants)
-    lanes_[grant.lane].handle_grant(now, from, &grant, exchange_.neighbors);
+    lanes_[grant.lane].handle_grant(now, from, grant, exchange_.neighbors);
 }
 
 void Lanes::note_segment(const HeldSegment& segment) {
@@ -204,8 +204,7 @@ int Lanes::fixed_lanes(Instant now, const Neighbor& neighbor) const {
 bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
   int& room = snapshot.neighbors.emplace_back().room;
-  const bool alive =
-      now - neighbor.heard < tuning::kIdleStatusPeriod + 60ms && now >= neighbor.refusing_until;
+  const bool alive = neighbor.takes_orders(now);
   const Duration sharing = tuning::kSharingPenalty * fixed_lanes(now, neighbor);
 
   bool promising = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/links.h"
+#include "mesh/tuning.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -79,6 +80,10 @@ struct Neighbor {
   Duration doubt{};        // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
+  // It has missed no status, and has not just turned us down.
+  [[nodiscard]] bool takes_orders(Instant now) const {
+    return now - heard < tuning::kIdleStatusPeriod + 60ms && now >= refusing_until;
+  }
   [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }
   void hold_seat(Instant until) { seat_until = std::max(seat_until, until); }
 };

@@ -194,8 +194,7 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
   const auto failed = [&](const Order& order) {
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
-  const bool alive =
-      now - neighbor.heard < tuning::kIdleStatusPeriod + 60ms && now >= neighbor.refusing_until;
+  const bool alive = neighbor.takes_orders(now);
   if (!alive || !neighbor.status_heard || neighbor.offer.repair_room == 0 || neighbor.holdings.newest == 0 ||
       std::ranges::any_of(open.orders, failed) || assembler_.suspects(open.id, neighbor.peer)) {
     return std::nullopt;

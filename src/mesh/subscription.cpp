@@ -46,22 +46,22 @@ void Subscription::renew(Instant now, SegmentId from, bool sealed, Neighborhood&
   neighbors.send_status(*supplier);
 }
 
-void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant* grant,
+void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& grant,
                                 Neighborhood& neighbors) {
   const auto answers = [&](const std::optional<Placed>& placed) {
-    return placed && placed->supplier == from.id && grant != nullptr && grant->serial == placed->order.serial;
+    return placed && placed->supplier == from.id && grant.serial == placed->order.serial;
   };
   for (std::optional<Placed>* placed : {&next_, &current_}) {
     if (!answers(*placed)) continue;
-    const bool loops = std::ranges::count(grant->path, path_tag(neighbors.self())) > 0;
-    if (grant->standing == Standing::kRefused || loops || grant->path.size() == grant->path.capacity()) {
+    const bool loops = std::ranges::count(grant.path, path_tag(neighbors.self())) > 0;
+    if (grant.standing == Standing::kRefused || loops || grant.path.size() == grant.path.capacity()) {
       if (placed == &current_) changed_ = now;
       return withdraw(*placed, now + kRefusalRest, neighbors);
     }
-    (*placed)->standing = grant->standing;
-    (*placed)->path = grant->path;
+    (*placed)->standing = grant.standing;
+    (*placed)->path = grant.path;
     if (placed == &next_) take_over(now, neighbors);
-    near_origin_ = grant->path.size() <= 1;
+    near_origin_ = grant.path.size() <= 1;
     return;
   }
 }

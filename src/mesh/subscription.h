@@ -28,7 +28,7 @@ class Subscription {
              Neighborhood& neighbors);
   // Asks the same supplier again, from this segment on.
   void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
-  void handle_grant(Instant now, Neighbor& from, const wire::Grant* grant, Neighborhood& neighbors);
+  void handle_grant(Instant now, Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
   void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
   void note_packet(Instant now, NeighborId from, const HeldSegment& segment);
   // Gives up on suppliers that are gone or do not answer, and holds seats for the others.
