@@ -13,7 +13,8 @@ constexpr Duration kVouching = 4s;
 constexpr wire::Bid kLeaf = tuning::kPlayingBid;
 // Too little to displace a strong receiver that is vouched for.
 constexpr wire::Bid kTrialCredit = 130;
-// A viewer has one home lane, and at most a few receivers in another. So its bids, from the highest down:
+// A viewer has one home lane, and at most a few receivers in another. So its bids that nobody vouches
+// for, from the highest down. A relay earns its lanes two at a time.
 constexpr std::array<wire::Bid, wire::kLanes> kPlausible{
     wire::kHighestBid, kLeaf + 30, kLeaf, kLeaf, kLeaf, kLeaf};
 constexpr std::size_t kMaxTrials = 1 << 16;
@@ -61,12 +62,13 @@ wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const 
                                                              const wire::Status& status) {
   auto orders = status.orders;
   if (from.appointed) return orders;
-  std::ranges::sort(orders, std::greater{}, [](const auto& order) {
-    return std::pair{order.bid, order.lane};
+  std::ranges::sort(orders, std::greater{}, [&](const auto& order) {
+    return std::tuple{order.bid, from.served_lanes >> order.lane & 1, order.lane};
   });
-  for (std::size_t i = 0; i < orders.size(); ++i) {
-    const bool vouched = now < from.vouched_until[orders[i].lane];
-    orders[i].bid = std::min({orders[i].bid, credit(now, from, orders[i].lane), kPlausible[vouched ? 0 : i]});
+  std::size_t unproven = 0;
+  for (wire::StandingOrder& order : orders) {
+    const bool vouched = now < from.vouched_until[order.lane];
+    order.bid = std::min({order.bid, credit(now, from, order.lane), kPlausible[vouched ? 0 : unproven++]});
   }
   return orders;
 }
