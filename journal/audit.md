@@ -45,8 +45,10 @@ floods; attacks beyond free riders, liars and polluters; a true power cut; the s
   for promise 3. Its replacement counts the allowance from the first tracker's return, and its tests fail 100 ms beyond that,
   or if any tracker was up. That is as strict. But promise 1 as written names no such wait, and it holds for a kept disk too.
   One of those tests was red at first, because its made-up viewer was silent; giving it `retry_later` weakens nothing.
+  *Since then* the origin keeps that input, and the checker again excuses none of it ([numbering.md](numbering.md)).
 - **`e2e.relay`** failed once the origin began to doubt boasters, and now names its relay to the origin. That is **not** as
   strict, and the old test was not wrong: an unnamed relay no longer rescues a starved event ([relay.md](relay.md)).
+  *Since then* the system was fixed, and the old test is back unchanged.
 - **`TwoHomes.ExchangeCodedPackets`** expected two viewers to feed each other unaided, which nothing promises. It now takes the
   origin from each in turn, and still needs both directions. As strict.
 - **`SharedUplink`** first had less upload than demand, so it measured overload ([uplink.md](uplink.md)). Its limits are said to be

@@ -1,7 +1,7 @@
 # Segment numbers that never come twice
 
 **Problem.** Numbers must rise across restarts with a kept, old or empty disk, a wall clock set back, and trackers that
-remember nothing. The origin must publish while every tracker is down, and be back within 2 s of a restart.
+remember nothing. The origin must go on publishing while every tracker is down, and be back within 2 s of a restart.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -28,10 +28,23 @@ time misses a clock that is set back to after it, and stops a first start if the
 has its key, so before each publication it writes how far it has come to `KEY.used`: one `pwrite`, synced once a run. That refutes
 like the disk, and a fresh key has none. `tests/end_to_end/restart_test.cpp` tries it with real processes.
 
+**A new key.** A first start used to wait for ever if no two servers' clocks agreed. Going by the latest clock after a while would have ended that,
+but made one fast clock enough to spoil a later blind start. Instead `keygen` leaves a mark that says "never used". Then any number is safe, and
+the origin takes the earliest tracker's clock. The mark names its own inode, so a copy on a standby machine proves nothing, and it must be writable.
+
+**Input while it waits.** It used to keep only the last second, which broke promise 1. Now it keeps all, up to 32 MB (100 s at 2.5 Mbit/s), and then
+stops reading. With a number it publishes that backlog, a segment a millisecond, and pushes only what can still play. What it holds is in memory
+and not yet confirmed: a kill loses it.
+
 **What it cannot do.**
-- If the mark is lost or old as well (the key came from a backup, or its folder is read-only, of which the origin warns), then
-  an empty disk, fresh trackers, *all* their wall clocks set back alike, and no viewer heard yet look exactly like a
-  first start. Viewers never accept the lower run's beacon; once they retell theirs, the origin warns, and a restart is then safe.
+- **Play while no tracker is up after a restart.** Promise 3 breaks for that time. Disk and mark may both be old copies, and look the same
+  as kept ones; only another host can tell. And viewers learn the new run's link key only from a tracker. `mixcast broadcast` has a tracker of its own.
+- **Tell a total loss from a first start.** Let the mark be lost or old (the key came from a backup, or its folder is read-only, of which the origin warns),
+  the disk empty, the trackers fresh, no viewer heard yet, and two of the servers' clocks set back alike with no two right. Then every input is
+  that of a first start with a copied key at that earlier time, which has to publish. So no rule can wait in one case and not in the other.
+  Viewers never accept the lower run's beacon; once they retell theirs, the origin warns, and a restart is then safe. A whole file system rolled back
+  to before the key's first use is the same case, and there one tracker's clock is enough.
+- A key that was copied to the origin still waits at its first start until two clocks agree, and says so.
 - A power cut can leave the mark half a minute old. That matters only if it also empties the disk, and all those clocks land in that half minute.
 - Restarts leave the event clock a round trip each ahead of the wall clocks. If then all trackers and viewers are lost along
   with the disk and the mark, the clock falls back by that much, less the time that the origin was down.

@@ -20,15 +20,20 @@ void check_segment(const Publication& segment, const Publication* before, Violat
 }
 
 void check_run(const Record& record, Span run, Violations& violations) {
-  // Without a tracker, an origin cannot know that its disk is not old, and so has no safe number.
-  Duration excused_until =
-      tracker_up_from(record.facts, run.from) + record.facts.keyframe_interval + kOriginGrace;
+  const Duration allowance = record.facts.keyframe_interval + kOriginGrace;
+  // Without a tracker an origin has no safe number, so it may publish late. It may leave out no more for
+  // that.
+  const Duration tracker_up = tracker_up_from(record.facts, run.from);
+  Duration excused_until = tracker_up + allowance;
   const Publication* before = nullptr;
   for (const Publication& segment : record.publications.all()) {
     if (segment.published < run.from || (segment.published > run.to && run.to < record.facts.duration))
       continue;
-    if (!before && segment.born > excused_until) {
+    if (!before && segment.born > run.from + allowance) {
       origin_broke(violations, segment.published, "left out more than the wait for a keyframe");
+    }
+    if (!before && tracker_up > run.from && segment.published > excused_until) {
+      origin_broke(violations, segment.published, "waited on after a tracker was back");
     }
     check_segment(segment, before, violations);
     before = &segment;

@@ -42,6 +42,7 @@ class OriginProcess final : public Process {
   Node& node() override { return origin_; }
 
   void drain(const Tick& now) override {
+    if (origin_.ready() && may_cut_ == Duration::max()) may_cut_ = now.at;
     while (const auto warning = origin_.poll_warning()) {
       world_.record.warnings.push_back(fmt::format("origin at {:.1f} s: {}", to_seconds(now.at), *warning));
     }
@@ -57,7 +58,7 @@ class OriginProcess final : public Process {
   };
 
   [[nodiscard]] Duration next_cut() const {
-    return frames_.empty() ? Duration::max() : frames_.front().due + kQuietInput;
+    return frames_.empty() ? Duration::max() : std::max(frames_.front().due + kQuietInput, may_cut_);
   }
   [[nodiscard]] Duration next_sync() const {
     return writes_.empty() ? Duration::max() : writes_.front().publication.published;
@@ -66,12 +67,13 @@ class OriginProcess final : public Process {
   void read_frame(const Tick& now) {
     const Frame& frame = frames_.front();
     frames_ = frames_.subspan(1);
-    live_ = origin_.ready() && (live_ || frame.keyframe);
+    may_cut_ = now.at + 1ms;
+    live_ = live_ || frame.keyframe;
     for (std::size_t done = 0; live_ && done < frame.size; done += kMaxSegmentBytes) cut(now, frame, done);
   }
 
   void cut(const Tick& now, const Frame& frame, std::size_t from) {
-    const Cut part{.born = now.local - kQuietInput,
+    const Cut part{.born = now.local - (now.at - frame.due),
                    .keyframe = frame.keyframe && from == 0,
                    .size = std::min(frame.size - from, kMaxSegmentBytes)};
     std::size_t offset = frame.offset + from - open_.size;
@@ -103,9 +105,10 @@ class OriginProcess final : public Process {
 
   World& world_;
   OriginType origin_;
-  Cut open_;                       // What a rival has gathered.
-  std::span<const Frame> frames_;  // Still to come.
-  bool live_ = false;              // It is ready, and has seen a keyframe since.
+  Cut open_;                            // What a rival has gathered.
+  std::span<const Frame> frames_;       // Still to come.
+  bool live_ = false;                   // It has seen a keyframe.
+  Duration may_cut_ = Duration::max();  // Input waits for a safe number, and then gets one a millisecond.
   std::deque<Write> writes_;
 };
 

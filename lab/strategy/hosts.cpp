@@ -21,7 +21,7 @@ void handle(ViewerEvent& event, EventLog& events, Playout& playout, Loop& loop) 
 // `open` is the segment that the strategy is still filling.
 void store_cuts(const Strategy& strategy, Cut& open, Ingest& ingest, RivalOrigin& origin,
                 ArchiveThread& archive) {
-  if (!origin.ready()) return ingest.drop_stale();
+  if (!origin.ready()) return;
   while (ingest.has_cut()) {
     for (Cut& cut : recut(strategy, open, *ingest.poll_cut())) archive.store(origin.number(std::move(cut)));
   }

@@ -8,7 +8,6 @@ namespace {
 // So that a frame of any size is one write and one read. It is the most that an ordinary user may ask for.
 constexpr int kPipeBytes = 1 << 20;
 constexpr std::size_t kMaxHeldBytes = 32 << 20;  // Beyond this the source has to wait.
-constexpr Duration kStale = 1s;
 constexpr Duration kWarningInterval = 10s;
 
 constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
@@ -28,21 +27,11 @@ Result<> Ingest::advance(Instant now, bool readable) {
   Result<> outcome = readable ? read(now) : Result<>{};
   cutter_.handle_wakeup(now);
   while (auto cut = cutter_.poll_cut()) {
-    if (needs_keyframe_ && !cut->keyframe) continue;
-    needs_keyframe_ = false;
     held_bytes_ += cut->size;
     cuts_.push_back(std::move(*cut));
   }
   warn_of_oddities(now);
   return outcome;
-}
-
-void Ingest::drop_stale() {
-  if (cuts_.empty() || cuts_.back().born - cuts_.front().born <= kStale) return;
-  do {
-    std::ignore = poll_cut();
-  } while (!cuts_.empty() && !cuts_.front().keyframe);
-  needs_keyframe_ = cuts_.empty();
 }
 
 std::optional<Cut> Ingest::poll_cut() {

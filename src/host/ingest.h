@@ -11,15 +11,14 @@
 
 namespace mixcast {
 
-// Reads MPEG-TS from a file descriptor, and keeps the cuts until the origin can number them.
+// Reads MPEG-TS from a file descriptor, and keeps the cuts until the origin can number them. It drops
+// none: when it holds too many, it stops reading.
 class Ingest {
  public:
   Ingest(Instant now, int fd);
 
   // After every sleep, with whether interest() was ready. It fails on input that is not MPEG-TS.
   Result<> advance(Instant now, bool readable);
-  // While nothing can be published yet: keeps only the last second or so, from a keyframe on.
-  void drop_stale();
   [[nodiscard]] std::optional<Cut> poll_cut();
 
   [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
@@ -40,7 +39,6 @@ class Ingest {
   Cutter cutter_;
   std::deque<Cut> cuts_;
   std::size_t held_bytes_ = 0;
-  bool needs_keyframe_ = false;
   bool ended_ = false;
   bool empty_ = true;
   Instant next_warning_;

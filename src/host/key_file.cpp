@@ -5,6 +5,7 @@
 
 #include "host/disk.h"
 #include "host/hex.h"
+#include "host/key_mark.h"
 
 namespace mixcast {
 namespace {
@@ -27,7 +28,9 @@ Result<EventKey> create_key_file(const Path& path) {
       !disk.write(file, 0, Bytes{line.begin(), line.end()}) || !disk.sync(file) || !disk.sync_entry(path)) {
     return fail_errno("cannot write {}", path.string());
   }
-  return real_crypto().event_key(seed);
+  const EventKey key = real_crypto().event_key(seed);
+  KeyMark{path, key.channel}.declare_new();
+  return key;
 }
 
 Result<EventKey> read_key_file(const Path& path) {

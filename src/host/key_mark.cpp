@@ -1,6 +1,7 @@
 #include "host/key_mark.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <charconv>
 
@@ -13,9 +14,17 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   const Bytes bytes = read_file(path_, 4096).value_or(Bytes{});
   const std::string line{bytes.begin(), bytes.end()};
   if (!line.starts_with(prefix_)) return;
+  const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
+  key_is_new_ = writable && line == line_for_new_key(writable);
   std::int64_t us = 0;
   if (std::from_chars(line.data() + prefix_.size(), line.data() + line.size(), us).ec == std::errc{})
     found_ = EventTime{Duration{us}};
+}
+
+void KeyMark::declare_new() const {
+  const Fd file{::open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  const std::string line = line_for_new_key(file);
+  if (file) std::ignore = Disk{}.write(file, 0, Bytes{line.begin(), line.end()});
 }
 
 void KeyMark::advance(EventTime reached) {
@@ -32,6 +41,13 @@ void KeyMark::advance(EventTime reached) {
                   path_.string())
            .value());
   file_ = Fd{};
+}
+
+// It names the file's inode, which a copy does not keep.
+std::string KeyMark::line_for_new_key(const Fd& file) const {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return fmt::format("{}new {:016x}\n", prefix_, status.st_ino);
 }
 
 }  // namespace mixcast

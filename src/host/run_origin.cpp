@@ -69,7 +69,7 @@ class OriginHost {
   }
 
   void number_cuts() {
-    if (!origin_.ready()) return ingest_.drop_stale();
+    if (!origin_.ready()) return;
     const Instant now = host_now();
     if (next_number_at_ == kNever) next_number_at_ = now + 1ms;
     for (; now >= next_numbering(); next_number_at_ += 1ms)
@@ -141,6 +141,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!events) return fail("{}", events.error());
   KeyMark mark{options.key_file, config.event.key.channel};
   config.event.last_stored = std::max(archive->last_stored(), mark.found());
+  config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
   return OriginHost{options, config, *socket, *events, std::move(*archive), std::move(mark)}.run();
 }

@@ -40,7 +40,8 @@ Segment Origin::number(Cut cut) {
 void Origin::publish(Instant now, const Segment& segment) {
   ++published_;
   stream_rate_ = measure_rate(segment);
-  spread(now, segment);
+  // What waited too long for its number is only for the archive.
+  if (announcer_.event_time(now) - segment.born < kMaxDelay) spread(now, segment);
 }
 
 void Origin::end_event(Instant now) {

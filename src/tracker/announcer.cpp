@@ -143,7 +143,8 @@ void Announcer::try_to_start(Instant now) {
   decide_at_ = kNever;
 
   const EventTime wall_clock = config_.wall_clock + (now - created_);
-  const Result<EventTime> start = choose_run_start(now, testimonies, wall_clock, config_.last_stored);
+  const Result<EventTime> start =
+      choose_run_start(now, testimonies, {wall_clock, config_.last_stored, config_.key_is_new});
   if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
   clock_offset_ = start->time_since_epoch() - now.time_since_epoch();
   may_warn_ = now;

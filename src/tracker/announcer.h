@@ -19,6 +19,7 @@ struct AnnouncerConfig {
   Duration delay{};
   EventTime wall_clock;                  // This host's wall clock at `now`. It may be wrong.
   std::optional<EventTime> last_stored;  // The birth of the newest segment on disk. The disk may be old.
+  bool key_is_new = false;               // It is known never to have published.
 };
 
 // The origin's dealings with the trackers: it establishes the event clock and a safe first number, then keeps

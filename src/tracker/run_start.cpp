@@ -52,20 +52,29 @@ Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies
   return latest;
 }
 
+// A later run can step forward from a slow clock, but would have to wait for a fast one.
+EventTime earliest_wall_clock(Instant now, std::span<const Testimony> testimonies) {
+  EventTime earliest = EventTime::max();
+  for (const Testimony& each : testimonies)
+    earliest = std::min(earliest, *advanced(now, each, each.wall_clock));
+  return earliest;
+}
+
 }  // namespace
 
-Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies, EventTime wall_clock,
-                                   std::optional<EventTime> last_stored) {
+Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
+                                   const OwnKnowledge& own) {
   if (testimonies.empty()) return fail("no tracker answers; check their addresses and their channel");
-  const EventTime floor = proved_floor(testimonies, last_stored);
+  const EventTime floor = proved_floor(testimonies, own.last_stored);
   const Reading running = clock_of_newest_run(now, testimonies, &Testimony::running_clock);
   const Reading retold = clock_of_newest_run(now, testimonies, &Testimony::retold_clock);
-  const Reading wall = confirmed_wall_clock(now, testimonies, wall_clock);
+  const Reading wall = confirmed_wall_clock(now, testimonies, own.wall_clock);
   const Reading first_wall = advanced(now, testimonies[0], testimonies[0].wall_clock);
 
   for (const Reading& reading : {running, retold ? std::max(retold, wall ? wall : first_wall) : wall}) {
     if (reading && *reading + kImprecision >= floor) return std::max(*reading, floor) + 1ms;
   }
+  if (own.key_is_new && floor == EventTime{}) return earliest_wall_clock(now, testimonies) + 1ms;
   if (wall) {
     return fail(
         "the trackers' clocks are {:.0f} s behind what this event has already published; set them right",
@@ -73,7 +82,7 @@ Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testi
   }
   return fail(
       "no tracker knows this event, and our clock is {:+.0f} s from a tracker's; set the wrong one right",
-      to_seconds(wall_clock - *first_wall));
+      to_seconds(own.wall_clock - *first_wall));
 }
 
 }  // namespace mixcast::tracking

@@ -17,13 +17,21 @@ struct Testimony {
   std::optional<EventTime> retold_clock;
 };
 
+// What that origin knows by itself.
+struct OwnKnowledge {
+  EventTime wall_clock;
+  std::optional<EventTime> last_stored;
+  bool key_is_new = false;
+};
+
 // What the event clock may safely read at `now`, or why that cannot be told. In order of preference:
 //  1. the running clock of a tracker that heard the newest known run;
 //  2. the clock that viewers of that run tell, or a tracker's wall clock if that is later;
-//  3. a tracker's wall clock that a second host confirms.
+//  3. a tracker's wall clock that a second host confirms;
+//  4. for a key that was never used, where any number is safe: the earliest of the trackers' wall clocks.
 // None is believed if it is behind the disk or a beacon: these may be old, so they can refute a reading but
 // never supply one. Nor is our own wall clock more than a witness, so setting it back changes nothing.
 [[nodiscard]] Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
-                                                 EventTime wall_clock, std::optional<EventTime> last_stored);
+                                                 const OwnKnowledge& own);
 
 }  // namespace mixcast::tracking

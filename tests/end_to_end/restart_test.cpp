@@ -90,6 +90,34 @@ TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAnd
   EXPECT_GT(third.events("published")[0]["segment"], first.events("published").back()["segment"]);
 }
 
+TEST_F(OriginRestart, WhileNoTrackerIsUpItKeepsItsInputUntilOneIs) {
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 10));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  tracker.reset();
+  fs::remove_all(data);
+
+  Program& second = start_origin();
+  run_for(7s);
+  EXPECT_TRUE(says(second, "no tracker answers"));
+  EXPECT_TRUE(second.events("published").empty());
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+  ASSERT_TRUE(plays(viewer, 30));
+  end_input();
+  ASSERT_EQ(second.wait(), 0);
+  ASSERT_EQ(viewer.wait(), 0);
+
+  Program stored{{"archive", "export", "--data", data}};
+  ASSERT_EQ(stored.wait(), 0);
+  const Bytes archived = stored.output();
+  EXPECT_TRUE(archived.size() <= fed.size() && std::equal(archived.rbegin(), archived.rend(), fed.rbegin()));
+  // It may wait for a keyframe, which comes each second.
+  EXPECT_LT(std::ssize(fed) - std::ssize(archived), Rate::kbps(2'500).bytes_in(1500ms));
+  EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
+  expect_exact(viewer, viewer.output());
+}
+
 TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   lab::Command command = origin_command(free_address());
@@ -98,6 +126,15 @@ TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
   const Program second{command, {.input = std::move(silence.reading)}};
 
   EXPECT_TRUE(run_until([&] { return says(first, "another origin") && says(second, "another origin"); }));
+}
+
+using FirstStart = Stage;
+
+TEST_F(FirstStart, ANewKeyNeedsNoTwoClocksThatAgree) {
+  const FakeClock clock;
+  clock.set("+1h");
+  start_origin(clock.wrapper());
+  EXPECT_TRUE(plays(start_viewer(), 10));
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ class Ingesting : public ::testing::Test {
   void write(const Bytes& bytes) {
     ASSERT_EQ(::write(source.writing.get(), bytes.data(), bytes.size()), std::ssize(bytes));
     outcome = ingest.advance(now, true).and_then([&] { return ingest.advance(now += 100ms, false); });
-    ingest.drop_stale();
   }
   void close() {
     source.writing = Fd{};
@@ -29,19 +28,25 @@ class Ingesting : public ::testing::Test {
   Result<> outcome;
 };
 
-TEST_F(Ingesting, TheFirstSecondWaitsForTheOrigin) {
+TEST_F(Ingesting, AMinuteOfInputWaitsForTheOrigin) {
   write(keyframe(3));
-  for (int i = 0; i < 9; ++i) write(frame(1));
+  for (int i = 0; i < 600; ++i) write(frame(1));
+
   EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+  for (int i = 0; i < 600; ++i) ASSERT_EQ(ingest.poll_cut().value().media, frame(1));
 }
 
-TEST_F(Ingesting, OlderInputIsDroppedUpToAKeyframe) {
+TEST_F(Ingesting, BeyondItsBoundTheSourceHasToWait) {
   write(keyframe(3));
-  for (int i = 0; i < 15; ++i) write(frame(1));
-  EXPECT_FALSE(ingest.has_cut());
+  const Bytes large = frame(300);
+  std::size_t written = 0;
+  for (; ingest.interest().fd >= 0 && written < 64U << 20; written += large.size()) write(large);
+  EXPECT_LT(written, 33U << 20);
 
-  write(keyframe(4));
-  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(4));
+  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+  while (const auto cut = ingest.poll_cut()) written -= cut->size;
+  EXPECT_LE(written, large.size());
+  EXPECT_GE(ingest.interest().fd, 0);
 }
 
 TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {

@@ -173,19 +173,22 @@ struct LateOrigin : Checker {
   }
 };
 
-TEST_F(LateOrigin, MayWaitWhileNoTrackerIsUp) {
+TEST_F(LateOrigin, IsCaughtLeavingOutWhatCameWhileNoTrackerWasUp) {
   facts.tracker_outages = {{{0s, 7s}}};
-  EXPECT_EQ(broken(), "");
-}
-
-TEST_F(LateOrigin, IsCaughtWaitingOnAfterATrackerIsBack) {
-  facts.tracker_outages = {{{0s, 6900ms}}};
   EXPECT_THAT(broken(), testing::HasSubstr("exact"));
 }
 
 TEST_F(LateOrigin, IsCaughtWaitingWhileAnotherTrackerIsUp) {
   facts.tracker_outages = {{{0s, 7s}}, {}};
   EXPECT_THAT(broken(), testing::HasSubstr("exact"));
+}
+
+TEST_F(Exact, LetsAnOriginHoldItsInputOnlyUntilATrackerIsBack) {
+  for (Publication& segment : published) segment.published = std::max<Duration>(segment.published, 10s);
+  facts.tracker_outages = {{{0s, 7s}}};
+  EXPECT_EQ(report()["violations"]["exact"], 0);
+  facts.tracker_outages = {{{0s, 6900ms}}};
+  EXPECT_EQ(report()["violations"]["exact"], 1);
 }
 
 TEST_F(Exact, CatchesAnOriginThatLeavesInputOut) {

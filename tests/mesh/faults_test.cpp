@@ -80,6 +80,16 @@ TEST(Outage, PlayingViewersOutliveAllTrackers) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
+TEST(Outage, AnOriginThatStartsWhileNoTrackerIsUpLeavesNothingOut) {
+  Mesh mesh({.viewers = 10, .duration = 30s, .toml = R"(event = [
+    {at_s = 8, action = 'tracker_restart', count = 2, for_s = [12, 12]},
+    {at_s = 9, action = 'origin_restart', for_s = [1, 1]}])"});
+
+  EXPECT_EQ(mesh.report()["violations"]["exact"], 0);
+  EXPECT_EQ(mesh.report()["violations"]["order"], 0);
+  EXPECT_EQ(mesh.report()["violations"]["durable"], 0);
+}
+
 class OriginRestart : public testing::TestWithParam<std::string> {};
 
 TEST_P(OriginRestart, TheEventGoesOnUnderNewNumbers) {

@@ -55,8 +55,12 @@ std::vector<Host*> World::add_audience(int count, Line line, Presence presence) 
 
 Host& World::add_origin(OriginOptions options) {
   Host& host = add_host({.delay = 5ms});
-  const AnnouncerConfig config{key_, trackers_, 1500ms, kEpoch + now_ + options.wall_clock_error,
-                               options.last_stored};
+  const AnnouncerConfig config{key_,
+                               trackers_,
+                               1500ms,
+                               kEpoch + now_ + options.wall_clock_error,
+                               options.last_stored,
+                               options.key_is_new};
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

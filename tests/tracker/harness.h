@@ -55,6 +55,7 @@ struct Host {
 struct OriginOptions {
   Duration wall_clock_error{};
   std::optional<EventTime> last_stored;
+  bool key_is_new = false;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

@@ -58,6 +58,26 @@ TEST(FirstStart, WaitsOnlyBrieflyForADeadTracker) {
   EXPECT_LT(time_to_ready(world, world.add_origin()), 300ms);
 }
 
+TEST(FirstStart, WhereNoTwoClocksAgreeOnlyANewKeyBeginsAndByTheEarliestTracker) {
+  World world;
+  world.restart_tracker(0, 1h);
+  world.restart_tracker(1, -1h);
+  Host& unsure = world.add_origin();
+  EXPECT_EQ(time_to_ready(world, unsure), 30s);
+  EXPECT_THAT(unsure.warnings, Contains(HasSubstr("set the wrong one right")));
+  world.kill(unsure);
+
+  const Host& origin = world.add_origin({.key_is_new = true});
+  EXPECT_EQ(time_to_ready(world, origin), 20ms);
+  EXPECT_NEAR(*origin.origin->first_segment(), (kEpoch + 30s - 1h).time_since_epoch() / 1ms, 50);
+}
+
+TEST_F(Restart, AKeyThatPassesForNewDoesNotOverruleTheDisk) {
+  run_event();
+  world.restart_trackers(-1h);
+  expect_waiting({.last_stored = last_birth, .key_is_new = true}, "behind what this event has already");
+}
+
 TEST_F(Restart, ContinuesTheClockWhateverTheDiskAndTheWallClockSay) {
   run_event();
   for (const Duration error : {0h, -1h, 1h}) {
