@@ -9,12 +9,6 @@ namespace {
 constexpr std::size_t kLeads = 3;
 // Timeouts follow the round trip, and the neighbor can stretch it at will.
 constexpr Duration kLongestRoundTrip = 800ms;
-// Leads and introductions cost us more than they cost whoever asks.
-bool grant_favor(Instant now, Neighbor& to) {
-  if (to.favors_from > now + 500ms) return false;
-  to.favors_from = std::max(to.favors_from, now) + 50ms;
-  return true;
-}
 
 }  // namespace
 
@@ -76,11 +70,11 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
     supplier.handle_missing(now, from, *missing);
   } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
-    if (grant_favor(now, from)) handle_wish(from, *wish);
+    if (from.grant_favor(now)) handle_wish(from, *wish);
   } else if (const auto* request = std::get_if<wire::Introduce>(&message)) {
-    if (grant_favor(now, from)) handle_introduce(from, *request);
+    if (from.grant_favor(now)) handle_introduce(from, *request);
   } else if (const auto* introduction = std::get_if<wire::Introduction>(&message)) {
-    if (grant_favor(now, from)) neighbors.punch(now, introduction->caller);
+    if (from.grant_favor(now)) neighbors.punch(now, introduction->caller);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
     prober_.handle_probe(arrived, from, *probe, neighbors);
   } else if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {

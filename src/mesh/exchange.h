@@ -18,9 +18,9 @@ struct ExchangeConfig {
   std::shared_ptr<Conduct> conduct;
 };
 
-// Enough for a server to fill its uplink with hosts that each take one lane.
+// Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys.
 constexpr int server_links(Rate uplink) {
-  return std::clamp(static_cast<int>(uplink.to_kbps() / 250), 24, 8000) + 24;
+  return std::clamp(static_cast<int>(uplink.to_kbps() / 180), 24, 8000) + 24;
 }
 
 // What the origin and a viewer have in common: neighbors, segments, and an uplink to serve one with the

@@ -95,9 +95,10 @@ void Lanes::tick(Instant now, const Context& context) {
     const Supplier::Load load = exchange_.supplier.load(lane);
     receivers_[lane] = load.receivers;
     keep_sealing(now, lane, context.wary || load.sealed);
-    exchange_.supplier.set_feed(lane, feed(now, lane));
+    exchange_.supplier.set_feed(lane, feed(now, lane, context));
   }
-  choose_home(now);
+  choose_home(now, context);
+  exchange_.supplier.set_standing_by(context.duty && !urgent(now, *context.duty));
   if (exchange_.supplier.is_relay()) return bids_.fill(wire::kHighestBid);
 
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
@@ -149,7 +150,8 @@ bool Lanes::urgent(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
   // A leaf can live on repairs for a moment, and so leaves the free places to those on whom others depend.
   const auto silent = lanes_[lane].silent_for(now);
-  if (silent && (receivers_[lane] > 0 || *silent > tuning::kLeafPatience)) return true;
+  if (silent && (receivers_[lane] > 0 || lanes_[lane].fallback(now) || *silent > tuning::kLeafPatience))
+    return true;
   return !current || current->standing == Standing::kEvicted ||
          lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
          (lanes_[lane].age(now) > kHopeless && exchange_.store.flowing(now));
@@ -160,6 +162,10 @@ bool Lanes::any_urgent(Instant now) const {
     if (!lanes_[lane].changing() && urgent(now, lane)) return true;
   }
   return false;
+}
+
+bool Lanes::falls_back_on(Instant now, PeerId peer) const {
+  return std::ranges::any_of(lanes_, [&](const Subscription& lane) { return lane.fallback(now) == peer; });
 }
 
 Duration Lanes::cost(Instant now, wire::Lane lane) const {
@@ -185,6 +191,8 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
 std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane) const {
   const auto& offer = neighbor.offer.lanes[lane];
   if (!offer.age) return std::nullopt;
+  // It has kept a place for us, which it offers to nobody.
+  if (lanes_[lane].fallback(now) == neighbor.peer && urgent(now, lane)) return 0ms;
   const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt;
   if (affordable(offer, bids_[lane])) return age;
   if (urgent(now, lane) && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
@@ -264,14 +272,14 @@ std::optional<SegmentId> Lanes::first_owed(Instant now, wire::Lane lane, const C
   return std::nullopt;
 }
 
-Feed Lanes::feed(Instant now, wire::Lane lane) const {
+Feed Lanes::feed(Instant now, wire::Lane lane, const Context& context) const {
   const auto& current = lanes_[lane].current();
   Feed feed{.path = current ? current->path : wire::Path{}};
   feed.path.push_back(path_tag(exchange_.neighbors.self()));
-  if (current && !lanes_[lane].cut_off() && !lanes_[lane].silent_for(now) && exchange_.store.flowing(now) &&
-      lanes_[lane].age(now) < kHopeless) {
+  if (!current || lanes_[lane].cut_off() || lanes_[lane].age(now) >= kHopeless) return feed;
+  // A standby takes orders while it mends the break, so that all is in place when the packets come.
+  if (context.duty == lane || (!lanes_[lane].silent_for(now) && exchange_.store.flowing(now)))
     feed.age = lanes_[lane].age(now);
-  }
   return feed;
 }
 
@@ -287,10 +295,13 @@ void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Contex
   lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);
 }
 
-void Lanes::choose_home(Instant now) {
+void Lanes::choose_home(Instant now, const Context& context) {
   if (receivers_[home_] > 0 || home_served_ == kNever) home_served_ = now;
   const auto busiest = static_cast<wire::Lane>(std::ranges::max_element(receivers_) - receivers_.begin());
-  if (receivers_[busiest] > receivers_[home_] + 2) {
+  if (context.duty) {
+    home_ = *context.duty;
+    home_served_ = now;
+  } else if (receivers_[busiest] > receivers_[home_] + 2) {
     home_ = busiest;
   } else if (now - home_served_ > kUnwanted) {
     // The lane that reaches us last is the one that is short of upload around here.

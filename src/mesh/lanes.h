@@ -21,11 +21,13 @@ class Lanes {
     bool wary = false;
     bool interrupted = false;  // It has been paused or cut off since it first heard from anyone.
     Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
+    std::optional<wire::Lane> duty;  // The lane in which it stands by.
   };
 
   Lanes(Exchange& exchange, Random& random);
 
   void handle_status(Instant now, Neighbor& from, const wire::Status& status);
+  void set_fallback(wire::Lane lane, const Fallback& fallback) { lanes_[lane].set_fallback(fallback); }
   void note_segment(const HeldSegment& segment);
   void note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment);
   // Orders all lanes again, sealed, from the oldest segment that is not verified.
@@ -41,6 +43,7 @@ class Lanes {
   // Whether the lane has no supplier that is worth keeping.
   [[nodiscard]] bool urgent(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool any_urgent(Instant now) const;
+  [[nodiscard]] bool falls_back_on(Instant now, PeerId peer) const;
   // The age that another supplier would have to beat.
   [[nodiscard]] Duration cost(Instant now, wire::Lane lane) const;
 
@@ -54,9 +57,9 @@ class Lanes {
                                         const Context& context);
   [[nodiscard]] std::optional<SegmentId> first_owed(Instant now, wire::Lane lane,
                                                     const Context& context) const;
-  [[nodiscard]] Feed feed(Instant now, wire::Lane lane) const;
+  [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Context& context) const;
   void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
-  void choose_home(Instant now);
+  void choose_home(Instant now, const Context& context);
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
   Exchange& exchange_;

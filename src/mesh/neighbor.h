@@ -58,7 +58,7 @@ struct Neighbor {
   BaseDelay base_delay;
   Instant probed = kLongAgo;
   BaseDelay inbound_delay;
-  Instant favors_from = kLongAgo;  // Paces the leads and introductions that it asks for.
+  Instant favors_from = kLongAgo;
 
   // What it last said.
   std::optional<Instant> status_heard;
@@ -71,6 +71,7 @@ struct Neighbor {
   std::uint8_t served_lanes = 0;         // One bit for each.
   wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
   std::array<Instant, wire::kLanes> vouched_until{};
+  std::optional<PeerId> standby;   // Whom it has named to the origin as its successor.
   Instant extras_from = kLongAgo;  // Paces the repairs and backlog that it asks for.
 
   // As our supplier.
@@ -86,6 +87,12 @@ struct Neighbor {
   }
   [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }
   void hold_seat(Instant until) { seat_until = std::max(seat_until, until); }
+  // Leads, introductions and dials cost us more than they cost whoever asks.
+  [[nodiscard]] bool grant_favor(Instant now) {
+    if (favors_from > now + 500ms) return false;
+    favors_from = std::max(favors_from, now) + 50ms;
+    return true;
+  }
 };
 
 // How a host appears in a lane's path.

@@ -79,6 +79,10 @@ void Neighborhood::send_status(Neighbor& neighbor) {
   queue(neighbor);
 }
 
+void Neighborhood::keep_alive(Instant now, Neighbor& neighbor) {
+  if (now - neighbor.told >= tuning::kKeepalive) queue(neighbor);
+}
+
 Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   wake_up(now);
   const auto message = links_.handle_datagram(now, datagram);
@@ -121,9 +125,10 @@ void Neighborhood::tick(Instant now) {
     if (now - neighbor.heard > tuning::kLinkTimeout) {
       note_lost(neighbor);
       close(neighbor);
-    } else if (now >= neighbor.status_due ||
-               (neighbor.served_lanes != 0 && now - neighbor.told >= tuning::kKeepalive)) {
+    } else if (now >= neighbor.status_due) {
       queue(neighbor);
+    } else if (neighbor.served_lanes != 0) {
+      keep_alive(now, neighbor);
     }
   }
 }

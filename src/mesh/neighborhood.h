@@ -60,6 +60,8 @@ class Neighborhood {
 
   void post(Neighbor& neighbor, const wire::Message& message);
   void send_status(Neighbor& neighbor);
+  // Sends an empty datagram, if we have been quiet toward it for as long as a supplier may.
+  void keep_alive(Instant now, Neighbor& neighbor);
 
   // The sender, if the datagram held a well-formed packet.
   [[nodiscard]] Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);

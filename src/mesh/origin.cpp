@@ -60,11 +60,12 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
     return;
   }
   wire::Packet packet;
-  const Neighbor* from = exchange_.receive(now, datagram, packet);
+  Neighbor* from = exchange_.receive(now, datagram, packet);
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
     if (const auto* sources = std::get_if<wire::Sources>(&message))
       Audit::handle_sources(now, *from, *sources, exchange_.neighbors);
+    if (const auto* standby = std::get_if<wire::Standby>(&message)) from->standby = standby->contact.id;
   }
 }
 
@@ -176,9 +177,17 @@ bool Origin::has_stuck_segment(Instant now) const {
 }
 
 void Origin::part_with_idlers(Instant now) {
+  if (now < next_parting_) return;
+  next_parting_ = now + kVisit / 10;
   const auto& all = exchange_.neighbors.all();
+  std::vector<PeerId> standbys;
+  for (const Neighbor* root : all) {
+    if (root->served_lanes != 0 && root->standby) standbys.push_back(*root->standby);
+  }
+  std::ranges::sort(standbys);
   for (std::size_t i = all.size(); i-- > 0;) {
-    if (now - std::max(all[i]->opened, all[i]->seat_until) > kVisit) exchange_.neighbors.part(*all[i]);
+    const bool idle = now - std::max(all[i]->opened, all[i]->seat_until) > kVisit;
+    if (idle && !std::ranges::binary_search(standbys, all[i]->peer)) exchange_.neighbors.part(*all[i]);
   }
 }
 

@@ -72,6 +72,7 @@ class Origin final : public Node {
   Rate stream_rate_;
 
   Instant next_tick_;
+  Instant next_parting_ = kLongAgo;
   Instant stop_at_ = kNever;
   bool stopping_ = false;
   bool finished_ = false;

@@ -9,6 +9,8 @@ constexpr Duration kUrgentSearchPeriod = 160ms;
 
 constexpr Duration kTrial = 1200ms;
 constexpr Duration kDoubtful = 300ms;
+// Those who count on a standby are idle links to it.
+constexpr int kStandbyNeighbors = kViewerSeats + 9;
 
 template <typename List, typename Item>
 void remember(List& list, const Item& item) {
@@ -99,7 +101,9 @@ void Scout::call_for_help(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!lanes_.urgent(now, lane)) continue;
     urgent = true;
-    near_origin = near_origin || lanes_[lane].near_origin() || exchange_.supplier.is_relay();
+    const bool provided_for = lanes_[lane].fallback(now) && now - content_ < kUrgentSearchPeriod;
+    near_origin =
+        near_origin || (lanes_[lane].near_origin() && !provided_for) || exchange_.supplier.is_relay();
   }
 
   if (!urgent) content_ = now;
@@ -127,14 +131,17 @@ void Scout::prune(Instant now) {
   };
   for (Neighbor* neighbor : neighbors.all()) {
     neighbor->doubt -= std::min<Duration>(neighbor->doubt, tuning::kTick / 50);
-    if (neighbor->seated(now) || now - neighbor->opened < kTrial) continue;
+    if (neighbor->seated(now) || now - neighbor->opened < kTrial || lanes_.falls_back_on(now, neighbor->peer))
+      continue;
     ++idle;
     if (worst == nullptr || uselessness(*neighbor) > uselessness(*worst)) worst = neighbor;
   }
   if (worst == nullptr) return;
   if (worst->doubt > kDoubtful && neighbors.size() > tuning::kFewestNeighbors) {
     neighbors.avoid(now, worst->peer, 30s);
-  } else if (neighbors.size() > (idle > 2 ? tuning::kEnoughNeighbors : kViewerSeats)) {
+  } else if (neighbors.size() > (exchange_.supplier.standing_by() ? kStandbyNeighbors
+                                 : idle > 2                       ? tuning::kEnoughNeighbors
+                                                                  : kViewerSeats)) {
     neighbors.part(*worst);
   }
 }

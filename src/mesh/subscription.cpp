@@ -186,6 +186,7 @@ void Subscription::take_over(Instant now, Neighborhood& neighbors) {
   }
   current_ = std::exchange(next_, std::nullopt);
   age_ = current_->promised;
+  fallback_ = {};
   silent_since_.reset();
   owed_since_ = kNever;
   changed_ = now;

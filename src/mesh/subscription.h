@@ -18,6 +18,12 @@ struct Placed {
   [[nodiscard]] bool covers(SegmentId id) const { return order.from <= id && id < order.until; }
 };
 
+// Whom to order a lane from if its supplier fails. See Succession.
+struct Fallback {
+  PeerId peer{};
+  Instant until = kLongAgo;
+};
+
 // Where one lane comes from, and how well it does.
 //
 // It changes hands without a gap or an overlap: the next order begins at a segment that is still to come, and
@@ -29,6 +35,7 @@ class Subscription {
   // Asks the same supplier again, from this segment on.
   void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
   void handle_grant(Instant now, Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
+  void set_fallback(const Fallback& fallback) { fallback_ = fallback; }
   void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
   void note_packet(Instant now, NeighborId from, const HeldSegment& segment);
   // Gives up on suppliers that are gone or do not answer, and holds seats for the others.
@@ -57,6 +64,9 @@ class Subscription {
   [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
     return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;
   }
+  [[nodiscard]] std::optional<PeerId> fallback(Instant now) const {
+    return now < fallback_.until ? std::optional{fallback_.peer} : std::nullopt;
+  }
   // When it last gained or lost a supplier.
   [[nodiscard]] Instant changed() const { return changed_; }
   // Whether the last supplier was the origin, or was fed by it.
@@ -70,6 +80,7 @@ class Subscription {
   std::optional<Placed> ending_;
   std::optional<Placed> current_;
   std::optional<Placed> next_;
+  Fallback fallback_;
   std::uint8_t serial_ = 0;
   Instant repeat_at_ = kNever;
   Instant changed_ = kLongAgo;

@@ -199,7 +199,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   offer.packet_time = capacity_.time_for(kPacketBytes);
   const double load = std::min((booked() + 1) / std::max(lanes_in(1), 1.0), 1.0);
   const Duration forwarding = offer.packet_time + from_ms(to_ms(tuning::kLoadPenalty) * load);
-  const bool seat = can_seat(now, to);
+  const bool seat = can_seat(now, to) && !standing_by_;
 
   int room = 0;
   int urgent_room = 0;
@@ -227,7 +227,8 @@ void Supplier::set_room() {
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
     if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
-    return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
+    return auctions_[0].set_room(standing_by_ ? Room{} : Room{normal, tuning::kReceivers},
+                                 {urgent, tuning::kUrgentReceivers});
   }
   const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -244,7 +245,8 @@ Duration Supplier::spare_spacing() const {
 
 int Supplier::repair_room(Instant now) const {
   // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
-  if (capacity_ == Rate{} || queue_.lag(now) > (is_origin_ ? tuning::kOriginBehind : tuning::kBehind))
+  if (capacity_ == Rate{} || standing_by_ ||
+      queue_.lag(now) > (is_origin_ ? tuning::kOriginBehind : tuning::kBehind))
     return 0;
   const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
   return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
@@ -276,6 +278,7 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (renewed) return admit(now, from, *order);
   }
   if (order == nullptr) return;
+  if (is_origin_ && order->urgent && make_way_for(from, lane)) return admit(now, from, *order, true);
   if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
     return admit(now, from, *order);
   }
@@ -284,7 +287,20 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
   neighbors_.send_status(from);
 }
 
-void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order) {
+// Frees the place of the root that has named this standby, if we too have stopped hearing it.
+bool Supplier::make_way_for(const Neighbor& standby, wire::Lane lane) {
+  for (const Auction::Place& place : places(lane)) {
+    Neighbor* root = neighbors_.find(place.neighbor);
+    if (root == nullptr || root->standby != standby.peer || neighbors_.lag_of(*root) < tuning::kRootSilence)
+      continue;
+    root->served_lanes &= ~(1U << lane);
+    auction(lane).remove(root->id, lane);
+    return true;
+  }
+  return false;
+}
+
+void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order, bool successor) {
   auction(order.lane).add({from.id, order, handicap(from, order.lane), wire::Standing::kGranted, now});
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
@@ -295,13 +311,14 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
 
   // What the gates let through before the order came.
   if (order.from == 0) return;
-  Instant turn = now;
+  // A successor's goes first, since nobody below it has any of it.
+  Instant turn = successor ? now - tuning::kHeadStart : now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;
     if (!allow_extras(now, from, segment->released(order.lane, order.sealed))) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      queue_.add({turn += kRoundSpacing, id, from.id, order.lane, index, order.sealed, wire::Holdup::kBacklog,
-                  true});
+      queue_.add({turn += successor ? 1us : kRoundSpacing, id, from.id, order.lane, index, order.sealed,
+                  wire::Holdup::kBacklog, !successor});
     }
   }
 }

@@ -27,6 +27,9 @@ class Supplier {
   void set_home(wire::Lane lane) { home_ = lane; }
   // While a segment is not spreading, repairs get time even on a full uplink.
   void set_rescuing(bool rescuing) { rescuing_ = rescuing; }
+  // A standby asks its receivers to move, offers nothing, and takes only urgent orders.
+  void set_standing_by(bool standing_by) { standing_by_ = standing_by; }
+  [[nodiscard]] bool standing_by() const { return standing_by_; }
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
   [[nodiscard]] bool retired() const { return retired_; }
@@ -47,6 +50,10 @@ class Supplier {
     int receivers = 0;
     bool sealed = false;  // Whether any of them wants sealed rows.
   };
+  // Of this lane, among others.
+  [[nodiscard]] const std::vector<Auction::Place>& places(wire::Lane lane) const {
+    return auction(lane).places();
+  }
   [[nodiscard]] bool serves(wire::Lane lane) const;
   [[nodiscard]] Load load(wire::Lane lane) const;
   // How many lanes the uplink could carry, with the fraction.
@@ -75,7 +82,8 @@ class Supplier {
   [[nodiscard]] int repair_room(Instant now) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   void handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order);
-  void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
+  [[nodiscard]] bool make_way_for(const Neighbor& standby, wire::Lane lane);
+  void admit(Instant now, Neighbor& from, const wire::StandingOrder& order, bool successor = false);
   void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);
   void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
 
@@ -87,6 +95,7 @@ class Supplier {
   std::array<Feed, wire::kLanes> feeds_;
   bool rescuing_ = false;
   bool sealing_ = false;
+  bool standing_by_ = false;
   bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;

@@ -45,6 +45,10 @@ inline constexpr Duration kLoadPenalty = 32ms;     // Added at full load: a keyf
 inline constexpr Duration kHeadStart = 12ms;   // Of the highest bidder over the lowest, in the send queue.
 inline constexpr Duration kEvictedLag = 40ms;  // And of the lowest over the evicted.
 
+// Standbys.
+inline constexpr int kStandbyLoyalty = 40;      // Added to its bid when a root chooses again.
+inline constexpr Duration kRootSilence = 70ms;  // The origin believes a standby whose root is this quiet.
+
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
 inline constexpr Duration kSwitchMargin = 42ms;
 inline constexpr Duration kSwitchRest = 300ms;  // Of one lane, between moves for the better.

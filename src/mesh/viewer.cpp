@@ -34,6 +34,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       lanes_(exchange_, random_),
       repairs_(exchange_, lanes_, assembler_),
       scout_(exchange_, lanes_, trackers_, random_),
+      succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
       started_(now),
       next_tick_(now),
@@ -142,6 +143,8 @@ void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& me
     schedule_due_ = true;
   } else if (const auto* lead = std::get_if<wire::Lead>(&message)) {
     scout_.handle_lead(now, from, *lead);
+  } else if (const auto* standby = std::get_if<wire::Standby>(&message)) {
+    succession_.handle_standby(now, from, *standby);
   }
 }
 
@@ -242,6 +245,7 @@ void Viewer::tick(Instant now) {
   lanes_.tick(now, context(now));
   schedule(now);
   scout_.tick(now);
+  succession_.tick(now);
   report_presence(now);
 }
 
@@ -288,7 +292,8 @@ Lanes::Context Viewer::context(Instant now) const {
           playback_.playing() ? 0ms : now - started_,
           assembler_.alarm().on(now),
           interrupted_,
-          now - back_since_ + kUnnoticed};
+          now - back_since_ + kUnnoticed,
+          succession_.duty(now)};
 }
 
 // None if no segment that is still of use can have such a header.

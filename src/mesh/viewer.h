@@ -4,6 +4,7 @@
 #include "mesh/playback.h"
 #include "mesh/repairs.h"
 #include "mesh/scout.h"
+#include "mesh/succession.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {
@@ -51,6 +52,7 @@ class Viewer final : public Node {
   Lanes lanes_;
   Repairs repairs_;
   Scout scout_;
+  Succession succession_;
   Playback playback_;
 
   ViewerStats stats_;

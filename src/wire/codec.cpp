@@ -198,6 +198,12 @@ void get(Reader& in, Sources& m) {
   for (auto& root : m.roots) root = in.u16();
 }
 
+void put(Writer& out, const Standby& m) {
+  out.u8(m.lane);
+  out.contact(m.contact);
+}
+void get(Reader& in, Standby& m) { m = {.lane = checked_lane(in, in.u8()), .contact = in.contact()}; }
+
 // A message's first byte is its place in the Message variant.
 template <std::size_t kKind = 0>
 void get_kind(Reader& in, std::size_t kind, Packet& packet) {

@@ -188,7 +188,13 @@ struct Sources {
   std::array<std::uint16_t, kLanes> roots{};  // 0 if it does not.
 };
 
+// From a root, to the origin and its own receivers: "If I fail, this receiver of mine takes over the lane."
+struct Standby {
+  Lane lane = 0;
+  Contact contact;
+};
+
 using Message = std::variant<Coded, Status, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
-                             Introduction, Probe, ProbeReport, Goodbye, Sources>;
+                             Introduction, Probe, ProbeReport, Goodbye, Sources, Standby>;
 
 }  // namespace mixcast::wire

@@ -1,0 +1,88 @@
+#include "mesh/succession.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kAnnouncePeriod = 500ms;
+constexpr Duration kTerm = 3 * kAnnouncePeriod;
+// A new root's receivers are still changing.
+constexpr Duration kSettling = 1s;
+
+bool relays(const Auction::Place& place) { return place.order.bid > tuning::kPlayingBid + 30; }
+
+}  // namespace
+
+Succession::Succession(Exchange& exchange, Lanes& lanes, const TrackerClient& trackers)
+    : exchange_(exchange), lanes_(lanes), trackers_(trackers) {}
+
+void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby& standby) {
+  Neighborhood& neighbors = exchange_.neighbors;
+  const auto& current = lanes_[standby.lane].current();
+  if (!current || current->supplier != from.id || current->path.size() != 1 || !trackers_.origin()) return;
+  const bool chosen = standby.contact.id == neighbors.self();
+  const Contact fallback = chosen ? *trackers_.origin() : standby.contact;
+  lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm});
+  if (neighbors.find(fallback.id) != nullptr || !from.grant_favor(now)) return;
+  if (!chosen) neighbors.post(from, wire::Introduce{fallback.id});
+  neighbors.dial(now, fallback);
+}
+
+void Succession::tick(Instant now) {
+  const wire::Lane lane = lanes_.home();
+  const auto& current = lanes_[lane].current();
+  const bool root = current && current->path.empty() && !exchange_.supplier.is_relay();
+  Neighbor* origin = root ? exchange_.neighbors.find(current->supplier) : nullptr;
+  if (origin == nullptr || now - lanes_[lane].changed() < kSettling) return standby_.reset();
+
+  // So that the origin can tell at once whether a standby that asks for our place is right.
+  if (standby_) exchange_.neighbors.keep_alive(now, *origin);
+  if (now - announced_ < kAnnouncePeriod) return;
+  announced_ = now;
+  const Neighbor* standby = choose(lane);
+  standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;
+  if (standby != nullptr) announce(lane, *standby, *origin);
+}
+
+std::optional<wire::Lane> Succession::duty(Instant now) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto fallback = lanes_[lane].fallback(now);
+    if (fallback && fallback == trackers_.beacon()->origin && !exchange_.supplier.is_relay()) return lane;
+  }
+  return std::nullopt;
+}
+
+// The one that would be the best root. None in a small audience, which has room at the top and no uplink to
+// leave idle.
+const Neighbor* Succession::choose(wire::Lane lane) const {
+  const Neighbor* best = nullptr;
+  double best_merit = 0;
+  int receivers = 0;
+  int relaying = 0;
+  for (const Auction::Place& place : exchange_.supplier.places(lane)) {
+    const Neighbor* neighbor = exchange_.neighbors.find(place.neighbor);
+    if (place.order.lane != lane || neighbor == nullptr) continue;
+    ++receivers;
+    if (!relays(place) || place.silent || place.standing == wire::Standing::kEvicted) continue;
+    ++relaying;
+    const double merit = place.order.bid - to_ms(neighbor->round_trip) * tuning::kFarHandicap +
+                         (neighbor->id == standby_ ? tuning::kStandbyLoyalty : 0);
+    if (best != nullptr && merit <= best_merit) continue;
+    best = neighbor;
+    best_merit = merit;
+  }
+  return relaying >= 3 && relaying * 3 >= receivers * 2 ? best : nullptr;
+}
+
+void Succession::announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin) {
+  Neighborhood& neighbors = exchange_.neighbors;
+  const wire::Standby message{lane, neighbors.contact(standby)};
+  neighbors.post(origin, message);
+  for (const Auction::Place& place : exchange_.supplier.places(lane)) {
+    Neighbor* receiver = neighbors.find(place.neighbor);
+    if (place.order.lane == lane && receiver != nullptr) neighbors.post(*receiver, message);
+  }
+}
+
+}  // namespace mixcast
