@@ -1,5 +1,6 @@
 #include "lab/check/smooth.h"
 
+#include "base/prefetch.h"
 #include "lab/check/excuses.h"
 
 namespace mixcast::lab {
@@ -54,6 +55,12 @@ void SmoothChecker::changed(const Moment& now, Change change) {
   } else {
     waiting_since_ = now.at;
   }
+}
+
+void SmoothChecker::prefetch() const {
+  if (fates_.empty()) return;
+  prefetch_object(fates_.front());
+  prefetch_object(fates_.back());
 }
 
 void SmoothChecker::check_start(const Moment& now) {

@@ -18,6 +18,7 @@ class SmoothChecker {
   void decoded(const Moment& now, std::size_t index, const Decoded& event);
   void played(const Moment& now, std::size_t index);
   void changed(const Moment& now, Change change);
+  void prefetch() const;
 
  private:
   void check_start(const Moment& now);

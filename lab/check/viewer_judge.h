@@ -20,6 +20,7 @@ class ViewerJudge {
   void observe_ban(Tally& tally, Duration at, int host);
   // Once, last: when the viewer has gone, or at the run's end.
   void finish(Tally& tally, Duration at);
+  void prefetch() const { smooth_.prefetch(); }
 
  private:
   void see(const Moment& now, const Decoded& decoded);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "lab/record/histogram.h"
 
 namespace mixcast::lab {
@@ -20,6 +21,7 @@ class NeighborCounter {
     seen_.push_back({at, host});
     return static_cast<int>(seen_.size());
   }
+  void prefetch() const { prefetch_all(seen_); }
 
  private:
   struct Seen {

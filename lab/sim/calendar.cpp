@@ -8,21 +8,21 @@ namespace mixcast::lab {
 
 static_assert(Crate::kTypicalBytes >= sizeof(Parcel) + kMaxDatagram);
 
-void Calendar::file(Parcel& parcel) {
-  MIXCAST_CHECK(parcel.due() >= start_);
-  const std::size_t ahead = (parcel.due() - start_) / window_;
-  while (ahead >= windows_.size()) look_further();
-  std::vector<Crate>& crates = windows_[(first_ + ahead) & (windows_.size() - 1)];
+void Calendar::file(Parcel& parcel, Duration round) {
+  MIXCAST_CHECK(round >= next_);
+  const std::size_t ahead = (round - next_) / step_;
+  while (ahead >= rounds_.size()) look_further();
+  std::vector<Crate>& crates = rounds_[(first_ + ahead) & (rounds_.size() - 1)];
   if (crates.empty() || !crates.back().fits(parcel)) crates.push_back(empty_crate());
   crates.back().add(parcel, parcel.bytes());
 }
 
-std::span<Crate> Calendar::take_window() {
+std::span<Crate> Calendar::take_round() {
   std::ranges::move(taken_, std::back_inserter(spare_));
   taken_.clear();
-  taken_.swap(windows_[first_]);
-  first_ = (first_ + 1) & (windows_.size() - 1);
-  start_ += window_;
+  taken_.swap(rounds_[first_]);
+  first_ = (first_ + 1) & (rounds_.size() - 1);
+  next_ += step_;
   return taken_;
 }
 
@@ -35,9 +35,9 @@ Crate Calendar::empty_crate() {
 }
 
 void Calendar::look_further() {
-  std::ranges::rotate(windows_, windows_.begin() + static_cast<std::ptrdiff_t>(first_));
+  std::ranges::rotate(rounds_, rounds_.begin() + static_cast<std::ptrdiff_t>(first_));
   first_ = 0;
-  windows_.resize(2 * windows_.size());
+  rounds_.resize(2 * rounds_.size());
 }
 
 }  // namespace mixcast::lab

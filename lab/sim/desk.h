@@ -15,12 +15,12 @@ struct alignas(64) Desk {
   const Launcher& launch;
   Post& post;
   int thread;
-  Duration least_flight;  // As long as a window: nothing arrives in the one in which it was sent.
+  Duration least_flight;
   Tally& tally;
   std::array<std::uint8_t, kMaxDatagram> buffer{};
   std::int64_t packets = 0;
 
-  // Seen to between windows.
+  // Seen to between rounds.
   std::vector<HostId> exited{};
   std::string failure{};
 };

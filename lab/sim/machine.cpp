@@ -20,7 +20,9 @@ Machine::Machine(const World& world, HostId id)
   zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
 }
 
-void Machine::schedule(const Step& step) { steps_.push_back(step); }
+void Machine::schedule(const Step& step) {
+  steps_.insert(std::ranges::upper_bound(steps_, step.at, {}, &Step::at), step);
+}
 
 void Machine::advance(Desk& desk, Duration until) {
   while (next_due() <= until) {
@@ -69,6 +71,7 @@ void Machine::take(Desk& desk, const Step& step) {
 
 void Machine::start(Desk& desk) {
   process_ = desk.launch(desk.world, id_, tick(desk), draw_seed(random_));
+  process_memory_ = process_->memory();
   node_ = &process_->node();
   settle(desk);
 }
@@ -85,6 +88,7 @@ void Machine::resume(Desk& desk) {
 void Machine::end(Desk& desk) {
   process_->finish(tick(desk));
   process_.reset();
+  process_memory_ = {};
   wakes_ = Duration::max();
 }
 

@@ -13,7 +13,6 @@ class Machine {
  public:
   Machine(const World& world, HostId id);
 
-  // In the order of their times.
   void schedule(const Step& step);
   // Does all that is due up to and including `until`.
   void advance(Desk& desk, Duration until);
@@ -27,6 +26,7 @@ class Machine {
   }
   [[nodiscard]] HostId id() const { return id_; }
   [[nodiscard]] Process* process() const { return process_.get(); }
+  [[nodiscard]] std::span<const std::byte> process_memory() const { return process_memory_; }
 
  private:
   [[nodiscard]] Tick tick(Desk& desk) const { return {now_, zero_ + now_, desk.tally}; }
@@ -42,6 +42,7 @@ class Machine {
   void give_up(Desk& desk, std::string_view why);
 
   std::unique_ptr<Process> process_;
+  std::span<const std::byte> process_memory_;  // To ask the process would be to wait for it.
   Node* node_ = nullptr;
   Duration now_ = -kWarmUp;
   Duration wakes_ = Duration::max();

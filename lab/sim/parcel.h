@@ -4,16 +4,10 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "lab/network/network.h"
 
 namespace mixcast::lab {
-
-// The simulator waits for memory more than for anything else, so it asks ahead.
-inline void prefetch(const void* start, std::size_t size) {
-  constexpr std::size_t kCacheLine = 64;
-  for (std::size_t at = 0; at < size; at += kCacheLine)
-    __builtin_prefetch(static_cast<const char*>(start) + at);
-}
 
 // A datagram on its way. In memory its bytes follow it directly, and the next parcel follows them.
 struct Parcel {

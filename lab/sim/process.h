@@ -28,6 +28,10 @@ class Process {
   [[nodiscard]] virtual Duration next_chore() const { return Duration::max(); }
   virtual void do_chore(const Tick&) {}
 
+  // For the cache: the object itself, and a hint to fetch what it points to.
+  [[nodiscard]] virtual std::span<const std::byte> memory() const { return {}; }
+  virtual void prefetch() const {}
+
   // For the record.
   virtual void note(const Tick&, Change) {}
   virtual void note_coded(const Tick&, HostId /*other*/) {}

@@ -5,28 +5,33 @@
 
 namespace mixcast::lab {
 
-Shard::Shard(const World& world, int index, int count, Duration window)
-    : index_(index), count_(count), calendar_(-kWarmUp, window) {
-  for (HostId host = index; host < std::ssize(world.hosts); host += count)
+Shard::Shard(const World& world, const Rota& rota, int index, int count)
+    : index_(index), count_(count), calendar_(-kWarmUp + rota.step(), rota.step()) {
+  for (HostId host = index; host < std::ssize(world.hosts); host += count) {
     machines_.emplace_back(world, host);
-  next_due_.resize(machines_.size(), Duration::max());
+    turns_.push_back(rota.turns_of(host));
+  }
+  next_round_.resize(machines_.size(), Duration::max());
 }
 
 void Shard::schedule(const Step& step) {
   machine(step.host).schedule(step);
-  next_due_[slot_of(step.host)] = machine(step.host).next_due();
+  note_next_due(slot_of(step.host));
 }
 
-void Shard::run_window(Desk& desk, Duration end) {
-  desk.post.collect(index_, [this](Parcel& parcel) { calendar_.file(parcel); });
-  group_by_host(calendar_.take_window());
-  std::uint32_t begin = 0;
-  for (std::size_t slot = 0; slot < machines_.size(); begin = inbox_ends_[slot++]) {
-    warm_after(desk, slot);
-    const auto inbox = std::span{arrivals_}.subspan(begin, inbox_ends_[slot] - begin);
-    if (inbox.empty() && next_due_[slot] >= end) continue;
-    run_host(desk, machines_[slot], inbox, end);
-    next_due_[slot] = machines_[slot].next_due();
+void Shard::run_round(Desk& desk, Duration round) {
+  desk.post.collect(index_, [this](Parcel& parcel) { file(parcel); });
+  group_by_host(calendar_.take_round());
+  busy_.clear();
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    if (!inbox_of(slot).empty() || next_round_[slot] == round) busy_.push_back(slot);
+  }
+  for (std::span<const std::size_t> rest = busy_; !rest.empty(); rest = rest.subspan(1)) {
+    warm(desk, rest);
+    const std::size_t slot = rest.front();
+    const Duration end = std::min(turns_[slot].end_in(round), desk.world.scenario.duration);
+    run_host(desk, machines_[slot], inbox_of(slot), end);
+    note_next_due(slot);
   }
 }
 
@@ -34,16 +39,29 @@ void Shard::finish(Desk& desk, Duration now) {
   for (Machine& machine : machines_) machine.finish(desk, now);
 }
 
-// Two hosts ahead, a machine; one ahead, what that machine points to.
-void Shard::warm_after(const Desk& desk, std::size_t slot) const {
-  if (slot + 2 >= machines_.size()) return;
-  prefetch(&machines_[slot + 2], sizeof(Machine));
-  if (const Machine& next = machines_[slot + 1]; next.process()) {
-    constexpr std::size_t kHeadOfProcess = 256;
-    prefetch(next.process(), kHeadOfProcess);
-    const auto line = desk.world.network.state_of(next.id());
-    prefetch(line.data(), line.size());
+void Shard::file(Parcel& parcel) {
+  calendar_.file(parcel, turns_[slot_of(parcel.flight.to.host)].round_for(parcel.due()));
+}
+
+void Shard::note_next_due(std::size_t slot) {
+  const Duration due = machines_[slot].next_due();
+  next_round_[slot] = due == Duration::max() ? due : turns_[slot].round_for(due);
+}
+
+std::span<Shard::Arrival> Shard::inbox_of(std::size_t slot) {
+  const std::uint32_t begin = slot == 0 ? 0 : inbox_ends_[slot - 1];
+  return std::span{arrivals_}.subspan(begin, inbox_ends_[slot] - begin);
+}
+
+// Each step takes what the one before it has fetched: a machine, its process, and what that points to.
+void Shard::warm(const Desk& desk, std::span<const std::size_t> slots) const {
+  if (const Process* process = machines_[slots[0]].process()) process->prefetch();
+  if (slots.size() > 1) {
+    const Machine& next = machines_[slots[1]];
+    prefetch_all(next.process_memory());
+    prefetch_all(desk.world.network.state_of(next.id()));
   }
+  if (slots.size() > 2) prefetch_object(machines_[slots[2]]);
 }
 
 // A counting sort.
@@ -75,7 +93,7 @@ void Shard::run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Dur
       parcel.downlink_us = static_cast<std::int32_t>((*delivered - arrival.at).count());
     }
     if (parcel.due() >= end) {
-      if (end < desk.world.scenario.duration) calendar_.file(parcel);
+      if (end < desk.world.scenario.duration) file(parcel);
       continue;
     }
     machine.advance(desk, parcel.due());

@@ -4,17 +4,18 @@
 
 #include "lab/sim/calendar.h"
 #include "lab/sim/machine.h"
+#include "lab/sim/rota.h"
 
 namespace mixcast::lab {
 
 // Every `count`th host, with the parcels on their way to them. One thread at a time runs it.
 class alignas(64) Shard {
  public:
-  Shard(const World& world, int index, int count, Duration window);
+  Shard(const World& world, const Rota& rota, int index, int count);
 
   void schedule(const Step& step);
-  // Runs one host after the other through the next window, which stops short of `end`.
-  void run_window(Desk& desk, Duration end);
+  // Runs those whose turn it is through their windows, one after the other.
+  void run_round(Desk& desk, Duration round);
   void finish(Desk& desk, Duration now);
 
   [[nodiscard]] Machine& machine(HostId host) { return machines_[slot_of(host)]; }
@@ -31,15 +32,21 @@ class alignas(64) Shard {
   };
 
   [[nodiscard]] std::size_t slot_of(HostId host) const { return static_cast<unsigned>(host) / count_; }
+  void file(Parcel& parcel);
+  void note_next_due(std::size_t slot);
   void group_by_host(std::span<Crate> crates);
-  void warm_after(const Desk& desk, std::size_t slot) const;
+  [[nodiscard]] std::span<Arrival> inbox_of(std::size_t slot);
+  void warm(const Desk& desk, std::span<const std::size_t> slots) const;
   void run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end);
 
   int index_;
   unsigned count_;
   Calendar calendar_;
   std::vector<Machine> machines_;
-  std::vector<Duration> next_due_;  // Each machine's, so that an idle one stays out of the cache.
+  // Beside the machines, so that an idle one stays out of the cache.
+  std::vector<Turns> turns_;
+  std::vector<Duration> next_round_;  // In which it has something to do, parcels apart.
+  std::vector<std::size_t> busy_;     // The slots that run in this round.
   std::vector<Arrival> arrivals_;
   std::vector<std::uint32_t> inbox_ends_;  // In arrivals_.
 };

@@ -5,10 +5,7 @@
 namespace mixcast::lab {
 namespace {
 
-// Shorter paths are stretched to this, or a network without delay would never get anywhere.
-constexpr Duration kShortestWindow = 250us;
-
-// Several for each thread, so that the work can be evened out; and small enough for a window's parcels to
+// Several for each thread, so that the work can be evened out; and small enough for a round's parcels to
 // stay in the cache while they are sorted.
 int shards_for_each(int threads, std::size_t hosts) {
   constexpr int kHostsInShard = 512;
@@ -21,41 +18,42 @@ Simulation::Simulation(Scenario scenario, const Options& options, int threads, L
     : world_(std::move(scenario), options, threads),
       launch_(std::move(launch)),
       timeline_(world_.scenario, world_.hosts),
-      window_(std::max(world_.network.least_delay(), kShortestWindow)),
+      rota_(world_.network, world_.hosts),
       shards_each_(shards_for_each(threads, world_.hosts.size())),
       post_(threads, threads * shards_each_),
       crew_(threads, shards_each_,
-            [this](int thread, int shard) { shards_[shard].run_window(desks_[thread], now_); }) {
+            [this](int thread, int shard) { shards_[shard].run_round(desks_[thread], round_); }) {
   for (int thread = 0; thread < threads; ++thread) {
     desks_.push_back({.world = world_,
                       .launch = launch_,
                       .post = post_,
                       .thread = thread,
-                      .least_flight = window_,
+                      .least_flight = rota_.least_flight(),
                       .tally = world_.record.tallies[thread]});
   }
   const int count = threads * shards_each_;
-  for (int index = 0; index < count; ++index) shards_.emplace_back(world_, index, count, window_);
+  for (int index = 0; index < count; ++index) shards_.emplace_back(world_, rota_, index, count);
 }
 
 Result<> Simulation::run_until(Duration until) {
-  while (now_ < std::min(until, world_.scenario.duration)) {
-    now_ = std::min(now_ + window_, world_.scenario.duration);
-    while (const auto step = timeline_.poll(now_ - 1us, world_.network)) schedule(*step);
+  const Duration end = world_.scenario.duration;
+  while (round_ < (std::max(round_, until) < end ? until : end + rota_.longest_window())) {
+    round_ += rota_.step();
+    while (const auto step = timeline_.poll(now() - 1us, world_.network)) schedule(*step);
     crew_.run_round();
-    if (auto closed = close_window(); !closed) return closed;
+    if (auto closed = close_round(); !closed) return closed;
   }
   return {};
 }
 
 void Simulation::inject(Step step) {
-  step.at = now_;
+  step.at = now();
   timeline_.note_exit(step.host);
   schedule(step);
 }
 
 Record& Simulation::finish() {
-  for (Shard& shard : shards_) shard.finish(desks_.front(), now_);
+  for (Shard& shard : shards_) shard.finish(desks_.front(), now());
   world_.record.victims_left_out = timeline_.left_out();
   return world_.record;
 }
@@ -78,7 +76,7 @@ void Simulation::schedule(const Step& step) {
   if (step.kind == Step::kStop || step.kind == Step::kKill) --audience_;
 }
 
-Result<> Simulation::close_window() {
+Result<> Simulation::close_round() {
   post_.next_round();
   for (const Publication& publication : world_.just_published) world_.record.publications.add(publication);
   world_.just_published.clear();

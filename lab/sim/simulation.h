@@ -9,14 +9,14 @@ namespace mixcast::lab {
 
 // Runs a scenario's hosts on a simulated network, packet by packet.
 //
-// Time advances in windows no longer than the shortest path, so nothing that a host does in a window can
-// reach another within it. Each host therefore runs through the window alone, on any thread. Its inputs are
+// Time advances in rounds. In each, some hosts run through a window so short that nothing sent in that round
+// can reach them within it: see Rota. Each therefore runs alone, on any thread. Its inputs are
 // sorted, and it draws from generators of its own, so a seed gives the same run on any number of threads.
 class Simulation {
  public:
   Simulation(Scenario scenario, const Options& options, int threads, Launcher launch);
 
-  // Stops at the first window's edge from `until` on, or at the scenario's end. Fails if a node is stuck.
+  // Stops at the first round from `until` on, or at the scenario's end. Fails if a node is stuck.
   [[nodiscard]] Result<> run_until(Duration until);
   // Something that the scenario does not hold, to a viewer that has started. It happens now(), and the
   // scenario's own events spare that viewer from then on.
@@ -24,7 +24,8 @@ class Simulation {
   // Once, last.
   [[nodiscard]] Record& finish();
 
-  [[nodiscard]] Duration now() const { return now_; }
+  // No host is past it, and until the end, most are a few milliseconds short of it.
+  [[nodiscard]] Duration now() const { return std::min(round_, world_.scenario.duration); }
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] int audience() const { return audience_; }
   [[nodiscard]] std::int64_t packets() const;
@@ -34,17 +35,17 @@ class Simulation {
  private:
   Shard& shard_of(HostId host) { return shards_[host % shards_.size()]; }
   void schedule(const Step& step);
-  Result<> close_window();
+  Result<> close_round();
 
   World world_;
   Launcher launch_;
   Timeline timeline_;
-  Duration window_;
+  Rota rota_;
   int shards_each_;
   Post post_;
   std::vector<Desk> desks_;
   std::vector<Shard> shards_;
-  Duration now_ = -kWarmUp;  // While a window runs: its end.
+  Duration round_ = -kWarmUp;
   int audience_ = 0;
   Crew crew_;
 };

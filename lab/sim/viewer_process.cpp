@@ -54,6 +54,13 @@ class ViewerProcess final : public Process {
     if (now.at >= restart_at_) start(now);
   }
 
+  std::span<const std::byte> memory() const override { return std::as_bytes(std::span{this, 1}); }
+  void prefetch() const override {
+    neighbors_.prefetch();
+    judge_.prefetch();
+    viewer_->prefetch();
+  }
+
   void note(const Tick& now, Change change) override { observe(now, change); }
   void note_coded(const Tick& now, HostId other) override {
     if (!relay_) now.tally.traffic.coded(neighbors_, now.at, other);

@@ -39,9 +39,9 @@ struct World {
   Network network;
   Record record;
 
-  // Only the origin touches these during a window.
+  // Only the origin touches these during a round.
   OriginDisk disk;
-  std::vector<Publication> just_published;  // Added to the record between windows, when no judge is reading.
+  std::vector<Publication> just_published;  // Added to the record between rounds, when no judge is reading.
 };
 
 Seed draw_seed(Random& random);

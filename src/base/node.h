@@ -47,6 +47,8 @@ class Node {
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool finished() const = 0;
+  // A hint, from a driver that is about to call and knows the cache to be cold.
+  virtual void prefetch() const {}
 };
 
 }  // namespace mixcast

@@ -83,6 +83,11 @@ int HeldSegment::deficit() const {
   return partial_ ? partial_->rows.deficit() : shape_.blocks;
 }
 
+void HeldSegment::prefetch() const {
+  if (body_) body_->prefetch();
+  if (partial_) partial_->rows.prefetch();
+}
+
 HeldSegment::Partial& HeldSegment::partial() {
   if (!partial_) partial_ = std::make_unique<Partial>(Partial{coding::Generation{shape_}});
   return *partial_;

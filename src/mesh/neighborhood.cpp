@@ -168,6 +168,14 @@ std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
   return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
 }
 
+void Neighborhood::prefetch() const {
+  prefetch_all(by_link_);
+  for (const Neighbor* neighbor : open_) prefetch_object(*neighbor);
+  for (LinkId link = 0; link < std::ssize(by_link_); ++link) {
+    if (by_link_[link]) links_.prefetch(link);
+  }
+}
+
 void Neighborhood::open(Instant now, const LinkOpened& link) {
   if (by_link_[link.link]) forget(*by_link_[link.link]);
   by_link_[link.link] =

@@ -48,4 +48,10 @@ std::vector<Push> PushQueue::take_lost(NeighborId neighbor, const wire::Missing&
   return lost;
 }
 
+void PushQueue::prefetch() const {
+  constexpr std::size_t kNext = 8;  // About as many as come and go before the cache is cold again.
+  mixcast::prefetch(heap_.data(), std::min(heap_.size() + kNext, heap_.capacity()) * sizeof(Push));
+  if (!sent_.empty()) mixcast::prefetch(sent_.data() + sent_count_ % sent_.size(), kNext * sizeof(Sent));
+}
+
 }  // namespace mixcast

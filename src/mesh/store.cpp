@@ -55,6 +55,20 @@ std::span<const Store::Entry> Store::from(SegmentId id) const {
   return std::span{entries_}.subspan(position(id));
 }
 
+void Store::prefetch(SegmentId next_played) const {
+  constexpr std::size_t kUnderWay = 6;
+  if (entries_.empty()) return;
+  prefetch_all(entries_);
+  const auto newest = std::span{entries_}.last(std::min(entries_.size(), kUnderWay));
+  for (const Entry& entry : newest) prefetch_object(*entry.segment);
+  prefetch_object(*entries_.front().segment);
+  const HeldSegment* played = find(next_played);
+  if (played != nullptr) prefetch_object(*played);
+
+  for (const Entry& entry : newest) entry.segment->prefetch();
+  if (played != nullptr) played->prefetch();
+}
+
 std::size_t Store::position(SegmentId id) const {
   if (entries_.empty() || id > entries_.back().id) return entries_.size();
   // Recent numbers are nearly always consecutive.

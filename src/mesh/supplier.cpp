@@ -176,6 +176,11 @@ int Supplier::booked() const {
   return static_cast<int>(places);
 }
 
+void Supplier::prefetch() const {
+  queue_.prefetch();
+  for (const Auction& each : auctions_) prefetch_all(each.places());
+}
+
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (neighbor.appointed) return -wire::kHighestBid;
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap);

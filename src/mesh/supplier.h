@@ -60,6 +60,7 @@ class Supplier {
   [[nodiscard]] double bookable_lanes() const;
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
+  void prefetch() const;
 
  private:
   struct Waiting {

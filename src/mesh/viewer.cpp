@@ -82,6 +82,13 @@ Instant Viewer::next_wakeup() const {
   return stopping_ ? kNever : std::min(next_tick_, exchange_.next_push());
 }
 
+void Viewer::prefetch() const {
+  repairs_.prefetch();
+  exchange_.supplier.prefetch();
+  exchange_.neighbors.prefetch();
+  exchange_.store.prefetch(playback_.cursor());
+}
+
 std::optional<ViewerEvent> Viewer::poll_event() {
   if (events_.empty()) return std::nullopt;
   ViewerEvent event = std::move(events_.front());
