@@ -131,6 +131,21 @@ TEST(Simulation, DelayIsThePathAndBothLinksWithOmittedBytesCounted) {
   EXPECT_EQ(least, 2ms + 3ms + 15ms + 3ms + 1ms);
 }
 
+TEST(Simulation, NoHostRunsPastAPacketThatIsStillToCome) {
+  const auto diaries = chat(R"(
+    duration_s = 3
+    network = { region_shares = [1], region_rtt_ms = [[9]], jitter_ms = 0 }
+    audience = { viewers = 40, ramp_s = 0, class = [
+      { upload_kbps = [900000, 900000], download_kbps = [900000, 900000], access_ms = [0, 12] }] }
+  )",
+                            3)
+                           .value();
+  for (const Diary& diary : diaries) {
+    ASSERT_GT(diary.back().read, 2900ms);
+    for (const Heard& heard : diary) ASSERT_EQ(heard.read, heard.arrived);
+  }
+}
+
 TEST(Simulation, RunsOnANetworkWithoutDelay) {
   const auto diaries = chat(R"(
     duration_s = 1
