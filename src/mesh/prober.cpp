@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTrainLength = 30ms;
 constexpr int kFirstTrain = 4;
 constexpr int kLongestTrain = 48;
+// Longer than the slowest line takes for a datagram.
+constexpr Duration kLongestGap = 100ms;
 constexpr Duration kSettledPeriod = 30s;
 constexpr Duration kDiminishedPeriod = 5s;
 
@@ -25,7 +27,8 @@ Neighbor* choose_target(Instant now, const Neighborhood& neighbors) {
 
 }  // namespace
 
-void Prober::tick(Instant now, const Neighborhood& neighbors, const Uplink& uplink) {
+void Prober::tick(Instant now, Neighborhood& neighbors, const Uplink& uplink) {
+ report_ended(now, neighbors);
   if (!uplink.settled()) next_train_ = std::min(next_train_, now + 1s);
   if (now < next_train_ || !uplink.worth_probing()) return;
   Neighbor* target = choose_target(now, neighbors);
@@ -63,22 +66,31 @@ void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& pr
       incoming_, [&](const Incoming& known) { return known.from == from.id && known.train == probe.train; });
   if (train == incoming_.end()) {
     if (incoming_.size() == incoming_.capacity()) incoming_.erase(incoming_.begin());
-    incoming_.push_back({from.id, probe.train, arrived});
+    incoming_.push_back({from.id, probe.train, arrived, arrived});
     return;
   }
   // What a full buffer dropped took no time on the line.
   ++train->gaps;
+ train->latest = arrived;
   train->sum += arrived - train->arrived;
   train->moment += (arrived - train->arrived) * train->gaps;
   if (probe.left == 0 || train->gaps == kLongestTrain) {
-    neighbors.post(from, wire::ProbeReport{probe.train, train->gaps, train->span()});
+    neighbors.post(from, train->report());
     incoming_.erase(train);
   }
 }
 
+// A small buffer drops the tail of every train.
+void Prober::report_ended(Instant now, Neighborhood& neighbors) {
+  const auto train = std::ranges::find_if(incoming_, [&](const Incoming& each) { return now - each.latest > kLongestGap; });
+  if (train == incoming_.end()) return;
+  if (Neighbor* from = neighbors.find(train->from)) neighbors.post(*from, train->report());
+  incoming_.erase(train);
+}
+
 // From the least-squares line through all arrivals, which jitter moves less than it does the first and last.
-Duration Prober::Incoming::span() const {
-  return std::max<Duration>(6 * (2 * moment - gaps * sum) / ((gaps + 1) * (gaps + 2)), 0ms);
+wire::ProbeReport Prober::Incoming::report() const {
+ return {train, gaps, std::max<Duration>(6 * (2 * moment - gaps * sum) / ((gaps + 1) * (gaps + 2)), 0ms)};
 }
 
 }  // namespace mixcast

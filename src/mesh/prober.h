@@ -9,7 +9,7 @@ namespace mixcast {
 // the line spaced them. A viewer knows its rate a few round trips after joining, before anyone depends on it.
 class Prober {
  public:
-  void tick(Instant now, const Neighborhood& neighbors, const Uplink& uplink);
+  void tick(Instant now, Neighborhood& neighbors, const Uplink& uplink);
   // The next datagram of a train under way, and whom it is for.
   [[nodiscard]] std::optional<std::pair<NeighborId, wire::Probe>> poll_probe();
   void handle_report(Instant now, const Neighbor& from, const wire::ProbeReport& report, int datagram_bytes,
@@ -23,12 +23,15 @@ class Prober {
     NeighborId from;
     std::uint8_t train = 0;
     Instant arrived;
+    Instant latest;
     std::uint8_t gaps = 0;
     Duration sum{};     // Of the later arrivals, since the first,
     Duration moment{};  // and of each times its place.
 
-    [[nodiscard]] Duration span() const;
+    [[nodiscard]] wire::ProbeReport report() const;
   };
+
+  void report_ended(Instant now, Neighborhood& neighbors);
 
   Instant next_train_ = kLongAgo;
   std::optional<NeighborId> target_;
