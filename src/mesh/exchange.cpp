@@ -38,7 +38,7 @@ void Exchange::tick(Instant now, Duration delay) {
   store.drop_born_before(now - delay - 400ms);
   neighbors.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
-  supplier.tick(now, uplink.capacity());
+  supplier.tick(now, uplink.capacity(), control_.rate(now, uplink.capacity()));
   prober_.tick(now, neighbors, uplink);
 }
 
@@ -60,6 +60,7 @@ void Exchange::note_sent(Instant now, const Transmit& transmit) {
   uplink.note_sent(now, bytes);
   counters.bytes_sent += bytes;
   transmit.coded ? ++counters.coded_sent : counters.control_bytes += bytes;
+  if (!transmit.coded) control_.note_sent(bytes);
 }
 
 void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message) {

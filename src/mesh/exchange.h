@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "mesh/conduct.h"
+#include "mesh/control_load.h"
 #include "mesh/prober.h"
 #include "mesh/supplier.h"
 
@@ -68,6 +69,7 @@ class Exchange {
   ExchangeConfig config_;
   Random random_;
   Prober prober_;
+  ControlLoad control_;
 };
 
 }  // namespace mixcast

@@ -7,6 +7,8 @@ namespace {
 
 // Long enough to span keyframes, short enough to follow an encoder's swings.
 constexpr Duration kRateWindow = 4s;
+// A shorter window reads up to a third too high, for the keyframe at its start.
+constexpr Duration kFairWindow = 2s;
 // By this age, its neighbors have normally decoded a segment and said so.
 constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
@@ -75,6 +77,7 @@ void Origin::handle_wakeup(Instant now) {
   if (now >= announcer_.next_wakeup()) announcer_.handle_wakeup(now);
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
+  if (published_ == 0) recall_rate();
   exchange_.tick(now, delay_);
   audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
 
@@ -123,11 +126,25 @@ wire::SegmentHeader Origin::deal(const Segment& segment) {
   return header;
 }
 
+// After a restart, viewers know the stream's rate before we do. With it, all places are taken again by the
+// time of the first segment.
+void Origin::recall_rate() {
+  std::vector<Rate> rates;
+  for (const Neighbor* neighbor : exchange_.neighbors.all()) {
+    if (neighbor->offer.stream_rate > Rate{}) rates.push_back(neighbor->offer.stream_rate);
+  }
+  if (rates.empty()) return;
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  exchange_.store.hear_stream_rate(*median);
+  recalled_rate_ = true;
+}
+
 Rate Origin::measure_rate(const Segment& segment) {
   recent_sizes_.emplace_back(segment.born, segment.size);
   while (segment.born - recent_sizes_.front().first > kRateWindow - 10ms) recent_sizes_.pop_front();
   const Duration span = segment.born - recent_sizes_.front().first;
-  if (span < 300ms) return stream_rate_;
+  if (span < (recalled_rate_ ? kFairWindow : 300ms)) return stream_rate_;
   // The two at the ends count half, or a short window would read high whenever both are keyframes.
   std::int64_t bytes = -static_cast<std::int64_t>(recent_sizes_.front().second + segment.size) / 2;
   for (const auto& [born, size] : recent_sizes_) bytes += static_cast<std::int64_t>(size);

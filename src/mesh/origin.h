@@ -51,6 +51,7 @@ class Origin final : public Node {
 
  private:
   [[nodiscard]] wire::SegmentHeader deal(const Segment& segment);
+  void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment);
   void seal_rows(HeldSegment& segment);
@@ -74,6 +75,7 @@ class Origin final : public Node {
   Instant next_tick_;
   Instant next_parting_ = kLongAgo;
   Instant stop_at_ = kNever;
+  bool recalled_rate_ = false;
   bool stopping_ = false;
   bool finished_ = false;
 };

@@ -28,7 +28,7 @@ Neighbor* choose_target(Instant now, const Neighborhood& neighbors) {
 }  // namespace
 
 void Prober::tick(Instant now, Neighborhood& neighbors, const Uplink& uplink) {
- report_ended(now, neighbors);
+  report_ended(now, neighbors);
   if (!uplink.settled()) next_train_ = std::min(next_train_, now + 1s);
   if (now < next_train_ || !uplink.worth_probing()) return;
   Neighbor* target = choose_target(now, neighbors);
@@ -71,7 +71,7 @@ void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& pr
   }
   // What a full buffer dropped took no time on the line.
   ++train->gaps;
- train->latest = arrived;
+  train->latest = arrived;
   train->sum += arrived - train->arrived;
   train->moment += (arrived - train->arrived) * train->gaps;
   if (probe.left == 0 || train->gaps == kLongestTrain) {
@@ -82,7 +82,8 @@ void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& pr
 
 // A small buffer drops the tail of every train.
 void Prober::report_ended(Instant now, Neighborhood& neighbors) {
-  const auto train = std::ranges::find_if(incoming_, [&](const Incoming& each) { return now - each.latest > kLongestGap; });
+  const auto train =
+      std::ranges::find_if(incoming_, [&](const Incoming& each) { return now - each.latest > kLongestGap; });
   if (train == incoming_.end()) return;
   if (Neighbor* from = neighbors.find(train->from)) neighbors.post(*from, train->report());
   incoming_.erase(train);
@@ -90,7 +91,7 @@ void Prober::report_ended(Instant now, Neighborhood& neighbors) {
 
 // From the least-squares line through all arrivals, which jitter moves less than it does the first and last.
 wire::ProbeReport Prober::Incoming::report() const {
- return {train, gaps, std::max<Duration>(6 * (2 * moment - gaps * sum) / ((gaps + 1) * (gaps + 2)), 0ms)};
+  return {train, gaps, std::max<Duration>(6 * (2 * moment - gaps * sum) / ((gaps + 1) * (gaps + 2)), 0ms)};
 }
 
 }  // namespace mixcast

@@ -6,8 +6,9 @@
 namespace mixcast {
 namespace {
 
-// Statuses, orders and handshakes.
-constexpr Rate kControlRate = Rate::kbps(70);
+// Of the uplink, for telling all neighbors that a lane has come on offer.
+constexpr double kNewsShare = 0.04;
+constexpr int kStatusBytes = 100;
 
 constexpr double kSealCost = 1 + double{wire::kSealBytes} / kPacketBytes;
 constexpr Duration kRepairWait = 250ms;
@@ -29,16 +30,15 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, s
       auctions_(is_origin_ ? wire::kLanes : 1),
       queue_(queue_capacity) {}
 
-void Supplier::tick(Instant now, Rate capacity) {
+void Supplier::tick(Instant now, Rate capacity, Rate control) {
   capacity_ = capacity;
+  control_ = control;
   sealing_ = std::ranges::any_of(auctions_[0].places(),
                                  [](const Auction::Place& place) { return place.order.sealed; });
   set_room();
   if (queue_.empty()) spare_until_ = now;
   for (Auction& each : auctions_) each.settle(now, neighbors_);
-  if (free_places() > 0 && std::exchange(news_, false)) {
-    for (Neighbor* neighbor : neighbors_.all()) neighbors_.send_status(*neighbor);
-  }
+  if (news_ && now >= next_news_ && free_places() > 0) spread_news(now);
   std::erase_if(refusals_, [&](const auto& refusal) { return neighbors_.find(refusal.first) == nullptr; });
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (now < waiting.until) return false;
@@ -165,7 +165,7 @@ double Supplier::lanes_in(double share) const {
   // Before the first segment, the origin guesses, so that viewers can be in place for it.
   const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
   if (stream == Rate{}) return 0;
-  const double usable = (capacity_.to_kbps() - kControlRate.to_kbps()) * share / (sealing_ ? kSealCost : 1);
+  const double usable = (capacity_.to_kbps() - control_.to_kbps()) * share / (sealing_ ? kSealCost : 1);
   return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0,
                     1e5);
 }
@@ -224,6 +224,12 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   offer.room = std::min(room, wire::kLanes);
   offer.urgent_room = std::min(urgent_room, wire::kLanes);
   return offer;
+}
+
+void Supplier::spread_news(Instant now) {
+  for (Neighbor* neighbor : neighbors_.all()) neighbors_.send_status(*neighbor);
+  news_ = false;
+  next_news_ = now + (capacity_ * kNewsShare).time_for(neighbors_.size() * kStatusBytes);
 }
 
 void Supplier::set_room() {

@@ -33,7 +33,8 @@ class Supplier {
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
   [[nodiscard]] bool retired() const { return retired_; }
-  void tick(Instant now, Rate capacity);
+  // `control` is the part of the capacity that is not there for coded packets.
+  void tick(Instant now, Rate capacity, Rate control);
 
   void handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders);
   void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
@@ -78,6 +79,7 @@ class Supplier {
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
+  void spread_news(Instant now);
   void set_room();
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] int repair_room(Instant now) const;
@@ -101,6 +103,8 @@ class Supplier {
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;
   Rate capacity_;
+  Rate control_;
+  Instant next_news_ = kLongAgo;
   PushQueue queue_;
   std::vector<std::pair<NeighborId, wire::Grant>> refusals_;  // Until they have been sent.
   std::vector<Waiting> waiting_;                              // For a segment to be verified.
