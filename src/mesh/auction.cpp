@@ -7,9 +7,6 @@ namespace {
 
 using wire::Standing;
 
-// A receiver that has missed two statuses is probably gone, and is the first to make way.
-constexpr Duration kSilent = 2 * tuning::kStatusPeriod + 100ms;
-
 bool ranks_before(const Auction::Place& a, const Auction::Place& b) {
   const auto key = [](const Auction::Place& place) {
     return std::tuple{place.standing == Standing::kEvicted, -place.score(), place.since, place.order.lane,
@@ -46,6 +43,12 @@ Auction::Place* Auction::find(NeighborId neighbor, wire::Lane lane) {
 }
 
 void Auction::add(const Place& place) { places_.push_back(place); }
+
+void Auction::give_up(Instant now, Neighbor& holder, wire::Lane lane) {
+  holder.served_lanes &= ~(1U << lane);
+  remove(holder.id, lane);
+  last_loss_ = now;
+}
 
 void Auction::remove(NeighborId neighbor, wire::Lane lane) {
   std::erase_if(places_,
@@ -100,8 +103,10 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
   for (Place& place : places_) {
     Neighbor* neighbor = neighbors.find(place.neighbor);
     if (neighbor == nullptr) continue;
-    place.silent = now - neighbor->heard > kSilent;
-    const bool evicted = place.standing == Standing::kEvicted && now - place.since > tuning::kEvictionGrace;
+    place.silent = neighbors.heard() - neighbor->heard > patience_;
+    if (place.silent) last_loss_ = now;
+    const bool evicted =
+        place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
     if (evicted || now - neighbor->heard > tuning::kLease) {
       neighbor->served_lanes &= ~(1U << place.order.lane);
       neighbors.send_status(*neighbor);

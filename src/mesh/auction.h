@@ -31,6 +31,9 @@ class Auction {
     [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
   };
 
+  // A receiver that is silent for longer than `patience` is probably gone, and is the first to make way.
+  explicit Auction(Duration patience) : patience_(patience) {}
+
   void set_room(Room normal, Room urgent);
   [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
   // The least bid that admits() would take without urgency. 0 if there is room.
@@ -39,8 +42,13 @@ class Auction {
   [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, urgent_); }
   [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
 
+  // When a receiver was last seen to be silent.
+  [[nodiscard]] Instant last_loss() const { return last_loss_; }
+
   [[nodiscard]] Place* find(NeighborId neighbor, wire::Lane lane);
   void add(const Place& place);
+  // Removes a place whose holder is taken for dead.
+  void give_up(Instant now, Neighbor& holder, wire::Lane lane);
   void remove(NeighborId neighbor, wire::Lane lane);
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
   void settle(Instant now, Neighborhood& neighbors);
@@ -53,6 +61,8 @@ class Auction {
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
   void drop_lapsed(Instant now, Neighborhood& neighbors);
 
+  Duration patience_;
+  Instant last_loss_ = kLongAgo;
   Room normal_;
   Room urgent_;
   Room taken_;

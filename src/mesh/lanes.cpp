@@ -168,6 +168,10 @@ bool Lanes::falls_back_on(Instant now, PeerId peer) const {
   return std::ranges::any_of(lanes_, [&](const Subscription& lane) { return lane.fallback(now) == peer; });
 }
 
+Duration Lanes::margin(wire::Lane lane) const {
+  return lane == home_ && receivers_[lane] >= 4 ? tuning::kRelayMargin : tuning::kSwitchMargin;
+}
+
 Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
   const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
@@ -223,12 +227,12 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSna
       snapshot.options.push_back({lane, index, cost(now, lane) + sharing});
       ++room;
     } else if (const auto age = alive ? offered_age(now, neighbor, lane) : std::nullopt) {
-      if (*age + tuning::kSwitchMargin >= cost(now, lane) + tuning::kSharingPenalty) continue;
+      if (*age + margin(lane) >= cost(now, lane) + tuning::kSharingPenalty) continue;
       const bool pressed = urgent(now, lane);
       if (!neighbor.seated(now) && exchange_.neighbors.free_seats(now) < (pressed ? 1 : 2)) continue;
-      snapshot.options.push_back({lane, index, *age + tuning::kSwitchMargin + sharing});
+      snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
       added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
-      promising = promising || *age + tuning::kSwitchMargin + sharing < cost(now, lane);
+      promising = promising || *age + margin(lane) + sharing < cost(now, lane);
     }
   }
   room += added_room;

@@ -44,6 +44,8 @@ class Lanes {
   [[nodiscard]] bool urgent(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool any_urgent(Instant now) const;
   [[nodiscard]] bool falls_back_on(Instant now, PeerId peer) const;
+  // By how much another supplier must be better.
+  [[nodiscard]] Duration margin(wire::Lane lane) const;
   // The age that another supplier would have to beat.
   [[nodiscard]] Duration cost(Instant now, wire::Lane lane) const;
 

@@ -45,7 +45,7 @@ void Scout::handle_lead(Instant now, Neighbor& from, const wire::Lead& lead) {
   if (std::ranges::count(tried_, lead.contact.id) > 0 && !lanes_.urgent(now, lead.lane)) return;
   // Distances on the internet come in clusters, so the longer leg is a fair guess at the direct way.
   const Duration age = lead.age + std::max(lead.round_trip, from.round_trip) / 2;
-  const bool better = age + tuning::kSwitchMargin < lanes_.cost(now, lead.lane);
+  const bool better = age + lanes_.margin(lead.lane) < lanes_.cost(now, lead.lane);
   if (!better && neighbors.size() >= tuning::kFewestNeighbors) return;
 
   --dials_left_;

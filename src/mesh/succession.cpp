@@ -10,6 +10,9 @@ constexpr Duration kTerm = 3 * kAnnouncePeriod;
 // A new root's receivers are still changing.
 constexpr Duration kSettling = 1s;
 
+// It could serve all the others.
+constexpr int kStrongEnough = 120;
+
 bool relays(const Auction::Place& place) { return place.order.bid > tuning::kPlayingBid + 30; }
 
 }  // namespace
@@ -30,14 +33,14 @@ void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby
 }
 
 void Succession::tick(Instant now) {
+  // So that the origin can tell at once when a place falls free.
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (Neighbor* origin = origin_in(lane)) exchange_.neighbors.keep_alive(now, *origin);
+  }
   const wire::Lane lane = lanes_.home();
-  const auto& current = lanes_[lane].current();
-  const bool root = current && current->path.empty() && !exchange_.supplier.is_relay();
-  Neighbor* origin = root ? exchange_.neighbors.find(current->supplier) : nullptr;
-  if (origin == nullptr || now - lanes_[lane].changed() < kSettling) return standby_.reset();
-
-  // So that the origin can tell at once whether a standby that asks for our place is right.
-  if (standby_) exchange_.neighbors.keep_alive(now, *origin);
+  Neighbor* origin = origin_in(lane);
+  if (origin == nullptr || exchange_.supplier.is_relay() || now - lanes_[lane].changed() < kSettling)
+    return standby_.reset();
   if (now - announced_ < kAnnouncePeriod) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
@@ -53,6 +56,12 @@ std::optional<wire::Lane> Succession::duty(Instant now) const {
   return std::nullopt;
 }
 
+// The origin, if it supplies this lane.
+Neighbor* Succession::origin_in(wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  return current && current->path.empty() ? exchange_.neighbors.find(current->supplier) : nullptr;
+}
+
 // The one that would be the best root. None in a small audience, which has room at the top and no uplink to
 // leave idle.
 const Neighbor* Succession::choose(wire::Lane lane) const {
@@ -66,13 +75,14 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     ++receivers;
     if (!relays(place) || place.silent || place.standing == wire::Standing::kEvicted) continue;
     ++relaying;
-    const double merit = place.order.bid - to_ms(neighbor->round_trip) * tuning::kFarHandicap +
+    const double merit = std::min<int>(place.order.bid, kStrongEnough) -
+                         to_ms(neighbor->round_trip) * tuning::kFarHandicap +
                          (neighbor->id == standby_ ? tuning::kStandbyLoyalty : 0);
     if (best != nullptr && merit <= best_merit) continue;
     best = neighbor;
     best_merit = merit;
   }
-  return relaying >= 3 && relaying * 3 >= receivers * 2 ? best : nullptr;
+  return relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin) {

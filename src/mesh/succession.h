@@ -22,6 +22,7 @@ class Succession {
   [[nodiscard]] std::optional<wire::Lane> duty(Instant now) const;
 
  private:
+  [[nodiscard]] Neighbor* origin_in(wire::Lane lane) const;
   [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
   void announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin);
 

@@ -18,6 +18,9 @@ constexpr Duration kRepairHorizon = 200ms;
 // Between a lane's packets that are let through at once, so that every receiver gets its first early.
 constexpr Duration kRoundSpacing = 4ms;
 
+// A failed root has been replaced within this time.
+constexpr Duration kSuccession = 600ms;
+
 bool covers(const wire::StandingOrder& order, SegmentId id) { return order.from <= id && id < order.until; }
 
 }  // namespace
@@ -27,7 +30,8 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, s
       store_(store),
       is_origin_(kind == HostKind::kOrigin),
       is_relay_(kind == HostKind::kRelay),
-      auctions_(is_origin_ ? wire::kLanes : 1),
+      auctions_(is_origin_ ? wire::kLanes : 1,
+                Auction{is_origin_ ? tuning::kRootLease : 2 * tuning::kStatusPeriod + 100ms}),
       queue_(queue_capacity) {}
 
 void Supplier::tick(Instant now, Rate capacity, Rate control) {
@@ -289,7 +293,7 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (renewed) return admit(now, from, *order);
   }
   if (order == nullptr) return;
-  if (is_origin_ && order->urgent && make_way_for(from, lane)) return admit(now, from, *order, true);
+  if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return admit(now, from, *order);
   if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
     return admit(now, from, *order);
   }
@@ -299,19 +303,18 @@ void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
 }
 
 // Frees the place of the root that has named this standby, if we too have stopped hearing it.
-bool Supplier::make_way_for(const Neighbor& standby, wire::Lane lane) {
+bool Supplier::make_way_for(Instant now, const Neighbor& standby, wire::Lane lane) {
   for (const Auction::Place& place : places(lane)) {
     Neighbor* root = neighbors_.find(place.neighbor);
     if (root == nullptr || root->standby != standby.peer || neighbors_.lag_of(*root) < tuning::kRootSilence)
       continue;
-    root->served_lanes &= ~(1U << lane);
-    auction(lane).remove(root->id, lane);
+    auction(lane).give_up(now, *root, lane);
     return true;
   }
   return false;
 }
 
-void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order, bool successor) {
+void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order) {
   auction(order.lane).add({from.id, order, handicap(from, order.lane), wire::Standing::kGranted, now});
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
@@ -322,14 +325,17 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
 
   // What the gates let through before the order came.
   if (order.from == 0) return;
-  // A successor's goes first, since nobody below it has any of it.
-  Instant turn = successor ? now - tuning::kHeadStart : now;
+  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
+  const bool succeeds = is_origin_ && order.urgent && now - auction(order.lane).last_loss() < kSuccession &&
+                        queue_.lag(now) < tuning::kBehind;
+  Instant turn = now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!covers(order, id) || from.holdings.has(id)) continue;
     if (!allow_extras(now, from, segment->released(order.lane, order.sealed))) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      queue_.add({turn += successor ? 1us : kRoundSpacing, id, from.id, order.lane, index, order.sealed,
-                  wire::Holdup::kBacklog, !successor});
+      const bool first = succeeds && now - segment->born() < kSuccession;
+      turn += first ? 1us : kRoundSpacing;
+      queue_.add({turn, id, from.id, order.lane, index, order.sealed, wire::Holdup::kBacklog, !first});
     }
   }
 }

@@ -85,8 +85,8 @@ class Supplier {
   [[nodiscard]] int repair_room(Instant now) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   void handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order);
-  [[nodiscard]] bool make_way_for(const Neighbor& standby, wire::Lane lane);
-  void admit(Instant now, Neighbor& from, const wire::StandingOrder& order, bool successor = false);
+  [[nodiscard]] bool make_way_for(Instant now, const Neighbor& standby, wire::Lane lane);
+  void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
   void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);
   void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
 

@@ -47,10 +47,12 @@ inline constexpr Duration kEvictedLag = 40ms;  // And of the lowest over the evi
 
 // Standbys.
 inline constexpr int kStandbyLoyalty = 40;      // Added to its bid when a root chooses again.
-inline constexpr Duration kRootSilence = 70ms;  // The origin believes a standby whose root is this quiet.
+inline constexpr Duration kRootSilence = 70ms;  // The origin believes a standby whose root is this quiet,
+inline constexpr Duration kRootLease = 180ms;   // and after this long gives the place to anyone.
 
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
 inline constexpr Duration kSwitchMargin = 42ms;
+inline constexpr Duration kRelayMargin = 20ms;  // Less for a relay: its gain is shared by all below it.
 inline constexpr Duration kSwitchRest = 300ms;  // Of one lane, between moves for the better.
 inline constexpr Duration kMovePeriod = 800ms;  // The mean time between those, over all lanes.
 inline constexpr Duration kCrowdedPenalty = 100ms;

@@ -60,7 +60,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
   entry.band = band_of(request.round_trip);
-  if (entry.presence.receiving && entry.site->listed < kMostListedPerSite) list(found->second);
+  if (entry.site->listed < kMostListedPerSite) list(found->second);
   return entry;
 }
 
@@ -80,14 +80,21 @@ void Roster::sweep(Instant now, int count) {
 }
 
 std::vector<Member*> Roster::draw(Instant now, const Asker& asker, std::size_t count) {
-  const Choice spare{true, static_cast<int>(asker.lowest), static_cast<int>(asker.highest)};
-  const Choice full{false, spare.lowest_reach, spare.highest_reach};
+  const Choice spare{Supply::kSpare, static_cast<int>(asker.lowest), static_cast<int>(asker.highest)};
+  const Choice full{Supply::kFull, spare.lowest_reach, spare.highest_reach};
+  const Choice waiting{Supply::kWaiting, spare.lowest_reach, spare.highest_reach};
   std::vector<Member*> drawn;
   drawn.reserve(count);
-  // Seven in ten near, two anywhere, and one that is full: it may still trade a weaker receiver for us.
-  draw_from(now, narrowed(spare, asker), asker, (count * 7 + 5) / 10, drawn);
+  // A crowd that outnumbers those who have the stream would use up their links. So it is introduced to
+  // itself, and the stream spreads over links that are ready when it comes.
+  const int listed = std::max(waiting_ + census_.receiving(), 1);
+  draw_from(now, narrowed(waiting, asker), asker, std::min(count * waiting_ / listed, count * 7 / 10), drawn);
+  // Of the rest, seven in ten near, two anywhere, and one that is full: it may still trade a weaker receiver
+  // for us.
+  const auto most_of_rest = [&] { return drawn.size() + ((count - drawn.size()) * 7 + 5) / 10; };
+  draw_from(now, narrowed(spare, asker), asker, most_of_rest(), drawn);
   draw_from(now, spare, asker, count - (count + 5) / 10, drawn);
-  draw_from(now, narrowed(full, asker), asker, drawn.size() + ((count - drawn.size()) * 7 + 5) / 10, drawn);
+  draw_from(now, narrowed(full, asker), asker, most_of_rest(), drawn);
   draw_from(now, full, asker, count, drawn);
   draw_from(now, spare, asker, count, drawn);
   return drawn;
@@ -107,20 +114,23 @@ int Roster::band_of(Duration round_trip) {
 void Roster::list(Index index) {
   entries_[index].listed = true;
   ++entries_[index].site->listed;
-  census_.add(entries_[index].presence);
+  entries_[index].presence.receiving ? census_.add(entries_[index].presence) : void(++waiting_);
   join_pool(index);
 }
 
 void Roster::unlist(Entry& entry) {
   if (!std::exchange(entry.listed, false)) return;
   --entry.site->listed;
-  census_.remove(entry.presence);
+  entry.presence.receiving ? census_.remove(entry.presence) : void(--waiting_);
   leave_pool(entry);
 }
 
 void Roster::join_pool(Index index) {
   Entry& entry = entries_[index];
-  entry.pool = pool_of(entry.offers_left > 0, static_cast<int>(entry.reach), entry.band);
+  const Supply supply = !entry.presence.receiving ? Supply::kWaiting
+                        : entry.offers_left > 0   ? Supply::kSpare
+                                                  : Supply::kFull;
+  entry.pool = pool_of(supply, static_cast<int>(entry.reach), entry.band);
   entry.place = static_cast<Index>(pools_[entry.pool].size());
   pools_[entry.pool].push_back(index);
 }
@@ -152,7 +162,7 @@ std::size_t Roster::population(const Choice& choice) const {
   std::size_t total = 0;
   for (int reach = choice.lowest_reach; reach <= choice.highest_reach; ++reach) {
     for (int band = choice.first_band; band <= choice.last_band; ++band) {
-      total += pools_[pool_of(choice.spare, reach, band)].size();
+      total += pools_[pool_of(choice.supply, reach, band)].size();
     }
   }
   return total;
@@ -172,7 +182,7 @@ Roster::Choice Roster::narrowed(Choice choice, const Asker& asker) const {
 Roster::Entry& Roster::member_at(const Choice& choice, std::size_t position) {
   for (int reach = choice.lowest_reach;; ++reach) {
     for (int band = choice.first_band; band <= choice.last_band; ++band) {
-      const std::vector<Index>& pool = pools_[pool_of(choice.spare, reach, band)];
+      const std::vector<Index>& pool = pools_[pool_of(choice.supply, reach, band)];
       if (position < pool.size()) return entries_[pool[position]];
       position -= pool.size();
     }

@@ -30,7 +30,7 @@ struct Asker {
 
 // The viewers that have proved their address. Every operation takes constant time.
 //
-// Those that are receiving stand in pools by spare upload, reach and round trip, to be drawn at random.
+// They stand in pools by what they can give, reach and round trip, to be drawn at random.
 // Only a few from one site are listed: the rest are served, but neither offered nor counted in the census.
 class Roster {
  public:
@@ -58,6 +58,8 @@ class Roster {
   static constexpr int kReaches = 3;
   static constexpr int kNoPool = -1;
   using Index = std::uint32_t;
+  enum class Supply { kWaiting, kFull, kSpare };
+  static constexpr int kSupplies = 3;
 
   struct Site {
     int members = 0;
@@ -72,7 +74,7 @@ class Roster {
   };
   // A box of pools.
   struct Choice {
-    bool spare = false;
+    Supply supply = Supply::kFull;
     int lowest_reach = 0;
     int highest_reach = 0;
     int first_band = 0;
@@ -85,7 +87,9 @@ class Roster {
   };
 
   static int band_of(Duration round_trip);
-  static int pool_of(bool spare, int reach, int band) { return (spare * kReaches + reach) * kBands + band; }
+  static int pool_of(Supply supply, int reach, int band) {
+    return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
+  }
   void list(Index index);
   void unlist(Entry& entry);
   void join_pool(Index index);
@@ -101,8 +105,9 @@ class Roster {
   std::vector<Entry> entries_;
   std::unordered_map<Address, Index, AddressHash> index_;
   std::unordered_map<Address, Site, AddressHash> sites_;
-  std::array<std::vector<Index>, 2 * kReaches * kBands> pools_;
+  std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
+  int waiting_ = 0;  // Listed, and not in the census.
   Index sweep_cursor_ = 0;
 };
 
