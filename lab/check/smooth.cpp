@@ -1,6 +1,5 @@
 #include "lab/check/smooth.h"
 
-#include "base/prefetch.h"
 #include "lab/check/excuses.h"
 
 namespace mixcast::lab {
@@ -37,6 +36,7 @@ void SmoothChecker::decoded(const Moment& now, std::size_t index, const Decoded&
 void SmoothChecker::played(const Moment& now, std::size_t index) {
   if (!has_played_ && !hindered_) stretch_.emplace(now.at, index);
   has_played_ = true;
+  last_played_ = index;
   waiting_since_.reset();
   Fate* fate = fate_of(index);
   if (!fate || fate->played) return;
@@ -57,10 +57,11 @@ void SmoothChecker::changed(const Moment& now, Change change) {
   }
 }
 
-void SmoothChecker::prefetch() const {
+void SmoothChecker::list_hot(HotMemory& hot) const {
   if (fates_.empty()) return;
-  prefetch_object(fates_.front());
-  prefetch_object(fates_.back());
+  hot.add(fates_.front());
+  hot.add(fates_.back());
+  if (last_played_ - settled_ < fates_.size()) hot.add(fates_[last_played_ - settled_]);
 }
 
 void SmoothChecker::check_start(const Moment& now) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/hot_memory.h"
 #include "lab/check/stretch.h"
 
 namespace mixcast::lab {
@@ -18,7 +19,7 @@ class SmoothChecker {
   void decoded(const Moment& now, std::size_t index, const Decoded& event);
   void played(const Moment& now, std::size_t index);
   void changed(const Moment& now, Change change);
-  void prefetch() const;
+  void list_hot(HotMemory& hot) const;
 
  private:
   void check_start(const Moment& now);
@@ -28,6 +29,7 @@ class SmoothChecker {
 
   std::size_t settled_ = 0;  // How many publications are settled.
   std::deque<Fate> fates_;   // Of those that follow.
+  std::size_t last_played_ = 0;
   std::optional<Stretch> stretch_;
   std::optional<Duration> waiting_since_;  // While it is free to play, and never has.
   bool has_played_ = false;

@@ -20,7 +20,7 @@ class ViewerJudge {
   void observe_ban(Tally& tally, Duration at, int host);
   // Once, last: when the viewer has gone, or at the run's end.
   void finish(Tally& tally, Duration at);
-  void prefetch() const { smooth_.prefetch(); }
+  void list_hot(HotMemory& hot) const { smooth_.list_hot(hot); }
 
  private:
   void see(const Moment& now, const Decoded& decoded);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/hot_memory.h"
 #include "lab/network/drop_tail_queue.h"
 #include "lab/network/jitter.h"
 #include "lab/network/loss.h"
@@ -44,10 +45,7 @@ class Network final : public RecentTraffic {
 
   // No flight arrives sooner than this after it is sent.
   [[nodiscard]] Duration least_delay() const;
-  // What send() and receive() will touch, for prefetching.
-  [[nodiscard]] std::span<const std::byte> state_of(HostId host) const {
-    return std::as_bytes(std::span{&lines_[host], 1});
-  }
+  void list_hot(HostId host, HotMemory& hot) const { hot.add(lines_[host]); }
   [[nodiscard]] int host_count() const { return static_cast<int>(places_.size()); }
 
   [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;

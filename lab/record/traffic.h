@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/prefetch.h"
+#include "base/hot_memory.h"
 #include "lab/record/histogram.h"
 
 namespace mixcast::lab {
@@ -21,7 +21,7 @@ class NeighborCounter {
     seen_.push_back({at, host});
     return static_cast<int>(seen_.size());
   }
-  void prefetch() const { prefetch_all(seen_); }
+  void list_hot(HotMemory& hot) const { hot.add_all(seen_); }
 
  private:
   struct Seen {

@@ -44,6 +44,13 @@ void Machine::deliver(Desk& desk, Parcel& parcel) {
   paused_ ? hold(parcel) : read(desk, parcel);
 }
 
+void Machine::list_hot(const Network& network) {
+  if (!process_) return;
+  hot_.clear();
+  process_->list_hot(hot_);
+  network.list_hot(id_, hot_);
+}
+
 void Machine::finish(Desk& desk, Duration now) {
   now_ = now;
   if (process_) end(desk);
@@ -71,7 +78,6 @@ void Machine::take(Desk& desk, const Step& step) {
 
 void Machine::start(Desk& desk) {
   process_ = desk.launch(desk.world, id_, tick(desk), draw_seed(random_));
-  process_memory_ = process_->memory();
   node_ = &process_->node();
   settle(desk);
 }
@@ -88,7 +94,7 @@ void Machine::resume(Desk& desk) {
 void Machine::end(Desk& desk) {
   process_->finish(tick(desk));
   process_.reset();
-  process_memory_ = {};
+  hot_ = {};
   wakes_ = Duration::max();
 }
 

@@ -18,6 +18,8 @@ class Machine {
   void advance(Desk& desk, Duration until);
   // Hands the socket a parcel that is past the downlink. Advance to its time first.
   void deliver(Desk& desk, Parcel& parcel);
+  // Before it leaves the cache.
+  void list_hot(const Network& network);
   // At the run's end.
   void finish(Desk& desk, Duration now);
 
@@ -26,7 +28,7 @@ class Machine {
   }
   [[nodiscard]] HostId id() const { return id_; }
   [[nodiscard]] Process* process() const { return process_.get(); }
-  [[nodiscard]] std::span<const std::byte> process_memory() const { return process_memory_; }
+  [[nodiscard]] const HotMemory& hot() const { return hot_; }
 
  private:
   [[nodiscard]] Tick tick(Desk& desk) const { return {now_, zero_ + now_, desk.tally}; }
@@ -42,7 +44,7 @@ class Machine {
   void give_up(Desk& desk, std::string_view why);
 
   std::unique_ptr<Process> process_;
-  std::span<const std::byte> process_memory_;  // To ask the process would be to wait for it.
+  HotMemory hot_;
   Node* node_ = nullptr;
   Duration now_ = -kWarmUp;
   Duration wakes_ = Duration::max();

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "base/prefetch.h"
 #include "lab/network/network.h"
+#include "lab/sim/prefetch.h"
 
 namespace mixcast::lab {
 

@@ -27,10 +27,7 @@ class Process {
   // The driver's own work.
   [[nodiscard]] virtual Duration next_chore() const { return Duration::max(); }
   virtual void do_chore(const Tick&) {}
-
-  // For the cache: the object itself, and a hint to fetch what it points to.
-  [[nodiscard]] virtual std::span<const std::byte> memory() const { return {}; }
-  virtual void prefetch() const {}
+  virtual void list_hot(HotMemory&) const {}
 
   // For the record.
   virtual void note(const Tick&, Change) {}

@@ -27,10 +27,9 @@ void Shard::run_round(Desk& desk, Duration round) {
     if (!inbox_of(slot).empty() || next_round_[slot] == round) busy_.push_back(slot);
   }
   for (std::span<const std::size_t> rest = busy_; !rest.empty(); rest = rest.subspan(1)) {
-    warm(desk, rest);
     const std::size_t slot = rest.front();
     const Duration end = std::min(turns_[slot].end_in(round), desk.world.scenario.duration);
-    run_host(desk, machines_[slot], inbox_of(slot), end);
+    run_host(desk, machines_[slot], inbox_of(slot), end, warm(rest.subspan(1)));
     note_next_due(slot);
   }
 }
@@ -53,15 +52,14 @@ std::span<Shard::Arrival> Shard::inbox_of(std::size_t slot) {
   return std::span{arrivals_}.subspan(begin, inbox_ends_[slot] - begin);
 }
 
-// Each step takes what the one before it has fetched: a machine, its process, and what that points to.
-void Shard::warm(const Desk& desk, std::span<const std::size_t> slots) const {
-  if (const Process* process = machines_[slots[0]].process()) process->prefetch();
+// Each step takes what the one before it has fetched: a machine, its list, and what is on that.
+Prefetcher Shard::warm(std::span<const std::size_t> slots) const {
+  if (slots.size() > 2) prefetch(&machines_[slots[2]], sizeof(Machine));
   if (slots.size() > 1) {
-    const Machine& next = machines_[slots[1]];
-    prefetch_all(next.process_memory());
-    prefetch_all(desk.world.network.state_of(next.id()));
+    const auto list = machines_[slots[1]].hot().pieces();
+    prefetch(list.data(), list.size_bytes());
   }
-  if (slots.size() > 2) prefetch_object(machines_[slots[2]]);
+  return slots.empty() ? Prefetcher{} : Prefetcher{machines_[slots[0]].hot()};
 }
 
 // A counting sort.
@@ -81,9 +79,10 @@ void Shard::group_by_host(std::span<Crate> crates) {
   }
 }
 
-void Shard::run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end) {
+void Shard::run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end, Prefetcher next) {
   std::ranges::sort(inbox);
-  for (const Arrival& arrival : inbox) {
+  for (std::size_t portions = inbox.size() + 1; const Arrival& arrival : inbox) {
+    next.fetch_one_of(portions--);
     Parcel& parcel = *arrival.parcel;
     if (arrival.at >= end) break;  // Only the run's last window is cut short.
     if (!parcel.entered_downlink()) {
@@ -99,7 +98,9 @@ void Shard::run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Dur
     machine.advance(desk, parcel.due());
     machine.deliver(desk, parcel);
   }
+  next.fetch_one_of(1);
   machine.advance(desk, end - 1us);
+  machine.list_hot(desk.world.network);
 }
 
 }  // namespace mixcast::lab

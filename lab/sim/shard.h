@@ -36,8 +36,8 @@ class alignas(64) Shard {
   void note_next_due(std::size_t slot);
   void group_by_host(std::span<Crate> crates);
   [[nodiscard]] std::span<Arrival> inbox_of(std::size_t slot);
-  void warm(const Desk& desk, std::span<const std::size_t> slots) const;
-  void run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end);
+  [[nodiscard]] Prefetcher warm(std::span<const std::size_t> slots) const;
+  void run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end, Prefetcher next);
 
   int index_;
   unsigned count_;

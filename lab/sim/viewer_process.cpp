@@ -54,11 +54,11 @@ class ViewerProcess final : public Process {
     if (now.at >= restart_at_) start(now);
   }
 
-  std::span<const std::byte> memory() const override { return std::as_bytes(std::span{this, 1}); }
-  void prefetch() const override {
-    neighbors_.prefetch();
-    judge_.prefetch();
-    viewer_->prefetch();
+  void list_hot(HotMemory& hot) const override {
+    hot.add(*this);
+    neighbors_.list_hot(hot);
+    judge_.list_hot(hot);
+    viewer_->list_hot(hot);
   }
 
   void note(const Tick& now, Change change) override { observe(now, change); }

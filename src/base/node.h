@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/hot_memory.h"
 #include "base/units.h"
 
 namespace mixcast {
@@ -47,8 +48,8 @@ class Node {
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool finished() const = 0;
-  // A hint, from a driver that is about to call and knows the cache to be cold.
-  virtual void prefetch() const {}
+  // Only a hint, for a driver of many nodes.
+  virtual void list_hot(HotMemory& /*hot*/) const {}
 };
 
 }  // namespace mixcast

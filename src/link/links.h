@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/node.h"
-#include "base/prefetch.h"
+#include "base/hot_memory.h"
 #include "crypto/crypto.h"
 #include "link/answerer.h"
 #include "link/dialer.h"
@@ -64,7 +64,7 @@ class Links {
   [[nodiscard]] std::uint64_t next_counter(LinkId link) const { return table_[link].session.next_counter(); }
   // Follows the peer when its address changes.
   [[nodiscard]] const Contact& peer(LinkId link) const { return table_[link].peer; }
-  void prefetch(LinkId link) const { prefetch_object(table_[link]); }
+  void list_hot(LinkId link, HotMemory& hot) const { hot.add(table_[link]); }
 
   // Poll after each handle_datagram(), before using its message. If the link is already open, the peer has
   // dialed again: what was known of the old link is void.

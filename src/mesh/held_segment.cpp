@@ -83,9 +83,12 @@ int HeldSegment::deficit() const {
   return partial_ ? partial_->rows.deficit() : shape_.blocks;
 }
 
-void HeldSegment::prefetch() const {
-  if (body_) body_->prefetch();
-  if (partial_) partial_->rows.prefetch();
+void HeldSegment::list_hot(HotMemory& hot) const {
+  hot.add(*this);
+  if (body_) body_->list_hot(hot);
+  if (!partial_) return;
+  hot.add(*partial_);
+  partial_->rows.list_hot(hot);
 }
 
 HeldSegment::Partial& HeldSegment::partial() {

@@ -73,7 +73,7 @@ class HeldSegment {
   [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
   [[nodiscard]] bool proven() const { return body_ || !sealed_.empty(); }
-  void prefetch() const;
+  void list_hot(HotMemory& hot) const;
 
  private:
   struct Vouched {

@@ -168,11 +168,12 @@ std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
   return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
 }
 
-void Neighborhood::prefetch() const {
-  prefetch_all(by_link_);
-  for (const Neighbor* neighbor : open_) prefetch_object(*neighbor);
-  for (LinkId link = 0; link < std::ssize(by_link_); ++link) {
-    if (by_link_[link]) links_.prefetch(link);
+void Neighborhood::list_hot(HotMemory& hot) const {
+  hot.add_all(by_link_);
+  hot.add_all(open_);
+  for (const Neighbor* neighbor : open_) {
+    hot.add(*neighbor);
+    links_.list_hot(neighbor->id.link, hot);
   }
 }
 

@@ -75,7 +75,7 @@ class Neighborhood {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
   [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
-  void prefetch() const;
+  void list_hot(HotMemory& hot) const;
 
  private:
   struct Avoided {

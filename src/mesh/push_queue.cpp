@@ -48,10 +48,11 @@ std::vector<Push> PushQueue::take_lost(NeighborId neighbor, const wire::Missing&
   return lost;
 }
 
-void PushQueue::prefetch() const {
+void PushQueue::list_hot(HotMemory& hot) const {
   constexpr std::size_t kNext = 8;  // About as many as come and go before the cache is cold again.
-  mixcast::prefetch(heap_.data(), std::min(heap_.size() + kNext, heap_.capacity()) * sizeof(Push));
-  if (!sent_.empty()) mixcast::prefetch(sent_.data() + sent_count_ % sent_.size(), kNext * sizeof(Sent));
+  hot.add_all(std::span{heap_.data(), std::min(heap_.size() + kNext, heap_.capacity())});
+  const auto ring = std::span{sent_}.subspan(sent_.empty() ? 0 : sent_count_ % sent_.size());
+  hot.add_all(ring.first(std::min(ring.size(), kNext)));
 }
 
 }  // namespace mixcast

@@ -33,7 +33,7 @@ class PushQueue {
   void note_sent(const Push& push, std::uint16_t counter);
   // The pushes that left in those datagrams. Each is given out once.
   [[nodiscard]] std::vector<Push> take_lost(NeighborId neighbor, const wire::Missing& missing);
-  void prefetch() const;
+  void list_hot(HotMemory& hot) const;
 
  private:
   struct Sent {

@@ -27,7 +27,7 @@ class Repairs {
   bool plan(Instant now, const Lanes::Context& context);
 
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
-  void prefetch() const { prefetch_all(open_); }
+  void list_hot(HotMemory& hot) const { hot.add_all(open_); }
 
  private:
   struct Order {

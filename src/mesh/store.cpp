@@ -55,18 +55,15 @@ std::span<const Store::Entry> Store::from(SegmentId id) const {
   return std::span{entries_}.subspan(position(id));
 }
 
-void Store::prefetch(SegmentId next_played) const {
+void Store::list_hot(SegmentId next_played, HotMemory& hot) const {
   constexpr std::size_t kUnderWay = 6;
   if (entries_.empty()) return;
-  prefetch_all(entries_);
-  const auto newest = std::span{entries_}.last(std::min(entries_.size(), kUnderWay));
-  for (const Entry& entry : newest) prefetch_object(*entry.segment);
-  prefetch_object(*entries_.front().segment);
-  const HeldSegment* played = find(next_played);
-  if (played != nullptr) prefetch_object(*played);
-
-  for (const Entry& entry : newest) entry.segment->prefetch();
-  if (played != nullptr) played->prefetch();
+  hot.add_all(entries_);
+  hot.add(*entries_.front().segment);
+  for (const Entry& entry : std::span{entries_}.last(std::min(entries_.size(), kUnderWay)))
+    entry.segment->list_hot(hot);
+  if (const HeldSegment* played = find(next_played)) played->list_hot(hot);
+  if (const HeldSegment* following = find(next_played + 1)) hot.add(*following);
 }
 
 std::size_t Store::position(SegmentId id) const {

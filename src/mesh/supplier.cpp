@@ -180,9 +180,10 @@ int Supplier::booked() const {
   return static_cast<int>(places);
 }
 
-void Supplier::prefetch() const {
-  queue_.prefetch();
-  for (const Auction& each : auctions_) prefetch_all(each.places());
+void Supplier::list_hot(HotMemory& hot) const {
+  queue_.list_hot(hot);
+  hot.add_all(auctions_);
+  for (const Auction& each : auctions_) hot.add_all(each.places());
 }
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {

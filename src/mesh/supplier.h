@@ -61,7 +61,7 @@ class Supplier {
   [[nodiscard]] double bookable_lanes() const;
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
-  void prefetch() const;
+  void list_hot(HotMemory& hot) const;
 
  private:
   struct Waiting {

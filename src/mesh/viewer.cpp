@@ -82,11 +82,11 @@ Instant Viewer::next_wakeup() const {
   return stopping_ ? kNever : std::min(next_tick_, exchange_.next_push());
 }
 
-void Viewer::prefetch() const {
-  repairs_.prefetch();
-  exchange_.supplier.prefetch();
-  exchange_.neighbors.prefetch();
-  exchange_.store.prefetch(playback_.cursor());
+void Viewer::list_hot(HotMemory& hot) const {
+  repairs_.list_hot(hot);
+  exchange_.supplier.list_hot(hot);
+  exchange_.neighbors.list_hot(hot);
+  exchange_.store.list_hot(playback_.cursor(), hot);
 }
 
 std::optional<ViewerEvent> Viewer::poll_event() {

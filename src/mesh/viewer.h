@@ -20,7 +20,7 @@ class Viewer final : public Node {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }
-  void prefetch() const override;
+  void list_hot(HotMemory& hot) const override;
 
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <ranges>
+#include <span>
+#include <vector>
+
+namespace mixcast {
+
+// The memory that a host will probably touch when it next runs.
+//
+// One that shares its core with thousands wakes up to a cold cache, and waits for memory longer than it
+// computes. With this list, made while it was still warm, its driver can fetch all of it side by side.
+class HotMemory {
+ public:
+  using Piece = std::span<const std::byte>;
+
+  void add(const auto& object) { pieces_.push_back(std::as_bytes(std::span{&object, 1})); }
+  void add_all(const std::ranges::contiguous_range auto& items) {
+    if (!std::ranges::empty(items)) pieces_.push_back(std::as_bytes(std::span{items}));
+  }
+  void clear() { pieces_.clear(); }
+
+  [[nodiscard]] std::span<const Piece> pieces() const { return pieces_; }
+
+ private:
+  std::vector<Piece> pieces_;
+};
+
+}  // namespace mixcast
