@@ -24,11 +24,10 @@ constexpr std::size_t kMaxTrials = 1 << 16;
 void Audit::handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
                            const Neighborhood& neighbors) {
   const Address site = site_of(neighbors.contact(witness).address);
-  for (Neighbor* root : neighbors.all()) {
-    for (wire::Lane lane = 0; root->served_lanes >> lane != 0; ++lane) {
-      if (sources.roots[lane] != path_tag(root->peer) || site_of(neighbors.contact(*root).address) == site)
-        continue;
-      root->vouched_until[lane] = now + kVouching;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (Neighbor* root : neighbors.tagged(sources.roots[lane])) {
+      if (root->served_lanes >> lane != 0 && site_of(neighbors.contact(*root).address) != site)
+        root->vouched_until[lane] = now + kVouching;
     }
   }
 }

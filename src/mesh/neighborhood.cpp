@@ -13,6 +13,8 @@ constexpr Duration kLongestSiteBan = 5min;
 // A longer gap is an outage, and what fell into it is better repaired than replaced.
 constexpr std::uint64_t kMaxGap = 16;
 
+std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer); }
+
 }  // namespace
 
 Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
@@ -24,8 +26,13 @@ Neighbor* Neighborhood::find(NeighborId id) const {
 }
 
 Neighbor* Neighborhood::find(PeerId peer) const {
-  const auto found = std::ranges::find(open_, peer, &Neighbor::peer);
-  return found == open_.end() ? nullptr : *found;
+  const auto alike = tagged(path_tag(peer));
+  const auto found = std::ranges::find(alike, peer, &Neighbor::peer);
+  return found == alike.end() ? nullptr : *found;
+}
+
+std::span<Neighbor* const> Neighborhood::tagged(std::uint16_t tag) const {
+  return std::ranges::equal_range(by_tag_, tag, {}, tag_of);
 }
 
 int Neighborhood::free_seats(Instant now) const {
@@ -189,12 +196,14 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           // A handshake that spans a fault takes seconds.
                                           .round_trip = std::min<Duration>(link.round_trip, 400ms)});
   Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
+  by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
   avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
 }
 
 void Neighborhood::forget(Neighbor& neighbor) {
   if (neighbor.seat_until != kLongAgo) cooling_seats_.push_back(neighbor.seat_until);
   std::erase(open_, &neighbor);
+  std::erase(by_tag_, &neighbor);
   by_link_[neighbor.id.link].reset();
 }
 

@@ -26,6 +26,8 @@ class Neighborhood {
   [[nodiscard]] PeerId self() const { return links_.self(); }
   [[nodiscard]] Neighbor* find(NeighborId id) const;
   [[nodiscard]] Neighbor* find(PeerId peer) const;
+  // Those that would appear as this in a path.
+  [[nodiscard]] std::span<Neighbor* const> tagged(std::uint16_t tag) const;
   // Oldest first.
   [[nodiscard]] const std::vector<Neighbor*>& all() const { return open_; }
   [[nodiscard]] int size() const { return static_cast<int>(open_.size()); }
@@ -98,6 +100,7 @@ class Neighborhood {
   int seats_;
   std::vector<std::unique_ptr<Neighbor>> by_link_;
   std::vector<Neighbor*> open_;
+  std::vector<Neighbor*> by_tag_;  // Sorted.
   std::uint16_t epoch_ = 0;
   std::deque<NeighborId> to_tell_;
   std::vector<std::pair<Address, Bytes>> goodbyes_;
