@@ -1,6 +1,5 @@
 #include "lab/stand_in_crypto.h"
 
-#include <cstring>
 #include <initializer_list>
 
 namespace mixcast::lab {
@@ -32,10 +31,9 @@ Array scramble(std::initializer_list<ByteView> parts) {
   return out;
 }
 
-std::array<std::uint64_t, 2> box_tag(const Key& key, std::uint64_t nonce, std::size_t size) {
-  std::array<std::uint64_t, 2> words;
-  std::memcpy(words.data(), key.data(), kTagBytes);
-  return {words[0] ^ nonce, words[1] ^ size};
+std::pair<std::uint64_t, std::uint64_t> box_tag(const Key& key, std::uint64_t nonce, std::size_t size) {
+  Reader words{key};
+  return {words.u64() ^ nonce, words.u64() ^ size};
 }
 
 class StandIn final : public Crypto {
@@ -72,12 +70,16 @@ class StandIn final : public Crypto {
 
   void seal(const Key& key, std::uint64_t nonce, ByteView, ByteSpan box) const override {
     MIXCAST_CHECK(box.size() >= kTagBytes);
-    std::memcpy(box.last(kTagBytes).data(), box_tag(key, nonce, box.size()).data(), kTagBytes);
+    const auto [first, second] = box_tag(key, nonce, box.size());
+    Writer tag{box.last(kTagBytes)};
+    tag.u64(first);
+    tag.u64(second);
   }
 
   bool open(const Key& key, std::uint64_t nonce, ByteView, ByteSpan box) const override {
-    return box.size() >= kTagBytes &&
-           std::memcmp(box.last(kTagBytes).data(), box_tag(key, nonce, box.size()).data(), kTagBytes) == 0;
+    if (box.size() < kTagBytes) return false;
+    Reader tag{box.last(kTagBytes)};
+    return std::pair{tag.u64(), tag.u64()} == box_tag(key, nonce, box.size());
   }
 };
 

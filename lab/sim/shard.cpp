@@ -5,6 +5,8 @@
 
 namespace mixcast::lab {
 
+constexpr std::size_t kTypicalParcel = 112;
+
 Shard::Shard(const World& world, const Rota& rota, int index, int count)
     : index_(index), count_(count), calendar_(-kWarmUp + rota.step(), rota.step()) {
   for (HostId host = index; host < std::ssize(world.hosts); host += count) {
@@ -53,13 +55,15 @@ std::span<Shard::Arrival> Shard::inbox_of(std::size_t slot) {
 }
 
 // Each step takes what the one before it has fetched: a machine, its list, and what is on that.
-Prefetcher Shard::warm(std::span<const std::size_t> slots) const {
+Prefetcher Shard::warm(std::span<const std::size_t> slots) {
+  if (slots.empty()) return {};
   if (slots.size() > 2) prefetch(&machines_[slots[2]], sizeof(Machine));
   if (slots.size() > 1) {
     const auto list = machines_[slots[1]].hot().pieces();
     prefetch(list.data(), list.size_bytes());
   }
-  return slots.empty() ? Prefetcher{} : Prefetcher{machines_[slots[0]].hot()};
+  for (const Arrival& arrival : inbox_of(slots[0])) prefetch(arrival.parcel, kTypicalParcel);
+  return Prefetcher{machines_[slots[0]].hot()};
 }
 
 // A counting sort.

@@ -36,7 +36,7 @@ class alignas(64) Shard {
   void note_next_due(std::size_t slot);
   void group_by_host(std::span<Crate> crates);
   [[nodiscard]] std::span<Arrival> inbox_of(std::size_t slot);
-  [[nodiscard]] Prefetcher warm(std::span<const std::size_t> slots) const;
+  [[nodiscard]] Prefetcher warm(std::span<const std::size_t> slots);
   void run_host(Desk& desk, Machine& machine, std::span<Arrival> inbox, Duration end, Prefetcher next);
 
   int index_;

@@ -3,8 +3,8 @@
 #include <optional>
 #include <utility>
 
-#include "base/node.h"
 #include "base/hot_memory.h"
+#include "base/node.h"
 #include "crypto/crypto.h"
 #include "link/answerer.h"
 #include "link/dialer.h"

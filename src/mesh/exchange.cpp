@@ -47,10 +47,7 @@ void Exchange::leave() {
 }
 
 std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
-  auto transmit = neighbors.poll_transmit(now, buffer);
-  if (!transmit) transmit = poll_control(now, buffer);
-  if (!transmit) transmit = poll_probe(now, buffer);
-  if (!transmit) transmit = poll_push(now, buffer);
+  const auto transmit = compose(now, buffer);
   if (transmit) note_sent(now, *transmit);
   return transmit;
 }
@@ -133,6 +130,13 @@ void Exchange::handle_introduce(const Neighbor& from, const wire::Introduce& req
   if (Neighbor* callee = neighbors.find(request.callee)) {
     neighbors.post(*callee, wire::Introduction{neighbors.contact(from)});
   }
+}
+
+std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
+  if (const auto transmit = neighbors.poll_transmit(now, buffer)) return transmit;
+  if (const auto transmit = poll_control(now, buffer)) return transmit;
+  if (const auto transmit = poll_probe(now, buffer)) return transmit;
+  return poll_push(now, buffer);
 }
 
 std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {

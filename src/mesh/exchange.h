@@ -60,6 +60,7 @@ class Exchange {
   void handle_wish(Neighbor& from, const wire::Wish& wish);
   void handle_introduce(const Neighbor& from, const wire::Introduce& request);
 
+  [[nodiscard]] std::optional<Transmit> compose(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_probe(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);

@@ -70,8 +70,8 @@ class Supplier {
     Instant until;
   };
 
-  [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
-  [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[lane % auctions_.size()]; }
+  [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[is_origin_ ? lane : 0]; }
+  [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[is_origin_ ? lane : 0]; }
   [[nodiscard]] double lanes_in(double share) const;
 
   [[nodiscard]] int handicap(const Neighbor& neighbor, wire::Lane lane) const;

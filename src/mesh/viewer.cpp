@@ -73,9 +73,9 @@ std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
     exchange_.note_sent(now, *transmit);
     return transmit;
   }
-  const auto transmit = exchange_.poll_transmit(now, buffer);
-  finished_ = stopping_ && !transmit;
-  return transmit;
+  if (const auto transmit = exchange_.poll_transmit(now, buffer)) return transmit;
+  finished_ = stopping_;
+  return std::nullopt;
 }
 
 Instant Viewer::next_wakeup() const {
