@@ -44,6 +44,7 @@ class Neighborhood {
   // busy host we do not answer delay with more traffic.
   [[nodiscard]] Duration slack() const { return slack_ + tremor_ + lag_.strain(); }
   [[nodiscard]] Duration lag() const { return lag_.worst(); }
+  [[nodiscard]] Duration strain() const { return lag_.strain(); }
   // Whether everything has just been late at once. Then other suppliers only look better: their offers are
   // older.
   [[nodiscard]] bool shaken() const { return tremor_ + lag_.strain() > 0ms; }

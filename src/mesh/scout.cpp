@@ -60,9 +60,13 @@ void Scout::tick(Instant now) {
   const Duration period = lanes_.any_urgent(now)               ? kUrgentSearchPeriod
                           : searches_ < tuning::kEagerSearches ? tuning::kEagerSearchPeriod
                                                                : tuning::kSearchPeriod;
-  if (now - searched_ >= period && exchange_.neighbors.size() > 0) search(now);
+  if (now - searched_ >= period + rest() && exchange_.neighbors.size() > 0) search(now);
   prune(now);
 }
+
+// A handshake costs as much CPU as twenty packets. On a host that is short of it, lanes look bad for that
+// very reason, and searching would make them worse.
+Duration Scout::rest() const { return 4 * exchange_.neighbors.strain(); }
 
 wire::Lane Scout::neediest_lane(Instant now) {
   const auto first = static_cast<wire::Lane>(random_.below(wire::kLanes));
@@ -109,7 +113,7 @@ void Scout::call_for_help(Instant now) {
   if (!urgent) content_ = now;
   const bool starving = now - content_ > 300ms;
   const bool few = neighbors.size() < tuning::kFewestNeighbors - 2;
-  if (stranded || now - asked_trackers_ > (starving ? 500ms : few ? 2s : 15s)) {
+  if (stranded || now - asked_trackers_ > (starving ? 500ms : few ? 2s : 15s) + 2 * rest()) {
     asked_trackers_ = now;
     trackers_.want_candidates(now);
   }

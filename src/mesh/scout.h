@@ -17,6 +17,7 @@ class Scout {
   void tick(Instant now);
 
  private:
+  [[nodiscard]] Duration rest() const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
   void search(Instant now);
   void call_for_help(Instant now);
