@@ -42,7 +42,7 @@ endfunction()
 
 include_directories(src ${PROJECT_SOURCE_DIR})
 mixcast_layer(mixcast_base src/base DEPENDS fmt::fmt)
-mixcast_layer(mixcast_crypto src/crypto DEPENDS mixcast_base sodium)
+mixcast_layer(mixcast_crypto src/crypto DEPENDS mixcast_base nettle sodium)
 mixcast_layer(mixcast_coding src/coding DEPENDS mixcast_base isal)
 mixcast_layer(mixcast_schedule src/schedule DEPENDS mixcast_base)
 mixcast_layer(mixcast_wire src/wire DEPENDS mixcast_base)

@@ -160,7 +160,7 @@ void Swarm::handle_coded(Instant now, Mate& from, const wire::Coded& packet, con
   HeldSegment* segment = store.find(packet.header.id);
   if (segment == nullptr) segment = store.add(now, channel, packet.header, now - age);
   if (segment == nullptr) return;
-  const bool useful = segment->add(packet, from.contact.id, false);
+  const bool useful = segment->add(packet, from.contact.id);
   ++stats.coded_received;
   stats.coded_redundant += useful ? 0 : 1;
   stats.coded_repairs += tag.kind == Note::kOrdered ? 1 : 0;
@@ -229,7 +229,7 @@ std::optional<Transmit> Swarm::push(Instant now, Job& job, ByteSpan buffer) {
   wire::Coded packet{.header = segment->header()};
   if (job.plain && slot < segment->blocks()) {
     const ByteSpan block = ByteSpan{row}.first(channel.stored_shape(packet.header).row_bytes());
-    segment->body()->source().plain(slot, block);
+    segment->body()->source().systematic(slot, block);
     packet.row = block;
   } else if (job.plain || !segment->mix(random, row, packet)) {
     return std::nullopt;

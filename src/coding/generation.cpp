@@ -17,15 +17,19 @@ void draw_nonzero(Random& random, ByteSpan factors) {
 
 }  // namespace
 
+void systematic_factors(int index, ByteSpan factors) {
+  const auto blocks = static_cast<int>(factors.size());
+  for (int i = 0; i < blocks; ++i) factors[i] = index < blocks ? i == index : inverse(index ^ i);
+}
+
 void Source::mix(Random& random, ByteSpan row) const {
   draw_nonzero(random, row.first(shape_.blocks));
   fill_payload(row);
 }
 
-void Source::plain(int block, ByteSpan row) const {
-  std::ranges::fill(row.first(shape_.blocks), 0);
-  row[block] = 1;
-  std::copy_n(blocks_ + block * shape_.block_bytes, shape_.block_bytes, row.begin() + shape_.blocks);
+void Source::systematic(int index, ByteSpan row) const {
+  systematic_factors(index, row.first(shape_.blocks));
+  fill_payload(row);
 }
 
 bool Source::explains(ByteView row) const {

@@ -18,14 +18,17 @@ struct Shape {
   [[nodiscard]] std::size_t total_bytes() const { return blocks * block_bytes; }
 };
 
+// The coefficients of a fixed code: first each block as it is, then the rows of a Cauchy matrix. Any of its
+// rows are independent, up to the number of blocks.
+void systematic_factors(int index, ByteSpan factors);
+
 // All blocks of a segment, end to end, followed by kMinRowBytes of readable space.
 class Source {
  public:
   Source(Shape shape, const std::uint8_t* blocks) : shape_(shape), blocks_(blocks) {}
 
   void mix(Random& random, ByteSpan row) const;
-  // The row that holds one block as it is.
-  void plain(int block, ByteSpan row) const;
+  void systematic(int index, ByteSpan row) const;
   // Whether a row's payload is what its coefficients say.
   [[nodiscard]] bool explains(ByteView row) const;
 

@@ -1,5 +1,6 @@
 #include "crypto/crypto.h"
 
+#include <nettle/sha2.h>
 #include <sodium.h>
 
 namespace mixcast {
@@ -14,18 +15,24 @@ std::array<std::uint8_t, 12> expand_nonce(std::uint64_t nonce) {
   return bytes;
 }
 
-// What a signature covers. BLAKE2b is quicker than Ed25519's own SHA-512, and needs no copy of a segment.
+// Nettle's, which uses the processor's SHA instructions where there are any. libsodium's does not.
+Digest sha256(std::initializer_list<ByteView> parts) {
+  sha256_ctx state;
+  sha256_init(&state);
+  for (const ByteView part : parts) {
+    if (!part.empty()) sha256_update(&state, part.size(), part.data());
+  }
+  Digest digest;
+  sha256_digest(&state, digest.size(), digest.data());
+  return digest;
+}
+
+// What a signature covers. It is quicker than Ed25519's own SHA-512, and needs no copy of a segment.
 // The context's length comes first, so that no two pairs of context and message look alike.
-std::array<std::uint8_t, 64> in_context(std::string_view context, ByteView message) {
+Digest in_context(std::string_view context, ByteView message) {
   std::array<std::uint8_t, 4> length;
   Writer{length}.u32(context.size());
-  std::array<std::uint8_t, 64> digest;
-  crypto_generichash_state state;
-  crypto_generichash_init(&state, nullptr, 0, digest.size());
-  for (const ByteView part : {ByteView{length}, bytes_of(context), message})
-    crypto_generichash_update(&state, part.data(), part.size());
-  crypto_generichash_final(&state, digest.data(), digest.size());
-  return digest;
+  return sha256({length, bytes_of(context), message});
 }
 
 class Sodium final : public Crypto {
@@ -61,15 +68,7 @@ class Sodium final : public Crypto {
     return hmac(seed, bytes_of(purpose));
   }
 
-  Digest hash(ByteView head, ByteView tail) const override {
-    crypto_hash_sha256_state state;
-    crypto_hash_sha256_init(&state);
-    crypto_hash_sha256_update(&state, head.data(), head.size());
-    crypto_hash_sha256_update(&state, tail.data(), tail.size());
-    Digest digest;
-    crypto_hash_sha256_final(&state, digest.data());
-    return digest;
-  }
+  Digest hash(ByteView head, ByteView tail) const override { return sha256({head, tail}); }
 
   Digest hmac(const Key& key, ByteView message) const override {
     Digest digest;

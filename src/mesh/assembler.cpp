@@ -17,38 +17,50 @@ bool contradicts(const wire::SegmentHeader& header, const wire::SegmentHeader& t
 
 bool restore(HeldSegment& segment, const HeldSegment::Claim& claim) {
   return segment.add({.header = claim.header, .lane = claim.lane, .verified = true, .row = claim.row},
-                     claim.sender, false);
+                     claim.sender);
 }
 
 }  // namespace
 
 Assembler::Outcome Assembler::take(Instant now, const wire::Coded& packet, const Arrival& arrival) {
+  if (!packet.seal.empty()) return take_sealed(now, packet, arrival);
   if (packet.row.size() != channel_.stored_shape(packet.header).row_bytes()) return {};
+  const bool trusted = packet.verified ? !suspects(packet.header.id, arrival.sender) : takes_mixes(now);
+  return trusted || arrival.from_origin ? add(now, packet, arrival, std::nullopt) : Outcome{};
+}
+
+Assembler::Outcome Assembler::take_sealed(Instant now, const wire::Coded& sealed, const Arrival& arrival) {
+  std::array<std::uint8_t, kMaxRowBytes> row;
+  const auto packet = with_coefficients(channel_, sealed, row);
+  if (!packet) return {};
+  const SignedRoot root =
+      root_of(channel_.crypto, *packet, static_cast<int>(packet->row.size() - sealed.row.size()));
+  const HeldSegment* held = store_.find(packet->header.id);
+  const bool familiar = held != nullptr && held->header() == packet->header && held->signed_root() == root;
+  if (familiar || is_authentic(channel_, packet->header, root)) return add(now, *packet, arrival, root);
+
+  Outcome outcome;
+  convict(arrival.sender, outcome);
+  meet_poison(now, outcome);
+  return outcome;
+}
+
+Assembler::Outcome Assembler::add(Instant now, const wire::Coded& packet, const Arrival& arrival,
+                                  const std::optional<SignedRoot>& root) {
+  Outcome outcome;
   HeldSegment* held = store_.find(packet.header.id);
   const bool known = held != nullptr && held->header() == packet.header;
-  const bool sealed = !packet.seal.empty();
-  // A signature costs more than all else in a packet. One that only we rely on can wait until a segment
-  // fails.
-  const bool check_seal = sealed && (arrival.passed_on || !known);
-  Outcome outcome;
-  if (check_seal && !channel_.seal_holds(packet)) {
-    convict(arrival.sender, outcome);
-    meet_poison(now, outcome);
-    return outcome;
-  }
-
-  const bool proven = check_seal || arrival.from_origin;
-  const bool trusted = packet.verified ? !suspects(packet.header.id, arrival.sender) : takes_mixes(now);
-  if (!proven && !sealed && !trusted) return {};
   if (!known) {
+    const bool proven = root || arrival.from_origin;
     const bool welcome = held != nullptr ? may_replace(now, *held, packet, arrival.sender, proven, outcome)
                                          : proven || may_open(now, packet, arrival.sender, outcome);
     held = welcome ? store_.add(now, channel_, packet.header, arrival.born) : nullptr;
     if (held == nullptr) return outcome;
   }
+  if (root) held->set_signed_root(*root);
   outcome.segment = held;
   outcome.first = !known;
-  outcome.useful = held->add(packet, arrival.sender, check_seal);
+  outcome.useful = held->add(packet, arrival.sender);
   if (outcome.useful && held->deficit() == 0) check(now, *held, outcome);
   return outcome;
 }
@@ -88,8 +100,8 @@ bool Assembler::may_replace(Instant now, HeldSegment& held, const wire::Coded& p
   }
   ++poisoned_;
   outcome.purged = true;
-  disputes_.file(packet.header.id, purge(held), true);
-  return !held.proven() && (proven || packet.verified);
+  disputes_.file(packet.header.id, held.purge(), true);
+  return proven || packet.verified;
 }
 
 void Assembler::check(Instant now, HeldSegment& segment, Outcome& outcome) {
@@ -106,10 +118,9 @@ void Assembler::handle_failure(Instant now, HeldSegment& segment, Outcome& outco
   ++poisoned_;
   outcome.purged = true;
   outcome.start_over = segment.holds_mixes();
-  const std::size_t convicted = convicted_.size();
-  Claims claims = purge(segment);
-  // With no early mix and no false seal to explain the failure, one of the claims is false.
-  const bool blame = !outcome.start_over && convicted_.size() == convicted && !claims.empty();
+  Claims claims = segment.purge();
+  // With no early mix to explain the failure, one of the claims is false.
+  const bool blame = !outcome.start_over && !claims.empty();
   const PeerId first = blame ? claims[0].sender : PeerId{};
   const bool alone =
       blame && std::ranges::count(claims, first, &HeldSegment::Claim::sender) == std::ssize(claims);
@@ -129,7 +140,7 @@ void Assembler::convict(PeerId culprit, Outcome& outcome) {
   for (const auto& [id, segment] : store_.from(0)) {
     if (segment->holds_mixes() || std::ranges::count(segment->claimers(), culprit) == 0) continue;
     outcome.purged = true;
-    for (const HeldSegment::Claim& claim : purge(*segment)) {
+    for (const HeldSegment::Claim& claim : segment->purge()) {
       if (claim.sender != culprit) restore(*segment, claim);
     }
   }
@@ -157,22 +168,8 @@ void Assembler::meet_poison(Instant now, Outcome& outcome) {
   // Whatever spoiled one segment is probably in the others that are under way.
   outcome.purged = true;
   for (const auto& [id, segment] : store_.from(0)) {
-    if (segment->holds_mixes()) disputes_.file(id, purge(*segment), false);
+    if (segment->holds_mixes()) disputes_.file(id, segment->purge(), false);
   }
-}
-
-// Leaves the segment with the rows whose seals hold, and returns the claims that have no seal.
-Assembler::Claims Assembler::purge(HeldSegment& segment) {
-  Claims claims = segment.purge();
-  std::erase_if(claims, [&](const HeldSegment::Claim& claim) {
-    if (!claim.seal) return false;
-    const wire::Coded packet{
-        .header = claim.header, .lane = claim.lane, .seal = *claim.seal, .row = claim.row};
-    channel_.seal_holds(packet) ? void(segment.add(packet, claim.sender, true))
-                                : convicted_.push_back(claim.sender);
-    return true;
-  });
-  return claims;
 }
 
 }  // namespace mixcast

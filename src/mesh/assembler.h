@@ -17,7 +17,6 @@ class Assembler {
     Instant born;  // By the packet's header.
     PeerId sender{};
     bool from_origin = false;  // Whose word is as good as its seal.
-    bool passed_on = false;    // Others get this lane from us, so we will answer for the seal.
   };
   struct Outcome {
     HeldSegment* segment = nullptr;  // Null if the packet was turned away.
@@ -45,6 +44,10 @@ class Assembler {
  private:
   using Claims = std::vector<HeldSegment::Claim>;
 
+  Outcome take_sealed(Instant now, const wire::Coded& sealed, const Arrival& arrival);
+  // `root` is that of the packet's seal, and authentic.
+  Outcome add(Instant now, const wire::Coded& packet, const Arrival& arrival,
+              const std::optional<SignedRoot>& root);
   [[nodiscard]] bool takes_mixes(Instant now) const { return !alarm_.on(now) || now < mixes_until_; }
   [[nodiscard]] bool may_open(Instant now, const wire::Coded& packet, PeerId sender, Outcome& outcome);
   [[nodiscard]] bool may_replace(Instant now, HeldSegment& held, const wire::Coded& packet, PeerId sender,
@@ -54,7 +57,6 @@ class Assembler {
   void convict(PeerId culprit, Outcome& outcome);
   void drop_made_up(Instant now, const HeldSegment& truth, Outcome& outcome);
   void meet_poison(Instant now, Outcome& outcome);
-  [[nodiscard]] Claims purge(HeldSegment& segment);
 
   Channel channel_;
   Store& store_;

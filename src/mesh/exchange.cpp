@@ -187,6 +187,8 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
     if (!config_.conduct->amend(now, packet, ByteSpan{row}.first(packet.row.size()))) return std::nullopt;
   }
 
+  if (!packet.seal.empty()) packet.row = packet.row.subspan(segment->blocks());
+
   Writer out = Neighborhood::begin(now, buffer);
   const std::size_t bytes =
       wire::kCodedOverhead + packet.seal.size() + packet.row.size() + segment->omitted_bytes();

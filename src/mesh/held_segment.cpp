@@ -13,15 +13,14 @@ HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& head
   }
 }
 
-bool HeldSegment::add(const wire::Coded& packet, PeerId sender, bool seal_holds) {
+bool HeldSegment::add(const wire::Coded& packet, PeerId sender) {
   if (packet.lane && owed(*packet.lane) > 0) ++arrived_[*packet.lane];
   if (packet.lane) holdups_[*packet.lane] = packet.holdup;
-  if (seal_holds) keep_sealed(packet);
+  if (!packet.seal.empty()) keep_sealed(packet);
   if (body_ || !partial().rows.add(packet.row)) return false;
-  if (seal_holds) return true;
-  if (!packet.verified && packet.seal.empty()) return partial_->mixed = true;
-  Vouched& claim = partial_->claims.emplace_back(Vouched{partial_->rows.rank() - 1, sender, packet.lane});
-  if (!packet.seal.empty()) std::ranges::copy(packet.seal, claim.seal.emplace().begin());
+  if (!packet.seal.empty()) return true;
+  if (!packet.verified) return partial_->mixed = true;
+  partial_->claims.push_back({partial_->rows.rank() - 1, sender, packet.lane});
   return true;
 }
 
@@ -36,11 +35,17 @@ void HeldSegment::set_body(Body body) {
   partial_.reset();
 }
 
+void HeldSegment::set_seals(Seals seals) {
+  signed_root_ = seals.root;
+  sealed_ = std::move(seals.rows);
+  arrived_ = sealed_count_ = quota_;
+}
+
 std::vector<HeldSegment::Claim> HeldSegment::purge() {
   std::vector<Claim> claims;
-  for (const auto& [index, sender, lane, seal] : partial().claims) {
+  for (const auto& [index, sender, lane] : partial().claims) {
     const ByteView row = partial_->rows.row(index);
-    claims.push_back({sender, lane, seal, header_, Bytes(row.begin(), row.end())});
+    claims.push_back({sender, lane, header_, Bytes(row.begin(), row.end())});
   }
   partial_.reset();
   for (const SealedRow& kept : sealed_) partial().rows.add(kept.row);
@@ -97,12 +102,10 @@ HeldSegment::Partial& HeldSegment::partial() {
 }
 
 void HeldSegment::keep_sealed(const wire::Coded& packet) {
-  if (!packet.lane || sealed_count_[*packet.lane] == quota_[*packet.lane]) return;
-  const auto same = [&](const SealedRow& kept) { return std::ranges::equal(kept.row, packet.row); };
+  const auto same = [&](const SealedRow& kept) { return kept.seal.front() == packet.seal.front(); };
   if (std::ranges::any_of(sealed_, same)) return;
-  SealedRow& kept =
-      sealed_.emplace_back(SealedRow{*packet.lane, {}, Bytes(packet.row.begin(), packet.row.end())});
-  std::ranges::copy(packet.seal, kept.seal.begin());
+  sealed_.push_back({*packet.lane, Bytes(packet.seal.begin(), packet.seal.end()),
+                     Bytes(packet.row.begin(), packet.row.end())});
   ++sealed_count_[*packet.lane];
 }
 

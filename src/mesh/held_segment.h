@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "mesh/layout.h"
+#include "mesh/seals.h"
 
 namespace mixcast {
 
@@ -15,28 +15,23 @@ class HeldSegment {
  public:
   using LaneCounts = std::array<std::uint8_t, wire::kLanes>;
 
-  struct SealedRow {
-    wire::Lane lane = 0;
-    Signature seal{};
-    Bytes row;
-  };
-  // A row that its sender answers for: it came with a seal that is not checked yet, or as verified.
+  // A row that its sender answers for: it came as verified.
   struct Claim {
     PeerId sender{};
     std::optional<wire::Lane> lane;
-    std::optional<Signature> seal;
     wire::SegmentHeader header;
     Bytes row;
   };
 
   HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born);
 
-  // Whether the packet raised the rank. Its header must match. Only a row whose seal holds is passed on
-  // sealed.
-  bool add(const wire::Coded& packet, PeerId sender, bool seal_holds);
+  // Whether the packet raised the rank. Its header must match, and any seal must lead to signed_root().
+  bool add(const wire::Coded& packet, PeerId sender);
+  void set_signed_root(const SignedRoot& root) { signed_root_ = root; }
   // At full rank. If this fails, the rows are poisoned.
   bool verify(const Channel& channel);
   void set_body(Body body);
+  void set_seals(Seals seals);
   // Drops all but the sealed rows, and returns the claims among those dropped.
   std::vector<Claim> purge();
 
@@ -67,12 +62,13 @@ class HeldSegment {
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
   [[nodiscard]] const std::optional<Body>& body() const { return body_; }
+  [[nodiscard]] const std::optional<SignedRoot>& signed_root() const { return signed_root_; }
   // The sender of each claim.
   [[nodiscard]] std::vector<PeerId> claimers() const;
   // Whether any row is an early mix, which nobody answers for.
   [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
-  [[nodiscard]] bool proven() const { return body_ || !sealed_.empty(); }
+  [[nodiscard]] bool proven() const { return body_ || signed_root_; }
   void list_hot(HotMemory& hot) const;
 
  private:
@@ -80,7 +76,6 @@ class HeldSegment {
     int row = 0;
     PeerId sender{};
     std::optional<wire::Lane> lane;
-    std::optional<Signature> seal;
   };
   struct Partial {
     coding::Generation rows;
@@ -104,6 +99,7 @@ class HeldSegment {
   std::unique_ptr<Partial> partial_;
   std::optional<Body> body_;
   std::vector<SealedRow> sealed_;
+  std::optional<SignedRoot> signed_root_;
 };
 
 }  // namespace mixcast

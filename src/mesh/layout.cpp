@@ -4,25 +4,16 @@ namespace mixcast {
 namespace {
 
 constexpr std::string_view kBodyContext = "segment";
-constexpr std::string_view kSealContext = "row";
 
 std::size_t divide_up(std::size_t total, std::size_t parts) { return (total + parts - 1) / parts; }
-
-ByteView sealed_part(const wire::Coded& packet, ByteSpan buffer) {
-  Writer out{buffer};
-  wire::write_header(out, packet.header);
-  out.u8(packet.lane.value_or(wire::kLanes));
-  out.bytes(packet.row);
-  return out.written();
-}
 
 }  // namespace
 
 coding::Shape shape_of(const wire::SegmentHeader& header) {
   const std::size_t body = header.size + kBodyOverhead;
-  std::size_t blocks = divide_up(body, kMaxRowBytes);
-  while (blocks * (kMaxRowBytes - blocks) < body) ++blocks;
-  return {static_cast<int>(blocks), divide_up(body, blocks)};
+  auto blocks = static_cast<int>(divide_up(body, kMaxRowBytes));
+  while (blocks * largest_block(blocks, header.spares) < body) ++blocks;
+  return {blocks, divide_up(body, blocks)};
 }
 
 int packets_dealt(const wire::SegmentHeader& header) { return shape_of(header).blocks + header.spares; }
@@ -31,18 +22,6 @@ coding::Shape Channel::stored_shape(const wire::SegmentHeader& header) const {
   coding::Shape shape = shape_of(header);
   if (omit_media) shape.block_bytes = divide_up(kBodyOverhead, shape.blocks);
   return shape;
-}
-
-bool Channel::seal_holds(const wire::Coded& packet) const {
-  Signature seal;
-  std::ranges::copy(packet.seal, seal.begin());
-  std::array<std::uint8_t, kMaxDatagram> buffer;
-  return crypto.verify(id, kSealContext, sealed_part(packet, buffer), seal);
-}
-
-Signature seal_of(const Crypto& crypto, const EventKey& key, const wire::Coded& packet) {
-  std::array<std::uint8_t, kMaxDatagram> buffer;
-  return crypto.sign(key, kSealContext, sealed_part(packet, buffer));
 }
 
 Body::Body(const Channel& channel, const wire::SegmentHeader& header)

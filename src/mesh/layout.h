@@ -16,9 +16,21 @@ namespace mixcast {
 
 inline constexpr std::size_t kManifestBytes = 8 + 4;
 inline constexpr std::size_t kBodyOverhead = kManifestBytes + sizeof(Signature);
-inline constexpr std::size_t kMaxRowBytes =
-    kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead - wire::kSealBytes;
-static_assert(coding::kMaxBlocks * (kMaxRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
+// For a row and its seal.
+inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
+inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
+
+// Of the smallest tree of seals that has so many leaves.
+constexpr int first_leaf(int leaves) {
+  return static_cast<int>(std::bit_ceil(static_cast<unsigned>(leaves)));
+}
+
+// A row holds it with its coefficients, or else with a seal.
+constexpr std::size_t largest_block(int blocks, int spares) {
+  return std::min(kMaxRowBytes - blocks, kRoomForRow - wire::seal_bytes(first_leaf(blocks + spares)));
+}
+static_assert(coding::kMaxBlocks * largest_block(coding::kMaxBlocks, wire::kMaxSpares) >=
+              UINT16_MAX + kBodyOverhead);
 static_assert(kMaxSegmentBytes <= UINT16_MAX);
 
 // A typical coded packet as the uplink sees it.
@@ -43,10 +55,7 @@ struct Channel {
   bool omit_media = false;
 
   [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
-  [[nodiscard]] bool seal_holds(const wire::Coded& packet) const;
 };
-
-[[nodiscard]] Signature seal_of(const Crypto& crypto, const EventKey& key, const wire::Coded& packet);
 
 // A body whose signature is known to hold.
 class Body {

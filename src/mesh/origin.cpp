@@ -28,7 +28,6 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       audit_(std::move(config.relays)),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
-      random_(derive_random(crypto, seed, "spares")),
       next_tick_(now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
 }
@@ -161,24 +160,9 @@ void Origin::spread(Instant now, const Segment& segment) {
       exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
   held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
-  seal_rows(*held);
+  held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   exchange_.store.note_verified(now, *held);
   exchange_.supplier.release(now, *held);
-}
-
-// One signed row for each packet dealt, for receivers that have met poison. They travel unmixed, so together
-// they must have full rank: they are the blocks themselves, and mixes for the spares.
-void Origin::seal_rows(HeldSegment& segment) {
-  const coding::Source source = segment.body()->source();
-  Bytes row(channel_.stored_shape(segment.header()).row_bytes());
-  for (int i = 0; i < packets_dealt(segment.header()); ++i) {
-    i < segment.blocks() ? source.plain(i, row) : source.mix(random_, row);
-    wire::Coded packet{
-        .header = segment.header(), .lane = (segment.header().first_lane + i) % wire::kLanes, .row = row};
-    const Signature seal = seal_of(channel_.crypto, key_, packet);
-    packet.seal = seal;
-    segment.add(packet, exchange_.neighbors.self(), true);
-  }
 }
 
 // Whether none of our neighbors has been able to decode some segment that is still of use.

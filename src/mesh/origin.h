@@ -54,7 +54,6 @@ class Origin final : public Node {
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment);
-  void seal_rows(HeldSegment& segment);
   [[nodiscard]] bool has_stuck_segment(Instant now) const;
   void part_with_idlers(Instant now);
 
@@ -64,7 +63,6 @@ class Origin final : public Node {
   Exchange exchange_;
   Audit audit_;
   Announcer announcer_;
-  Random random_;
 
   SegmentId numbered_ = 0;
   std::uint64_t published_ = 0;

@@ -10,7 +10,8 @@ namespace {
 constexpr double kNewsShare = 0.04;
 constexpr int kStatusBytes = 100;
 
-constexpr double kSealCost = 1 + double{wire::kSealBytes} / kPacketBytes;
+// For a frame of 7 blocks, whose coefficients then stay behind.
+constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
 constexpr Duration kRepairWait = 250ms;
 constexpr std::size_t kMaxWaiting = 256;
 // A repair that would wait longer for its turn is refused.
@@ -138,11 +139,6 @@ void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
     if (status.grants.size() < status.grants.capacity()) status.grants.push_back(refusal.second);
     return true;
   });
-}
-
-bool Supplier::serves(wire::Lane lane) const {
-  return std::ranges::any_of(auction(lane).places(),
-                             [&](const Auction::Place& place) { return place.order.lane == lane; });
 }
 
 Supplier::Load Supplier::load(wire::Lane lane) const {

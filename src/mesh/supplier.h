@@ -55,7 +55,6 @@ class Supplier {
   [[nodiscard]] const std::vector<Auction::Place>& places(wire::Lane lane) const {
     return auction(lane).places();
   }
-  [[nodiscard]] bool serves(wire::Lane lane) const;
   [[nodiscard]] Load load(wire::Lane lane) const;
   // How many lanes the uplink could carry, with the fraction.
   [[nodiscard]] double bookable_lanes() const;

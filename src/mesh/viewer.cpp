@@ -54,7 +54,6 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
   for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
-  if (schedule_due_) schedule(now);
 }
 
 void Viewer::handle_wakeup(Instant now) {
@@ -69,6 +68,8 @@ void Viewer::handle_stop(Instant now) {
 }
 
 std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
+  // Once for all the datagrams that came together, so that a host that is behind plans less, not more.
+  if (schedule_due_) schedule(now);
   if (const auto transmit = trackers_.poll_transmit(now, buffer)) {
     exchange_.note_sent(now, *transmit);
     return transmit;
@@ -166,9 +167,8 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   const auto born = birth_of(now, packet.header);
   if (!ordered || !born) return;
 
-  const bool passed_on = packet.lane && !packet.seal.empty() && exchange_.supplier.serves(*packet.lane);
   const auto outcome =
-      assembler_.take(now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin, passed_on});
+      assembler_.take(now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin});
   if (outcome.start_over) lanes_.start_over(now);
   if (outcome.segment == nullptr) return;
 

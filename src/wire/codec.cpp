@@ -38,7 +38,7 @@ void get(Reader& in, Coded& m) {
   m.header.first_lane = checked_lane(in, deal);
   m.header.spares = deal >> 3 & kMaxSpares;
   m.header.keyframe = deal >> 7;
-  if (flags >> 4 & 1) m.seal = in.bytes(kSealBytes);
+  if (flags >> 4 & 1) m.seal = in.bytes(seal_bytes(Reader{in}.u8()));
   m.row = in.bytes(in.remaining());
 }
 

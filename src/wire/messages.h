@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/container/static_vector.hpp>
 #include <optional>
 #include <variant>
@@ -43,7 +44,13 @@ struct SegmentHeader {
 };
 inline constexpr std::size_t kSegmentHeaderBytes = 11;
 inline constexpr int kMaxSpares = 15;
-inline constexpr std::size_t kSealBytes = 64;
+
+// A seal's first byte is a position in a binary tree. A signature follows, and one node for each level above
+// it.
+inline constexpr std::size_t kTreeNodeBytes = 8;
+constexpr std::size_t seal_bytes(unsigned position) {
+  return 1 + 64 + kTreeNodeBytes * std::bit_width(position / 2);
+}
 
 // What has held a packet up on its way, beside queues. For reports, and for Sources.
 enum class Holdup : std::uint8_t {
@@ -59,7 +66,7 @@ struct Coded {
   std::optional<Lane> lane;  // None if it answers a repair order.
   bool verified = false;     // Its sender had verified the segment, and so answers for this packet.
   Holdup holdup = Holdup::kNone;
-  ByteView seal;  // If not empty: the origin's signature of this very row.
+  ByteView seal;  // If not empty: proof that the origin dealt this very row.
   ByteView row;
 };
 

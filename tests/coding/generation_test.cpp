@@ -56,7 +56,7 @@ TEST_P(Coding, DecodesPlainBlocksInAnyOrder) {
   Generation generation{shape_};
   Bytes row(shape_.row_bytes());
   for (int block = shape_.blocks; block-- > 0;) {
-    source_.plain(block, row);
+    source_.systematic(block, row);
     EXPECT_TRUE(generation.add(row));
     EXPECT_FALSE(generation.add(row));
   }

@@ -23,16 +23,28 @@ class Assembling : public testing::Test {
     return {.id = id, .size = 3000, .born_ms = static_cast<std::uint16_t>(born_ms)};
   }
 
-  Assembler::Outcome push(PeerId sender, Kind kind, const wire::SegmentHeader& header, bool spoiled = false,
-                          bool passed_on = false) {
+  Body body(const wire::SegmentHeader& header) const {
     const Segment segment{.id = header.id, .size = header.size, .media = Bytes(header.size, 7)};
+    return Body::sign(channel_, key_, header, segment, {});
+  }
+
+  std::vector<SealedRow> deal(const wire::SegmentHeader& header) const {
+    return seal_rows(channel_, key_, header, body(header)).rows;
+  }
+
+  Assembler::Outcome push(PeerId sender, const wire::SegmentHeader& header, const SealedRow& sealed) {
+    const ByteView payload = ByteView{sealed.row}.subspan(shape_of(header).blocks);
+    return assembler_.take(now_, {.header = header, .lane = sealed.lane, .seal = sealed.seal, .row = payload},
+                           {.born = now_, .sender = sender});
+  }
+
+  Assembler::Outcome push(PeerId sender, Kind kind, const wire::SegmentHeader& header, bool spoiled = false) {
+    if (kind == kSealed) return push(sender, header, deal(header)[sealed_++ % 3]);
     Bytes row(shape_of(header).row_bytes());
-    Body::sign(channel_, key_, header, segment, {}).source().mix(random_, row);
-    wire::Coded packet{.header = header, .lane = 0, .verified = kind == kClaimed, .row = row};
-    const Signature seal = seal_of(channel_.crypto, key_, packet);
-    if (kind == kSealed) packet.seal = seal;
+    body(header).source().mix(random_, row);
     if (spoiled) row.back() ^= 1;
-    return assembler_.take(now_, packet, {.born = now_, .sender = sender, .passed_on = passed_on});
+    return assembler_.take(now_, {.header = header, .lane = 0, .verified = kind == kClaimed, .row = row},
+                           {.born = now_, .sender = sender});
   }
 
   bool completes(PeerId sender, Kind kind, const wire::SegmentHeader& header, int packets = 3) {
@@ -44,6 +56,7 @@ class Assembling : public testing::Test {
   const EventKey key_ = lab::stand_in_crypto().event_key({});
   const Channel channel_{lab::stand_in_crypto(), key_.channel};
   Random random_{1};
+  int sealed_ = 0;
   Store store_;
   Assembler assembler_{channel_, store_};
 };
@@ -67,20 +80,50 @@ TEST_F(Assembling, OfTwoWhoClaimTheTruthConvictsTheLiar) {
   EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
 }
 
-TEST_F(Assembling, AFalseSealIsNeverPassedOn) {
-  push(kHonest, kSealed, header(10));
+TEST_F(Assembling, ASealedRowWithAnyByteChangedIsTurnedAway) {
+  const std::vector<SealedRow> rows = deal(header(10));
+  push(kHonest, header(10), rows[0]);
 
-  EXPECT_EQ(push(kPolluter, kSealed, header(10), true, true).segment, nullptr);
-  EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
+  SealedRow forged = rows[1];
+  for (const ByteSpan part : {ByteSpan{forged.seal}.subspan(1), ByteSpan{forged.row}.subspan(3)}) {
+    for (std::uint8_t& byte : part) {
+      byte ^= 1;
+      ASSERT_EQ(push(kPolluter, header(10), forged).segment, nullptr);
+      ASSERT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
+      byte ^= 1;
+    }
+  }
+  EXPECT_FALSE(push(kHonest, header(10), rows[1]).verified);
+  EXPECT_TRUE(push(kHonest, header(10), rows[2]).verified);
 }
 
-TEST_F(Assembling, AFalseSealThatWasNotCheckedAtOnceCostsOneRow) {
-  push(kHonest, kSealed, header(10));
-  push(kPolluter, kSealed, header(10), true);
+TEST_F(Assembling, ASealHoldsForOneHeaderPositionAndLane) {
+  const std::vector<SealedRow> rows = deal(header(10));
+  push(kHonest, header(10), rows[0]);
+  SealedRow moved{rows[2].lane, rows[1].seal, rows[1].row};
 
-  EXPECT_FALSE(push(kHonest, kSealed, header(10)).verified);
-  EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
-  EXPECT_TRUE(push(kHonest, kSealed, header(10)).verified);
+  EXPECT_EQ(push(kPolluter, header(10), moved).segment, nullptr);
+  moved.seal.front() = rows[2].seal.front();
+  EXPECT_EQ(push(kPolluter, header(10), moved).segment, nullptr);
+  EXPECT_EQ(push(kPolluter, header(11), rows[1]).segment, nullptr);
+  EXPECT_EQ(push(kPolluter, header(10, 1001), rows[1]).segment, nullptr);
+}
+
+TEST_F(Assembling, SealedSparesStandInForAnyRows) {
+  const wire::SegmentHeader large{.id = 10, .size = UINT16_MAX, .spares = 3};
+  const std::vector<SealedRow> rows = deal(large);
+
+  for (std::size_t i = 3; i + 1 < rows.size(); ++i) ASSERT_TRUE(push(kHonest, large, rows[i]).useful);
+  EXPECT_TRUE(push(kHonest, large, rows.back()).verified);
+}
+
+TEST(Seals, FitADatagramAtEverySize) {
+  for (wire::SegmentHeader header; header.size < UINT16_MAX; ++header.size) {
+    header.spares = header.size % (wire::kMaxSpares + 1);
+    const coding::Shape shape = shape_of(header);
+    ASSERT_LE(shape.row_bytes(), kMaxRowBytes);
+    ASSERT_LE(shape.block_bytes + wire::seal_bytes(first_leaf(packets_dealt(header))), kRoomForRow);
+  }
 }
 
 TEST_F(Assembling, AMadeUpNumberGoesWhenTheStreamOvertakesItsBirth) {
