@@ -126,8 +126,10 @@ bool Lanes::plan(Instant now, const Context& context) {
   thread_local schedule::LaneSnapshot snapshot;
   snapshot.options.clear();
   snapshot.neighbors.clear();
+  const Needs needs = this->needs(now);
   bool promising = false;
-  for (const Neighbor* neighbor : neighbors) promising = add_options(now, *neighbor, snapshot) || promising;
+  for (const Neighbor* neighbor : neighbors)
+    promising = add_options(now, *neighbor, needs, snapshot) || promising;
   if (!promising) return false;
 
   snapshot.weights.clear();
@@ -192,47 +194,57 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
          now - lanes_[lane].changed() > tuning::kSwitchRest;
 }
 
-std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane) const {
+Lanes::Needs Lanes::needs(Instant now) const {
+  Needs needs;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (movable(now, lane)) needs[lane] = {cost(now, lane), urgent(now, lane)};
+  }
+  return needs;
+}
+
+std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
+                                           bool pressed) const {
   const auto& offer = neighbor.offer.lanes[lane];
   if (!offer.age) return std::nullopt;
   // It has kept a place for us, which it offers to nobody.
-  if (lanes_[lane].fallback(now) == neighbor.peer && urgent(now, lane)) return 0ms;
+  if (pressed && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
   const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt;
   if (affordable(offer, bids_[lane])) return age;
-  if (urgent(now, lane) && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
+  if (pressed && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
   return std::nullopt;
 }
 
 // Those that this neighbor supplies, and that cannot move now.
-int Lanes::fixed_lanes(Instant now, const Neighbor& neighbor) const {
+int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
   int fixed = 0;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (lanes_[lane].uses(neighbor.id) && !movable(now, lane)) ++fixed;
+    if (!needs[lane] && lanes_[lane].uses(neighbor.id)) ++fixed;
   }
   return fixed;
 }
 
 // Whether any of the neighbor's options is better than what we have.
-bool Lanes::add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const {
+bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
+                        schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
   int& room = snapshot.neighbors.emplace_back().room;
   const bool alive = neighbor.takes_orders(now);
-  const Duration sharing = tuning::kSharingPenalty * fixed_lanes(now, neighbor);
+  const Duration sharing = tuning::kSharingPenalty * fixed_lanes(neighbor, needs);
 
   bool promising = false;
   int added_room = 0;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (!movable(now, lane)) continue;
+    if (!needs[lane]) continue;
+    const auto [to_beat, pressed] = *needs[lane];
     if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
-      snapshot.options.push_back({lane, index, cost(now, lane) + sharing});
+      snapshot.options.push_back({lane, index, to_beat + sharing});
       ++room;
-    } else if (const auto age = alive ? offered_age(now, neighbor, lane) : std::nullopt) {
-      if (*age + margin(lane) >= cost(now, lane) + tuning::kSharingPenalty) continue;
-      const bool pressed = urgent(now, lane);
+    } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
+      if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
       if (!neighbor.seated(now) && exchange_.neighbors.free_seats(now) < (pressed ? 1 : 2)) continue;
       snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
       added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
-      promising = promising || *age + margin(lane) + sharing < cost(now, lane);
+      promising = promising || *age + margin(lane) + sharing < to_beat;
     }
   }
   room += added_room;

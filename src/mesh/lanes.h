@@ -50,11 +50,19 @@ class Lanes {
   [[nodiscard]] Duration cost(Instant now, wire::Lane lane) const;
 
  private:
+  struct Need {
+    Duration cost{};
+    bool urgent = false;
+  };
+  using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
+
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
-  [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor,
-                                                    wire::Lane lane) const;
-  [[nodiscard]] int fixed_lanes(Instant now, const Neighbor& neighbor) const;
-  bool add_options(Instant now, const Neighbor& neighbor, schedule::LaneSnapshot& snapshot) const;
+  [[nodiscard]] Needs needs(Instant now) const;
+  [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
+                                                    bool pressed) const;
+  [[nodiscard]] int fixed_lanes(const Neighbor& neighbor, const Needs& needs) const;
+  bool add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
+                   schedule::LaneSnapshot& snapshot) const;
   [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
                                         const Context& context);
   [[nodiscard]] std::optional<SegmentId> first_owed(Instant now, wire::Lane lane,
