@@ -31,6 +31,7 @@ void use(Instant now, TrackerClient& client, Random& random) {
   if (client.event_time(now) && random.chance(0.3))
     client.note_birth(now, kWallClock + (now - Network::kStart));
   if (random.chance(0.3)) client.want_candidates(now);
+  if (random.chance(0.5)) client.miss_origin(now);
   if (random.chance(0.2))
     client.set_presence({.receiving = true, .spare_lanes = static_cast<int>(random.below(3))});
   if (random.chance(0.005)) client.leave(now);

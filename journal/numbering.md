@@ -32,13 +32,25 @@ like the disk, and a fresh key has none. `tests/end_to_end/restart_test.cpp` tri
 but made one fast clock enough to spoil a later blind start. Instead `keygen` leaves a mark that says "never used". Then any number is safe, and
 the origin takes the earliest tracker's clock. The mark names its own inode, so a copy on a standby machine proves nothing, and it must be writable.
 
+**No tracker at a restart.** Keeping the input (below) mended promise 1, and showed that promise 3 broke instead, in about 2% of the sweep's random scenarios.
+
+| Option | Why not, or why |
+| --- | --- |
+| Trust the mark, or keep the clock's offset in it with the boot's id | It fails after a reboot, and viewers still lack the new run's link key. |
+| One link key for all runs | Two origins with one key could not be told apart, and the clock is still missing. |
+| A whole tracker at the origin's port, for everyone | The whole audience would call the one uplink that must be free just then. |
+| **Those next to the origin retell their clock to it** | They are few, they dial it anyway, and the messages exist. |
+
+**Simulated**, 500 viewers, 60% behind NAT, both trackers down for 30 s and the origin for 5 s within that, with an empty disk: every promise held on seeds 1 and 2.
+
 **Input while it waits.** It used to keep only the last second, which broke promise 1. Now it keeps all, up to 32 MB (100 s at 2.5 Mbit/s), and then
 stops reading. With a number it publishes that backlog, a segment a millisecond, and pushes only what can still play. What it holds is in memory
 and not yet confirmed: a kill loses it.
 
 **What it cannot do.**
-- **Play while no tracker is up after a restart.** Promise 3 breaks for that time. Disk and mark may both be old copies, and look the same
-  as kept ones; only another host can tell. And viewers learn the new run's link key only from a tracker. `mixcast broadcast` has a tracker of its own.
+- **Start with nobody to ask.** If no tracker is up and no viewer calls (none is left, or the origin has moved), it waits, and promise 3 breaks for
+  that time. Disk and mark may both be old copies, and look the same as kept ones; only another host can tell.
+- **Outvote a liar that is the only viewer heard**, when the mark is lost too and an old disk or a clock set back agrees with the lie.
 - **Tell a total loss from a first start.** Let the mark be lost or old (the key came from a backup, or its folder is read-only, of which the origin warns),
   the disk empty, the trackers fresh, no viewer heard yet, and two of the servers' clocks set back alike with no two right. Then every input is
   that of a first start with a copied key at that earlier time, which has to publish. So no rule can wait in one case and not in the other.

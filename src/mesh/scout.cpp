@@ -119,7 +119,10 @@ void Scout::call_for_help(Instant now) {
   }
   if (now - redialed_ < 200ms || !(stranded || near_origin)) return;
   redialed_ = now;
-  if (const auto origin = trackers_.origin(); origin && near_origin) neighbors.dial(now, *origin);
+  if (const auto origin = trackers_.origin(); origin && near_origin) {
+    neighbors.dial(now, *origin);
+    trackers_.miss_origin(now);
+  }
   for (std::size_t i = 0; stranded && i < old_friends_.size() && i < 8; ++i) {
     neighbors.dial(now, old_friends_[old_friends_.size() - 1 - i]);
   }

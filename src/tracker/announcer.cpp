@@ -13,6 +13,7 @@ constexpr Duration kAskInterval = 100ms;
 // How long the first answer waits for the other trackers, which may know more: briefly if it has the clock.
 constexpr Duration kWaitIfKnown = 30ms;
 constexpr Duration kWaitIfUnknown = 250ms;
+constexpr Duration kTrackerSilence = 4 * kAnnounceInterval;
 constexpr Duration kFirstWarning = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kAudienceGoesStale = 2s;
@@ -25,6 +26,7 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       config_(std::move(config)),
       self_(self),
       created_(now),
+      last_resort_(now, crypto, config_.key.channel, config_.wall_clock),
       may_warn_(now + kFirstWarning) {
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
@@ -46,8 +48,12 @@ void Announcer::end_event(Instant now, SegmentId end) {
 
 void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
   const auto session = std::ranges::find(sessions_, datagram.from, &Session::address);
-  const auto message =
-      session == sessions_.end() ? std::nullopt : decode(config_.key.channel, datagram.bytes);
+  const auto message = decode(config_.key.channel, datagram.bytes);
+  if (session == sessions_.end()) {
+    const auto* request = message ? std::get_if<Request>(&*message) : nullptr;
+    if (!request || !handle_viewer(now, datagram.from, *request)) ++dropped_;
+    return;
+  }
   const auto* introduce = message ? std::get_if<Introduce>(&*message) : nullptr;
   const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
   if (introduce && introduce->token == session->exchange.token()) {
@@ -75,6 +81,7 @@ std::optional<Contact> Announcer::poll_introduction() {
 std::optional<std::string> Announcer::poll_warning() { return std::exchange(warning_, std::nullopt); }
 
 std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
+  if (const auto answer = last_resort_.poll_transmit(buffer)) return answer;
   if (now < next_wakeup_) return std::nullopt;
   const auto session = std::ranges::find_if(sessions_, [&](const Session& each) { return now >= each.due; });
   if (session == sessions_.end()) return std::nullopt;
@@ -100,6 +107,19 @@ std::optional<AudienceSummary> Announcer::audience(Instant now) const {
     if (!largest || session.audience->viewers > largest->viewers) largest = session.audience;
   }
   return largest;
+}
+
+bool Announcer::handle_viewer(Instant now, const Address& from, const Request& request) {
+  const auto answers = [&](const Session& session) { return now - session.heard < kTrackerSilence; };
+  if (!request.retelling || std::ranges::any_of(sessions_, answers)) return false;
+  if (beacon_) {
+    last_resort_.answer(now, from, request, *beacon_, event_time(now));
+  } else {
+    // Others get time to be heard, so that the first need not be honest.
+    if (!last_resort_.testimony(now, false)) hearing_until_ = now + kWaitIfUnknown;
+    last_resort_.hear(now, *request.retelling);
+  }
+  return true;
 }
 
 bool Announcer::handle_status(Instant now, Instant arrived, Session& session, const Status& status) {
@@ -141,6 +161,10 @@ void Announcer::try_to_start(Instant now) {
   }
   if (!testimonies.empty() && testimonies.size() < sessions_.size() && now < decide_at_) return;
   decide_at_ = kNever;
+  if (testimonies.empty() && now >= hearing_until_) {
+    if (const auto told = last_resort_.testimony(now, config_.last_stored.has_value()))
+      testimonies.push_back(*told);
+  }
 
   const EventTime wall_clock = config_.wall_clock + (now - created_);
   const Result<EventTime> start =

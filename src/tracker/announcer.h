@@ -8,6 +8,7 @@
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "tracker/exchange.h"
+#include "tracker/last_resort.h"
 #include "tracker/messages.h"
 #include "tracker/run_start.h"
 
@@ -62,6 +63,7 @@ class Announcer {
     std::optional<AudienceSummary> audience;
   };
 
+  [[nodiscard]] bool handle_viewer(Instant now, const Address& from, const tracking::Request& request);
   [[nodiscard]] bool handle_status(Instant now, Instant arrived, Session& session,
                                    const tracking::Status& status);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
@@ -77,8 +79,10 @@ class Announcer {
   PeerId self_;
   Instant created_;
   std::vector<Session> sessions_;
+  tracking::LastResort last_resort_;
   int spare_lanes_ = 0;
-  Instant decide_at_ = kNever;  // When to stop waiting for the slower trackers.
+  Instant decide_at_ = kNever;      // When to stop waiting for the slower trackers.
+  Instant hearing_until_ = kNever;  // The same, for viewers.
   std::optional<SignedBeacon> beacon_;
   Duration clock_offset_{};
   std::deque<Contact> introductions_;

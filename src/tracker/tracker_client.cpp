@@ -11,6 +11,7 @@ constexpr Duration kQuickRetry = 150ms;
 // Quick retries outlast an ordinary network cut. Then they slow down.
 constexpr int kQuickAsks = 200;
 constexpr int kQuickAsksWhileFed = 3;
+constexpr int kAsksBeforeLastResort = 2;
 constexpr Duration kSlowRetry = 1s;
 constexpr Duration kFedFor = 500ms;
 constexpr std::size_t kMostNews = 64;
@@ -28,6 +29,7 @@ TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId&
       channel_(channel),
       self_(self),
       random_(derive_random(crypto, seed, "tracker client")),
+      with_origin_(static_cast<std::uint32_t>(derive_random(crypto, seed, "token for the origin").next())),
       may_ask_(now),
       patience_ends_(now + kPatience) {
   // Tokens come from the seed itself, so that one tracker's gives no other's away.
@@ -51,6 +53,13 @@ void TrackerClient::set_presence(const Presence& presence) {
 
 void TrackerClient::want_candidates(Instant now) {
   wanting_ = true;
+  reschedule(now);
+}
+
+void TrackerClient::miss_origin(Instant now) {
+  asking_origin_ = origin_ && clock_.known() && !leaving_ && asks_ >= kAsksBeforeLastResort &&
+                   now - last_birth_ > kFedFor &&
+                   std::ranges::count(sessions_, *origin_, &TrackerSession::address) == 0;
   reschedule(now);
 }
 
@@ -96,6 +105,12 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
   if (!knocks_.empty()) {
     transmit = {.to = knocks_.back(), .size = encode(channel_, Knock{self_}, buffer)};
     knocks_.pop_back();
+  } else if (std::exchange(asking_origin_, false) && origin_) {
+    const Request request{.token = with_origin_.token(),
+                          .sent_us = with_origin_.stamp(now),
+                          .edition = edition(),
+                          .retelling = retelling(now)};
+    transmit = {.to = *origin_, .size = encode(channel_, request, buffer)};
   } else if (due != sessions_.end()) {
     transmit = {.to = due->address(), .size = encode(channel_, request_for(now, *due), buffer)};
     if (leaving_) sessions_.erase(due);
@@ -127,9 +142,9 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
     return true;
   }
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
-  if (session == sessions_.end()) return false;
-  if (auto* reply = std::get_if<Reply>(&message))
-    return handle_reply(now, datagram.arrived, *session, *reply);
+  auto* reply = std::get_if<Reply>(&message);
+  if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
+  if (reply) return handle_reply(now, datagram.arrived, *session, *reply);
 
   const auto* introduce = std::get_if<Introduce>(&message);
   if (!introduce || introduce->token != session->token()) return false;
@@ -159,6 +174,14 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     echo_asks_ = true;
     last_ask_ = now;
   }
+  return true;
+}
+
+bool TrackerClient::handle_origin_reply(const Datagram& datagram, Reply& reply) {
+  const auto sent = datagram.from == origin_ ? with_origin_.match(reply.token, reply.sent_us) : std::nullopt;
+  if (!sent) return false;
+  reply.origin = datagram.from;
+  learn_event(*sent, datagram.arrived, reply);
   return true;
 }
 
@@ -246,10 +269,14 @@ Request TrackerClient::request_for(Instant now, TrackerSession& session) {
   Request request{
       .id = self_, .edition = edition(), .leaving = leaving_, .reach = reach(), .presence = presence_};
   if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {
-    request.retelling = {{*beacon_, beacon_signature_}, clock_.latest(now)};
+    request.retelling = retelling(now);
   }
   session.complete(now, request);
   return request;
+}
+
+Retelling TrackerClient::retelling(Instant now) const {
+  return {{*beacon_, beacon_signature_}, clock_.latest(now)};
 }
 
 void TrackerClient::push_news(TrackerNews news) {
@@ -261,7 +288,7 @@ void TrackerClient::reschedule(Instant now) {
   Instant next = std::min(next_ask(), joined_ ? kNever : patience_ends_);
   for (const TrackerSession& session : sessions_) next = std::min(next, session.due());
   if (leaving_) next = sessions_.empty() ? kNever : now;
-  next_wakeup_ = knocks_.empty() ? std::max(next, now) : now;
+  next_wakeup_ = knocks_.empty() && !asking_origin_ ? std::max(next, now) : now;
 }
 
 }  // namespace mixcast

@@ -39,6 +39,9 @@ class TrackerClient {
   void set_presence(const Presence& presence);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
   void want_candidates(Instant now);
+  // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
+  // whether a new run has begun there (see LastResort).
+  void miss_origin(Instant now);
   // A verified segment proves that the event clock has reached its birth.
   void note_birth(Instant now, EventTime born);
   // Tells the trackers to forget us.
@@ -66,6 +69,7 @@ class TrackerClient {
   [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
   [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,
                                   Reply& reply);
+  [[nodiscard]] bool handle_origin_reply(const Datagram& datagram, Reply& reply);
   void learn_event(Instant sent, Instant arrived, const Reply& reply);
   void take_batch(Instant now, Reply& reply);
   void note_knock(PeerId caller);
@@ -73,6 +77,7 @@ class TrackerClient {
   [[nodiscard]] Instant next_ask() const;
   void report_refusal(Instant now);
   [[nodiscard]] tracking::Request request_for(Instant now, tracking::TrackerSession& session);
+  [[nodiscard]] tracking::Retelling retelling(Instant now) const;
   [[nodiscard]] Edition edition() const { return beacon_ ? edition_of(*beacon_) : 0; }
   void push_news(TrackerNews news);
   void reschedule(Instant now);
@@ -88,6 +93,8 @@ class TrackerClient {
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};
   std::optional<Address> origin_;
+  tracking::Exchange with_origin_;
+  bool asking_origin_ = false;
   tracking::ClockBounds clock_;
   SegmentId clock_run_ = 0;
   Instant last_birth_ = kLongAgo;

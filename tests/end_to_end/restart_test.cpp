@@ -90,9 +90,15 @@ TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAnd
   EXPECT_GT(third.events("published")[0]["segment"], first.events("published").back()["segment"]);
 }
 
-TEST_F(OriginRestart, WhileNoTrackerIsUpItKeepsItsInputUntilOneIs) {
-  Program& viewer = start_viewer();
-  ASSERT_TRUE(plays(viewer, 10));
+TEST_F(OriginRestart, WithAnEmptyDiskAndNoTrackerItAsksItsViewers) {
+  restart([&] {
+    fs::remove_all(data);
+    tracker.reset();
+  });
+}
+
+TEST_F(OriginRestart, WithNobodyToAskItKeepsItsInputUntilATrackerIsUp) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   first.signal(SIGKILL);
   ASSERT_TRUE(first.wait());
   tracker.reset();
@@ -103,6 +109,7 @@ TEST_F(OriginRestart, WhileNoTrackerIsUpItKeepsItsInputUntilOneIs) {
   EXPECT_TRUE(says(second, "no tracker answers"));
   EXPECT_TRUE(second.events("published").empty());
   tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+  Program& viewer = start_viewer();
   ASSERT_TRUE(plays(viewer, 30));
   end_input();
   ASSERT_EQ(second.wait(), 0);

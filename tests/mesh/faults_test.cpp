@@ -80,22 +80,22 @@ TEST(Outage, PlayingViewersOutliveAllTrackers) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
-TEST(Outage, AnOriginThatStartsWhileNoTrackerIsUpLeavesNothingOut) {
-  Mesh mesh({.viewers = 10, .duration = 30s, .toml = R"(event = [
-    {at_s = 8, action = 'tracker_restart', count = 2, for_s = [12, 12]},
-    {at_s = 9, action = 'origin_restart', for_s = [1, 1]}])"});
-
-  EXPECT_EQ(mesh.report()["violations"]["exact"], 0);
-  EXPECT_EQ(mesh.report()["violations"]["order"], 0);
-  EXPECT_EQ(mesh.report()["violations"]["durable"], 0);
-}
-
 class OriginRestart : public testing::TestWithParam<std::string> {};
 
 TEST_P(OriginRestart, TheEventGoesOnUnderNewNumbers) {
   const std::string toml =
       "event = [{at_s = 15, action = 'origin_restart', for_s = [3, 3], disk = '" + GetParam() + "'}]";
   Mesh mesh({.viewers = 20, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST_P(OriginRestart, TheEventGoesOnThoughNoTrackerIsUp) {
+  const std::string toml = R"(event = [
+    {at_s = 8, action = 'tracker_restart', count = 2, for_s = [25, 25]},
+    {at_s = 12, action = 'origin_restart', for_s = [5, 5], disk = ')" +
+                           GetParam() + "'}]";
+  Mesh mesh({.viewers = 40, .toml = toml});
 
   EXPECT_TRUE(mesh.kept_promises());
 }

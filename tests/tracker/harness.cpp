@@ -55,6 +55,12 @@ std::vector<Host*> World::add_audience(int count, Line line, Presence presence) 
 
 Host& World::add_origin(OriginOptions options) {
   Host& host = add_host({.delay = 5ms});
+  restart_origin(host, options);
+  return host;
+}
+
+void World::restart_origin(Host& host, OriginOptions options) {
+  host.contact.id = PeerId{random_.next()};
   const AnnouncerConfig config{key_,
                                trackers_,
                                1500ms,
@@ -64,7 +70,6 @@ Host& World::add_origin(OriginOptions options) {
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });
-  return host;
 }
 
 Host& World::start_event() {

@@ -69,6 +69,8 @@ class World {
   std::vector<Host*> add_audience(int count, Line line = {},
                                   Presence presence = {.receiving = true, .spare_lanes = 6});
   Host& add_origin(OriginOptions options = {});
+  // At the same address, under a new id.
+  void restart_origin(Host& host, OriginOptions options);
   // An origin that the trackers have heard.
   Host& start_event();
   void restart_tracker(int index, Duration wall_clock_error = {});

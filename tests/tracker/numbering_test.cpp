@@ -178,6 +178,96 @@ TEST_F(Restart, ATrackerThatMissedItLearnsFromViewersAndMisleadsNobody) {
   EXPECT_TRUE(world.ask(*audience[0]).empty());
 }
 
+// The origin comes back at its address while no tracker is up.
+class LastResort : public Restart {
+ protected:
+  void restart(const OriginOptions& options) {
+    run_event(2);
+    world.kill(world.tracker(0));
+    world.kill(world.tracker(1));
+    for (Host* viewer : audience)
+      world.call(*viewer, [&](Instant now) { viewer->viewer->want_candidates(now); });
+    world.run_for(3s);
+    last_birth += 3s;
+    origin = &world.host_at(audience[0]->viewer->origin()->address);
+    world.restart_origin(*origin, options);
+  }
+  void miss_origin(Host& viewer, Duration span) {
+    for (; span > 0s; span -= 200ms, last_birth += 200ms) {
+      world.call(viewer, [&](Instant now) { viewer.viewer->miss_origin(now); });
+      world.run_for(200ms);
+    }
+  }
+  // One request of that viewer's, which does not get through.
+  tracking::Request overhear(Host& viewer) {
+    Bytes bytes;
+    world.wiretap = [&](const Packet& packet) {
+      if (packet.to == origin->contact.address) bytes = packet.bytes;
+    };
+    viewer.line.cut = true;
+    world.call(viewer, [&](Instant now) { viewer.viewer->miss_origin(now); });
+    viewer.line.cut = false;
+    world.wiretap = nullptr;
+    return std::get<tracking::Request>(tracking::decode(world.key().channel, bytes).value());
+  }
+  std::size_t send(const Host& from, const tracking::Request& request) {
+    Bytes bytes(tracking::kPaddedBytes);
+    bytes.resize(tracking::encode(world.key().channel, request, bytes));
+    world.inject({from.contact.address, origin->contact.address, bytes});
+    return bytes.size();
+  }
+  void expect_clock_to_go_on() {
+    ASSERT_TRUE(origin->origin->first_segment());
+    EXPECT_LT(std::chrono::abs(world.event_time(*origin) - last_birth), 50ms);
+    EXPECT_EQ(audience[0]->viewer->origin(), origin->contact);
+  }
+};
+
+TEST_F(LastResort, AViewerBringsTheClockToAnOriginThatHasLostItsDiskAndItsTime) {
+  restart({.wall_clock_error = -1h});
+  miss_origin(*audience[0], 800ms);
+  expect_clock_to_go_on();
+}
+
+TEST_F(LastResort, AFastWallClockDoesNotLeaveTheOtherViewersBehind) {
+  restart({.wall_clock_error = 1h, .last_stored = kEpoch});
+  miss_origin(*audience[0], 800ms);
+  expect_clock_to_go_on();
+}
+
+TEST_F(LastResort, ALiarThatComesFirstDoesNotSetTheEventBack) {
+  restart({.wall_clock_error = -1h});
+  tracking::Request lie = overhear(*audience[1]);
+  lie.retelling->latest -= 50s;
+  send(*audience[1], lie);
+  world.run_for(150ms);
+  last_birth += 150ms;
+  miss_origin(*audience[0], 800ms);
+  expect_clock_to_go_on();
+}
+
+TEST_F(LastResort, ALiarAloneIsRefutedByTheMark) {
+  restart({.last_stored = kEpoch + 59s});
+  tracking::Request lie = overhear(*audience[1]);
+  lie.retelling->latest -= 50s;
+  send(*audience[1], lie);
+  world.run_for(2s);
+  EXPECT_FALSE(origin->origin->first_segment());
+}
+
+TEST_F(LastResort, ForgedRequestsDrawFewAnswersAndNoLongerOnes) {
+  restart({});
+  const tracking::Request request = overhear(*audience[1]);
+  miss_origin(*audience[0], 800ms);
+  const Host& victim = world.add_host();
+  std::size_t size = 0;
+  for (int i = 0; i < 1'000; ++i) size = send(victim, request);
+  world.run_for(1s);
+
+  ASSERT_THAT(victim.inbox.size(), testing::AllOf(testing::Gt(0), testing::Le(50)));
+  EXPECT_LT(victim.inbox[0].bytes.size(), size);
+}
+
 TEST(Rivals, BothOriginsReportTheOther) {
   World world;
   const Host& first = world.start_event();

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "tracker/origin_record.h"
+#include "tracker/outbox.h"
+#include "tracker/run_start.h"
+
+namespace mixcast::tracking {
+
+// What an origin does in the trackers' place while none of them answers. Those whom its last run fed retell
+// their beacon and clock to its address, and are told the new ones. The rest of the audience needs neither,
+// since the clock goes on and the stream reaches them through these.
+//
+// No address is proved, so nothing is kept for any, and each answer is shorter than its request.
+class LastResort {
+ public:
+  LastResort(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock)
+      : hearsay_(now, crypto, channel, wall_clock), outbox_(channel) {}
+
+  // Before the new run begins.
+  void hear(Instant now, const Retelling& retelling) { hearsay_.hear_retelling(now, retelling); }
+  // What the viewers have told, if any has. `has_floor`: whether the disk or the mark can refute it.
+  [[nodiscard]] std::optional<Testimony> testimony(Instant now, bool has_floor) const;
+
+  // After it has begun. The request holds a retelling.
+  void answer(Instant now, const Address& from, const Request& request, const SignedBeacon& beacon,
+              EventTime time);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(ByteSpan buffer) { return outbox_.poll(buffer); }
+
+ private:
+  OriginRecord hearsay_;
+  Outbox outbox_;
+  TokenBucket answers_;
+};
+
+}  // namespace mixcast::tracking
