@@ -4,6 +4,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "media/input_dater.h"
 #include "media/ts_framer.h"
 
 using namespace mixcast;
@@ -37,14 +38,18 @@ void collect(Cutter& cutter, Bytes& output) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input{data, size};
   TsFramer framer;
+  InputDater dater{Instant{1h}};
   Cutter cutter;
   Bytes framed;
   Bytes output;
   std::optional<std::size_t> keyframe_at;
   for (Instant now{1h}; input.remaining_bytes() > 0 && framed.size() < 4 * kMaxSegmentBytes;) {
+    dater.look(now, true);
     framer.feed(now, next_write(input));
     while (const auto next = framer.poll_packet()) {
-      cutter.handle_packet(now, next->born, next->packet);
+      const Instant born = dater.date(next->born, next->packet);
+      MIXCAST_CHECK(born <= now);
+      cutter.handle_packet(now, born, next->packet);
       if (cutter.saw_keyframe() && !keyframe_at) keyframe_at = framed.size();
       framed.insert(framed.end(), next->packet.bytes().begin(), next->packet.bytes().end());
     }
