@@ -18,6 +18,8 @@ constexpr Duration kHandOver = 1s;
 // The usual spread between an offer and what comes of it.
 constexpr Duration kTolerance = 60ms;
 
+std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.front(); }
+
 }  // namespace
 
 void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
@@ -59,6 +61,7 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& 
       return withdraw(*placed, now + kRefusalRest, neighbors);
     }
     (*placed)->standing = grant.standing;
+    if (root_of(grant.path) != root_of((*placed)->path)) rooted_ = now;
     (*placed)->path = grant.path;
     if (placed == &next_) take_over(now, neighbors);
     near_origin_ = grant.path.size() <= 1;
@@ -68,9 +71,9 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& 
 
 void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& segment) {
   owed_since_ = kNever;
-  // A packet that someone had to decode first did not come down the lane from its root.
+  // Any other may be from someone who had to decode first, and so did not get it from the lane's root.
   if (current_ && current_->supplier == from &&
-      segment.holdup(current_->order.lane, 0) != wire::Holdup::kRank)
+      segment.holdup(current_->order.lane, 0) == wire::Holdup::kNone)
     last_packet_ = now;
   if (segment.header().id <= last_segment_) return;
   last_segment_ = segment.header().id;
@@ -140,8 +143,8 @@ Duration Subscription::age(Instant now) const {
 }
 
 std::uint16_t Subscription::root(Instant now) const {
-  const bool coming = current_ && last_packet_ > changed_ + kProving && now - last_packet_ < 1s;
-  return coming && !current_->path.empty() ? current_->path.front() : 0;
+  const bool coming = current_ && last_packet_ > std::max(changed_, rooted_) + kProving && now - last_packet_ < 1s;
+  return coming ? root_of(current_->path) : 0;
 }
 
 Neighbor* Subscription::liar(Instant now, const Neighborhood& neighbors, const Store& store) const {

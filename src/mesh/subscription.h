@@ -86,6 +86,7 @@ class Subscription {
   Instant changed_ = kLongAgo;
   std::optional<Instant> silent_since_;
   std::optional<Instant> cut_off_since_;
+  Instant rooted_ = kLongAgo;  // When the lane's root last changed.
   Instant last_packet_ = kLongAgo;
   Duration age_{};
   // The birth of the oldest segment that the lane has owed since its last packet.
