@@ -57,8 +57,7 @@ bool Audit::on_trial(Instant now, const Neighbor& neighbor, const Address& site,
   return left > 0ms;
 }
 
-wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const Neighbor& from,
-                                                             const wire::Status& status) {
+wire::Orders believed_orders(Instant now, const Neighbor& from, const wire::Status& status) {
   auto orders = status.orders;
   if (from.appointed) return orders;
   std::ranges::sort(orders, std::greater{}, [&](const auto& order) {

@@ -36,8 +36,7 @@ class Audit {
 };
 
 // The orders, with each bid cut down to what we believe of it.
-[[nodiscard]] wire::Few<wire::StandingOrder, wire::kLanes> believed_orders(Instant now, const Neighbor& from,
-                                                                           const wire::Status& status);
+[[nodiscard]] wire::Orders believed_orders(Instant now, const Neighbor& from, const wire::Status& status);
 // The most that a bid of this neighbor's can count.
 [[nodiscard]] wire::Bid credit(Instant now, const Neighbor& neighbor, wire::Lane lane);
 

@@ -17,7 +17,8 @@ Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& se
                 config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX,
                 channel.crypto.derive(seed, "links")),
       uplink(config.known_uplink, config.max_upload),
-      supplier(neighbors, store, config.kind, config.max_links * std::size_t{48}),
+      supplier(neighbors, store, config.kind),
+      pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
       config_(std::move(config)),
       random_(derive_random(channel.crypto, seed, "mixing")) {}
 
@@ -39,6 +40,7 @@ void Exchange::tick(Instant now, Duration delay) {
   neighbors.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
   supplier.tick(now, uplink.capacity(), control_.rate(now, uplink.capacity()));
+  pusher.tick(now);
   prober_.tick(now, neighbors, uplink);
 }
 
@@ -64,9 +66,9 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   if (const auto* status = std::get_if<wire::Status>(&message)) {
     handle_status(now, arrived, from, *status);
   } else if (const auto* order = std::get_if<wire::RepairOrder>(&message)) {
-    supplier.handle_repair(now, from, *order);
+    pusher.handle_repair(now, from, *order);
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
-    supplier.handle_missing(now, from, *missing);
+    pusher.handle_missing(now, from, *missing);
   } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
     if (from.grant_favor(now)) handle_wish(from, *wish);
   } else if (const auto* request = std::get_if<wire::Introduce>(&message)) {
@@ -102,16 +104,17 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
     uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
                       neighbors.size());
   }
-  const auto orders = believed_orders(now, from, status);
-  supplier.handle_orders(now, from, {orders.data(), orders.size()});
+  for (const wire::StandingOrder& order :
+       supplier.handle_orders(now, from, believed_orders(now, from, status)))
+    pusher.push_backlog(now, from, order);
 }
 
 void Exchange::handle_wish(Neighbor& from, const wire::Wish& wish) {
   std::vector<std::pair<Duration, wire::Lead>> leads;
   for (const Neighbor* other : neighbors.all()) {
-    const auto& [age, price] = other->offer.lanes[wish.lane];
-    const bool affordable =
-        (wish.bid >= price && price < UINT8_MAX) || (wish.urgent && other->offer.urgent_room > 0);
+    const auto& offer = other->offer.lanes[wish.lane];
+    const auto& age = offer.age;
+    const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
     if (other == &from || !age || !affordable ||
         from.heard - other->heard > tuning::kIdleStatusPeriod + 100ms)
       continue;
@@ -164,7 +167,7 @@ std::optional<Transmit> Exchange::poll_probe(Instant now, ByteSpan buffer) {
 
 std::optional<Transmit> Exchange::poll_push(Instant now, ByteSpan buffer) {
   while (uplink.may_send(now)) {
-    const auto push = supplier.queue().take(now);
+    const auto push = pusher.queue().take(now);
     if (!push) break;
     if (auto transmit = send_push(now, *push, buffer)) return transmit;
   }
@@ -194,7 +197,7 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
       wire::kCodedOverhead + packet.seal.size() + packet.row.size() + segment->omitted_bytes();
   write_status(now, *to, out, out.room() - bytes);
   wire::write(out, packet);
-  supplier.queue().note_sent(push, neighbors.next_counter(*to));
+  pusher.queue().note_sent(push, neighbors.next_counter(*to));
   to->hold_seat(now + kSeatCooling);
 
   Transmit transmit = neighbors.finish(now, *to, buffer, out);
@@ -211,6 +214,7 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   status.echo = to.echo;
   status.holdings = store.holdings();
   supplier.describe(now, to, status);
+  status.offer.repair_room = pusher.repair_offer(now, to);
   if (config_.add_orders) config_.add_orders(now, to.id, status);
   if (config_.conduct != nullptr) config_.conduct->amend(now, status);
 

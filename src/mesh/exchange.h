@@ -5,7 +5,7 @@
 #include "mesh/conduct.h"
 #include "mesh/control_load.h"
 #include "mesh/prober.h"
-#include "mesh/supplier.h"
+#include "mesh/pusher.h"
 
 namespace mixcast {
 
@@ -40,7 +40,7 @@ class Exchange {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   // For a datagram that the host sends by other ways.
   void note_sent(Instant now, const Transmit& transmit);
-  [[nodiscard]] Instant next_push() const { return supplier.queue().empty() ? kNever : uplink.resume_at(); }
+  [[nodiscard]] Instant next_push() const { return pusher.queue().empty() ? kNever : uplink.resume_at(); }
 
   struct Counters {
     std::uint64_t coded_sent = 0;
@@ -52,6 +52,7 @@ class Exchange {
   Store store;
   Uplink uplink;
   Supplier supplier;
+  Pusher pusher;
   Counters counters;
 
  private:

@@ -1,29 +1,14 @@
 #pragma once
 
-#include "mesh/exchange.h"
-#include "mesh/subscription.h"
+#include "mesh/bidder.h"
+#include "mesh/start_points.h"
 #include "schedule/lane_plan.h"
 
 namespace mixcast {
 
 // A viewer's standing orders: one for each lane, kept with the neighbor that delivers it soonest.
-//
-// A viewer makes one lane its *home*. There it bids its whole uplink, so it rises toward the origin, and that
-// is the lane that others come to it for. In the other lanes it is mostly a leaf. So a tree's inner nodes
-// have a large fan-out, and the tree is shallow.
 class Lanes {
  public:
-  // What the rest of the viewer knows, and a new order depends on.
-  struct Context {
-    Duration delay{};
-    bool playing = false;
-    Duration waited{};  // For its first picture.
-    bool wary = false;
-    bool interrupted = false;  // It has been paused or cut off since it first heard from anyone.
-    Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
-    std::optional<wire::Lane> duty;  // The lane in which it stands by.
-  };
-
   Lanes(Exchange& exchange, Random& random);
 
   void handle_status(Instant now, Neighbor& from, const wire::Status& status);
@@ -32,14 +17,14 @@ class Lanes {
   void note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment);
   // Orders all lanes again, sealed, from the oldest segment that is not verified.
   void start_over(Instant now);
-  void tick(Instant now, const Context& context);
+  void tick(Instant now, const Situation& situation);
   // Whether it ran the solver.
-  bool plan(Instant now, const Context& context);
+  bool plan(Instant now, const Situation& situation);
   void add_orders(NeighborId to, wire::Status& status) const;
 
   [[nodiscard]] const Subscription& operator[](wire::Lane lane) const { return lanes_[lane]; }
-  [[nodiscard]] wire::Lane home() const { return home_; }
-  [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bids_[lane]; }
+  [[nodiscard]] wire::Lane home() const { return bidder_.home(); }
+  [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bidder_.bid(lane); }
   // Whether the lane has no supplier that is worth keeping.
   [[nodiscard]] bool urgent(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool any_urgent(Instant now) const;
@@ -63,31 +48,20 @@ class Lanes {
   [[nodiscard]] int fixed_lanes(const Neighbor& neighbor, const Needs& needs) const;
   bool add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
                    schedule::LaneSnapshot& snapshot) const;
-  [[nodiscard]] SegmentId first_segment(Instant now, const Neighbor& supplier, wire::Lane lane,
-                                        const Context& context);
-  [[nodiscard]] std::optional<SegmentId> first_owed(Instant now, wire::Lane lane,
-                                                    const Context& context) const;
-  [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Context& context) const;
-  void order(Instant now, Neighbor& supplier, wire::Lane lane, const Context& context);
-  void choose_home(Instant now, const Context& context);
+
+  [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Situation& situation) const;
+  void order(Instant now, Neighbor& supplier, wire::Lane lane, const Situation& situation);
+
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
   Exchange& exchange_;
   std::array<Subscription, wire::kLanes> lanes_;
-  std::array<wire::Bid, wire::kLanes> bids_{};
+  Bidder bidder_;
+  StartPoints start_points_;
   std::array<Instant, wire::kLanes> sealed_until_{};
-  wire::Lane home_;
-  Instant home_served_ = kNever;  // When anyone last took our home lane.
-  // Where the first lane began after a join or a fault, so that the others can begin there too.
-  SegmentId start_ = 0;
-  Instant start_until_ = kLongAgo;
-  std::array<int, wire::kLanes> receivers_{};
+
   Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.
   Instant next_plan_ = kLongAgo;
 };
-
-// Where a viewer that holds nothing recent should begin, going by one neighbor's holdings.
-[[nodiscard]] SegmentId join_point(const Neighbor& neighbor, const Store& store,
-                                   const Lanes::Context& context);
 
 }  // namespace mixcast

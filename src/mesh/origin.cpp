@@ -80,7 +80,7 @@ void Origin::handle_wakeup(Instant now) {
   exchange_.tick(now, delay_);
   audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
 
-  exchange_.supplier.set_rescuing(has_stuck_segment(now));
+  exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }
@@ -162,7 +162,7 @@ void Origin::spread(Instant now, const Segment& segment) {
   held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   exchange_.store.note_verified(now, *held);
-  exchange_.supplier.release(now, *held);
+  exchange_.pusher.release(now, *held);
 }
 
 // Whether none of our neighbors has been able to decode some segment that is still of use.
@@ -172,7 +172,7 @@ bool Origin::has_stuck_segment(Instant now) const {
     const auto holds = [&](const Neighbor* neighbor) {
       return neighbor->holdings.has(entry.id) || neighbor->holdings.newest - entry.id >= 64;
     };
-    return age > kStuck && age < std::min(delay_, kDefaultDelay) - kStuck / 2 &&
+    return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
            std::ranges::none_of(exchange_.neighbors.all(), holds);
   });
 }

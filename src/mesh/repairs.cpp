@@ -91,11 +91,11 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
   }
 }
 
-bool Repairs::plan(Instant now, const Lanes::Context& context) {
-  const Duration delay = context.delay;
+bool Repairs::plan(Instant now, const Situation& situation) {
+  const Duration delay = situation.delay;
   // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
-  const bool patient = !context.playing && context.waited < tuning::kPatience;
-  const SegmentId first = first_wanted(now, context);
+  const bool patient = !situation.playing && situation.waited < tuning::kPatience;
+  const SegmentId first = first_wanted(now, situation);
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
 
   const auto& neighbors = exchange_.neighbors.all();
@@ -153,11 +153,11 @@ void Repairs::open(SegmentId id, Instant born) {
 }
 
 // A joiner has no use for what comes before a keyframe that it can still play.
-SegmentId Repairs::first_wanted(Instant now, const Lanes::Context& context) const {
-  if (context.playing) return 0;
+SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
+  if (situation.playing) return 0;
   for (const auto& [id, segment] : exchange_.store.from(0)) {
-    const Duration needed = segment->body() ? -200ms : context.delay / 4;
-    if (segment->header().keyframe && segment->born() + context.delay > now + needed) return id;
+    const Duration needed = segment->body() ? -200ms : situation.delay / 4;
+    if (segment->header().keyframe && segment->born() + situation.delay > now + needed) return id;
   }
   return wire::kNoEnd;
 }

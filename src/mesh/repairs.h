@@ -24,7 +24,7 @@ class Repairs {
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
   // Whether it ran the solver.
-  bool plan(Instant now, const Lanes::Context& context);
+  bool plan(Instant now, const Situation& situation);
 
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
   void list_hot(HotMemory& hot) const { hot.add_all(open_); }
@@ -53,7 +53,7 @@ class Repairs {
   [[nodiscard]] Open* find(SegmentId id);
   void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
-  [[nodiscard]] SegmentId first_wanted(Instant now, const Lanes::Context& context) const;
+  [[nodiscard]] SegmentId first_wanted(Instant now, const Situation& situation) const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,

@@ -131,7 +131,7 @@ bool Subscription::uses(NeighborId neighbor) const {
 const Placed* Subscription::covering(SegmentId id) const {
   for (const std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
     const bool silent = placed == &current_ && silent_since_;
-    if (*placed && !silent && (*placed)->covers(id)) return &**placed;
+    if (*placed && !silent && (*placed)->order.covers(id)) return &**placed;
   }
   return nullptr;
 }
@@ -143,7 +143,8 @@ Duration Subscription::age(Instant now) const {
 }
 
 std::uint16_t Subscription::root(Instant now) const {
-  const bool coming = current_ && last_packet_ > std::max(changed_, rooted_) + kProving && now - last_packet_ < 1s;
+  const bool coming =
+      current_ && last_packet_ > std::max(changed_, rooted_) + kProving && now - last_packet_ < 1s;
   return coming ? root_of(current_->path) : 0;
 }
 

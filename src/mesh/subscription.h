@@ -14,8 +14,6 @@ struct Placed {
   SegmentId newest = 0;                    // That its supplier held then.
   std::optional<wire::Standing> standing;  // None until it is answered.
   wire::Path path;
-
-  [[nodiscard]] bool covers(SegmentId id) const { return order.from <= id && id < order.until; }
 };
 
 // Whom to order a lane from if its supplier fails. See Succession.

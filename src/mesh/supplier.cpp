@@ -12,28 +12,16 @@ constexpr int kStatusBytes = 100;
 
 // For a frame of 7 blocks, whose coefficients then stay behind.
 constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
-constexpr Duration kRepairWait = 250ms;
-constexpr std::size_t kMaxWaiting = 256;
-// A repair that would wait longer for its turn is refused.
-constexpr Duration kRepairHorizon = 200ms;
-// Between a lane's packets that are let through at once, so that every receiver gets its first early.
-constexpr Duration kRoundSpacing = 4ms;
-
-// A failed root has been replaced within this time.
-constexpr Duration kSuccession = 600ms;
-
-bool covers(const wire::StandingOrder& order, SegmentId id) { return order.from <= id && id < order.until; }
 
 }  // namespace
 
-Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind, std::size_t queue_capacity)
+Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind)
     : neighbors_(neighbors),
       store_(store),
       is_origin_(kind == HostKind::kOrigin),
       is_relay_(kind == HostKind::kRelay),
       auctions_(is_origin_ ? wire::kLanes : 1,
-                Auction{is_origin_ ? tuning::kRootLease : 2 * tuning::kStatusPeriod + 100ms}),
-      queue_(queue_capacity) {}
+                Auction{is_origin_ ? tuning::kRootLease : 2 * tuning::kStatusPeriod + 100ms}) {}
 
 void Supplier::tick(Instant now, Rate capacity, Rate control) {
   capacity_ = capacity;
@@ -41,18 +29,10 @@ void Supplier::tick(Instant now, Rate capacity, Rate control) {
   sealing_ = std::ranges::any_of(auctions_[0].places(),
                                  [](const Auction::Place& place) { return place.order.sealed; });
   set_room();
-  if (queue_.empty()) spare_until_ = now;
+
   for (Auction& each : auctions_) each.settle(now, neighbors_);
   if (news_ && now >= next_news_ && free_places() > 0) spread_news(now);
   std::erase_if(refusals_, [&](const auto& refusal) { return neighbors_.find(refusal.first) == nullptr; });
-  std::erase_if(waiting_, [&](const Waiting& waiting) {
-    if (now < waiting.until) return false;
-    waiting_packets_ -= waiting.order.count;
-    if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) {
-      neighbors_.post(*neighbor, wire::RepairRefusal{waiting.order.segment});
-    }
-    return true;
-  });
 }
 
 void Supplier::set_feed(wire::Lane lane, const Feed& feed) {
@@ -66,65 +46,15 @@ void Supplier::set_feed(wire::Lane lane, const Feed& feed) {
   feeds_[lane] = feed;
 }
 
-void Supplier::handle_orders(Instant now, Neighbor& from, std::span<const wire::StandingOrder> orders) {
+wire::Orders Supplier::handle_orders(Instant now, Neighbor& from, const wire::Orders& orders) {
+  wire::Orders admitted;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto order = std::ranges::find(orders, lane, &wire::StandingOrder::lane);
-    handle_order(now, from, lane, order == orders.end() ? nullptr : &*order);
+    if (!handle_order(now, from, lane, order == orders.end() ? nullptr : &*order)) continue;
+    admit(now, from, *order);
+    admitted.push_back(*order);
   }
-}
-
-void Supplier::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order) {
-  const HeldSegment* segment = store_.find(order.segment);
-  const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
-  const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
-  if (hopeless || !affordable || !can_seat(now, from, tuning::kRepairSeats) ||
-      waiting_.size() == kMaxWaiting || !allow_extras(now, from, order.count)) {
-    return neighbors_.post(from, wire::RepairRefusal{order.segment});
-  }
-
-  from.hold_seat(now + kRepairSeatHold);
-  if (segment != nullptr && segment->body()) return push_repair(now, from.id, order);
-  waiting_packets_ += order.count;
-  waiting_.push_back({from.id, order, now + kRepairWait});
-}
-
-void Supplier::handle_missing(Instant now, Neighbor& from, const wire::Missing& missing) {
-  std::vector<Push> lost = queue_.take_lost(from.id, missing);
-  if (lost.size() < missing.count) neighbors_.send_status(from);
-  for (Push& push : lost) {
-    // On a line that drops because it is full, more would only make it worse.
-    if (spare_until_ > now + 2 * kRepairHorizon) return;
-    spare_until_ = std::max(spare_until_, now) + spare_spacing();
-    push.turn = now - tuning::kHeadStart;
-    push.holdup = wire::Holdup::kLoss;
-    queue_.add(push);
-  }
-}
-
-void Supplier::release(Instant now, HeldSegment& segment) {
-  const SegmentId id = segment.header().id;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    for (const bool sealed : {false, true}) {
-      std::uint8_t& released = segment.released(lane, sealed);
-      for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
-        for (const Auction::Place& place : auction(lane).places()) {
-          if (place.order.lane != lane || place.order.sealed != sealed || !covers(place.order, id)) continue;
-          const Duration behind =
-              from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
-              (place.standing == wire::Standing::kEvicted && !retired_ ? tuning::kEvictedLag : 0ms);
-          queue_.add(
-              {now + behind, id, place.neighbor, lane, released, sealed, segment.holdup(lane, released)});
-        }
-      }
-    }
-  }
-  if (!segment.body()) return;
-  std::erase_if(waiting_, [&](const Waiting& waiting) {
-    if (waiting.order.segment != id) return false;
-    waiting_packets_ -= waiting.order.count;
-    push_repair(now, waiting.neighbor, waiting.order);
-    return true;
-  });
+  return admitted;
 }
 
 void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
@@ -177,7 +107,6 @@ int Supplier::booked() const {
 }
 
 void Supplier::list_hot(HotMemory& hot) const {
-  queue_.list_hot(hot);
   hot.add_all(auctions_);
   for (const Auction& each : auctions_) hot.add_all(each.places());
 }
@@ -220,7 +149,7 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
     offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
                          seat && price <= credit(now, to, lane) ? price : wire::Bid{UINT8_MAX}};
   }
-  if (can_seat(now, to, tuning::kRepairSeats)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
+
   if (!seat) return offer;
   offer.room = std::min(room, wire::kLanes);
   offer.urgent_room = std::min(urgent_room, wire::kLanes);
@@ -249,54 +178,31 @@ void Supplier::set_room() {
   }
 }
 
-// How often the uplink has time for a packet beside its standing orders.
-Duration Supplier::spare_spacing() const {
-  const double free_share = std::max(1 - booked() / std::max(lanes_in(1), 1.0), rescuing_ ? 0.3 : 0.05);
-  return (std::max(capacity_, Rate::kbps(100)) * free_share).time_for(kPacketBytes);
-}
-
-int Supplier::repair_room(Instant now) const {
-  // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
-  if (capacity_ == Rate{} || standing_by_ ||
-      queue_.lag(now) > (is_origin_ ? tuning::kOriginBehind : tuning::kBehind))
-    return 0;
-  const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
-  return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
-}
-
-// One neighbor's repairs and backlog may take the whole uplink for a second, but in the long run only a
-// third.
-bool Supplier::allow_extras(Instant now, Neighbor& to, int packets) const {
-  if (to.extras_from > now + 3s) return false;
-  const Duration each = std::max(capacity_, Rate::kbps(100)).time_for(3 * kPacketBytes);
-  to.extras_from = std::max(to.extras_from, now) + each * std::max(packets, 1);
-  return true;
-}
-
-void Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order) {
+// Whether it is a new order that is to be admitted.
+bool Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const wire::StandingOrder* order) {
   Auction& market = auction(lane);
   Auction::Place* place = (from.served_lanes >> lane & 1) != 0 ? market.find(from.id, lane) : nullptr;
   if (place != nullptr && order != nullptr && order->serial == place->order.serial) {
     place->order.bid = order->bid;
     place->order.until = order->until;
     place->handicap = handicap(from, lane);
-    return;
+    return false;
   }
   if (place != nullptr) {
     // A renewed order keeps its place.
     const bool renewed = order != nullptr && place->standing != wire::Standing::kEvicted;
     market.remove(from.id, lane);
     from.served_lanes &= ~(1U << lane);
-    if (renewed) return admit(now, from, *order);
+    if (renewed) return true;
   }
-  if (order == nullptr) return;
-  if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return admit(now, from, *order);
-  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane))) {
-    return admit(now, from, *order);
-  }
+  if (order == nullptr) return false;
+  if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return true;
+  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane)))
+    return true;
   std::erase_if(refusals_, [&](const auto& old) { return old.first == from.id && old.second.lane == lane; });
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
   neighbors_.send_status(from);
+  return false;
 }
 
 // Frees the place of the root that has named this standby, if we too have stopped hearing it.
@@ -319,22 +225,6 @@ void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& ord
   if (booked() > lanes_in(1) + 1) auction(order.lane).end_grace(now, neighbors_);
   neighbors_.send_status(from);
   refer_displaced(from, order);
-
-  // What the gates let through before the order came.
-  if (order.from == 0) return;
-  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
-  const bool succeeds = is_origin_ && order.urgent && now - auction(order.lane).last_loss() < kSuccession &&
-                        queue_.lag(now) < tuning::kBehind;
-  Instant turn = now;
-  for (const auto& [id, segment] : store_.from(order.from)) {
-    if (!covers(order, id) || from.holdings.has(id)) continue;
-    if (!allow_extras(now, from, segment->released(order.lane, order.sealed))) continue;
-    for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      const bool first = succeeds && now - segment->born() < kSuccession;
-      turn += first ? 1us : kRoundSpacing;
-      queue_.add({turn, id, from.id, order.lane, index, order.sealed, wire::Holdup::kBacklog, !first});
-    }
-  }
 }
 
 // Whoever has just been outbid is best off with the host that outbid it.
@@ -348,18 +238,6 @@ void Supplier::refer_displaced(const Neighbor& winner, const wire::StandingOrder
   const Duration age = feeds_[order.lane].age.value_or(0ms) + winner.one_way() + 20ms;
   neighbors_.post(*neighbors_.find(loser->neighbor),
                   wire::Lead{order.lane, neighbors_.contact(winner), age, winner.round_trip});
-}
-
-// Repairs take turns only as fast as the uplink has time to spare, so they never pile up ahead of live
-// packets. An idle uplink sends them sooner.
-void Supplier::push_repair(Instant now, NeighborId to, const wire::RepairOrder& order) {
-  for (int i = 0; i < order.count; ++i) {
-    queue_.add({.turn = std::max(now, spare_until_),
-                .segment = order.segment,
-                .neighbor = to,
-                .holdup = wire::Holdup::kRepair});
-    spare_until_ = std::max(now, spare_until_) + spare_spacing();
-  }
 }
 
 }  // namespace mixcast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/units.h"
+#include "base/segment.h"
 
 // The numbers that trade delay against upload and stability. journal/tuning.md shows what moving them does.
 namespace mixcast::tuning {
@@ -80,6 +80,10 @@ inline constexpr Duration kSpeculation = 350ms;
 inline constexpr Duration kBehind = 160ms;  // A host whose queue is this long takes no repair orders.
 inline constexpr Duration kOriginBehind = 50ms;
 inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
+
+// How far back catching up and rescue reach. A longer delay must not lengthen it: the backlog of a whole
+// crowd would swamp the mesh.
+constexpr Duration horizon(Duration delay) { return std::min(delay, kDefaultDelay); }
 
 // Joining. A joiner takes a keyframe that plays this soon after its own start,
 inline constexpr Duration kQuickStart = 1380ms;

@@ -36,9 +36,9 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       scout_(exchange_, lanes_, trackers_, random_),
       succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
+      reporter_(now, exchange_, lanes_, playback_, trackers_),
       started_(now),
-      next_tick_(now),
-      reported_(now) {}
+      next_tick_(now) {}
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
@@ -85,6 +85,7 @@ Instant Viewer::next_wakeup() const {
 
 void Viewer::list_hot(HotMemory& hot) const {
   repairs_.list_hot(hot);
+  exchange_.pusher.queue().list_hot(hot);
   exchange_.supplier.list_hot(hot);
   exchange_.neighbors.list_hot(hot);
   exchange_.store.list_hot(playback_.cursor(), hot);
@@ -182,7 +183,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   }
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
   repairs_.note_packet(now, from.id, packet);
-  exchange_.supplier.release(now, segment);
+  exchange_.pusher.release(now, segment);
   if (outcome.verified) handle_verified(now, segment, packet);
   schedule_due_ = schedule_due_ || outcome.purged || (!segment.body() && (!outcome.useful || !packet.lane));
 }
@@ -194,7 +195,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
   const auto held = exchange_.store.from(0);
   const SegmentId first = playback_.playing() ? playback_.cursor()
-                          : held.empty()      ? join_point(from, exchange_.store, context(now))
+                          : held.empty()      ? join_point(from, exchange_.store, situation(now))
                                               : std::max(held.front().id, playback_.cursor());
   repairs_.note_holdings(now, from, first, delay());
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
@@ -228,14 +229,6 @@ void Viewer::shun_liars(Instant now) {
   }
 }
 
-void Viewer::report_sources(Instant now) {
-  Neighbor* origin = trackers_.beacon() ? exchange_.neighbors.find(trackers_.beacon()->origin) : nullptr;
-  if (origin == nullptr) return;
-  wire::Sources sources;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) sources.roots[lane] = lanes_[lane].root(now);
-  exchange_.neighbors.post(*origin, sources);
-}
-
 void Viewer::tick(Instant now) {
   next_tick_ = now + tuning::kTick;
   if (leave_at_ != kNever) return hand_over(now);
@@ -249,17 +242,17 @@ void Viewer::tick(Instant now) {
   exchange_.tick(now, delay());
   assembler_.tick();
   shun_liars(now);
-  lanes_.tick(now, context(now));
+  lanes_.tick(now, situation(now));
   schedule(now);
   scout_.tick(now);
   succession_.tick(now);
-  report_presence(now);
+  reporter_.tick(now);
 }
 
 // A viewer that is told to stop relays on for a moment, until its receivers have moved without a gap.
 void Viewer::hand_over(Instant now) {
   exchange_.tick(now, delay());
-  lanes_.tick(now, context(now));
+  lanes_.tick(now, situation(now));
   if (now < leave_at_ && exchange_.supplier.booked() > 0 && !playback_.ended()) return;
   stopping_ = true;
   exchange_.leave();
@@ -269,31 +262,16 @@ void Viewer::schedule(Instant now) {
   schedule_due_ = false;
   if (!trackers_.beacon() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
-  const bool moved_lanes = lanes_.plan(now, context(now));
-  const bool repaired = repairs_.plan(now, context(now));
+  const bool moved_lanes = lanes_.plan(now, situation(now));
+  const bool repaired = repairs_.plan(now, situation(now));
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
 }
 
-void Viewer::report_presence(Instant now) {
-  const bool receiving = exchange_.store.flowing(now) || now - exchange_.store.last_verified() < 1s;
-  if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
-  const auto sent = static_cast<std::int64_t>(exchange_.counters.bytes_sent - reported_bytes_);
-  trackers_.set_presence({.receiving = receiving,
-                          .spare_lanes = exchange_.supplier.free_places(),
-                          .upload_capacity = exchange_.uplink.capacity(),
-                          .upload_used = Rate::of(sent, now - reported_),
-                          .decode_age = exchange_.store.decode_age(),
-                          .on_time_share = playback_.on_time_share()});
-  report_sources(now);
-  reported_ = now;
-  reported_bytes_ = exchange_.counters.bytes_sent;
-}
-
 Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
 
-Lanes::Context Viewer::context(Instant now) const {
+Situation Viewer::situation(Instant now) const {
   return {delay(),
           playback_.playing(),
           playback_.playing() ? 0ms : now - started_,

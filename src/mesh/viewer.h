@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/node.h"
-#include "mesh/playback.h"
 #include "mesh/repairs.h"
+#include "mesh/reporter.h"
 #include "mesh/scout.h"
 #include "mesh/succession.h"
 #include "mesh/viewer_types.h"
@@ -34,14 +34,13 @@ class Viewer final : public Node {
   void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
   void shun_liars(Instant now);
-  void report_sources(Instant now);
+
   void tick(Instant now);
   void hand_over(Instant now);
   void schedule(Instant now);
-  void report_presence(Instant now);
 
   [[nodiscard]] Duration delay() const;
-  [[nodiscard]] Lanes::Context context(Instant now) const;
+  [[nodiscard]] Situation situation(Instant now) const;
   [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
 
   Duration (*stopwatch_)();
@@ -55,6 +54,7 @@ class Viewer final : public Node {
   Scout scout_;
   Succession succession_;
   Playback playback_;
+  Reporter reporter_;
 
   ViewerStats stats_;
   Instant started_;
@@ -62,8 +62,7 @@ class Viewer final : public Node {
   Instant back_since_ = kLongAgo;
   Instant next_tick_;
   Instant leave_at_ = kNever;
-  Instant reported_;
-  std::uint64_t reported_bytes_ = 0;
+
   bool interrupted_ = false;
   bool schedule_due_ = false;
   bool stopping_ = false;

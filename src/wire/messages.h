@@ -92,6 +92,8 @@ struct Offer {
   struct LaneOffer {
     std::optional<Duration> age;  // Of the lane's packets as they would leave. None: not for you.
     Bid price = 0;                // The least bid that gets a place; 0 if a place is free.
+
+    [[nodiscard]] bool affordable(Bid bid) const { return bid >= price && price < UINT8_MAX; }
   };
   std::array<LaneOffer, kLanes> lanes;
   std::uint8_t room = 0;         // Free places.
@@ -111,7 +113,11 @@ struct StandingOrder {
   bool sealed = false;  // No mixes of unverified rows: sealed rows as they came, or else wait until verified.
   SegmentId from = 0;   // 0: whatever comes next.
   SegmentId until = kNoEnd;  // Exclusive.
+
+  [[nodiscard]] bool covers(SegmentId id) const { return from <= id && id < until; }
 };
+
+using Orders = Few<StandingOrder, kLanes>;
 
 enum class Standing : std::uint8_t {
   kGranted,
@@ -135,7 +141,7 @@ struct Status {
   std::optional<Echo> echo;
   Holdings holdings;
   Offer offer;
-  Few<StandingOrder, kLanes> orders;
+  Orders orders;
   Few<Grant, kLanes> grants;
   Duration alarm{};  // How much longer its sender will be wary of poison.
 };

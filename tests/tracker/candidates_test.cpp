@@ -34,11 +34,22 @@ TEST(Candidates, AreMostlyNearButNotAll) {
 TEST(Candidates, HaveTheStreamAndMostlySpareUpload) {
   World world;
   world.start_event();
-  Host& asker = *world.add_audience(30, {.delay = 10ms}, {.receiving = false, .spare_lanes = 6})[0];
+  Host& asker = *world.add_audience(12, {.delay = 10ms}, {.receiving = false, .spare_lanes = 6})[0];
   world.add_audience(100, {.delay = 11ms}, {.receiving = true});
   world.add_audience(30, {.delay = 12ms});
   EXPECT_EQ(share_offered(world, asker, [](const Host& host) { return host.line.delay == 10ms; }), 0);
   EXPECT_GT(share_offered(world, asker, [](const Host& host) { return host.line.delay == 12ms; }), 0.75);
+}
+
+TEST(Candidates, ACrowdThatWaitsIsIntroducedToItselfButNotOnlyToItself) {
+  World world;
+  world.start_event();
+  Host& asker = *world.add_audience(200, {.delay = 10ms}, {.receiving = false})[0];
+  world.add_audience(31, {.delay = 12ms});
+  const double waiting =
+      share_offered(world, asker, [](const Host& host) { return host.line.delay == 10ms; });
+  EXPECT_GT(waiting, 0.5);
+  EXPECT_LE(waiting, 0.7);
 }
 
 TEST(Candidates, ACrowdDoesNotFlockToOneSpareLane) {

@@ -1,0 +1,148 @@
+#include "mesh/pusher.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kRepairWait = 250ms;
+constexpr std::size_t kMaxWaiting = 256;
+// A repair that would wait longer for its turn is refused.
+constexpr Duration kRepairHorizon = 200ms;
+// Between a lane's packets that are let through at once, so that every receiver gets its first early.
+constexpr Duration kRoundSpacing = 4ms;
+// A failed root has been replaced within this time.
+constexpr Duration kSuccession = 600ms;
+
+}  // namespace
+
+Pusher::Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, std::size_t capacity)
+    : neighbors_(neighbors), store_(store), supplier_(supplier), queue_(capacity) {}
+
+void Pusher::tick(Instant now) {
+  if (queue_.empty()) spare_until_ = now;
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (now < waiting.until) return false;
+    waiting_packets_ -= waiting.order.count;
+    if (Neighbor* neighbor = neighbors_.find(waiting.neighbor)) {
+      neighbors_.post(*neighbor, wire::RepairRefusal{waiting.order.segment});
+    }
+    return true;
+  });
+}
+
+void Pusher::release(Instant now, HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (const bool sealed : {false, true}) {
+      std::uint8_t& released = segment.released(lane, sealed);
+      for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
+        for (const Auction::Place& place : supplier_.places(lane)) {
+          if (place.order.lane != lane || place.order.sealed != sealed || !place.order.covers(id)) continue;
+          const Duration behind =
+              from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
+              (place.standing == wire::Standing::kEvicted && !supplier_.retired() ? tuning::kEvictedLag
+                                                                                  : 0ms);
+          queue_.add(
+              {now + behind, id, place.neighbor, lane, released, sealed, segment.holdup(lane, released)});
+        }
+      }
+    }
+  }
+  if (!segment.body()) return;
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (waiting.order.segment != id) return false;
+    waiting_packets_ -= waiting.order.count;
+    push_repair(now, waiting.neighbor, waiting.order);
+    return true;
+  });
+}
+
+void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
+  if (order.from == 0) return;
+  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
+  const bool succeeds = supplier_.is_origin() && order.urgent &&
+                        now - supplier_.last_loss(order.lane) < kSuccession &&
+                        queue_.lag(now) < tuning::kBehind;
+  Instant turn = now;
+  for (const auto& [id, segment] : store_.from(order.from)) {
+    if (!order.covers(id) || to.holdings.has(id)) continue;
+    if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
+    for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
+      const bool first = succeeds && now - segment->born() < kSuccession;
+      turn += first ? 1us : kRoundSpacing;
+      queue_.add({turn, id, to.id, order.lane, index, order.sealed, wire::Holdup::kBacklog, !first});
+    }
+  }
+}
+
+void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order) {
+  const HeldSegment* segment = store_.find(order.segment);
+  const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
+  const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
+  if (hopeless || !affordable || !supplier_.can_seat(now, from, tuning::kRepairSeats) ||
+      waiting_.size() == kMaxWaiting || !allow_extras(now, from, order.count)) {
+    return neighbors_.post(from, wire::RepairRefusal{order.segment});
+  }
+
+  from.hold_seat(now + kRepairSeatHold);
+  if (segment != nullptr && segment->body()) return push_repair(now, from.id, order);
+  waiting_packets_ += order.count;
+  waiting_.push_back({from.id, order, now + kRepairWait});
+}
+
+void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& missing) {
+  std::vector<Push> lost = queue_.take_lost(from.id, missing);
+  if (lost.size() < missing.count) neighbors_.send_status(from);
+  for (Push& push : lost) {
+    // On a line that drops because it is full, more would only make it worse.
+    if (spare_until_ > now + 2 * kRepairHorizon) return;
+    spare_until_ = std::max(spare_until_, now) + spare_spacing();
+    push.turn = now - tuning::kHeadStart;
+    push.holdup = wire::Holdup::kLoss;
+    queue_.add(push);
+  }
+}
+
+int Pusher::repair_offer(Instant now, const Neighbor& to) const {
+  return supplier_.can_seat(now, to, tuning::kRepairSeats) ? std::min(repair_room(now), UINT8_MAX) : 0;
+}
+
+// How often the uplink has time for a packet beside its standing orders.
+Duration Pusher::spare_spacing() const {
+  const double free_share =
+      std::max(1 - supplier_.booked() / std::max(supplier_.lanes_in(1), 1.0), rescuing_ ? 0.3 : 0.05);
+  return (std::max(supplier_.capacity(), Rate::kbps(100)) * free_share).time_for(kPacketBytes);
+}
+
+int Pusher::repair_room(Instant now) const {
+  // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
+  if (supplier_.capacity() == Rate{} || supplier_.standing_by() ||
+      queue_.lag(now) > (supplier_.is_origin() ? tuning::kOriginBehind : tuning::kBehind))
+    return 0;
+  const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
+  return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
+}
+
+// One neighbor's repairs and backlog may take the whole uplink for a second, but in the long run only a
+// third.
+bool Pusher::allow_extras(Instant now, Neighbor& to, int packets) const {
+  if (to.extras_from > now + 3s) return false;
+  const Duration each = std::max(supplier_.capacity(), Rate::kbps(100)).time_for(3 * kPacketBytes);
+  to.extras_from = std::max(to.extras_from, now) + each * std::max(packets, 1);
+  return true;
+}
+
+// Repairs take turns only as fast as the uplink has time to spare, so they never pile up ahead of live
+// packets. An idle uplink sends them sooner.
+void Pusher::push_repair(Instant now, NeighborId to, const wire::RepairOrder& order) {
+  for (int i = 0; i < order.count; ++i) {
+    queue_.add({.turn = std::max(now, spare_until_),
+                .segment = order.segment,
+                .neighbor = to,
+                .holdup = wire::Holdup::kRepair});
+    spare_until_ = std::max(now, spare_until_) + spare_spacing();
+  }
+}
+
+}  // namespace mixcast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "mesh/push_queue.h"
+#include "mesh/supplier.h"
+
+namespace mixcast {
+
+// Turns open gates, repair orders and losses into pushes, and gives each its turn. Live lane packets come
+// first. The rest gets the time that they leave spare.
+class Pusher {
+ public:
+  Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, std::size_t capacity);
+
+  // While a segment is not spreading, repairs get time even on a full uplink.
+  void set_rescuing(bool rescuing) { rescuing_ = rescuing; }
+  void tick(Instant now);
+
+  // Queues whatever the segment's gates have newly let through.
+  void release(Instant now, HeldSegment& segment);
+  // Queues what the gates let through before this order came.
+  void push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order);
+  void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
+  void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
+
+  // Packets of repair that we would take on for this neighbor now.
+  [[nodiscard]] int repair_offer(Instant now, const Neighbor& to) const;
+  [[nodiscard]] PushQueue& queue() { return queue_; }
+  [[nodiscard]] const PushQueue& queue() const { return queue_; }
+
+ private:
+  struct Waiting {
+    NeighborId neighbor;
+    wire::RepairOrder order;
+    Instant until;
+  };
+
+  [[nodiscard]] Duration spare_spacing() const;
+  [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
+  void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
+
+  Neighborhood& neighbors_;
+  const Store& store_;
+  const Supplier& supplier_;
+  PushQueue queue_;
+  std::vector<Waiting> waiting_;  // For a segment to be verified.
+  int waiting_packets_ = 0;
+  Instant spare_until_ = kLongAgo;  // The turn of the last push that is not a live lane packet.
+  bool rescuing_ = false;
+};
+
+}  // namespace mixcast

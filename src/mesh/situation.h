@@ -1,0 +1,18 @@
+#pragma once
+
+#include "wire/messages.h"
+
+namespace mixcast {
+
+// What the rest of the viewer knows, and a new order depends on.
+struct Situation {
+  Duration delay{};
+  bool playing = false;
+  Duration waited{};  // For its first picture.
+  bool wary = false;
+  bool interrupted = false;  // It has been paused or cut off since it first heard from anyone.
+  Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
+  std::optional<wire::Lane> duty;  // The lane in which it stands by.
+};
+
+}  // namespace mixcast
