@@ -1,5 +1,7 @@
 #include "lab/check/smooth.h"
 
+#include <bit>
+
 #include "lab/check/excuses.h"
 
 namespace mixcast::lab {
@@ -79,7 +81,9 @@ void SmoothChecker::end_stretch(const Moment& now) {
 
 Fate* SmoothChecker::fate_of(std::size_t index) {
   if (index < settled_) return nullptr;
-  if (index - settled_ >= fates_.size()) fates_.resize(index - settled_ + 1);
+  const std::size_t needed = index - settled_ + 1;
+  if (needed > fates_.capacity()) fates_.set_capacity(std::bit_ceil(needed));
+  while (fates_.size() < needed) fates_.push_back({});
   return &fates_[index - settled_];
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/circular_buffer.hpp>
 
 #include "base/hot_memory.h"
 #include "lab/check/stretch.h"
@@ -27,8 +27,8 @@ class SmoothChecker {
   // Null once the segment is settled.
   Fate* fate_of(std::size_t index);
 
-  std::size_t settled_ = 0;  // How many publications are settled.
-  std::deque<Fate> fates_;   // Of those that follow.
+  std::size_t settled_ = 0;             // How many publications are settled.
+  boost::circular_buffer<Fate> fates_;  // Of those that follow.
   std::size_t last_played_ = 0;
   std::optional<Stretch> stretch_;
   std::optional<Duration> waiting_since_;  // While it is free to play, and never has.

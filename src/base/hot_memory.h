@@ -15,9 +15,10 @@ class HotMemory {
  public:
   using Piece = std::span<const std::byte>;
 
-  void add(const auto& object) { pieces_.push_back(std::as_bytes(std::span{&object, 1})); }
+  void add(const auto& object) { add_all(std::span{&object, 1}); }
   void add_all(const std::ranges::contiguous_range auto& items) {
-    if (!std::ranges::empty(items)) pieces_.push_back(std::as_bytes(std::span{items}));
+    const Piece piece = std::as_bytes(std::span{items});
+    if (!piece.empty()) pieces_.emplace_back(piece.data(), piece.size());
   }
   void clear() { pieces_.clear(); }
 

@@ -9,8 +9,10 @@ constexpr Duration kStale = 800ms;
 bool leaves_later(const Push& a, const Push& b) {
   if (a.backlog != b.backlog) return a.backlog;
   if (a.turn != b.turn) return a.turn > b.turn;
-  return std::tie(a.segment, a.neighbor.link, a.lane, a.index) >
-         std::tie(b.segment, b.neighbor.link, b.lane, b.index);
+  const auto key = [](const Push& push) {
+    return std::tuple{push.segment, push.neighbor.link, push.lane, int{push.index}};
+  };
+  return key(a) > key(b);
 }
 
 }  // namespace
@@ -33,6 +35,7 @@ std::optional<Push> PushQueue::take(Instant now) {
 
 void PushQueue::note_sent(const Push& push, std::uint16_t counter) {
   const std::size_t remembered = capacity_ / 8;
+  sent_.reserve(remembered);
   if (sent_.size() < remembered) sent_.emplace_back();
   sent_[sent_count_++ % remembered] = {push, counter};
 }

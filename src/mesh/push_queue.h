@@ -10,10 +10,10 @@ struct Push {
   SegmentId segment = 0;
   NeighborId neighbor;
   std::optional<std::uint8_t> lane;  // None for a repair.
-  std::uint8_t index = 0;            // Among the lane's packets of that segment.
-  bool sealed = false;
+  std::uint8_t index : 6 = 0;        // Among the lane's packets of that segment.
+  bool sealed : 1 = false;
+  bool backlog : 1 = false;  // It leaves only when nothing else waits.
   wire::Holdup holdup = wire::Holdup::kNone;
-  bool backlog = false;  // It leaves only when nothing else waits.
 };
 
 // The pushes that wait for the uplink, and a short memory of those that have left.

@@ -43,8 +43,8 @@ void Pusher::release(Instant now, HeldSegment& segment) {
               from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
               (place.standing == wire::Standing::kEvicted && !supplier_.retired() ? tuning::kEvictedLag
                                                                                   : 0ms);
-          queue_.add(
-              {now + behind, id, place.neighbor, lane, released, sealed, segment.holdup(lane, released)});
+          queue_.add({now + behind, id, place.neighbor, lane, released, sealed, false,
+                      segment.holdup(lane, released)});
         }
       }
     }
@@ -71,7 +71,7 @@ void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& 
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
       const bool first = succeeds && now - segment->born() < kSuccession;
       turn += first ? 1us : kRoundSpacing;
-      queue_.add({turn, id, to.id, order.lane, index, order.sealed, wire::Holdup::kBacklog, !first});
+      queue_.add({turn, id, to.id, order.lane, index, order.sealed, !first, wire::Holdup::kBacklog});
     }
   }
 }

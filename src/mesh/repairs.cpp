@@ -97,6 +97,8 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   const bool patient = !situation.playing && situation.waited < tuning::kPatience;
   const SegmentId first = first_wanted(now, situation);
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
+  // A join or a fault opens ten times as many as are usual.
+  if (open_.capacity() > 4 * open_.size() + 16) open_.shrink_to_fit();
 
   const auto& neighbors = exchange_.neighbors.all();
   schedule::RepairSnapshot snapshot;

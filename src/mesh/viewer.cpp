@@ -25,7 +25,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
                  .kind = config.relay_uplink ? HostKind::kRelay : HostKind::kViewer,
                  .known_uplink = config.relay_uplink,
                  .max_upload = config.max_upload,
-                 .add_orders = std::bind_front(&Viewer::add_orders, this),
+                 .add_orders = [this](auto&&... arguments) { add_orders(arguments...); },
                  .conduct = std::move(config.conduct)},
                 seed),
       trackers_(now, crypto, config.channel, config.trackers, exchange_.neighbors.self(),
