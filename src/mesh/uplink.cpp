@@ -7,6 +7,8 @@ constexpr Rate kLeast = Rate::kbps(200);
 constexpr Rate kMost = Rate::kbps(200'000);
 // Above our own bursts, and the network's jitter.
 constexpr Duration kQueued = 25ms;
+// In a buffer that overflows before its queue is that long; beyond a datagram's own time on the line.
+constexpr Duration kQueuedIfShort = 5ms;
 // Longer than a probe's queue, or a host's hiccup.
 constexpr Duration kPersistent = 120ms;
 // On one neighbor's word.
@@ -33,10 +35,11 @@ void Uplink::note_sent(Instant now, std::size_t bytes) {
     history_[++step_ % history_.size()] = sent_;
   }
   sent_ += static_cast<std::uint32_t>(bytes);
+  overflow_.note_sent();
 }
 
 void Uplink::note_probe(Instant now, Rate measured) {
-  if (queueing_ && queueing_->was_cut) return keep_own_share(now, measured);
+  if ((queueing_ && queueing_->was_cut) || now < yielding_until_) return keep_own_share(now, measured);
   // A train is sized for the rate that we believe. Far beyond that it shows jitter, a burst allowance or a
   // lie.
   const Rate credible = capacity_ > Rate{} ? capacity_ * 2 : kMostAtFirst;
@@ -73,7 +76,7 @@ void Uplink::keep_own_share(Instant now, Rate line) {
 
 void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
   if (known_ || sent < judged_until_ || capacity_ == Rate{}) return;
-  if (queued < kQueued) {
+  if (queued < least_queue(now)) {
     judged_until_ = sent;
     if (queueing_ && sent >= queueing_->sent) queueing_.reset();
     return;
@@ -94,6 +97,11 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
   queueing_->queued = queued;
 }
 
+Duration Uplink::least_queue(Instant now) const {
+  if (!overflow_.suspected(now)) return kQueued;
+  return std::min(kQueuedIfShort + std::max(best_, capacity_).time_for(kMaxDatagram), kQueued);
+}
+
 std::uint32_t Uplink::sent_by(Instant time) const {
   const std::int64_t step = (time - kLongAgo) / kHistoryStep;
   if (step > step_) return sent_;
@@ -103,8 +111,14 @@ std::uint32_t Uplink::sent_by(Instant time) const {
 void Uplink::cut(Instant now, Instant sent, Duration queued) {
   const Duration span = std::max<Duration>(sent + queued - queueing_->sent - queueing_->queued, 1ms);
   const Rate drained = Rate::of(sent_by(sent) - sent_by(queueing_->sent), span);
+  if (queued > 2 * kQueued) overflow_.note_long_queue(now);
+  // A short buffer often runs empty while TCP still wants the line, so cuts are deeper, and are not undone at
+  // once.
+  const bool short_buffer = queued < kQueued;
+  if (short_buffer) yielding_until_ = now + kOwnShareLasts;
+  const double most = short_buffer ? 0.7 : 0.9;
   // What went out since has piled up behind that datagram. Let it all drain.
-  capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * 0.9), kLeast);
+  capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * most), kLeast);
   if (now < own_share_until_) capacity_ = std::max(capacity_, own_share_);
   const Instant clear_at = sent + queued + capacity_.time_for(sent_ - sent_by(sent));
   drained_at_ = std::clamp(clear_at, now, now + 1s);

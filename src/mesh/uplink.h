@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/neighbor.h"
+#include "mesh/overflow.h"
 
 namespace mixcast {
 
@@ -37,6 +38,7 @@ class Uplink {
   [[nodiscard]] bool settled() const { return measured_ == measurements_.size(); }
 
   void note_sent(Instant now, std::size_t bytes);
+  void note_lost(Instant now, int datagrams) { overflow_.note_lost(now, datagrams); }
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { burst_ = std::clamp<Duration>(lag + 1ms, kBurst, kLongestBurst); }
   void note_probe(Instant now, Rate measured);
@@ -56,6 +58,7 @@ class Uplink {
     wire::Few<NeighborId, 3> witnesses;
   };
 
+  [[nodiscard]] Duration least_queue(Instant now) const;
   [[nodiscard]] std::uint32_t sent_by(Instant time) const;
   void add_measurement(Rate measured);
   void keep_own_share(Instant now, Rate line);
@@ -74,6 +77,8 @@ class Uplink {
   Rate own_share_;
   Instant own_share_until_ = kLongAgo;
 
+  Overflow overflow_;
+  Instant yielding_until_ = kLongAgo;
   std::optional<Queueing> queueing_;
   Instant judged_until_ = kLongAgo;           // Datagrams sent before this are old news.
   std::array<std::uint32_t, 128> history_{};  // Bytes sent by the start of each step.

@@ -15,14 +15,14 @@ bool says(const Program& program, std::string_view words) {
 class OriginRestart : public Stage {
  protected:
   // `meanwhile` happens while the origin is down.
-  void restart(const std::function<void()>& meanwhile) {
+  void restart(const std::function<void()>& meanwhile, const lab::Command& wrapper = {}) {
     Program& viewer = start_viewer();
     ASSERT_TRUE(plays(viewer, 10));
     first.signal(SIGKILL);
     ASSERT_TRUE(first.wait());
     meanwhile();
 
-    Program& second = start_origin();
+    Program& second = start_origin(wrapper);
     ASSERT_TRUE(run_until([&] {
       const auto lines = second.events("published");
       return !lines.empty() && viewer.events("played").back()["segment"] >= lines[0]["segment"];
@@ -57,6 +57,18 @@ TEST_F(OriginRestart, WithAnEmptyDiskAndAFreshTracker) {
     fs::remove_all(data);
     tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
   });
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskNoMarkAFreshTrackerAndItsClockSetBack) {
+  const FakeClock clock;
+  clock.set("-1h");
+  restart(
+      [&] {
+        fs::remove_all(data);
+        fs::remove(scratch / "key.used");
+        tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+      },
+      clock.wrapper());
 }
 
 TEST_F(OriginRestart, WithATornLastRecord) {

@@ -37,16 +37,17 @@ class Upload {
   std::int64_t delivered_ = 0;
 };
 
-class SharedUplink : public Homes, public ::testing::WithParamInterface<const char*> {
+class SharedUplink : public Homes, public ::testing::WithParamInterface<std::tuple<const char*, int>> {
  protected:
   static constexpr Rate kLine = Rate::kbps(4'000);
 };
 
 TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
+  const auto [congestion_control, buffer_ms] = GetParam();
   origin_kbps = kOneViewersWorth;
   start_origin();
   Home& home = add_home();
-  home.limit_uplink(kLine, 200ms);
+  home.limit_uplink(kLine, buffer_ms * 1ms);
   Program& viewer = watch_at(home);
   ASSERT_TRUE(plays(viewer, 1));
   // They cannot reach the origin, so they want all that the line can carry, and none of what feeds it.
@@ -60,7 +61,7 @@ TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
 
   const std::size_t skips = viewer.events("skipped").size();
   const Instant began = host_now();
-  Upload upload{home, free_address(), GetParam()};
+  Upload upload{home, free_address(), congestion_control};
   ASSERT_TRUE(run_until([&] {
     upload.tend();
     return host_now() > began + 10s;
@@ -73,8 +74,11 @@ TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
   EXPECT_TRUE(plays(viewer, 10));
 }
 
-INSTANTIATE_TEST_SUITE_P(Tcp, SharedUplink, ::testing::Values("cubic", "bbr"),
-                         [](const auto& test) { return test.param; });
+INSTANTIATE_TEST_SUITE_P(Tcp, SharedUplink,
+                         ::testing::Combine(::testing::Values("cubic", "bbr"), ::testing::Values(200, 20)),
+                         [](const auto& test) {
+                           return fmt::format("{}_{}ms", std::get<0>(test.param), std::get<1>(test.param));
+                         });
 
 }  // namespace
 }  // namespace mixcast::testing

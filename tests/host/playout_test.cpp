@@ -126,5 +126,21 @@ TEST(EventLog, APipeThatIsReadLateLosesNothing) {
   EXPECT_TRUE(lines == expected);
 }
 
+TEST(EventLog, APipeThatIsNotReadCostsBoundedMemoryAndIsToldWhatItLost) {
+  const Scratch scratch;
+  ASSERT_EQ(mkfifo((scratch / "events").c_str(), 0600), 0);
+  EventLog events = EventLog::open(scratch / "events").value();
+  for (SegmentId id = 0; id < 200'000; ++id) events.add(Skipped{id, id});
+
+  const Fd reader{::open((scratch / "events").c_str(), O_RDONLY)};
+  std::string lines;
+  for (int i = 0; i < 1'000; ++i, events.flush()) read_available(reader, lines);
+  EXPECT_LT(lines.size(), 5U << 20);
+  events.add(Skipped{0, 0});
+  events.flush();
+  read_available(reader, lines);
+  EXPECT_NE(lines.find(R"({"event":"lost")"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace mixcast::testing

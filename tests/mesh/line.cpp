@@ -81,6 +81,7 @@ void Line::send(int from, const Transmit& transmit) {
   if (from > 0) {
     flights_.emplace(now_ + paths[from - 1].delay, std::move(flight));
   } else if (const auto left = leave_buffer(transmit.size + transmit.omitted + transmit.to.header_bytes())) {
+    if (loss > 0 && random_.chance(loss)) return;
     Path& path = paths[to - 1];
     path.last_arrival = std::max(path.last_arrival, *left + path.delay + random_.between(0ms, kJitter));
     flights_.emplace(path.last_arrival, std::move(flight));

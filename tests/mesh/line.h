@@ -30,6 +30,7 @@ class Line {
   Duration buffer = 300ms;
   double load = 0.9;        // The share of its estimate that the viewer would send.
   Duration others_queue{};  // Another program keeps the buffer this full.
+  double loss = 0;          // At random, after the buffer.
   std::vector<Path> paths;
 
  private:

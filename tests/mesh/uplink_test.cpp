@@ -103,5 +103,30 @@ TEST_F(Estimate, KeepsAThirdBehindAnotherProgramsQueueAndTakesTheRestBack) {
   });
 }
 
+TEST_F(Estimate, IgnoresLossWithoutAQueue) {
+  for (const double kbps : {1'000, 8'000}) {
+    on_every_seed(kbps, [&](Line& line) {
+      line.run_for(5s);
+      line.loss = 0.15;
+      EXPECT_EQ(time_to_find(line, 10s), 0ms);
+    });
+  }
+}
+
+TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.run_for(5s);
+    line.others_queue = 12ms;
+    line.loss = 0.02;
+    EXPECT_EQ(time_to_find(line, 10s), 0ms);
+    line.loss = 0.15;
+    line.run_for(10s);
+    EXPECT_LT(note("estimate / rate", ratio(line)), 0.5);
+    line.others_queue = 0ms;
+    line.loss = 0;
+    EXPECT_LT(note("back after ms", time_to_find(line, 15s)), 10'000);
+  });
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -169,6 +169,20 @@ TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
   EXPECT_EQ(world.tracker(0).tracker->audience().receiving, 40 + 8);
 }
 
+TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
+  const ChannelId channel{};
+  Tracker tracker{Instant{}, real_crypto(), {.channel = channel}, {}};
+  Bytes buffer(kMaxDatagram);
+  Bytes request(tracking::kPaddedBytes);
+  request.resize(tracking::encode(channel, tracking::Request{}, request));
+  for (std::uint32_t i = 0; i < 100'000; ++i)
+    tracker.handle_datagram(Instant{}, {Address::v4(0x0b000000 + i, 7000), request, Instant{}});
+
+  int answers = 0;
+  while (tracker.poll_transmit(Instant{}, buffer)) ++answers;
+  EXPECT_EQ(answers, 65'536);
+}
+
 TEST(Attack, TruncatedDatagramsAndOtherVersionsAndChannelsDoNotParse) {
   World world;
   const auto packets = record(world, [&] {
