@@ -16,15 +16,23 @@ struct Written {
       {0, 0}};  // The bytes and segments so far, after each.
 };
 
-Bytes some_bytes(FuzzedDataProvider& input) {
-  return input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange<std::size_t>(0, 64));
+// It may look like a record in all but the CRC after the magic, which the fuzzer could learn and so forge.
+Bytes some_media(FuzzedDataProvider& input, Random& unforeseeable) {
+  Bytes media = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange<std::size_t>(0, 64));
+  const std::string text{media.begin(), media.end()};
+  for (auto at = text.find("MXSG"); at != std::string::npos; at = text.find("MXSG", at + 1)) {
+    for (std::size_t i = at + 4; i < std::min(at + 8, media.size()); ++i) media[i] = unforeseeable.next();
+  }
+  return media;
 }
 
-Written write_chunk(FuzzedDataProvider& input) {
+Written write_chunk(FuzzedDataProvider& input, Random unforeseeable) {
   Written written;
   while (input.ConsumeBool()) {
     const std::size_t first = written.segments.size();
-    do written.segments.push_back({.id = std::ssize(written.segments), .media = some_bytes(input)});
+    do
+      written.segments.push_back(
+          {.id = std::ssize(written.segments), .media = some_media(input, unforeseeable)});
     while (input.ConsumeBool());
     const Bytes records = encode_commit(std::span{written.segments}.subspan(first), written.bytes.size());
     written.bytes.insert(written.bytes.end(), records.begin(), records.end());
@@ -39,7 +47,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   MIXCAST_CHECK(parse_chunk({data, size}).end <= size);
 
   FuzzedDataProvider input{data, size};
-  Written written = write_chunk(input);
+  Written written = write_chunk(input, Random{std::hash<std::string>{}({data, data + size})});
   const auto damage_at = input.ConsumeIntegralInRange<std::size_t>(0, written.bytes.size());
   // Damage is noise, not forgery: a fuzzer that watches comparisons would learn a record's CRC.
   Random noise{input.ConsumeIntegral<std::uint8_t>()};
