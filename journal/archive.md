@@ -36,7 +36,8 @@ damage" cries wolf after a power cut, since the pages of one commit reach the di
 each commit is marked. A marked record proves that all before it had been synced, and a hole before it is damage: the
 origin warns and leaves it, and `archive list` and `export` give all that can be read, then fail. Any other hole is cut off, with a warning.
 
-**Known limit.** Damage inside the very last commit looks like a torn write, and is cut off as one.
+**Known limit.** Damage inside the very last commit looks like a torn write, and is cut off as one. And the CRC, though salted with the
+record's offset, is no defence against the encoder: media forged as a record for its very place would be read as one, if the true header before it were torn.
 
 `tests/host/archive_test.cpp` fails each write and sync of two runs in turn, lets a random part of the unsynced pages
 survive, and restarts. That disk is a model: only cutting a real machine's power tests the real one.

@@ -50,14 +50,33 @@ caused needless cuts. With 20 viewers at 500 kbit/s, the slowest start fell from
 | --- | --- | --- | --- |
 | 200 ms buffer, first 10 s | 0.67 | 0.65 | 1.3 Mbit/s, no skip |
 | 200 ms buffer, 100 s | 0.69 | 0.68 | no skip |
-| 20 ms buffer, 30 s | **0.16** | **0.16** | no skip |
+| 20 ms buffer, 30 s, by delay alone | **0.16** | **0.16** | no skip |
+| 20 ms buffer, first 10 s, with the rule below | 0.66 to 0.68 (5 runs) | 0.52 to 0.65 (15 runs) | no skip |
 
 Our first test let those neighbors bid at the origin. Once TCP took its share, that event had 6.3 Mbit/s of upload for 7.5 of demand,
 and the viewer skipped when the others got their turn. It measured overload, so now they cannot reach the origin.
 
+## A short buffer
+
+Behind 20 ms no queue reaches our 25 ms, so nothing was cut. A trace showed 10 to 20 ms of standing queue together with 10 to 30% loss. Either
+alone is ordinary: our own bursts make the first, and a radio the second. So after 8% loss, 5 ms beyond a datagram's own time counts as a queue (`overflow.h`).
+
+| A cut there | CUBIC | BBR |
+| --- | --- | --- |
+| takes a tenth, as elsewhere | 0.53 | 0.45 |
+| takes 30% | 0.57 to 0.76 | 0.43 to 0.51: it lets the queue empty, and our next probe undid the cut |
+| and holds for 3 s, or 5 s | 0.62 to 0.71 | 0.43 to 0.69, or 0.49 to 0.64: two cuts left us with just half |
+| **takes 40%, and holds for 5 s** | 0.66 to 0.68 | 0.52 to 0.65 |
+
+At first the rule also fired after a throttle had overflowed a long buffer, and the estimate then took 8 s to settle where it needs 1.6. Now a long queue explains the loss.
+
+**Simulated**, 400 viewers, seeds 1 to 3, `decode_p99_ms` without and with the rule (at 253389a, with cuts of 30%): `finals.toml` 354, 367, 341 and 355, 364, 347;
+`uneven.toml` 461, 454, 450 and 455, 474, 457. `start_p99_ms` in finals was 3,020, 2,660, 2,660 and 3,260, 2,900, 2,760. One run of each with 300 viewers counted no such cut at all.
+With the final rule and 300 viewers in finals, seeds 1 and 2 gave the same figures as without it; with every buffer at 20 ms, 377, 372, 372 became 392, 366, 361.
+
 ## What it does not do
 
-- It does not yield to loss. Behind a buffer shorter than 25 ms TCP gets only what we leave unbooked. Loss of a few percent looks the
-  same on Wi-Fi, where yielding would give the uplink away for nothing.
+- It does not yield to loss alone, which looks the same on Wi-Fi, where yielding would give the uplink away for nothing.
+- The short buffer was tried without path delay. A distant TCP keeps less of a standing queue and causes less loss, and may go unnoticed.
 - A neighbor that always reports no delay stops every cut, and a liar that is the only one probed is believed.
 - A false first report overloads a slow line until the next probe gets through, and can cost it a few seconds.

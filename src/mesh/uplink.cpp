@@ -15,6 +15,7 @@ constexpr Duration kPersistent = 120ms;
 constexpr Rate kMostAtFirst = Rate::kbps(5'000);
 constexpr double kOwnShare = 1.0 / 3;
 constexpr Duration kOwnShareLasts = 3s;
+constexpr Duration kYieldLasts = 5s;
 
 }  // namespace
 
@@ -115,8 +116,8 @@ void Uplink::cut(Instant now, Instant sent, Duration queued) {
   // A short buffer often runs empty while TCP still wants the line, so cuts are deeper, and are not undone at
   // once.
   const bool short_buffer = queued < kQueued;
-  if (short_buffer) yielding_until_ = now + kOwnShareLasts;
-  const double most = short_buffer ? 0.7 : 0.9;
+  if (short_buffer) yielding_until_ = now + kYieldLasts;
+  const double most = short_buffer ? 0.6 : 0.9;  // Two such cuts bring us near our own share.
   // What went out since has piled up behind that datagram. Let it all drain.
   capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * most), kLeast);
   if (now < own_share_until_) capacity_ = std::max(capacity_, own_share_);
