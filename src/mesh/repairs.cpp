@@ -18,6 +18,10 @@ constexpr Duration kUnlikely = 120ms;
 constexpr Duration kUntried = 30ms;
 // A neighbor that has let an order run out is not asked for the same segment again for this long.
 constexpr Duration kSecondChance = 300ms;
+// A plan costs more the more is missing. So that a host far behind is not also short of CPU, it rests after
+// one.
+constexpr Duration kRestPerDeficit = 1ms;
+constexpr int kFewDeficits = 12;
 
 }  // namespace
 
@@ -92,6 +96,7 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
 }
 
 bool Repairs::plan(Instant now, const Situation& situation) {
+  if (now < next_plan_) return false;
   const Duration delay = situation.delay;
   // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
   const bool patient = !situation.playing && situation.waited < tuning::kPatience;
@@ -116,6 +121,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
     short_of.push_back(&open);
   }
+  next_plan_ = now + kRestPerDeficit * (std::ssize(short_of) - kFewDeficits);
   if (snapshot.options.empty()) return false;
 
   for (const Neighbor* neighbor : neighbors) {

@@ -65,6 +65,7 @@ class Repairs {
   const Assembler& assembler_;
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
+  Instant next_plan_ = kLongAgo;
 };
 
 }  // namespace mixcast
