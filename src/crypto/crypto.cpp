@@ -3,17 +3,12 @@
 #include <nettle/sha2.h>
 #include <sodium.h>
 
+#include "crypto/aes_gcm.h"
+
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kTagBytes = sizeof(Tag);
-
-// As in Noise: four zero bytes, then the counter.
-std::array<std::uint8_t, 12> expand_nonce(std::uint64_t nonce) {
-  std::array<std::uint8_t, 12> bytes{};
-  Writer{ByteSpan{bytes}.last(8)}.u64(nonce);
-  return bytes;
-}
 
 // Nettle's, which uses the processor's SHA instructions where there are any. libsodium's does not.
 Digest sha256(std::initializer_list<ByteView> parts) {
@@ -90,16 +85,11 @@ class Sodium final : public Crypto {
 
   void seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
     MIXCAST_CHECK(box.size() >= kTagBytes);
-    crypto_aead_chacha20poly1305_ietf_encrypt(box.data(), nullptr, box.data(), box.size() - kTagBytes,
-                                              associated.data(), associated.size(), nullptr,
-                                              expand_nonce(nonce).data(), key.data());
+    aes_gcm().seal(key, nonce, associated, box);
   }
 
   bool open(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const override {
-    return box.size() >= kTagBytes &&
-           crypto_aead_chacha20poly1305_ietf_decrypt(box.data(), nullptr, nullptr, box.data(), box.size(),
-                                                     associated.data(), associated.size(),
-                                                     expand_nonce(nonce).data(), key.data()) == 0;
+    return box.size() >= kTagBytes && aes_gcm().open(key, nonce, associated, box);
   }
 };
 

@@ -49,7 +49,7 @@ class Crypto {
   [[nodiscard]] virtual std::optional<Key> shared_secret(const Key& secret,
                                                          const Key& their_public) const = 0;
 
-  // ChaCha20-Poly1305, in place. The last 16 bytes of `box` are the tag. A failed open() may spoil the box.
+  // AES-256-GCM, in place. The last 16 bytes of `box` are the tag. A failed open() may spoil the box.
   virtual void seal(const Key& key, std::uint64_t nonce, ByteView associated, ByteSpan box) const = 0;
   [[nodiscard]] virtual bool open(const Key& key, std::uint64_t nonce, ByteView associated,
                                   ByteSpan box) const = 0;

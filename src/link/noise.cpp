@@ -5,8 +5,8 @@
 namespace mixcast::linking {
 namespace {
 
-constexpr std::string_view kProtocolName = "Noise_IX_25519_ChaChaPoly_SHA256";
-static_assert(kProtocolName.size() == sizeof(Digest), "so it is the first hash as it stands");
+// Padded with zeros, it is the first hash.
+constexpr Digest kProtocolName{"Noise_IX_25519_AESGCM_SHA256"};
 
 constexpr std::size_t kRouteBytes = 3;
 
@@ -48,7 +48,7 @@ Route route_at(ByteView bytes) {
 class Transcript {
  public:
   Transcript(const Crypto& crypto, const ChannelId& channel, const Greeting& greeting)
-      : crypto_(crypto), hash_(key_at(bytes_of(kProtocolName))), chain_(hash_) {
+      : crypto_(crypto), hash_(kProtocolName), chain_(hash_) {
     std::array<std::uint8_t, 1 + sizeof(ChannelId)> prologue{kProtocolVersion};
     std::ranges::copy(channel, prologue.begin() + 1);
     mix_hash(prologue);

@@ -11,7 +11,7 @@ struct KeyPair {
   Key public_key{};
 };
 
-// A host's side of Noise_IX_25519_ChaChaPoly_SHA256 (https://noiseprotocol.org/noise.html, revision 34):
+// A host's side of Noise_IX_25519_AESGCM_SHA256 (https://noiseprotocol.org/noise.html, revision 34):
 //
 //   -> e, s
 //   <- e, ee, se, s, es

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/aes_gcm.h"
 #include "lab/stand_in_crypto.h"
 
 namespace mixcast {
@@ -53,6 +54,22 @@ TEST_P(Primitives, ABoxOpensWithItsKeyAndNonceOnly) {
   EXPECT_FALSE(opens(Bytes(15), {1}, 5));
   ASSERT_TRUE(crypto.open({1}, 5, {}, box));
   EXPECT_EQ(Bytes(box.begin(), box.begin() + 24), Bytes(24, 7));
+}
+
+TEST(AesGcm, HostsWithAndWithoutAesInstructionsUnderstandEachOther) {
+  for (std::size_t size = 0; size < 1500; ++size) {
+    const Bytes empty(size + sizeof(Tag), 7);
+    const std::uint64_t nonce = size * 0x0102030405060708;
+    Bytes ours = empty;
+    Bytes theirs = empty;
+    aes_gcm().seal({1}, nonce, bytes_of("header"), ours);
+    portable_aes_gcm().seal({1}, nonce, bytes_of("header"), theirs);
+
+    ASSERT_EQ(ours, theirs);
+    ASSERT_FALSE(portable_aes_gcm().open({1}, nonce, bytes_of("Header"), theirs));
+    ASSERT_TRUE(portable_aes_gcm().open({1}, nonce, bytes_of("header"), ours));
+    ASSERT_TRUE(std::equal(empty.begin(), empty.end() - sizeof(Tag), ours.begin()));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Both, Primitives, testing::Bool(),

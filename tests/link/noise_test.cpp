@@ -33,16 +33,16 @@ TEST(Noise, SendsTheVeryBytesThatAnotherImplementationDoes) {
             "03244d8f40a7c9366cbae3688d6a723b020103");
   const Noise::Answer answer = answerer.answer(offer.greeting, {.slot = 0x405, .generation = 6}).value();
   EXPECT_EQ(to_hex(answer.reply),
-            "82b6b034e186650783bbf9749e1d59224984e062a0a78a9f4bd0bee739071746aab78fc1641aa30da84cd738e870a2bc"
-            "5e62ac00e12080d377b7e63472c65910e6eaede10ff27c1682446d35f58d0e5424281629989c7b7da6db81da16711be3"
-            "6a4b90");
+            "82b6b034e186650783bbf9749e1d59224984e062a0a78a9f4bd0bee73907174625fd0dc49b9baf65db33ce1a02b7fb96"
+            "c0b3d4be6437772d945e5ffffeea4a6317d1804da442fe2b7465f750b106b0e72457e65760712447e716c8f0f46917e4"
+            "efcb90");
 
   Session forth{dialer.finish(offer, answer.reply, answerer.self()).value()};
-  EXPECT_EQ(next_message(forth), "4605040000a07801dfecdbbc48bfe68d52dc00f992cf7433bd613532");
-  EXPECT_EQ(next_message(forth), "460504010051f243589b2741752ff7afb4bd5feeea2ee51a530d3505");
+  EXPECT_EQ(next_message(forth), "4605040000d69bc628710ead32beb221c7dcaf0c0dff8c2ffced6720");
+  EXPECT_EQ(next_message(forth), "46050401009de428787d3c518e7292d5ba251bd610cea92d4b122acd");
   Session back{answer.keys};
-  EXPECT_EQ(next_message(back), "4302010000019fe7cd1000164d6edbb795f07b4588960ff3a38dccaa");
-  EXPECT_EQ(next_message(back), "430201010039136ec18eceab604e621080677576e18376c0b38a626b");
+  EXPECT_EQ(next_message(back), "4302010000354f96700d11d754bfd855ed0f06f585d7a5ed4ddbfb41");
+  EXPECT_EQ(next_message(back), "43020101007e5fc7d42fe296f2b923e4665a45dbcc13ab9f6fe1e4fa");
 }
 
 }  // namespace

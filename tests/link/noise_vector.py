@@ -9,7 +9,7 @@ from dissononce.extras.dh.dangerous.dh_nogen import NoGenDH
 from dissononce.extras.meta.protocol.factory import NoiseProtocolFactory
 from dissononce.dh.private import PrivateKey
 
-PROTOCOL = NoiseProtocolFactory().get_noise_protocol("Noise_IX_25519_ChaChaPoly_SHA256")
+PROTOCOL = NoiseProtocolFactory().get_noise_protocol("Noise_IX_25519_AESGCM_SHA256")
 PROLOGUE = bytes([1]) + bytes([7] * 32)  # The protocol version, and the channel id.
 
 
