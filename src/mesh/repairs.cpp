@@ -18,10 +18,8 @@ constexpr Duration kUnlikely = 120ms;
 constexpr Duration kUntried = 30ms;
 // A neighbor that has let an order run out is not asked for the same segment again for this long.
 constexpr Duration kSecondChance = 300ms;
-// A plan costs more the more is missing. So that a host far behind is not also short of CPU, it rests after
-// one.
+// A plan costs more the more is missing, so a host that is short of CPU rests this long for each deficit.
 constexpr Duration kRestPerDeficit = 1ms;
-constexpr int kFewDeficits = 12;
 
 }  // namespace
 
@@ -121,7 +119,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
     short_of.push_back(&open);
   }
-  next_plan_ = now + kRestPerDeficit * (std::ssize(short_of) - kFewDeficits);
+  next_plan_ = now + std::min(kRestPerDeficit * std::ssize(short_of), exchange_.neighbors.strain());
   if (snapshot.options.empty()) return false;
 
   for (const Neighbor* neighbor : neighbors) {
