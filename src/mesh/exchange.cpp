@@ -39,7 +39,10 @@ void Exchange::tick(Instant now, Duration delay) {
   store.drop_born_before(now - delay - 400ms);
   neighbors.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
-  supplier.tick(now, uplink.capacity(), control_.rate(now, uplink.capacity()));
+  const Rate control = control_.rate(now, uplink.capacity());
+  hushed_ = uplink.capacity() > Rate{} && control > std::max(store.stream_rate() * tuning::kHushOfStream,
+                                                             uplink.capacity() * tuning::kHushOfUplink);
+  supplier.tick(now, uplink.capacity(), control);
   pusher.tick(now);
   prober_.tick(now, neighbors, uplink);
 }
@@ -60,6 +63,14 @@ void Exchange::note_sent(Instant now, const Transmit& transmit) {
   counters.bytes_sent += bytes;
   transmit.coded ? ++counters.coded_sent : counters.control_bytes += bytes;
   if (!transmit.coded) control_.note_sent(bytes);
+}
+
+bool Exchange::stream_in_reach(Instant now) const {
+  const auto has_stream = [](const Neighbor* neighbor) {
+    const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };
+    return neighbor->holdings.newest != 0 && std::ranges::any_of(neighbor->offer.lanes, offered);
+  };
+  return store.flowing(now) || std::ranges::any_of(neighbors.all(), has_stream);
 }
 
 void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message) {
@@ -89,6 +100,7 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
   from.status_heard = arrived;
   from.holdings = status.holdings;
   from.offer = status.offer;
+  from.repairs_asked = 0;
   if (status.echo) {
     const auto since = [](wire::Stamp later, wire::Stamp earlier) {
       return static_cast<wire::Stamp>(later - earlier) * wire::kStampStep;
@@ -215,7 +227,7 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   status.echo = to.echo;
   status.holdings = store.holdings();
   supplier.describe(now, to, status);
-  status.offer.repair_room = pusher.repair_offer(now, to);
+  pusher.describe(now, to, status.offer);
   if (config_.add_orders) config_.add_orders(now, to.id, status);
   if (config_.conduct != nullptr) config_.conduct->amend(now, status);
 

@@ -42,6 +42,10 @@ class Exchange {
   void note_sent(Instant now, const Transmit& transmit);
   [[nodiscard]] Instant next_push() const { return pusher.queue().empty() ? kNever : uplink.resume_at(); }
 
+  [[nodiscard]] bool stream_in_reach(Instant now) const;
+  // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
+  [[nodiscard]] bool hushed() const { return hushed_; }
+
   struct Counters {
     std::uint64_t coded_sent = 0;
     std::uint64_t bytes_sent = 0;
@@ -72,6 +76,7 @@ class Exchange {
   Random random_;
   Prober prober_;
   ControlLoad control_;
+  bool hushed_ = false;
 };
 
 }  // namespace mixcast

@@ -76,14 +76,18 @@ struct Neighbor {
 
   // As our supplier.
   Instant refusing_until = kLongAgo;
+  int repairs_asked = 0;   // Packets, since its last offer.
   bool delivered = false;  // Any packet that we ordered, ever.
   bool given_up = false;   // For dead.
   Duration doubt{};        // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
-  // It has missed no status, and has not just turned us down.
+  // It has missed no status, does not pass for dead, and has not just turned us down.
   [[nodiscard]] bool takes_orders(Instant now) const {
-    return now - heard < tuning::kIdleStatusPeriod + 60ms && now >= refusing_until;
+    return now - heard < tuning::kIdleStatusPeriod + 60ms && !given_up && now >= refusing_until;
+  }
+  [[nodiscard]] int repair_room(bool pressing) const {
+    return offer.repair_room + (pressing ? offer.pressing_room : 0) - repairs_asked;
   }
   [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }
   void hold_seat(Instant until) { seat_until = std::max(seat_until, until); }

@@ -20,6 +20,11 @@ class Playback {
   // The trackers say that the event ends before this segment, in case the mesh's own marker never comes.
   void expect_end(SegmentId end, Instant by);
 
+  // Time in which nobody in reach has the stream is no sign that upload is short. Only a second of it counts.
+  void excuse_wait(Instant now) { started_ = std::max(started_, now - 1s); }
+
+  // For the first picture.
+  [[nodiscard]] Duration waited(Instant now) const { return playing_ ? 0ms : now - started_; }
   [[nodiscard]] bool playing() const { return playing_; }
   [[nodiscard]] bool ended() const { return ended_; }
   // Nothing before this is wanted any more.

@@ -78,6 +78,7 @@ void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& 
 
 void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order) {
   const HeldSegment* segment = store_.find(order.segment);
+  if (order.pressing && segment != nullptr && push_pressing(now, from, *segment, order.count)) return;
   const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
   const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
   if (hopeless || !affordable || !supplier_.can_seat(now, from, tuning::kRepairSeats) ||
@@ -104,8 +105,10 @@ void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& mi
   }
 }
 
-int Pusher::repair_offer(Instant now, const Neighbor& to) const {
-  return supplier_.can_seat(now, to, tuning::kRepairSeats) ? std::min(repair_room(now), UINT8_MAX) : 0;
+void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
+  if (supplier_.can_seat(now, to, tuning::kRepairSeats))
+    offer.repair_room = std::min(repair_room(now), UINT8_MAX);
+  offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
 }
 
 // How often the uplink has time for a packet beside its standing orders.
@@ -124,12 +127,34 @@ int Pusher::repair_room(Instant now) const {
   return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
 }
 
+int Pusher::pressing_room(Instant now, const Neighbor& to) const {
+  if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, tuning::kPressingSeats))
+    return 0;
+  const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * tuning::kPressingShare);
+  return std::clamp<int>(supplier_.capacity().bytes_in(tuning::kPressingBurst - used) / kPacketBytes, 0,
+                         coding::kMaxBlocks / 2);
+}
+
 // One neighbor's repairs and backlog may take the whole uplink for a second, but in the long run only a
 // third.
 bool Pusher::allow_extras(Instant now, Neighbor& to, int packets) const {
   if (to.extras_from > now + 3s) return false;
   const Duration each = std::max(supplier_.capacity(), Rate::kbps(100)).time_for(3 * kPacketBytes);
   to.extras_from = std::max(to.extras_from, now) + each * std::max(packets, 1);
+  return true;
+}
+
+bool Pusher::push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count) {
+  if (!segment.body() || count == 0 || count > 2 * pressing_room(now, to) || !allow_extras(now, to, count))
+    return false;
+  to.hold_seat(now + kRepairSeatHold);
+  pressed_until_ = std::max(pressed_until_, now) +
+                   (supplier_.capacity() * tuning::kPressingShare).time_for(count * kPacketBytes);
+  const Push push{.turn = now - std::max<Duration>(queue_.lag(now), 0ms) - 1us,
+                  .segment = segment.header().id,
+                  .neighbor = to.id,
+                  .holdup = wire::Holdup::kRepair};
+  for (int i = 0; i < count; ++i) queue_.add(push);
   return true;
 }
 

@@ -22,8 +22,8 @@ class Pusher {
   void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 
-  // Packets of repair that we would take on for this neighbor now.
-  [[nodiscard]] int repair_offer(Instant now, const Neighbor& to) const;
+  // Adds the room for repairs.
+  void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
   [[nodiscard]] PushQueue& queue() { return queue_; }
   [[nodiscard]] const PushQueue& queue() const { return queue_; }
 
@@ -36,7 +36,9 @@ class Pusher {
 
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
+  [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);
   void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
 
   Neighborhood& neighbors_;
@@ -45,7 +47,8 @@ class Pusher {
   PushQueue queue_;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
   int waiting_packets_ = 0;
-  Instant spare_until_ = kLongAgo;  // The turn of the last push that is not a live lane packet.
+  Instant spare_until_ = kLongAgo;    // The turn of the last push that is not a live lane packet.
+  Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
   bool rescuing_ = false;
 };
 

@@ -59,7 +59,9 @@ void Repairs::note_verified(Instant now, const HeldSegment& segment) {
   const auto tell = [&](NeighborId supplier) {
     if (Neighbor* neighbor = exchange_.neighbors.find(supplier)) exchange_.neighbors.send_status(*neighbor);
   };
-  for (const Order& order : open->orders) tell(order.supplier);
+  for (const Order& order : open->orders) {
+    if (order.count > 0) tell(order.supplier);
+  }
   for (wire::Lane lane = 0; lane < wire::kLanes && open->repaired; ++lane) {
     const Placed* placed = lanes_[lane].covering(id);
     if (placed != nullptr && segment.owed(lane) > 0) tell(placed->supplier);
@@ -89,7 +91,9 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
   Open* open = find(refusal.segment);
   if (open == nullptr) return;
   for (Order& order : open->orders) {
-    if (order.supplier == from.id) order.expires = std::min(order.expires, from.heard);
+    if (order.supplier != from.id) continue;
+    order.expires = std::min(order.expires, from.heard);
+    order.count = 0;
   }
 }
 
@@ -106,11 +110,13 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   const auto& neighbors = exchange_.neighbors.all();
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
+
   for (Open& open : open_) {
     if (open.id < first && exchange_.store.find(open.id) != nullptr) continue;
     const auto [packets, uncovered, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered)) continue;
-    const bool seat = exchange_.neighbors.free_seats(now) > tuning::kRepairSeats;
+    open.pressing = situation.playing && now - open.born > tuning::kPressingAge && !exchange_.hushed();
+    const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       const auto wait =
           seat || neighbors[i]->seated(now) ? wait_for(now, *neighbors[i], open, late_lanes) : std::nullopt;
@@ -122,9 +128,10 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   next_plan_ = now + std::min(kRestPerDeficit * std::ssize(short_of), exchange_.neighbors.strain());
   if (snapshot.options.empty()) return false;
 
+  const bool pressing = std::ranges::any_of(short_of, &Open::pressing);
   for (const Neighbor* neighbor : neighbors) {
     snapshot.neighbors.push_back(
-        {neighbor->offer.repair_room, std::max<Duration>(neighbor->offer.packet_time * 2, 4ms)});
+        {neighbor->repair_room(pressing), std::max<Duration>(neighbor->offer.packet_time * 2, 4ms)});
   }
   for (const schedule::Share& share : schedule::plan_repairs(snapshot)) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
@@ -201,7 +208,9 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
   const bool alive = neighbor.takes_orders(now);
-  if (!alive || !neighbor.status_heard || neighbor.offer.repair_room == 0 || neighbor.holdings.newest == 0 ||
+  const bool beyond_advert = open.id <= neighbor.holdings.newest - 64;
+  const int room = neighbor.repair_room(open.pressing && (beyond_advert || neighbor.holdings.has(open.id)));
+  if (!alive || !neighbor.status_heard || room <= 0 || neighbor.holdings.newest == 0 ||
       std::ranges::any_of(open.orders, failed) || assembler_.suspects(open.id, neighbor.peer)) {
     return std::nullopt;
   }
@@ -209,11 +218,11 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
   if (neighbor.holdings.has(open.id)) return wait;
   const HeldSegment* segment = exchange_.store.find(open.id);
   if (segment == nullptr) return std::nullopt;
-  if (open.id <= neighbor.holdings.newest - 64) return wait + kUnsure;
+  if (beyond_advert) return wait + kUnsure;
 
   // Its last advert is older than the segment, so go by when it usually has one of this size.
   const Instant usually = open.born + neighbor.offer.decode_age + segment->blocks() * 2ms;
-  if (now > usually + tuning::kSpeculation) return std::nullopt;
+  if (now > usually + tuning::kSpeculation || exchange_.hushed()) return std::nullopt;
   bool unlikely = *neighbor.status_heard - neighbor.one_way() > usually + 50ms;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if ((late_lanes >> lane & 1) == 0) continue;
@@ -224,7 +233,7 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
 }
 
 void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {
-  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) <= tuning::kRepairSeats) return;
+  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) <= open.reserved_seats()) return;
   if (open.orders.size() == open.orders.capacity()) {
     const auto oldest = std::ranges::min_element(open.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
@@ -235,10 +244,11 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
       now + wait - supplier.doubt + backlog + tuning::kRepairMargin + exchange_.neighbors.slack();
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
-  supplier.offer.repair_room -= count;
+  supplier.repairs_asked += count;
   if (!supplier.delivered) supplier.doubt += kUntried;
   supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
-  exchange_.neighbors.post(supplier, wire::RepairOrder{open.id, static_cast<std::uint8_t>(count)});
+  exchange_.neighbors.post(supplier,
+                           wire::RepairOrder{open.id, static_cast<std::uint8_t>(count), open.pressing});
   HeldSegment* segment = exchange_.store.find(open.id);
   if (segment != nullptr && supplier.holdings.has(open.id)) segment->expect_repair(expires);
 }

@@ -43,6 +43,11 @@ class Repairs {
     std::array<Instant, wire::kLanes> stirred{};
     wire::Few<Order, 8> orders;
     bool repaired = false;
+    bool pressing = false;
+
+    [[nodiscard]] int reserved_seats() const {
+      return pressing ? tuning::kPressingSeats : tuning::kRepairSeats;
+    }
   };
   struct Shortfall {
     int packets = 0;

@@ -65,8 +65,10 @@ void Scout::tick(Instant now) {
 }
 
 // A handshake costs as much CPU as twenty packets. On a host that is short of it, lanes look bad for that
-// very reason, and searching would make them worse.
-Duration Scout::rest() const { return 4 * exchange_.neighbors.strain(); }
+// very reason, and searching would make them worse. So it is with one that is short of upload.
+Duration Scout::rest() const {
+  return 4 * exchange_.neighbors.strain() + (exchange_.hushed() ? tuning::kHushRest : 0ms);
+}
 
 wire::Lane Scout::neediest_lane(Instant now) {
   const auto first = static_cast<wire::Lane>(random_.below(wire::kLanes));
@@ -117,13 +119,15 @@ void Scout::call_for_help(Instant now) {
     asked_trackers_ = now;
     trackers_.want_candidates(now);
   }
-  if (now - redialed_ < 200ms || !(stranded || near_origin)) return;
+  // In a partition we hear each other, and still nobody has the stream.
+  const bool adrift = stranded || (starving && !exchange_.store.flowing(now));
+  if (now - redialed_ < 200ms || !(adrift || near_origin)) return;
   redialed_ = now;
   if (const auto origin = trackers_.origin(); origin && near_origin) {
     neighbors.dial(now, *origin);
     trackers_.miss_origin(now);
   }
-  for (std::size_t i = 0; stranded && i < old_friends_.size() && i < 8; ++i) {
+  for (std::size_t i = 0; adrift && i < old_friends_.size() && i < 8; ++i) {
     neighbors.dial(now, old_friends_[old_friends_.size() - 1 - i]);
   }
 }

@@ -21,6 +21,14 @@ Duration keyframe_lookback(const Situation& situation) {
   return head_start + std::min(situation.waited, tuning::kJoinLookback);
 }
 
+// A small segment fits in a few lanes, so a break can keep all of it from us.
+std::optional<SegmentId> first_gap(std::span<const Store::Entry> held, Instant since) {
+  const auto before = std::ranges::adjacent_find(held, [&](const Store::Entry& a, const Store::Entry& b) {
+    return a.segment->born() > since && b.id != a.id + 1;
+  });
+  return before == held.end() ? std::nullopt : std::optional{before->id + 1};
+}
+
 }  // namespace
 
 SegmentId join_point(const Neighbor& neighbor, const Store& store, const Situation& situation) {
@@ -53,7 +61,9 @@ SegmentId StartPoints::choose(Instant now, const Neighbor& supplier, wire::Lane 
     return subscription.last_segment() + 2 + store.segments_in(supplier.round_trip + old->round_trip + 20ms);
   }
   if (now < start_until_ && subscription.last_segment() < start_) return start_;
-  if (const auto owed = first_owed(now, lane, situation)) return *owed;
+  const auto gap = situation.playing ? first_gap(held, now - longest_backlog(situation)) : std::nullopt;
+  if (const auto owed = first_owed(now, lane, situation)) return std::min(*owed, gap.value_or(*owed));
+  if (gap) return *gap;
   if (!held.empty() && now - held.back().segment->born() < 700ms) return held.back().id + 1;
   start_ = std::max<SegmentId>(join_point(supplier, store, situation), 0);
   if (start_ != 0) start_until_ = now + tuning::kStartHold;

@@ -91,9 +91,11 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
   for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);
-    const bool failed = supplier == nullptr ||
-                        (placed == &next_ &&
-                         now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack());
+    const auto unanswered = [&] {
+      return supplier->given_up ||
+             now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack();
+    };
+    const bool failed = supplier == nullptr || (placed == &next_ && unanswered());
     if (failed) {
       if (supplier != nullptr) supplier->given_up = true;
       if (placed == &current_) changed_ = now;

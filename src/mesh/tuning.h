@@ -85,6 +85,20 @@ inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: t
 // crowd would swamp the mesh.
 constexpr Duration horizon(Duration delay) { return std::min(delay, kDefaultDelay); }
 
+// A repair is pressing if a playing viewer still needs it at this age. It goes ahead of live packets, which
+// can wait for a second more. The delays that this causes add up along a lane, so it gets only a little time.
+inline constexpr Duration kPressingAge = 650ms;
+inline constexpr Duration kPressingBurst = 150ms;  // Of an uplink's time at once,
+inline constexpr double kPressingShare = 0.04;     // and of all its time.
+inline constexpr int kPressingRoom = 8;            // Packets on offer to one neighbor.
+inline constexpr int kPressingSeats = 3;           // As kRepairSeats.
+
+
+// A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
+inline constexpr double kHushOfStream = 0.2;
+inline constexpr double kHushOfUplink = 0.1;
+inline constexpr Duration kHushRest = 400ms;  // Between its searches.
+
 // Joining. A joiner takes a keyframe that plays this soon after its own start,
 inline constexpr Duration kQuickStart = 1380ms;
 inline constexpr Duration kJoinLookback = 650ms;  // unless it has taken longer than this to get there.

@@ -9,8 +9,6 @@ namespace {
 constexpr int kMaxLinks = kViewerSeats + 12;
 constexpr std::size_t kMaxSamples = 256;
 constexpr Duration kClockSlack = 500ms;
-// A fault may have been over for this long when the first answer comes.
-constexpr Duration kUnnoticed = 400ms;
 constexpr Duration kBan = 24h;
 // Silence, unlike poison, can have an honest cause.
 constexpr Duration kShun = 2min;
@@ -37,14 +35,12 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
       reporter_(now, exchange_, lanes_, playback_, trackers_),
-      started_(now),
+
       next_tick_(now) {}
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
-  if (now - heard_ > kUnnoticed) back_since_ = now;
-  interrupted_ = interrupted_ || (heard_ != kLongAgo && now - heard_ > tuning::kLease);
-  heard_ = now;
+  absence_.note_datagram(now);
   if (is_tracker_datagram(datagram.bytes)) {
     trackers_.handle_datagram(now, datagram);
     return handle_tracker_news(now);
@@ -193,11 +189,9 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status);
   if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
-  const auto held = exchange_.store.from(0);
-  const SegmentId first = playback_.playing() ? playback_.cursor()
-                          : held.empty()      ? join_point(from, exchange_.store, situation(now))
-                                              : std::max(held.front().id, playback_.cursor());
-  repairs_.note_holdings(now, from, first, delay());
+  absence_.note_holdings(from, exchange_.store);
+  if (exchange_.store.from(0).empty()) resume_ = join_point(from, exchange_.store, situation(now));
+  repairs_.note_holdings(now, from, first_wanted(), delay());
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
 }
 
@@ -236,6 +230,7 @@ void Viewer::tick(Instant now) {
   handle_tracker_news(now);
   if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
     playback_.advance(now, *clock, delay());
+  if (!playback_.playing() && !exchange_.stream_in_reach(now)) playback_.excuse_wait(now);
   playback_.break_silence(now,
                           exchange_.neighbors.size() == 0 ? "no neighbor answers" : "waiting for the stream");
 
@@ -269,15 +264,21 @@ void Viewer::schedule(Instant now) {
   }
 }
 
+SegmentId Viewer::first_wanted() const {
+  const auto held = exchange_.store.from(0);
+  const SegmentId oldest = held.empty() ? resume_ : held.front().id;
+  return std::max(playback_.cursor(), playback_.playing() ? std::min(resume_, oldest) : oldest);
+}
+
 Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
 
 Situation Viewer::situation(Instant now) const {
   return {delay(),
           playback_.playing(),
-          playback_.playing() ? 0ms : now - started_,
+          playback_.waited(now),
           assembler_.alarm().on(now),
-          interrupted_,
-          now - back_since_ + kUnnoticed,
+          absence_.interrupted(),
+          absence_.missed(now),
           succession_.duty(now)};
 }
 

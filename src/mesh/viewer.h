@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/node.h"
+#include "mesh/absence.h"
 #include "mesh/repairs.h"
 #include "mesh/reporter.h"
 #include "mesh/scout.h"
@@ -39,6 +40,7 @@ class Viewer final : public Node {
   void hand_over(Instant now);
   void schedule(Instant now);
 
+  [[nodiscard]] SegmentId first_wanted() const;
   [[nodiscard]] Duration delay() const;
   [[nodiscard]] Situation situation(Instant now) const;
   [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
@@ -57,13 +59,11 @@ class Viewer final : public Node {
   Reporter reporter_;
 
   ViewerStats stats_;
-  Instant started_;
-  Instant heard_ = kLongAgo;
-  Instant back_since_ = kLongAgo;
+  Absence absence_;
+  SegmentId resume_ = 0;  // Where it last chose to begin, while it held nothing.
   Instant next_tick_;
   Instant leave_at_ = kNever;
 
-  bool interrupted_ = false;
   bool schedule_due_ = false;
   bool stopping_ = false;
   bool finished_ = false;

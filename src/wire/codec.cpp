@@ -49,6 +49,7 @@ void put(Writer& out, const Offer& m) {
   }
   out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
   out.u8(m.repair_room);
+  out.u8(m.pressing_room);
   put_steps(out, m.packet_time, kPacketTimeStep);
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
   put_steps(out, m.decode_age, kDecodeAgeStep);
@@ -62,6 +63,7 @@ void get(Reader& in, Offer& m) {
   m.room = rooms & 15;
   m.urgent_room = rooms >> 4;
   m.repair_room = in.u8();
+  m.pressing_room = in.u8();
   m.packet_time = in.u8() * kPacketTimeStep;
   m.stream_rate = Rate::kbps(in.u16());
   m.decode_age = in.u8() * kDecodeAgeStep;
@@ -132,8 +134,11 @@ void get(Reader& in, Status& m) {
 void put(Writer& out, const RepairOrder& m) {
   out.u48(m.segment);
   out.u8(m.count);
+  out.u8(m.pressing);
 }
-void get(Reader& in, RepairOrder& m) { m = {.segment = in.u48(), .count = in.u8()}; }
+void get(Reader& in, RepairOrder& m) {
+  m = {.segment = in.u48(), .count = in.u8(), .pressing = in.u8() != 0};
+}
 
 void put(Writer& out, const RepairRefusal& m) { out.u48(m.segment); }
 void get(Reader& in, RepairRefusal& m) { m.segment = in.u48(); }

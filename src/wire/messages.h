@@ -96,12 +96,13 @@ struct Offer {
     [[nodiscard]] bool affordable(Bid bid) const { return bid >= price && price < UINT8_MAX; }
   };
   std::array<LaneOffer, kLanes> lanes;
-  std::uint8_t room = 0;         // Free places.
-  std::uint8_t urgent_room = 0;  // Free places for urgent orders.
-  std::uint8_t repair_room = 0;  // Packets of repair that it would take on now.
-  Duration packet_time{};        // How long one full packet takes on its uplink.
-  Rate stream_rate;              // So that a joiner can book its uplink before it has verified anything.
-  Duration decode_age{};         // When it typically has a segment verified.
+  std::uint8_t room = 0;           // Free places.
+  std::uint8_t urgent_room = 0;    // Free places for urgent orders.
+  std::uint8_t repair_room = 0;    // Packets of repair that it would take on now.
+  std::uint8_t pressing_room = 0;  // And of pressing repair, beside those.
+  Duration packet_time{};          // How long one full packet takes on its uplink.
+  Rate stream_rate;                // So that a joiner can book its uplink before it has verified anything.
+  Duration decode_age{};           // When it typically has a segment verified.
 };
 
 // "For each packet of this lane that reaches you, push me a mix of all that you hold of that segment."
@@ -151,6 +152,7 @@ inline constexpr Duration kAlarmStep = 4s;
 struct RepairOrder {
   SegmentId segment = 0;
   std::uint8_t count = 0;
+  bool pressing = false;  // The receiver is playing, and the segment is soon due.
 };
 struct RepairRefusal {
   SegmentId segment = 0;
