@@ -57,9 +57,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
 
   Random random{1};
+  std::optional<Driven<Announcer>> restarted;
   for (int step = 0, after_script = 0; step < 100 && after_script < 10; ++step) {
     network.run_for(200ms);
-    use(network.now(), announcer.part);
+    // For half of the scripts, both trackers die and the origin restarts.
+    if (step == 3 && size % 2 == 1) {
+      for (Tracker* tracker : {&first, &second}) tracker->handle_stop(network.now());
+      network.replace(2, restarted.emplace(network.now(), crypto,
+                                           AnnouncerConfig{key, trackers, 1s, kWallClock}, kOrigin, Seed{7}));
+    }
+    use(network.now(), restarted ? restarted->part : announcer.part);
     for (auto& client : clients) use(network.now(), client.part, random);
     after_script += network.script_is_done();
   }

@@ -18,6 +18,7 @@ class Network {
   // Where the n-th node to be added listens.
   static Address address(int index) { return Address::v4(0xc0000201 + index, 7000); }
   void add(Node& node) { nodes_.push_back(&node); }
+  void replace(int index, Node& node) { nodes_.at(index) = &node; }
 
   void run_for(Duration span);
   [[nodiscard]] Instant now() const { return now_; }
