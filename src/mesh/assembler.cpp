@@ -36,7 +36,7 @@ Assembler::Outcome Assembler::take_sealed(Instant now, const wire::Coded& sealed
   const SignedRoot root =
       root_of(channel_.crypto, *packet, static_cast<int>(packet->row.size() - sealed.row.size()));
   const HeldSegment* held = store_.find(packet->header.id);
-  const bool familiar = held != nullptr && held->header() == packet->header && held->signed_root() == root;
+  const bool familiar = held != nullptr && held->header() == packet->header && held->has_root(root);
   if (familiar || is_authentic(channel_, packet->header, root)) return add(now, *packet, arrival, root);
 
   Outcome outcome;

@@ -24,6 +24,11 @@ bool HeldSegment::add(const wire::Coded& packet, PeerId sender) {
   return true;
 }
 
+void HeldSegment::set_signed_root(const SignedRoot& root) {
+  if (!seals_) seals_ = std::make_unique<Seals>();
+  seals_->root = root;
+}
+
 bool HeldSegment::verify(const Channel& channel) {
   auto body = Body::verify(channel, header_, partial().rows);
   if (body) set_body(std::move(*body));
@@ -36,8 +41,7 @@ void HeldSegment::set_body(Body body) {
 }
 
 void HeldSegment::set_seals(Seals seals) {
-  signed_root_ = seals.root;
-  sealed_ = std::move(seals.rows);
+  seals_ = std::make_unique<Seals>(std::move(seals));
   arrived_ = sealed_count_ = quota_;
 }
 
@@ -48,7 +52,7 @@ std::vector<HeldSegment::Claim> HeldSegment::purge() {
     claims.push_back({sender, lane, header_, Bytes(row.begin(), row.end())});
   }
   partial_.reset();
-  for (const SealedRow& kept : sealed_) partial().rows.add(kept.row);
+  for (const SealedRow& kept : sealed_rows()) partial().rows.add(kept.row);
   arrived_ = sealed_count_;
   return claims;
 }
@@ -69,7 +73,7 @@ bool HeldSegment::mix(Random& random, ByteSpan buffer, wire::Coded& packet) cons
 }
 
 bool HeldSegment::sealed(wire::Lane lane, int index, wire::Coded& packet) const {
-  for (const SealedRow& kept : sealed_) {
+  for (const SealedRow& kept : sealed_rows()) {
     if (kept.lane != lane || index-- > 0) continue;
     packet.seal = kept.seal;
     packet.row = kept.row;
@@ -101,11 +105,16 @@ HeldSegment::Partial& HeldSegment::partial() {
   return *partial_;
 }
 
+std::span<const SealedRow> HeldSegment::sealed_rows() const {
+  return seals_ ? seals_->rows : std::span<const SealedRow>{};
+}
+
 void HeldSegment::keep_sealed(const wire::Coded& packet) {
+  MIXCAST_CHECK(seals_ != nullptr);
   const auto same = [&](const SealedRow& kept) { return kept.seal.front() == packet.seal.front(); };
-  if (std::ranges::any_of(sealed_, same)) return;
-  sealed_.push_back({*packet.lane, Bytes(packet.seal.begin(), packet.seal.end()),
-                     Bytes(packet.row.begin(), packet.row.end())});
+  if (std::ranges::any_of(seals_->rows, same)) return;
+  seals_->rows.push_back({*packet.lane, Bytes(packet.seal.begin(), packet.seal.end()),
+                          Bytes(packet.row.begin(), packet.row.end())});
   ++sealed_count_[*packet.lane];
 }
 

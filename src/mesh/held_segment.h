@@ -25,9 +25,9 @@ class HeldSegment {
 
   HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born);
 
-  // Whether the packet raised the rank. Its header must match, and any seal must lead to signed_root().
+  // Whether the packet raised the rank. Its header must match, and any seal must lead to the signed root.
   bool add(const wire::Coded& packet, PeerId sender);
-  void set_signed_root(const SignedRoot& root) { signed_root_ = root; }
+  void set_signed_root(const SignedRoot& root);
   // At full rank. If this fails, the rows are poisoned.
   bool verify(const Channel& channel);
   void set_body(Body body);
@@ -62,13 +62,13 @@ class HeldSegment {
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
   [[nodiscard]] const std::optional<Body>& body() const { return body_; }
-  [[nodiscard]] const std::optional<SignedRoot>& signed_root() const { return signed_root_; }
+  [[nodiscard]] bool has_root(const SignedRoot& root) const { return seals_ && seals_->root == root; }
   // The sender of each claim.
   [[nodiscard]] std::vector<PeerId> claimers() const;
   // Whether any row is an early mix, which nobody answers for.
   [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
-  [[nodiscard]] bool proven() const { return body_ || signed_root_; }
+  [[nodiscard]] bool proven() const { return body_ || seals_; }
   void list_hot(HotMemory& hot) const;
 
  private:
@@ -84,6 +84,7 @@ class HeldSegment {
   };
 
   Partial& partial();
+  [[nodiscard]] std::span<const SealedRow> sealed_rows() const;
   void keep_sealed(const wire::Coded& packet);
 
   wire::SegmentHeader header_;
@@ -98,8 +99,7 @@ class HeldSegment {
   std::array<LaneCounts, 2> released_{};
   std::unique_ptr<Partial> partial_;
   std::optional<Body> body_;
-  std::vector<SealedRow> sealed_;
-  std::optional<SignedRoot> signed_root_;
+  std::unique_ptr<Seals> seals_;  // Those that have come. Apart, since a viewer seldom gets any.
 };
 
 }  // namespace mixcast
