@@ -30,10 +30,7 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, i
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
   if (normal_room(bidder) > 0) return 0;
-  if (!lowest_granted_) return UINT8_MAX;
-  const int to_beat =
-      *lowest_granted_ + static_cast<int>(std::max(*lowest_granted_, 0) * (tuning::kOutbid - 1));
-  return std::clamp(to_beat + 4 + handicap, 1, UINT8_MAX);
+  return to_beat_ ? std::clamp(*to_beat_ + handicap, 1, UINT8_MAX) : UINT8_MAX;
 }
 
 Auction::Place* Auction::find(NeighborId neighbor, wire::Lane lane) {
@@ -60,7 +57,7 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
   taken_ = {};
-  lowest_granted_.reset();
+  to_beat_.reset();
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
   for (Place& place : places_) {
     place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
@@ -83,7 +80,8 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
     }
     taken_ = needed;
     if (new_host) hosts.push_back(place.neighbor);
-    if (standing == Standing::kGranted) lowest_granted_ = place.score();
+    if (standing == Standing::kGranted)
+      to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
   }
 }
 

@@ -27,6 +27,7 @@ class Auction {
     Instant since;    // Of its admission, or its eviction.
     double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
     bool silent = false;
+    bool joiner = false;  // It held nothing when it was admitted.
 
     [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
   };
@@ -66,7 +67,7 @@ class Auction {
   Room normal_;
   Room urgent_;
   Room taken_;
-  std::optional<int> lowest_granted_;
+  std::optional<int> to_beat_;  // What displaces the lowest granted place.
 
   std::vector<Place> places_;
 };

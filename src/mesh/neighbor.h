@@ -72,6 +72,7 @@ struct Neighbor {
   wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
   std::array<Instant, wire::kLanes> vouched_until{};
   std::optional<PeerId> standby;   // Whom it has named to the origin as its successor.
+  Instant succeeded = kLongAgo;    // When it took the place of a root.
   Instant extras_from = kLongAgo;  // Paces the repairs and backlog that it asks for.
 
   // As our supplier.

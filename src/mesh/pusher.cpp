@@ -14,6 +14,12 @@ constexpr Duration kRoundSpacing = 4ms;
 // A failed root has been replaced within this time.
 constexpr Duration kSuccession = 600ms;
 
+// What a joiner has ordered of the past must not hold up the live packets of others, even if it is only just
+// reaching us.
+bool is_backlog(const Auction::Place& place, const HeldSegment& segment) {
+  return place.joiner && segment.born() + 150ms < place.since;
+}
+
 }  // namespace
 
 Pusher::Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, std::size_t capacity)
@@ -44,7 +50,7 @@ void Pusher::release(Instant now, HeldSegment& segment) {
               (place.standing == wire::Standing::kEvicted && !supplier_.retired() ? tuning::kEvictedLag
                                                                                   : 0ms);
           queue_.add({now + behind, id, place.neighbor, lane, released, sealed, false,
-                      segment.holdup(lane, released)});
+                      segment.holdup(lane, released), is_backlog(place, segment)});
         }
       }
     }
@@ -128,8 +134,7 @@ int Pusher::repair_room(Instant now) const {
 }
 
 int Pusher::pressing_room(Instant now, const Neighbor& to) const {
-  if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, tuning::kPressingSeats))
-    return 0;
+  if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, tuning::kPressingSeats)) return 0;
   const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * tuning::kPressingShare);
   return std::clamp<int>(supplier_.capacity().bytes_in(tuning::kPressingBurst - used) / kPacketBytes, 0,
                          coding::kMaxBlocks / 2);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kUrgentSearchPeriod = 160ms;
 
+constexpr wire::Bid kStrongBid = 100;
 constexpr Duration kTrial = 1200ms;
 constexpr Duration kDoubtful = 300ms;
 // Those who count on a standby are idle links to it.
@@ -57,10 +58,8 @@ void Scout::handle_lead(Instant now, Neighbor& from, const wire::Lead& lead) {
 void Scout::tick(Instant now) {
   for (const Contact& contact : exchange_.neighbors.take_lost()) remember(old_friends_, contact);
   call_for_help(now);
-  const Duration period = lanes_.any_urgent(now)               ? kUrgentSearchPeriod
-                          : searches_ < tuning::kEagerSearches ? tuning::kEagerSearchPeriod
-                                                               : tuning::kSearchPeriod;
-  if (now - searched_ >= period + rest() && exchange_.neighbors.size() > 0) search(now);
+
+  if (now - searched_ >= search_period(now) + rest() && exchange_.neighbors.size() > 0) search(now);
   prune(now);
 }
 
@@ -68,6 +67,14 @@ void Scout::tick(Instant now) {
 // very reason, and searching would make them worse. So it is with one that is short of upload.
 Duration Scout::rest() const {
   return 4 * exchange_.neighbors.strain() + (exchange_.hushed() ? tuning::kHushRest : 0ms);
+}
+
+Duration Scout::search_period(Instant now) const {
+  if (lanes_.any_urgent(now)) return kUrgentSearchPeriod;
+  if (searches_ < tuning::kEagerSearches) return tuning::kEagerSearchPeriod;
+  const auto& home = lanes_[lanes_.home()].current();
+  const bool climbing = lanes_.bid(lanes_.home()) >= kStrongBid && home && home->path.size() >= 2;
+  return climbing ? tuning::kClimbPeriod : tuning::kSearchPeriod;
 }
 
 wire::Lane Scout::neediest_lane(Instant now) {
@@ -107,7 +114,7 @@ void Scout::call_for_help(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!lanes_.urgent(now, lane)) continue;
     urgent = true;
-    const bool provided_for = lanes_[lane].fallback(now) && now - content_ < kUrgentSearchPeriod;
+    const bool provided_for = lanes_[lane].falling_back(now) && now - content_ < kUrgentSearchPeriod;
     near_origin =
         near_origin || (lanes_[lane].near_origin() && !provided_for) || exchange_.supplier.is_relay();
   }
@@ -134,6 +141,7 @@ void Scout::call_for_help(Instant now) {
 
 void Scout::prune(Instant now) {
   Neighborhood& neighbors = exchange_.neighbors;
+  if (exchange_.supplier.standing_by()) stood_by_ = now;
   Neighbor* worst = nullptr;
   int idle = 0;
   const auto uselessness = [](const Neighbor& neighbor) {
@@ -150,9 +158,9 @@ void Scout::prune(Instant now) {
   if (worst == nullptr) return;
   if (worst->doubt > kDoubtful && neighbors.size() > tuning::kFewestNeighbors) {
     neighbors.avoid(now, worst->peer, 30s);
-  } else if (neighbors.size() > (exchange_.supplier.standing_by() ? kStandbyNeighbors
-                                 : idle > 2                       ? tuning::kEnoughNeighbors
-                                                                  : kViewerSeats)) {
+  } else if (neighbors.size() > (now - stood_by_ < kTrial ? kStandbyNeighbors
+                                 : idle > 2               ? tuning::kEnoughNeighbors
+                                                          : kViewerSeats)) {
     neighbors.part(*worst);
   }
 }

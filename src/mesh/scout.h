@@ -18,6 +18,7 @@ class Scout {
 
  private:
   [[nodiscard]] Duration rest() const;
+  [[nodiscard]] Duration search_period(Instant now) const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
   void search(Instant now);
   void call_for_help(Instant now);
@@ -32,6 +33,7 @@ class Scout {
   Instant referred_ = kLongAgo;
   Instant content_ = kLongAgo;  // When all lanes last had a supplier worth keeping.
   Instant redialed_ = kLongAgo;
+  Instant stood_by_ = kLongAgo;
   int searches_ = 0;
   int dials_left_ = 0;                  // In this search.
   wire::Few<PeerId, 16> tried_;         // Lately, and not worth another try yet.

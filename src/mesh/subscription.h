@@ -20,6 +20,7 @@ struct Placed {
 struct Fallback {
   PeerId peer{};
   Instant until = kLongAgo;
+  bool due = false;  // The supplier is leaving.
 };
 
 // Where one lane comes from, and how well it does.
@@ -64,6 +65,10 @@ class Subscription {
   }
   [[nodiscard]] std::optional<PeerId> fallback(Instant now) const {
     return now < fallback_.until ? std::optional{fallback_.peer} : std::nullopt;
+  }
+  // Whether it is time to order from the fallback.
+  [[nodiscard]] bool falling_back(Instant now) const {
+    return fallback(now) && (silent_since_ || fallback_.due);
   }
   // When it last gained or lost a supplier.
   [[nodiscard]] Instant changed() const { return changed_; }

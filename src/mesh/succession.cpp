@@ -26,7 +26,7 @@ void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby
   if (!current || current->supplier != from.id || current->path.size() != 1 || !trackers_.origin()) return;
   const bool chosen = standby.contact.id == neighbors.self();
   const Contact fallback = chosen ? *trackers_.origin() : standby.contact;
-  lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm});
+  lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving});
   if (neighbors.find(fallback.id) != nullptr || !from.grant_favor(now)) return;
   if (!chosen) neighbors.post(from, wire::Introduce{fallback.id});
   neighbors.dial(now, fallback);
@@ -41,11 +41,20 @@ void Succession::tick(Instant now) {
   Neighbor* origin = origin_in(lane);
   if (origin == nullptr || exchange_.supplier.is_relay() || now - lanes_[lane].changed() < kSettling)
     return standby_.reset();
+  if (exchange_.supplier.retired()) return hand_over(lane, *origin);
   if (now - announced_ < kAnnouncePeriod) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
   standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;
   if (standby != nullptr) announce(lane, *standby, *origin);
+}
+
+void Succession::hand_over(wire::Lane lane, Neighbor& origin) {
+  const auto chosen = std::exchange(standby_, std::nullopt);
+  const Neighbor* standby = chosen ? exchange_.neighbors.find(*chosen) : nullptr;
+  if (standby == nullptr) return;
+  exchange_.neighbors.send_status(origin);  // With a bid of nothing.
+  announce(lane, *standby, origin);
 }
 
 std::optional<wire::Lane> Succession::duty(Instant now) const {
@@ -76,7 +85,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     if (!relays(place) || place.silent || place.standing == wire::Standing::kEvicted) continue;
     ++relaying;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
-                         to_ms(neighbor->round_trip) * tuning::kFarHandicap +
+                         to_ms(neighbor->round_trip) * tuning::kStandbyDistance +
                          (neighbor->id == standby_ ? tuning::kStandbyLoyalty : 0);
     if (best != nullptr && merit <= best_merit) continue;
     best = neighbor;
@@ -87,7 +96,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin) {
   Neighborhood& neighbors = exchange_.neighbors;
-  const wire::Standby message{lane, neighbors.contact(standby)};
+  const wire::Standby message{lane, exchange_.supplier.retired(), neighbors.contact(standby)};
   neighbors.post(origin, message);
   for (const Auction::Place& place : exchange_.supplier.places(lane)) {
     Neighbor* receiver = neighbors.find(place.neighbor);

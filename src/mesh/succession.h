@@ -24,6 +24,7 @@ class Succession {
  private:
   [[nodiscard]] Neighbor* origin_in(wire::Lane lane) const;
   [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
+  void hand_over(wire::Lane lane, Neighbor& origin);
   void announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin);
 
   Exchange& exchange_;

@@ -9,6 +9,9 @@ namespace {
 // Of the uplink, for telling all neighbors that a lane has come on offer.
 constexpr double kNewsShare = 0.04;
 constexpr int kStatusBytes = 100;
+// Time for a standby to notice by itself that its root has failed.
+constexpr Duration kCall = 300ms;
+constexpr Duration kSettlingIn = 4s;
 
 // For a frame of 7 blocks, whose coefficients then stay behind.
 constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
@@ -28,7 +31,7 @@ void Supplier::tick(Instant now, Rate capacity, Rate control) {
   control_ = control;
   sealing_ = std::ranges::any_of(auctions_[0].places(),
                                  [](const Auction::Place& place) { return place.order.sealed; });
-  set_room();
+  set_room(now);
 
   for (Auction& each : auctions_) each.settle(now, neighbors_);
   if (news_ && now >= next_news_ && free_places() > 0) spread_news(now);
@@ -113,7 +116,8 @@ void Supplier::list_hot(HotMemory& hot) const {
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (neighbor.appointed) return -wire::kHighestBid;
-  if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap);
+  const int bonus = neighbor.heard - neighbor.succeeded < kSettlingIn ? tuning::kSuccessorBonus : 0;
+  if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap) - bonus;
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
@@ -144,9 +148,9 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   }
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!can_supply(to, lane)) continue;
-    const Duration off_lane = at_home_in(lane) ? 0ms : tuning::kOffLanePenalty;
+
     const wire::Bid price = auction(lane).price(to, handicap(to, lane));
-    offer.lanes[lane] = {*feeds_[lane].age + forwarding + off_lane,
+    offer.lanes[lane] = {*feeds_[lane].age + forwarding,
                          seat && price <= credit(now, to, lane) ? price : wire::Bid{UINT8_MAX}};
   }
 
@@ -162,19 +166,18 @@ void Supplier::spread_news(Instant now) {
   next_news_ = now + (capacity_ * kNewsShare).time_for(neighbors_.size() * kStatusBytes);
 }
 
-void Supplier::set_room() {
-  if (retired_) return auctions_[0].set_room({}, {});
+void Supplier::set_room(Instant now) {
+  if (retired_ || (standing_by_ && now - called_ > kCall)) return auctions_[0].set_room({}, {});
   const auto normal = static_cast<int>(bookable_lanes());
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
     if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
-    return auctions_[0].set_room(standing_by_ ? Room{} : Room{normal, tuning::kReceivers},
-                                 {urgent, tuning::kUrgentReceivers});
+    return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
   }
-  const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
+  // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const auto share = [&](int total) { return Room{std::max((total + lane) / wire::kLanes, 1), INT_MAX}; };
-    auctions_[lane].set_room(share(normal), share(urgent));
+    const Room share{std::max((normal + lane) / wire::kLanes, 1), INT_MAX};
+    auctions_[lane].set_room(share, share);
   }
 }
 
@@ -196,6 +199,10 @@ bool Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (renewed) return true;
   }
   if (order == nullptr) return false;
+  if (standing_by_ && order->urgent && lane == home_) {
+    called_ = now;
+    set_room(now);
+  }
   if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return true;
   if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane)))
     return true;
@@ -205,20 +212,27 @@ bool Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
   return false;
 }
 
-// Frees the place of the root that has named this standby, if we too have stopped hearing it.
-bool Supplier::make_way_for(Instant now, const Neighbor& standby, wire::Lane lane) {
+// Whether a root has named this standby, and is leaving or silent to us too.
+bool Supplier::make_way_for(Instant now, Neighbor& standby, wire::Lane lane) {
   for (const Auction::Place& place : places(lane)) {
     Neighbor* root = neighbors_.find(place.neighbor);
-    if (root == nullptr || root->standby != standby.peer || neighbors_.lag_of(*root) < tuning::kRootSilence)
-      continue;
-    auction(lane).give_up(now, *root, lane);
+    if (root == nullptr || root->standby != standby.peer) continue;
+    const bool leaving = place.order.bid == 0;
+    if (!leaving && neighbors_.lag_of(*root) < tuning::kRootSilence) continue;
+    if (!leaving) auction(lane).give_up(now, *root, lane);
+    standby.succeeded = now;
     return true;
   }
   return false;
 }
 
 void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order) {
-  auction(order.lane).add({from.id, order, handicap(from, order.lane), wire::Standing::kGranted, now});
+  auction(order.lane)
+      .add({.neighbor = from.id,
+            .order = order,
+            .handicap = handicap(from, order.lane),
+            .since = now,
+            .joiner = from.holdings.newest == 0});
   from.served_lanes |= 1U << order.lane;
   auction(order.lane).settle(now, neighbors_);
   // Those who are on their way out get their grace only while the uplink has room for it.

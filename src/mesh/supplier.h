@@ -27,7 +27,7 @@ class Supplier {
   [[nodiscard]] bool is_relay() const { return is_relay_; }
   void set_home(wire::Lane lane) { home_ = lane; }
 
-  // A standby asks its receivers to move, offers nothing, and takes only urgent orders.
+  // A standby keeps its uplink free and offers nothing. So an order means that its root has failed.
   void set_standing_by(bool standing_by) { standing_by_ = standing_by; }
   [[nodiscard]] bool standing_by() const { return standing_by_; }
   // Evicts all receivers, and takes no new ones.
@@ -71,10 +71,10 @@ class Supplier {
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
 
   void spread_news(Instant now);
-  void set_room();
+  void set_room(Instant now);
   [[nodiscard]] bool handle_order(Instant now, Neighbor& from, wire::Lane lane,
                                   const wire::StandingOrder* order);
-  [[nodiscard]] bool make_way_for(Instant now, const Neighbor& standby, wire::Lane lane);
+  [[nodiscard]] bool make_way_for(Instant now, Neighbor& standby, wire::Lane lane);
   void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
   void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);
 
@@ -90,6 +90,7 @@ class Supplier {
   bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;
+  Instant called_ = kLongAgo;  // When an order last came while we stood by.
   Rate capacity_;
   Rate control_;
   Instant next_news_ = kLongAgo;

@@ -25,9 +25,9 @@ inline constexpr Duration kFalseAlarmSlack = 20ms;  // For each silent supplier 
 inline constexpr Duration kSlackStep = 3ms;         // For each repair that was not needed.
 
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
-inline constexpr double kBookable = 0.82;
+inline constexpr double kBookable = 0.78;
 inline constexpr double kUrgentBookable = 0.92;
-inline constexpr double kOriginBookable = 0.87;
+inline constexpr double kOriginBookable = 0.86;
 // Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
 inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
@@ -35,28 +35,30 @@ inline constexpr int kUrgentReceivers = 12;
 inline constexpr int kRepairSeats = 4;
 
 // The auction.
-inline constexpr int kPlayingBid = 20;  // Added to all its bids, so that joiners displace each other first.
-inline constexpr double kOutbid = 1.4;  // A newcomer must bid this much more than whom it displaces.
+inline constexpr int kPlayingBid = 20;   // Added to all its bids, so that joiners displace each other first.
+inline constexpr double kOutbid = 1.45;  // A newcomer must bid this much more than whom it displaces.
 inline constexpr int kOffLaneHandicap = 12;  // Off a bid for any lane but the supplier's home lane.
-inline constexpr double kFarHandicap = 0.7;  // Off a bid at the origin, for each ms of round trip.
+inline constexpr double kFarHandicap = 1.3;  // Off a bid at the origin, for each ms of round trip.
 inline constexpr Duration kEvictionGrace = 800ms;
-inline constexpr Duration kOffLanePenalty = 10ms;  // Added to the offered age, to keep lanes apart.
-inline constexpr Duration kLoadPenalty = 32ms;     // Added at full load: a keyframe queues for longer there.
-inline constexpr Duration kHeadStart = 12ms;   // Of the highest bidder over the lowest, in the send queue.
-inline constexpr Duration kEvictedLag = 40ms;  // And of the lowest over the evicted.
+
+inline constexpr Duration kLoadPenalty = 26ms;  // Added at full load: a keyframe queues for longer there.
+inline constexpr Duration kHeadStart = 12ms;    // Of the highest bidder over the lowest, in the send queue.
+inline constexpr Duration kEvictedLag = 40ms;   // And of the lowest over the evicted.
 
 // Standbys.
-inline constexpr int kStandbyLoyalty = 40;      // Added to its bid when a root chooses again.
-inline constexpr Duration kRootSilence = 70ms;  // The origin believes a standby whose root is this quiet,
-inline constexpr Duration kRootLease = 180ms;   // and after this long gives the place to anyone.
+inline constexpr int kStandbyLoyalty = 40;       // Added to its bid when a root chooses again.
+inline constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round trip.
+inline constexpr int kSuccessorBonus = 60;       // Added at the origin while it settles in.
+inline constexpr Duration kRootSilence = 70ms;   // The origin believes a standby whose root is this quiet,
+inline constexpr Duration kRootLease = 180ms;    // and after this long gives the place to anyone.
 
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
 inline constexpr Duration kSwitchMargin = 42ms;
 inline constexpr Duration kRelayMargin = 20ms;  // Less for a relay: its gain is shared by all below it.
-inline constexpr Duration kSwitchRest = 300ms;  // Of one lane, between moves for the better.
+inline constexpr Duration kSwitchRest = 150ms;  // Of one lane, between moves for the better.
 inline constexpr Duration kMovePeriod = 800ms;  // The mean time between those, over all lanes.
-inline constexpr Duration kCrowdedPenalty = 100ms;
-inline constexpr Duration kSharingPenalty = 18ms;
+inline constexpr Duration kCrowdedPenalty = 50ms;
+inline constexpr Duration kSharingPenalty = 10ms;
 inline constexpr Duration kAgeRise = 2ms;  // The most that one packet adds to a lane's usual age.
 inline constexpr Duration kDry = 400ms;    // A lane that is this overdue counts as late, and growing later.
 inline constexpr Duration kLeafPatience = 120ms;  // With a silent supplier, if nobody gets the lane from us.
@@ -66,14 +68,15 @@ inline constexpr Duration kStrandedWait = 600ms;  // For a break further up the 
 inline constexpr int kFewestNeighbors = 12;
 inline constexpr int kEnoughNeighbors = 16;
 inline constexpr Duration kSearchPeriod = 4000ms;
-inline constexpr int kEagerSearches = 5;  // A joiner has taken the first suppliers that it met.
+inline constexpr Duration kClimbPeriod = 2000ms;  // For a strong relay that is far from the top.
+inline constexpr int kEagerSearches = 5;          // A joiner has taken the first suppliers that it met.
 inline constexpr Duration kEagerSearchPeriod = 300ms;
 inline constexpr int kDials = 2;  // In one search.
 inline constexpr int kUrgentDials = 3;
 
 // Repair.
-inline constexpr Duration kLateMargin = 70ms;    // It begins when a packet is this much later than usual,
-inline constexpr Duration kStillMargin = 40ms;   // and the lane has been still for this long.
+inline constexpr Duration kLateMargin = 80ms;    // It begins when a packet is this much later than usual,
+inline constexpr Duration kStillMargin = 50ms;   // and the lane has been still for this long.
 inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
 // This long past a neighbor's usual time, we wait for its advert.
 inline constexpr Duration kSpeculation = 350ms;
@@ -103,7 +106,7 @@ inline constexpr Duration kHushRest = 400ms;  // Between its searches.
 inline constexpr Duration kQuickStart = 1380ms;
 inline constexpr Duration kJoinLookback = 650ms;  // unless it has taken longer than this to get there.
 inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
-inline constexpr double kGuessedLanes = 4;        // What it bids before it has measured its uplink.
+inline constexpr double kGuessedLanes = 5;        // What it bids before it has measured its uplink.
 inline constexpr Duration kPatience = 1200ms;     // Until then, it waits for lanes and orders no repairs.
 inline constexpr Duration kLongWait = 6000ms;     // From then on, its bids rise.
 

@@ -248,6 +248,7 @@ void Viewer::tick(Instant now) {
 void Viewer::hand_over(Instant now) {
   exchange_.tick(now, delay());
   lanes_.tick(now, situation(now));
+  succession_.tick(now);
   if (now < leave_at_ && exchange_.supplier.booked() > 0 && !playback_.ended()) return;
   stopping_ = true;
   exchange_.leave();

@@ -204,10 +204,13 @@ void get(Reader& in, Sources& m) {
 }
 
 void put(Writer& out, const Standby& m) {
-  out.u8(m.lane);
+  out.u8(m.lane | m.leaving << 3);
   out.contact(m.contact);
 }
-void get(Reader& in, Standby& m) { m = {.lane = checked_lane(in, in.u8()), .contact = in.contact()}; }
+void get(Reader& in, Standby& m) {
+  const std::uint8_t flags = in.u8();
+  m = {.lane = checked_lane(in, flags & ~8), .leaving = (flags & 8) != 0, .contact = in.contact()};
+}
 
 // A message's first byte is its place in the Message variant.
 template <std::size_t kKind = 0>

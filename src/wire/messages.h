@@ -206,6 +206,7 @@ struct Sources {
 // From a root, to the origin and its own receivers: "If I fail, this receiver of mine takes over the lane."
 struct Standby {
   Lane lane = 0;
+  bool leaving = false;  // "It does so now."
   Contact contact;
 };
 
