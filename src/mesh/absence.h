@@ -9,9 +9,11 @@ namespace mixcast {
 // for no more: a crowd that fetched older segments first would be too late for both.
 class Absence {
  public:
+  explicit Absence(Instant now) : heard_(now) {}
+
   void note_datagram(Instant now) {
     if (now - heard_ > kUnnoticed) back_since_ = now;
-    interrupted_ = interrupted_ || (heard_ != kLongAgo && now - heard_ > tuning::kLease);
+    interrupted_ = interrupted_ || now - heard_ > tuning::kLease;
     heard_ = now;
   }
   // In a partition it hears others all along. That ends with the first link to a host that has the stream.
@@ -22,7 +24,7 @@ class Absence {
     had_news_ = news || (had_news_ && empty);
   }
 
-  // Whether it has been paused or cut off since it first heard from anyone.
+  // Whether it has been paused or cut off since it started.
   [[nodiscard]] bool interrupted() const { return interrupted_; }
   // How long the last fault may have been over.
   [[nodiscard]] Duration missed(Instant now) const { return now - back_since_ + kUnnoticed; }
@@ -31,8 +33,8 @@ class Absence {
   // A fault may have been over for this long when the first answer comes.
   static constexpr Duration kUnnoticed = 400ms;
 
-  Instant heard_ = kLongAgo;
-  Instant back_since_ = kLongAgo;
+  Instant heard_;
+  Instant back_since_ = heard_;
   bool interrupted_ = false;
   bool had_news_ = false;
 };

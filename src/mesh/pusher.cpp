@@ -49,8 +49,8 @@ void Pusher::release(Instant now, HeldSegment& segment) {
               from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
               (place.standing == wire::Standing::kEvicted && !supplier_.retired() ? tuning::kEvictedLag
                                                                                   : 0ms);
-          queue_.add({now + behind, id, place.neighbor, lane, released, sealed, false,
-                      segment.holdup(lane, released), is_backlog(place, segment)});
+          queue_.add({now + behind, id, place.neighbor, lane, released, sealed, is_backlog(place, segment),
+                      segment.holdup(lane, released)});
         }
       }
     }

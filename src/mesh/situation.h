@@ -10,7 +10,7 @@ struct Situation {
   bool playing = false;
   Duration waited{};  // For its first picture.
   bool wary = false;
-  bool interrupted = false;  // It has been paused or cut off since it first heard from anyone.
+  bool interrupted = false;  // It has been paused or cut off since it started.
   Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
 };

@@ -36,6 +36,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       playback_(now, exchange_.store, events_),
       reporter_(now, exchange_, lanes_, playback_, trackers_),
 
+      absence_(now),
       next_tick_(now) {}
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
