@@ -71,6 +71,33 @@ Within the noise: `kHeadStart`, `kReserveFall`, `kOffLaneHandicap`, `kOffLanePen
 Seven seeds each of the short finals, just before 86deebf: quick searches for a relay that has lost its home lane gave 418 ms
 against 416, and were dropped. No single change that we tried at four seeds each beat the present values.
 
+## Round 4: counting slow segments, from 609a844
+
+A p99 is one noisy number, and mostly says whether a root failed. So we logged every segment slower than 360 ms and counted them by kind.
+Of those over 400 ms in the finals, 28% were born in the event's first 6 s, 28% were a joiner's first, and 41% belonged to settled viewers.
+Five designs of 32 to 64 runs, on runs of 30 to 86 s, gave these effects. Each is at least twice its standard error.
+
+| Change | Effect |
+| --- | --- |
+| No urgent room at the origin | p50 -13 ms, and 40% fewer slow segments among the settled |
+| `kOffLanePenalty` 30 → 10, then 0 | p50 -7 and -2 ms; it is gone |
+| `kCrowdedPenalty` 100 → 50 | p50 -4 ms, 21% fewer among the settled |
+| A joiner's backlog keeps its low priority below the first hop | 16% fewer in the first 6 s |
+| `kSwitchRest` 300 → 100 | 14% fewer in the first 6 s; at 0 the p99 is 14 ms worse |
+| `kLateMargin` 70 → 85, `kStillMargin` 40 → 55 | 0.2% and 0.1% fewer redundant packets, and no slower |
+| `kHeadStart` 12 → 24, or 6 → 0 | p50 +5 and +6 ms |
+
+**The first is a bug that three rounds had hidden.** An order in urgent room is asked to move, but nothing is better than the origin, so it
+stayed for good. The origin ran at 92% whatever `kOriginBookable` said, which is why that knob had seemed to do nothing. We found it because
+`kUrgentBookable`, which both shared, moved the p50.
+
+Full finals, simulated: 371, 397 and 393 ms with standbys alone; **364 to 381 ms on six seeds** with all of this, and a p50 of 208 instead of 223.
+Following every weak signal of one design at once made things worse (405 → 420 ms on the short finals).
+
+Lost: a bonus for far receivers, meant to bring far regions nearer the top (no clear effect in four designs); less hysteresis at the origin
+(411 against 407); and finding a dead supplier in 85 ms instead of 110 (369 against 371, for more false alarms).
+A joiner that reaches back 100 ms less has 17% fewer slow segments, but the median start then passes 2 s.
+
 ## Where the time goes now
 
 `slowest_parts_ms` of simulated finals, seed 1, at 86deebf (p50 218, p99 376). The mean of the slowest 1% is made of

@@ -56,6 +56,7 @@ TEST(Codec, TheDeclaredSizesAreTrue) {
   EXPECT_EQ(encode({Coded{}}).size(), kStampBytes + kCodedOverhead);
   EXPECT_EQ(encode({Probe{}}).size(), kStampBytes + kProbeOverhead);
   EXPECT_LE(encode({Lead{}}).size(), kStampBytes + kMaxNoteBytes);
+  EXPECT_LE(encode({Standby{}}).size(), kStampBytes + kMaxNoteBytes);
 }
 
 TEST(Codec, RejectsAStatusThatIsCutAnywhere) {
