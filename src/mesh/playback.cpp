@@ -58,9 +58,11 @@ const HeldSegment* Playback::next_verified() const {
   return nullptr;
 }
 
-bool Playback::can_start_with(Instant now, const HeldSegment& segment) const {
+bool Playback::can_start_with(Instant now, const HeldSegment& segment, Duration delay) const {
   if (now - started_ > kChoosy) return true;
-  const Instant horizon = std::max(segment.born() + 100ms, now - kOverdue);
+  // Where there is poison, a whole run of segments may be lost, and few neighbors have them to repair from.
+  const Duration overdue = wary_ ? std::min(kOverdue, delay * 2 / 5) : kOverdue;
+  const Instant horizon = std::max(segment.born() + 100ms, now - overdue);
   SegmentId expected = segment.header().id;
   for (const auto& [id, next] : store_.from(expected)) {
     if (id != expected++) return false;
@@ -84,7 +86,7 @@ bool Playback::step(Instant now, EventTime clock, Duration delay) {
   if (segment->header().size == 0) {
     skip_to(now, id);
     end();
-  } else if (!playing_ && (pointless || late > kGrace || !can_start_with(now, *segment))) {
+  } else if (!playing_ && (pointless || late > kGrace || !can_start_with(now, *segment, delay))) {
     passed_from_ = passed_from_.value_or(id);
     cursor_ = id + 1;
   } else if (late > kLatest) {

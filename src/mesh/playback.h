@@ -14,6 +14,7 @@ class Playback {
   Playback(Instant now, const Store& store, std::deque<ViewerEvent>& events);
 
   void advance(Instant now, EventTime clock, Duration delay);
+  void set_wary(bool wary) { wary_ = wary; }
   // Says something if nothing has been said for too long.
   void break_silence(Instant now, std::string_view reason);
   void announce_retry(Instant now, const RetryLater& retry);
@@ -35,7 +36,7 @@ class Playback {
 
  private:
   [[nodiscard]] const HeldSegment* next_verified() const;
-  [[nodiscard]] bool can_start_with(Instant now, const HeldSegment& segment) const;
+  [[nodiscard]] bool can_start_with(Instant now, const HeldSegment& segment, Duration delay) const;
   bool step(Instant now, EventTime clock, Duration delay);
   void play(Instant now, const HeldSegment& segment, Instant latest);
   void skip_to(Instant now, SegmentId next);
@@ -46,6 +47,7 @@ class Playback {
   Instant started_;
   Instant speak_by_;
   bool playing_ = false;
+  bool wary_ = false;
   bool ended_ = false;
   SegmentId cursor_ = 0;
   std::optional<SegmentId> passed_from_;  // Before playing: the first segment passed over and not reported.

@@ -229,6 +229,7 @@ void Viewer::tick(Instant now) {
   if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
+  playback_.set_wary(assembler_.alarm().on(now));
   if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
     playback_.advance(now, *clock, delay());
   if (!playback_.playing() && !exchange_.stream_in_reach(now)) playback_.excuse_wait(now);
