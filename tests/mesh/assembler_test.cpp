@@ -109,6 +109,17 @@ TEST_F(Assembling, ASealHoldsForOneHeaderPositionAndLane) {
   EXPECT_EQ(push(kPolluter, header(10, 1001), rows[1]).segment, nullptr);
 }
 
+// Checking it for every row took a third of a viewer's CPU.
+TEST_F(Assembling, ASegmentsSignedRootIsCheckedOnlyOnce) {
+  Seals seals = seal_rows(channel_, key_, header(10), body(header(10)));
+  HeldSegment& segment = *store_.add(now_, channel_, header(10), now_);
+
+  seals.root.signature[0] = seals.rows[1].seal[1] ^= 1;
+  segment.set_signed_root(seals.root);
+
+  EXPECT_TRUE(push(kHonest, header(10), seals.rows[1]).useful);
+}
+
 TEST_F(Assembling, SealedSparesStandInForAnyRows) {
   const wire::SegmentHeader large{.id = 10, .size = UINT16_MAX, .spares = 3};
   const std::vector<SealedRow> rows = deal(large);
