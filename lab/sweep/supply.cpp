@@ -12,10 +12,11 @@ constexpr double kMostCopies = 10;
 
 class ByUplink final : public RecentTraffic {
  public:
-  explicit ByUplink(const std::vector<Host>& hosts) : hosts_(hosts) {}
+  ByUplink(const std::vector<Host>& hosts, bool open_first) : hosts_(hosts), open_first_(open_first) {}
 
   [[nodiscard]] std::int64_t recently_sent(Duration, HostId host) const override {
-    return hosts_[host].upload.bits_per_second;
+    const bool first = open_first_ && hosts_[host].nat == NatKind::kNone;
+    return hosts_[host].upload.bits_per_second + (first ? INT64_MAX / 2 : 0);
   }
   [[nodiscard]] std::int64_t recently_from_origin(Duration now, HostId host) const override {
     return recently_sent(now, host);
@@ -23,6 +24,7 @@ class ByUplink final : public RecentTraffic {
 
  private:
   const std::vector<Host>& hosts_;
+  bool open_first_;
 };
 
 // The viewers behind one kind of NAT.
@@ -50,9 +52,7 @@ double supply(double origin_copies, const std::array<Group, 3>& groups) {
                    ratio(open.copies + restricted.copies + symmetric.copies, open.viewers + behind_nat)});
 }
 
-}  // namespace
-
-double least_supply(const Scenario& scenario) {
+double rehearse(const Scenario& scenario, bool open_first) {
   const double stream_kbps = scenario.stream.bitrate.to_kbps() * (1 + scenario.stream.swing);
   const double origin_copies = origin_uplink(scenario).to_kbps() / stream_kbps;
   const std::vector<Host> hosts = draw_hosts(scenario);
@@ -68,13 +68,19 @@ double least_supply(const Scenario& scenario) {
   };
   double least = origin_copies;
   Timeline timeline(scenario, hosts);
-  while (const auto step = timeline.poll(scenario.duration, ByUplink{hosts})) {
+  while (const auto step = timeline.poll(scenario.duration, ByUplink{hosts, open_first})) {
     count(step->host, -1);
     factors[step->host] = factor_after(*step);
     count(step->host, 1);
     least = std::min(least, supply(origin_copies, groups));
   }
   return least;
+}
+
+}  // namespace
+
+double least_supply(const Scenario& scenario) {
+  return std::min(rehearse(scenario, false), rehearse(scenario, true));
 }
 
 }  // namespace mixcast::lab

@@ -25,6 +25,16 @@ TEST(Supply, IsThatOfTheWorstMoment) {
 
 TEST(Supply, LeavesOutUploadThatNobodyCanReach) { EXPECT_NEAR(supply_with("symmetric", ""), 0.04, 1e-6); }
 
+TEST(Supply, ExpectsTheTopUploadersToBeThoseWhomAllCanReach) {
+  const auto scenario = parse_scenario(R"(duration_s = 60
+    audience.viewers = 100
+    audience.class = [{name = 'open', share = 0.5, upload_kbps = [10000, 10000], loss = 0},
+                      {name = 'mobile', share = 0.5, upload_kbps = [20000, 20000], loss = 0, nat = 'symmetric'}]
+    event = [{at_s = 30, action = 'crash', share = 0.45, pick = 'top_uploaders'}])");
+
+  EXPECT_LT(least_supply(scenario.value()), 1);
+}
+
 TEST(RandomScenario, ReplaysSufficesAndCoversEveryActionAndNat) {
   std::set<Action> actions;
   std::set<NatKind> nats;
