@@ -51,5 +51,29 @@ TEST(Restart, TheOriginFillsItsPlacesBeforeItsFirstSegment) {
   EXPECT_GE(lanes_from_origin(), before * 3 / 4);
 }
 
+TEST(Partition, FarViewersWhoKeptEachOtherCompanyPlayAllThatIsBornAfterIt) {
+  Mesh mesh({.viewers = 20, .duration = 50s, .toml = R"(stream.fps = 60
+    network.region_rtt_ms = [[160, 160, 160], [160, 160, 160], [160, 160, 160]]
+    event = [{at_s = 8, action = 'partition', share = 0.4, for_s = [6, 6]}])"});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST(Joiners, WhoWaitedForATrackerDoNotStartOnAKeyframeWithHolesBehindIt) {
+  Mesh mesh({.viewers = 12, .seed = 2, .toml = R"(event = [
+    {at_s = 4, action = 'tracker_restart', count = 2, for_s = [9, 9]},
+    {at_s = 5, action = 'join', share = 2}])"});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST(Joiners, WhoTakeAllSpareUploadLeaveThoseWhoPlayTheirLateRepairs) {
+  Mesh mesh({.viewers = 60,
+             .duration = 38s,
+             .toml = "audience.class = [{upload_kbps = [3700, 4500], access_ms = [20, 50]}]"});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
 }  // namespace
 }  // namespace mixcast::lab
