@@ -43,7 +43,7 @@ The last one first showed at a delay of 4,000 ms, so we blamed the long delay th
 and the repair horizon. None was the cause. Running the same seed at the default delay, which should have been the first step,
 showed it there too, and the origin's own receivers were 280 ms late. After the fix (d3d5f59), the first 36 s of `hostile.toml` kept every
 promise on five seeds of five at 4,000 ms, and five of six at the default. In the sixth, the event's very first viewer missed 52 segments.
-With 1,000 real processes at 4,000 ms it **still collapses**, on a saturated machine; we have not found out why.
+With 1,000 real processes at 4,000 ms it still collapsed, for want of CPU: see [cpu.md](cpu.md#hostile-viewers-on-a-full-machine).
 
 Our first version of the one-way-delay rule counted any queueing, and a shared 130 ms stall then lost 1,142 segments. It now counts only
 what exceeds 150 ms.

@@ -56,12 +56,44 @@ origin on a full machine still starves.** A viewer's peak memory was 7.0 to 7.4 
 ## Smaller things
 
 - GCC 12's `std::ranges::copy` moves const bytes one at a time. The functions that did so had about 4% of the samples.
-- Signatures cover a BLAKE2b digest: 17 µs for a frame, where SHA-512 took 23 and a copy.
+- Signatures cover a digest. For a frame, SHA-512 took 23 µs and a copy, BLAKE2b 17, and Nettle's SHA-256 takes 6.
 - **Wrong guess:** that link-time optimization and static libraries would help. Side by side in one run: 1.85% against 1.83%.
 - Linking at a fixed address gave 1.71%, probably because processes then share branch predictions. It helps only where many
   viewers share a core, and gives up address randomization, so it was dropped. A huge page for the heap added nothing.
-- AES-GCM seals a full datagram in 1.0 µs, and ChaCha20-Poly1305 in 1.9. Perhaps 5% was not worth a second cipher for
-  processors without AES instructions.
+
+## Hostile viewers on a full machine
+
+`hostile.toml` at a delay of 4,000 ms collapsed with 1,000 real processes, and never in the simulator, which spends no time on
+cryptography. 190 viewers on 4 cores, for 40 s, collapse too. `perf` and counters in each viewer showed three loops:
+
+- **Seals.** We had guessed that a viewer passes on one lane. It checked 80 to 100 rows' signatures a second, and more when late,
+  since segments then stay unverified. Now it checks one a segment ([poison.md](poison.md)).
+- **Searching.** Late lanes look broken, so everyone dialed: about an eighth of the CPU. A strained viewer now searches less.
+- **Planning.** Each repair packet started a plan over all missing segments, and a long delay holds twice as many. Now there is
+  one plan a turn, and a strained viewer rests after it.
+
+On time in that run, on a shared machine, once each: 28% at b56abfd; 42% and 69% with one plan a turn and less searching; 91% with
+the new seals, when it also recovered by itself; 92% with the rest, which is no clear gain, when it was still late at the end.
+So 48 viewers a core are too many. 1,000 on 24 quiet cores kept every promise ([measurements.md](measurements.md)).
+
+## What is left
+
+Timers around each part, 110 viewers on a shared machine, before AES-GCM. Of 19.8 ms a second: the segments' signatures 3.2
+(113 µs each, against 40 to 60 in a loop), the links' cipher 3.1, sending 3.0, receiving 2.3, output and events 1.6, ticks 1.3.
+Variants ran side by side on the same cores, once or twice each:
+
+| Change | CPU a viewer | Kept |
+| --- | --- | --- |
+| libsodium's AES-GCM for ChaCha20-Poly1305; Nettle's where there are no AES instructions | -3.6%, -5.7% | yes |
+| Nettle's AES-GCM and SHA-256 | -2.6% | only SHA-256 |
+| Turns of 5 ms | -1.6%, -2.9% | no: it adds delay |
+| Static libraries | -2% to -3% | no: they miss security updates |
+| Those, at a fixed address | -5% to -8%; -3% with 1,000 viewers | no, as above |
+| Link-time optimization; prefetching a viewer's state on waking | none | no |
+| Schnorr signatures by libsecp256k1, in a loop only | 53 µs against 61 | no |
+
+`finals.toml` went from 1.99% to 1.90%, on different VMs. A saving shows less than it is, since turns shorten as the machine empties.
+**We wanted 1.5%, and missed it.**
 
 ## The simulator at 200,000
 

@@ -44,7 +44,14 @@ lane's places, and kept them: their victims vouched before they found out, and h
 the lane on under the liar's name. Now a witness needs 600 ms of packets that nobody had to decode first. That seed went
 from 347 missed segments to 65.
 
+That was not enough. On seed 4, two liars and a polluter held a lane for 25 s: a packet that was resent, or sent as backlog, no longer
+said that it had been decoded first, and a new root got credit for the old one's packets. Now only packets that nothing held up
+count, and only 600 ms after the root last changed (a8ee19e). That run went from 242 broken promises to none.
+
 ## Not solved
+
+Against 8% boasters (400 viewers, 45 s, two seeds) we tried one lane at a time from an untried neighbor, leads that discount the
+untried, and a quicker verdict on offers that are too good. Together they took broken promises from 27 and 109 to 2 and 37. None was kept.
 
 Gluttons are a shortage of upload: 8% of them order more than the whole audience needs. Telling them from honest leaves
 takes proof of giving. [docs/security.md](../docs/security.md) lists the rest.

@@ -18,7 +18,7 @@ handshakes". The rival ciphers, the memory and the table search were measured wi
 
 Through `Links`, sealing 1,200 bytes takes 2.2 µs and opening 2.1 µs: 0.3% of a viewer's core, and 23% of one core at
 the origin. OpenSSL would save 0.1 to 0.2% of a viewer's core, for a second crypto library in the process and, at its
-fastest, a context for each key. Both budgets hold without it, so we kept libsodium. Look again if the origin runs short.
+fastest, a context for each key. Both budgets hold without it, so we kept libsodium. Later, 1,000 viewers on one machine made it worth changing to libsodium's AES-GCM: see [cpu.md](cpu.md#what-is-left).
 
 The simulator's stand-in seals and opens in 30 ns together.
 

@@ -91,7 +91,31 @@ At a delay of 1,800 unless noted.
   CPU is the likely trigger, but we have not shown that. The mesh did not recover by itself.
 - No honest viewer was banned. In both `hostile` runs the lab warned of one or two hosts that outlived the event.
 
+## 5. Cheaper seals and links
+
+Three VMs, divided by blank rows. The starred commits are as they were before a rebase.
+
+| commit | scenario, seed | promises | decode p50 / p99 | safe | missed | start p99 | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b56abfd | finals 1 | held | 234 / 407 | 1,085 | | 3,534 | 12.9% | 19 | 1.99% | 18% | 12% |
+| cb50b2c* | finals 1 | held | 226 / 395 | 1,138 | | 3,266 | 12.9% | 19 | 2.01% | 19% | 1% |
+| cb50b2c* | hostile 1, delay 4,000 | held | 268 / 549 | 2,274 | | 8,474 | 22.1% | 19 | 2.22% | 10% | 0% |
+| cb50b2c* | hostile 2, delay 4,000, 45 s, on 24 cores | held | 312 / 862 | 1,976 | | 7,191 | 24.6% | 19 | 1.85% | | 0% |
+| | | | | | | | | | | | |
+| 431b029* | finals 1, linked at a fixed address | held | 229 / 390 | 1,209 | | 3,550 | 12.9% | 19 | 1.84% | 24% | 3% |
+| 431b029* | finals 1 | held | 228 / 398 | 1,330 | | 3,058 | 12.9% | 19 | 1.90% | 23% | 3% |
+| | | | | | | | | | | | |
+| 9c941e5 | hostile 1, delay 4,000 | held | 250 / 551 | 2,590 | 28 | 8,266 | 21.3% | 19 | 2.18% | 12% | 0.3% |
+| 9c941e5 | hostile 1 | held | 249 / 506 | 1,225 | 25 | 5,967 | 20.2% | 19 | 2.17% | 12% | 0.2% |
+| 9c941e5 | hostile 2, delay 4,000 | held | 255 / 556 | 2,326 | 43 | 6,932 | 21.1% | 19 | 2.12% | 13% | 12.1% |
+| 9c941e5 | hostile 2 | held | 254 / 517 | 1,199 | 66 | 5,551 | 20.2% | 19 | 2.11% | 12% | 4.9% |
+| 9c941e5 | hostile 3, delay 4,000 | held | 251 / 538 | 1,654 | 21 | 6,708 | 20.5% | 19 | 2.11% | 14% | 0.1% |
+| 9c941e5 | hostile 3 | held | 241 / 493 | 1,395 | 40 | 4,713 | 19.5% | 20 | 2.13% | 14% | 0.0% |
+
+No honest viewer was banned, and at most 0.2% of joiners were told to retry. In `hostile`, a viewer still takes more than 2% of a core,
+`viewer_rss_mb` is 15 to 19, and most runs warned of one to four hosts that outlived the event. We have not looked into the last two.
+
 ## Not measured
 
-- `flash`, `uneven`, `outage`, `overload` and `hostile` ran on seed 1 only, and the first four not after f305ed2.
+- `flash`, `uneven`, `outage` and `overload` ran on seed 1 only, and not after f305ed2.
 - `quick` did not run in these series after c39010f.

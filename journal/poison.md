@@ -22,8 +22,10 @@ The first row also lacks the defences of [liars.md](liars.md). No run banned an 
 
 ## Details that mattered
 
-- A signature check (49 µs) for each packet would be over 1% of a core. A viewer is a leaf in most lanes, so it checks
-  only the seals that it passes on, and the first of each segment. The others are checked if the segment fails.
+- At first each row had a signature of its own, checked only if the row was passed on. That was still over a third of a real
+  viewer's CPU. Now the rows are the leaves of a Merkle tree with one signature, and every seal is checked at once: 30 checks a
+  second for 80 to 100. A seal grew from 64 bytes to 89 for a typical frame, and 7 came back by leaving out the coefficients.
+  Nodes of 16 bytes would have cost another 2% of the upload, and an eighth packet for such a frame even without an attack.
 - One forged number far ahead made a lane's next order begin there. Births rise with numbers, so the next verified
   segment exposes it.
 - A failed segment used to cast doubt on all who had claimed a row of it. Keeping the rows of those who had been
@@ -41,7 +43,14 @@ it is not the moment of the alarm (always sealed: 231), nor the seals left unche
 is half of it: with free riders only, 11 became 133. Booking the seals' bytes gave 131, but with liars too it made
 things worse (535 to 742 over 16 seeds), and was dropped.
 
+A wary joiner now passes over a keyframe if a later segment is still missing at two fifths of the delay. With 300 viewers, 34 s and
+36 seeds, that took missed segments from 181 to 117 and broken runs from one to none, and added 0.7 s to the slowest starts.
+
 ## Where it stands
+
+Just before the last tuning (431b029 before its rebase), simulated `hostile.toml` kept every promise on seeds 1 to 6, at 1,800 and at
+4,000 ms: p99 at most 523 and 583 ms, worst stretch 99.89%, at most 0.5% told to retry, 19 neighbors, no honest viewer banned.
+Real processes are in [measurements.md](measurements.md). What follows is older.
 
 `hostile.toml`, simulated, 1,000 viewers, seeds 1 to 3, with the mesh of 0556d70 as it was before its last rebase. Every
 promise held, and no honest viewer was banned.
