@@ -5,7 +5,7 @@ documents, and checked them with a source, a recorder and a checker of their own
 
 **How.** Each *story* starts the real `mixcast` with the contract's flags in a network namespace: 2 to 25 viewers with
 uplinks of 1 to 8 Mbit/s, a 10 Mbit/s origin, 0.5% loss, an MTU of 1,500. It records every input byte, event line and
-output byte on one clock. Events come through a FIFO or a file. There is no path delay and no NAT in the stories, so five
+output byte on one clock. Events come through a FIFO or a file. There is no path delay and no NAT in the stories, so six
 fresh scenario files add those, and up to 1,000 viewers, through `mixcast-lab`; these rest on the lab's checkers.
 `sabotage` spoils a good record in 15 ways, to show that the checker notices.
 
@@ -16,27 +16,27 @@ The first column is the name under which the checker complains.
 | Name | Promise | Tried with |
 | --- | --- | --- |
 | exact | A played segment is the published one, byte for byte. | every story |
-| complete | What is published is the input, whole packets, nothing left out but the wait for a keyframe. | restarts, also inside a packet; frames in one write, trickled, or ten seconds at once |
+| complete | What is published is the input, whole packets, nothing left out but the wait for a keyframe. | restarts, also inside a packet; frames in one write, trickled, or ten seconds at once; 42 s without a safe number, at 2.5 and 8 Mbit/s |
 | skips | Every published number between two played ones is reported as skipped, before the next `played`, and is not played later. | kills, pauses, cuts, a partition |
 | order, live | Played numbers rise, and nothing is older than 6 s. | pauses of 0.4 to 9 s at a delay of 5,500; stuck players; a paused origin; a 7 s sync |
-| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes |
+| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns |
 | starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM |
 | speaks, retry | Never 4 s without a word; `after_ms` is at most 5,000, with a reason. | no tracker, no origin, no first byte; a stalled encoder; cuts |
 | synced | `published` follows the sync, and precedes every `decoded`. A failed sync publishes nothing. | syncs slowed or failed by `strace` |
 | archive | `archive list` holds every `published` line, and `export` matches it. | after every kill |
-| numbers | Numbers rise across restarts. Without a safe one the origin waits and says why. | kept, old and empty disks; fresh trackers; its clock an hour off either way |
+| numbers | Numbers rise across restarts. Without a safe one the origin waits and says why. | kept, old and empty disks; fresh trackers; its clock an hour off either way; no tracker and no mark; only the mark, and every clock set back; a new key and no two clocks alike |
 | cutting | A segment spans at most 1 s. A keyframe begins one, with its PAT and PMT. Playback starts with such a one. | sound first and marked as random access; program 0; pointer fields; stuffing; a PMT of two packets; 1 frame a second |
 | paced | A segment is written at its playback time: here, at most 250 ms early. | every story |
 | output, decoded, events | `played` lines add up to the output; each segment is `decoded` once, before it; one JSON object a line. | every story |
-| ends | When the input ends, all of it is published, viewers play what is left, and all exit 0. | viewers paused or cut across the end; a second event under the same key |
+| ends | When the input ends, all of it is published, viewers play what is left, and all exit 0. | viewers paused or cut across the end; a second event under the same key; no tracker up |
 | sigterm | SIGTERM stops any role within 2 s. | a stuck player; an event pipe that is full, or never opened |
 | ports, mtu, trackers | No port but `--listen`; no fragments; trackers carry no media. | nftables counters, every story |
 | `commands` | `keygen` prints the id alone; `--data` is created; a delay over 5,500 is refused; a tracker amplifies no junk; the lab exits 1 and 2 as it should. | one call each |
-| the lab's | The report has every key. At most 20 neighbors. No honest viewer is banned. NATs and wrong clocks do no harm. | the scenario files |
+| the lab's | The report has every key. At most 20 neighbors. No honest viewer is banned. NATs and wrong clocks do no harm. Standbys replace the origin's receivers. | the scenario files |
 
-**Promised, and not audited:** all of `broadcast`, `watch`, `relay` and `doctor`; config, metrics, pruning and the package;
+**Promised, and not audited:** all of `broadcast`, `watch` and `doctor`; a named relay; config, metrics, pruning and the package;
 IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
-floods; attacks beyond free riders, liars and polluters; a true power cut; the simulator's determinism; and every figure of speed or scale.
+floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the simulator's determinism; and every figure of speed or scale.
 
 ## Rulings on changed tests
 
@@ -53,6 +53,21 @@ floods; attacks beyond free riders, liars and polluters; a true power cut; the s
   origin from each in turn, and still needs both directions. As strict.
 - **`SharedUplink`** first had less upload than demand, so it measured overload ([uplink.md](uplink.md)). Its limits are said to be
   unchanged. That is sound, but the first version was never committed, so this rests on the journal's account.
+
+A second auditor, who also read no `src/`, ruled on every change to a test or checker from b56abfd to 3f75ca2:
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The archive's fuzzer no longer forges a CRC in media (1e50517) | **No.** It met a true weakness, which needs a hostile encoder and a torn header. | **No.** The test was narrowed, and the system not fixed; [archive.md](archive.md) names the limit. |
+| `Candidates.HaveTheStreamAndMostlySpareUpload`: 12 wait, not 30 (d0611e5) | Outdated: trackers now offer those who wait, on purpose. | **Not as it came.** The smaller crowd also hid that the share with spare upload fell to 0.70, under the limit of 0.75. The auditor put the old crowd back in `ThoseWhoWaitTakeNoMoreThanTheirShare`, with 0.75 of those who do not wait. |
+| The sweep's rehearsal (622f262) | Yes. In a replay of the old seed 270, those behind symmetric NATs could reach 0.76 times their need at 50 s, where the sweep claims 1.5. | Yes, within that claim. The old 729, also redrawn, misses nothing at 3f75ca2. |
+| The lab's `exact` checker (b80cebd) | Yes: it excused input that promise 1 does not. | Stricter, with the same edge of 100 ms. |
+| `Ingesting.OlderInputIsDroppedUpToAKeyframe` is gone (b80cebd) | Yes: it demanded that loss. | Stricter. |
+| The tests of a restart without trackers (6a1af0f) | Outdated: a viewer now ends the wait. | Stricter for that case. But none kept a playing viewer through a wait, which is where `held_input` fails. |
+| Two tests of false seals became two others (096e1c5) | Outdated: no seal goes unchecked now. | Stricter: every byte is flipped. |
+| `e2e.relay` (6b9dcf0) | Yes, the weakened one. | It is the first version, byte for byte. |
+| `SharedUplink` (f902276) | No. | Stricter: the same cases and limits, and a 20 ms buffer besides. |
+| Noise's vectors; the `smooth` checker's container; the tracker's and cutter's fuzzers | No. | Yes: a new cipher, the same logic, and more cases. |
 
 ## Results
 
@@ -88,3 +103,11 @@ passes (`stuck_players`).
 
 **After one more fix, eef5341, the audit unchanged: 34 of 34.** A joiner that is back from a fault now takes any keyframe that can still
 play. The fix's author ran this round, not the auditor. A first attempt at the fix left `longest_delay` failing, and its round was stopped.
+
+**3f75ca2, by the second auditor, at a load of 24 to 38: the old 34 passed unchanged, and 5 of 7 new ones.** 368,000 plays and 248 stretches, with no
+wrong byte, wrong order, age over 6 s, silence or lost input. The recorder was at worst 207 ms late. The checker now excuses no input
+while the origin waits for a number, and the old stories' records pass that too.
+
+| Failed | What happened |
+| --- | --- |
+| `held_input`, `held_input_overflows` | The origin waited 42 s with nobody to ask, and then the tracker and six viewers came back. It archived all its input, but took 1.3 s over it, and live segments queued behind. Each viewer missed about a second; the worst had **96.5%**. With a wait of 8 s the worst had 99.5%, and with the same cut but no restart, 100%. |

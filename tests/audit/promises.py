@@ -44,10 +44,7 @@ class Judge:
         offsets, keyframes = [offset for offset, _ in life.due], set(life.keyframes)
         due = lambda offset: life.due[bisect.bisect_right(offsets, offset) - 1][1]
         fits = lambda at, line: hashlib.sha256(data[at : at + line["bytes"]]).hexdigest() == line["sha256"]
-        # It may wait for a keyframe, and for a safe number while no tracker has been up for 2 s.
-        tracker = min((t.started for t in self.record.trackers if t.stopped > life.started + 2), default=NEVER)
-        owed = next((at for at in life.keyframes if due(at) >= tracker + 2), len(data))
-        at = owed
+        at = owed = min(life.keyframes, default=len(data))  # It may wait for a keyframe, and leave out nothing else.
         if lines:
             starts = life.keyframes + [at for at in range(min(len(data), 1 << 21)) if data[at] == 0x47]
             at = next((at for at in starts if fits(at, lines[0][1])), 0)
@@ -154,6 +151,7 @@ class Judge:
         on_time = {number for number, _, done in plays if done - self.segments[number].born <= self.record.delay + 0.25}
         origins = self.record.origins
         outages = [(min(a.stopped, a.exited) - 2, b.started + 2) for a, b in zip(origins, origins[1:])]
+        outages += [(since - self.record.delay, until + 15) for since, until in self.record.overloads]
         for start, end in self.free_times(life):
             first_born = start
             if start == life.started:

@@ -43,6 +43,7 @@ class Record:
     origins: list = empty()
     trackers: list = empty()
     viewers: list = empty()
+    overloads: list = empty()  # (from, to)
     began: float = 0
     input_ended: float = NEVER
     counters: dict = empty(dict)

@@ -18,22 +18,28 @@ from stream import Stream
 
 Host = namedtuple("Host", "address port kbps")
 UPLINKS_KBPS = [8000, 1000, 4500, 6500, 2500, 5500, 3500]
+RELAY = Host("10.9.99.1:7099", 7099, 200_000)
+
+
+def with_clock_error(seconds, command):
+    wrong = ["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1", f"FAKETIME={seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    return wrong + command if seconds else command
 
 
 class Stage:
     def __init__(self, program, folder, viewers, trackers=2, delay_ms=None, stream=Stream(), loss=0.005,
-                 one_address=False, sync_fault=None, sync_delay=0):
+                 one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS):
         self.program, self.folder, self.stream, self.sync_fault = program, folder, stream, sync_fault
         self.delay_flag = ["--delay-ms", delay_ms] if delay_ms else []
         usage = self.run("origin", "--help").decode()
         self.record = Record((delay_ms or int(usage.split("--delay-ms N=")[1].split()[0])) / 1000, sync_delay)
         self.channel = self.run("keygen", "--out", folder / "key").decode().strip()
         scale = max(1, stream.kbps / 2500)
-        rates = [10000] + [2500] * trackers + [UPLINKS_KBPS[n % len(UPLINKS_KBPS)] for n in range(viewers)]
+        rates = [10000] + [2500] * trackers + [uplinks_kbps[n % len(uplinks_kbps)] for n in range(viewers)]
         hosts = [Host(f"{'127.0.0.1' if one_address else f'10.9.{n}.1'}:{7000 + n}", 7000 + n, int(kbps * scale))
                  for n, kbps in enumerate(rates)]
         self.network = Network(loss)
-        for host in hosts:
+        for host in [*hosts, RELAY]:
             self.network.add_host(host.port, host.kbps)
         self.origin_host, self.tracker_hosts, self.free_hosts = hosts[0], hosts[1 : 1 + trackers], hosts[1 + trackers :]
         self.tracker_flags = [word for host in self.tracker_hosts for word in ("--tracker", host.address)]
@@ -73,11 +79,11 @@ class Stage:
 
     # Trackers and viewers.
 
-    def start_trackers(self):
-        for host in self.tracker_hosts:
+    def start_trackers(self, clock_errors_s=(0, 0)):
+        for host, error in zip(self.tracker_hosts, clock_errors_s):
             if host not in self.trackers:
                 command = [self.program, "tracker", "--channel", self.channel, "--listen", host.address]
-                self.trackers[host] = Process(self, host, f"tracker{len(self.record.trackers)}", command)
+                self.trackers[host] = Process(self, host, f"tracker{len(self.record.trackers)}", with_clock_error(error, command))
                 self.record.trackers.append(self.trackers[host].life)
 
     async def kill_trackers(self, count):
@@ -90,6 +96,12 @@ class Stage:
             self.viewers.append(Process(self, home, f"viewer{n}", [*command, "--output", "-"], "fifo" if n % 3 else "file"))
             self.record.viewers.append(self.viewers[-1].life)
         return self.viewers[-count:]
+
+    def start_relay(self, name, needed_since):
+        """Nobody names it to the origin. The time without it is declared as overload."""
+        self.record.overloads.append((self.record.began + needed_since, now()))
+        link = f"mixcast://{self.tracker_hosts[0].address}/{self.channel}"
+        return Process(self, RELAY, name, [self.program, "relay", link, "--listen", RELAY.address, "--upload-kbps", RELAY.kbps])
 
     async def hurt(self, kind, victims, seconds):
         """`kind` is "pause", "cut", "island" (they reach only each other) or "stuck" (their players stop reading)."""
@@ -122,9 +134,7 @@ class Stage:
         command = [self.program, "origin", "--key", self.folder / "key", "--data", self.data, "--input", "-",
                    "--listen", self.origin_host.address, *self.tracker_flags,
                    "--upload-kbps", self.origin_host.kbps, *self.delay_flag]
-        if clock_error_s:
-            command = ["env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1", f"FAKETIME={clock_error_s:+}",
-                       "FAKETIME_DONT_FAKE_MONOTONIC=1", *command]
+        command = with_clock_error(clock_error_s, command)
         if self.sync_fault:
             command = ["strace", "-Df", "--seccomp-bpf", "-o", self.folder / f"{name}.syncs", "-e", "trace=fsync,fdatasync",
                        "-e", f"inject=fsync,fdatasync:{self.sync_fault}", *command]

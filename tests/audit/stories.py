@@ -236,6 +236,81 @@ async def second_event(s):
     await s.at(30)
 
 
+@story(viewers=20)
+async def trackerless_restarts(s):
+    """The trackers are gone for good. The origin comes back with no disk, no mark and a slow clock, and then with an old disk."""
+    await s.open(20)
+    old = await s.copy_disk()
+    await s.at(10)
+    await s.kill_trackers(2)
+    await s.at(14.3)
+    await asyncio.gather(s.stop_origin(), s.viewers[0].stop(SIGKILL), asyncio.sleep(3))
+    (s.folder / "key.used").unlink()
+    s.start_origin("empty", -3600)
+    await s.at(30.6)
+    s.meanwhile(s.viewers[7].stop(SIGKILL), s.hurt("pause", [s.viewers[3]], 3))
+    await s.restart_origin(0.5, old)
+    await s.at(66)
+
+
+@story(viewers=12)
+async def trackerless_end(s):
+    """The event ends while the trackers are down."""
+    await s.open(12)
+    await s.at(8)
+    await s.kill_trackers(2)
+    await s.at(14)
+    await s.end_input()
+    await s.at(34)
+
+
+@story("held_input_overflows", viewers=6, trackers=1, stream=Stream(kbps=8000))
+@story(viewers=6, trackers=1)
+async def held_input(s):
+    """The origin has nobody to ask for 42 s. At 8 Mbit/s that is more input than it keeps."""
+    await s.open(6)
+    await s.at(6)
+    await s.kill_trackers(1)
+    s.meanwhile(s.hurt("cut", s.viewers, 43))
+    await s.restart_origin(1)
+    await s.at(49)
+    s.start_trackers()
+    await s.at(82)
+
+
+@story(viewers=8)
+async def used_mark(s):
+    """A new key starts though no two clocks agree. Then all is lost but the mark, and every clock is set back alike."""
+    s.start_trackers((-100, 100))
+    s.start_origin(clock_error_s=3600)
+    s.start_source()
+    s.join(4)
+    await s.at(17)
+    await asyncio.gather(s.kill_trackers(2), s.stop_origin(), *(viewer.stop(SIGKILL) for viewer in s.viewers))
+    s.start_trackers((-3600, -3600))
+    s.start_origin("empty", -3600)
+    await s.at(22)
+    s.join(4)
+    await s.at(27)
+    await s.kill_trackers(2)
+    s.start_trackers()
+    await s.at(64)
+
+
+@story(viewers=20, trackers=1, uplinks_kbps=[1000, 2500, 1500, 2000])
+async def unnamed_relay(s):
+    """A relay comes to a starved event, is killed, and comes again."""
+    await s.open(20)
+    await s.at(7)
+    relay = s.start_relay("relay0", needed_since=0)
+    await s.at(38)
+    await relay.stop(SIGKILL)
+    await s.at(41)
+    relay = s.start_relay("relay1", needed_since=38)
+    await s.at(76)
+    await relay.stop(SIGTERM)
+
+
 @story("layout_sound", viewers=2, stream=Stream(sound=True, video_type=0x24, odd_tables="network"))
 @story("layout_pointer", viewers=2, stream=Stream(video_type=0x02, odd_tables="pointer stuffed"))
 @story("layout_long_pmt", viewers=2, stream=Stream(sound=True, odd_tables="long"))

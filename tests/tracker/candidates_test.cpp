@@ -41,6 +41,19 @@ TEST(Candidates, HaveTheStreamAndMostlySpareUpload) {
   EXPECT_GT(share_offered(world, asker, [](const Host& host) { return host.line.delay == 12ms; }), 0.75);
 }
 
+TEST(Candidates, ThoseWhoWaitTakeNoMoreThanTheirShare) {
+  World world;
+  world.start_event();
+  Host& asker = *world.add_audience(30, {.delay = 10ms}, {.receiving = false, .spare_lanes = 6})[0];
+  world.add_audience(100, {.delay = 11ms}, {.receiving = true});
+  world.add_audience(30, {.delay = 12ms});
+  const double waiting =
+      share_offered(world, asker, [](const Host& host) { return host.line.delay == 10ms; });
+  const double spare = share_offered(world, asker, [](const Host& host) { return host.line.delay == 12ms; });
+  EXPECT_LE(waiting, 30.0 / 160);
+  EXPECT_GT(spare / (1 - waiting), 0.75);
+}
+
 TEST(Candidates, ACrowdThatWaitsIsIntroducedToItselfButNotOnlyToItself) {
   World world;
   world.start_event();
