@@ -16,7 +16,7 @@
 
 23 AMD EPYC VMs in three sites, with an MTU of 1,500: the origin (2 cores, 10 Mbit/s, ext4 with a journal), two trackers
 (1 core each), and 10, 6 and 4 machines of 4 cores with about 15 viewers each. Round trips were 70, 110 and 150 ms between
-sites and 20 ms inside one, with 2 ms of jitter. The viewers' machines lost 0.5% of what they sent, and were about 40% busy.
+sites and 20 ms inside one, with 2 ms of jitter. The viewers' machines lost 0.5% of what they sent, and were 30 to 40% busy.
 The links were tunnels with that delay added, and such VMs vary in speed. Each viewer's upload was held to 1 to 8 Mbit/s.
 
 **This is kinder than `finals.toml`**: no access delay, no NAT, no limit on download, and neither delay nor loss between
@@ -49,13 +49,28 @@ Viewers crash, pause, leave and join throughout. Besides:
 | b5c8d83, 1, 1,500 | held | 117, 770 | 182 of 1,409,287 | 99.49% | 1,909, 4,847, 7,392 | 1.0% | 5,737 |
 | 3f8e95c, 2, 1,800 | held | 125, 482 | 1 of 1,419,527 | 99.92% | 1,942, 3,935, 7,032 | 1.5% | 5,740 |
 | fb059be, 1, 1,500 | held | 122, 495 | 33 of 1,407,147 | 99.87% | 1,835, 3,622, 6,738 | 1.0% | 5,710 |
+| **3f75ca2**, 1, 1,800 | held | 120, 488 | 0 of 1,400,852 | 100% | 1,928, 5,136, 7,693 | 0.8% | 5,665 |
+| **3f75ca2**, 2, 1,800 | held | 120, 475 | 0 of 1,410,192 | 100% | 1,912, 3,929, 7,025 | 1.0% | 5,673 |
 
 Times are in ms. In a typical second the 99th percentile was about 230; the slow disk sets the figure for the run.
-The weakest moment is a site's return: 60 viewers want suppliers at once, and what is born in the next second takes 1.5 s
-or is missed.
+The weakest moment is a site's return: 60 viewers want suppliers at once, and what is born in the next second takes up to 1.35 s
+at the 99th percentile. Before 3f75ca2 it took 1.5 s or was missed; two of those runs also had a shorter delay.
+
+At 3f75ca2 the origin was started up to 0.5 s later, just after a keyframe, and so published less. The start's p99 is set by the few who
+join as the origin goes down or while it is: one more of them made it 5.1 s on seed 1. Overhead was 11.7% by the hosts' own count.
 
 With no faults and no churn, 300 viewers missed nothing in 60 s: decode p50 115 and p99 247 ms, start p99 2,619 ms,
 overhead 10.4% by their own count (fb059be, delay 1,800).
+
+## The origin restarts with no tracker
+
+The same machines, 300 viewers, no churn, 90 s. Both trackers are killed from 30 to 75 s. The origin loses power from 40 to 44 s and
+from 55 to 59 s, and keeps its disk. The judge does not know of the trackers' outage, so it excuses nothing for it.
+
+Every promise held (3f75ca2, seed 1, delay 1,800). Both times the origin published from the next keyframe on, 0.5 s after its start.
+None of 521,940 segments was missed, and all 2,434 were archived. But the mesh is slower to find the origin again: a second after
+its start it had 2 or 3 neighbors, against 58 with a tracker in the run above. The 99th percentile was 1,420 and 1,020 ms in the first
+second that counts, against 200 to 230, and took 4 s to settle. For the whole run it was 874.
 
 ## Smaller runs
 
@@ -85,7 +100,9 @@ can then reach only 24 viewers, which 10 Mbit/s never needs. A large uplink woul
 
 Some disk will always be too slow: nothing may leave before it is synced, so the delay must cover two syncs and the mesh.
 
-**Three wrong clocks stop a new event.** We found this by accident, in three runs that followed the big one with the
+**Three wrong clocks stopped a new event.** We found this by accident, in three runs that followed the big one with the
 origin still an hour behind and a tracker 10 minutes ahead. With an empty disk and fresh trackers the origin
-[needs two wall clocks that agree](numbering.md). It published nothing and said why, and viewers were told to retry. That
-breaks promises 1 and 3, and is not fixed: the origin cannot tell it from a restart in which a guess would reuse numbers.
+[needed two wall clocks that agree](numbering.md). It published nothing and said why, and viewers were told to retry. That
+broke promises 1 and 3: the origin could not tell it from a restart in which a guess would reuse numbers. Now `keygen` marks a key as
+never used, and with that mark one clock is enough. Only `tests/tracker/numbering_test.cpp` shows that; it was not tried again on these machines.
+A key that was copied to the origin still waits.
