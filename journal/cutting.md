@@ -32,6 +32,12 @@ What that rule alone gets wrong:
   1 s, and at an age of 5.53 s, with a delay of 1.5 s, after one of 7 s. Dating by bytes would be thrown off by a varying
   bitrate, and spreading the backlog over the pause dates it too late when the source has dropped some.
   Without timestamps the error is that of the measured frame rate: 1% of the pause for 1%.
+- **A slow stream** has frames of one or two packets. At 500 kbit/s and 60 frames a second, manifests and repairs of
+  segments that one broken lane had swallowed whole took the upload that the stream needed. `Gatherer` joins frames while they
+  average under 3.5 KB, for at most 100 ms ([sweep.md](sweep.md)).
+- **Input that waited for a safe number** took a millisecond a frame to be numbered, and live input queued behind it. After a wait
+  of 42 s the audit saw every viewer miss a second. What is too old to play is now joined into the largest segments. That was not enough at
+  8 Mbit/s (97.5% on time), so a run that has waited also begins up to 2,000 numbers back, among those of its own wait.
 - **A file** comes faster than live. Segments are also cut by their timestamps, and numbered at most one a millisecond.
 
 Junk between packets is left out with a warning, since one broken packet should not end a show. After four packets'

@@ -3,6 +3,7 @@
 #include "lab/sim/launch.h"
 #include "lab/strategy/recut.h"
 #include "lab/strategy/rival.h"
+#include "media/gatherer.h"
 #include "mesh/origin.h"
 
 namespace mixcast::lab {
@@ -48,8 +49,14 @@ class OriginProcess final : public Process {
     }
   }
 
-  [[nodiscard]] Duration next_chore() const override { return std::min(next_cut(), next_sync()); }
-  void do_chore(const Tick& now) override { next_sync() <= next_cut() ? publish(now) : read_frame(now); }
+  [[nodiscard]] Duration next_chore() const override {
+    return std::min({next_cut(), gathered_at_, next_sync()});
+  }
+  void do_chore(const Tick& now) override {
+    if (next_sync() <= std::min(next_cut(), gathered_at_)) return publish(now);
+    if (next_cut() <= gathered_at_) read_frame(now);
+    poll_gatherer(now);
+  }
 
  private:
   struct Write {
@@ -67,32 +74,45 @@ class OriginProcess final : public Process {
   void read_frame(const Tick& now) {
     const Frame& frame = frames_.front();
     frames_ = frames_.subspan(1);
-    may_cut_ = now.at + 1ms;
-    live_ = live_ || frame.keyframe;
-    for (std::size_t done = 0; live_ && done < frame.size; done += kMaxSegmentBytes) cut(now, frame, done);
+    if (!offset_ && frame.keyframe) offset_ = frame.offset;
+    for (std::size_t done = 0; offset_ && done < frame.size; done += kMaxSegmentBytes) cut(now, frame, done);
   }
 
   void cut(const Tick& now, const Frame& frame, std::size_t from) {
     const Cut part{.born = now.local - (now.at - frame.due),
                    .keyframe = frame.keyframe && from == 0,
                    .size = std::min(frame.size - from, kMaxSegmentBytes)};
-    std::size_t offset = frame.offset + from - open_.size;
-    if (world_.rival == nullptr) return write(now, frame, part, offset);
-    for (const Cut& cut : recut(*world_.rival, open_, part))
-      write(now, frame, cut, std::exchange(offset, offset + cut.size));
+    if (world_.rival != nullptr) {
+      for (const Cut& cut : recut(*world_.rival, open_, part)) write(now, cut);
+    } else if (const auto gathered = gatherer_.add(now.local, part)) {
+      write(now, *gathered);
+    }
   }
 
-  void write(const Tick& now, const Frame& frame, const Cut& cut, std::size_t offset) {
+  void poll_gatherer(const Tick& now) {
+    if (const auto gathered = next_cut() > now.at ? gatherer_.poll(now.local) : std::nullopt)
+      write(now, *gathered);
+    const Instant wakeup = gatherer_.next_wakeup();
+    gathered_at_ = wakeup == kNever ? Duration::max() : now.at + std::max(wakeup - now.local, Duration{1ms});
+  }
+
+  [[nodiscard]] Duration due_of(std::size_t offset) const {
+    return std::prev(std::ranges::upper_bound(world_.frames, offset, {}, &Frame::offset))->due;
+  }
+
+  void write(const Tick& now, const Cut& cut) {
+    may_cut_ = now.at + 1ms;
+
+    const std::size_t offset = std::exchange(*offset_, *offset_ + cut.size);
     const Segment segment = origin_.number(cut);
-    writes_.push_back(
-        {segment,
-         {.segment = segment.id,
-          .born = std::prev(std::ranges::upper_bound(world_.frames, offset, {}, &Frame::offset))->due,
-          .filled = frame.due,
-          .published = now.at + kDiskSync,
-          .offset = offset,
-          .size = segment.size,
-          .keyframe = segment.keyframe}});
+    writes_.push_back({segment,
+                       {.segment = segment.id,
+                        .born = due_of(offset),
+                        .filled = due_of(offset + cut.size - 1),
+                        .published = now.at + kDiskSync,
+                        .offset = offset,
+                        .size = segment.size,
+                        .keyframe = segment.keyframe}});
   }
 
   void publish(const Tick& now) {
@@ -105,9 +125,11 @@ class OriginProcess final : public Process {
 
   World& world_;
   OriginType origin_;
+  Gatherer gatherer_;
+  Duration gathered_at_ = Duration::max();
   Cut open_;                            // What a rival has gathered.
   std::span<const Frame> frames_;       // Still to come.
-  bool live_ = false;                   // It has seen a keyframe.
+  std::optional<std::size_t> offset_;   // Of the next segment, once it has seen a keyframe.
   Duration may_cut_ = Duration::max();  // Input waits for a safe number, and then gets one a millisecond.
   std::deque<Write> writes_;
 };

@@ -128,7 +128,8 @@ void add_relay_command(CLI::App& app) {
       "How much of this host's uplink to give")
       ->required();
   command.footer(
-      "Give this host's address to `mixcast broadcast --relay`, or it has to compete for the stream.");
+      "It earns its lanes within seconds. To serve it first, give its address to `mixcast broadcast "
+      "--relay`.");
   make_role(command, {.check = [flags] { return check_join(*flags); },
                       .run = [flags](const Report& report) { return relay(*flags, report); }});
 }

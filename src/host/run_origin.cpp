@@ -5,6 +5,7 @@
 #include "host/ingest.h"
 #include "host/loop.h"
 #include "host/shared_port.h"
+#include "media/gatherer.h"
 
 namespace mixcast {
 namespace {
@@ -64,22 +65,33 @@ class OriginHost {
     if (others[1].revents != 0) publish();
     if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
     number_cuts();
-    const bool all_published = ingest_.ended() && !ingest_.has_cut() && archive_.pending_bytes() == 0;
+    const bool all_published =
+        ingest_.ended() && next_segment_at() == kNever && archive_.pending_bytes() == 0;
     if (!loop_.stopping() && (all_published || (!outcome_ && !origin_.ready()))) end();
   }
 
   void number_cuts() {
-    if (!origin_.ready()) return;
-    const Instant now = host_now();
-    if (next_number_at_ == kNever) next_number_at_ = now + 1ms;
-    for (; now >= next_numbering(); next_number_at_ += 1ms)
-      archive_.store(origin_.number(*ingest_.poll_cut()));
+    for (const Instant now = host_now(); now >= next_numbering();) {
+      auto cut = gather(now);
+      if (!cut) return;
+      archive_.store(origin_.number(std::move(*cut)));
+    }
   }
 
-  // Numbers must not run ahead of the event clock's milliseconds, however fast the input comes (see
-  // SegmentId).
+  std::optional<Cut> gather(Instant now) {
+    while (auto cut = ingest_.poll_cut()) {
+      if (auto gathered = gatherer_.add(now, std::move(*cut))) return gathered;
+    }
+    return gatherer_.poll(now);
+  }
+
+  [[nodiscard]] Instant next_segment_at() const {
+    return ingest_.has_cut() ? kLongAgo : gatherer_.next_wakeup();
+  }
+
   [[nodiscard]] Instant next_numbering() const {
-    return ingest_.has_cut() && archive_.pending_bytes() < kMaxPendingBytes ? next_number_at_ : kNever;
+    return archive_.pending_bytes() < kMaxPendingBytes ? std::max(origin_.next_number_at(), next_segment_at())
+                                                       : kNever;
   }
 
   void publish() {
@@ -120,10 +132,11 @@ class OriginHost {
   std::unique_ptr<SharedPort> shared_port_;
   Loop loop_;
   Ingest ingest_;
+  Gatherer gatherer_;
   ArchiveThread archive_;
   SecondTicker ticker_;
   const Instant started_ = host_now();
-  Instant next_number_at_ = kNever;
+
   bool over_ = false;
   Result<> outcome_;
 };

@@ -32,6 +32,12 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
 }
 
+Instant Origin::next_number_at() const {
+  if (!ready()) return kNever;
+  const EventTime next{(*announcer_.first_segment() + numbered_ + 1) * 1ms};
+  return Instant{next - announcer_.event_time(Instant{})};
+}
+
 Segment Origin::number(Cut cut) {
   MIXCAST_CHECK(ready() && cut.size <= kMaxSegmentBytes);
   return {*announcer_.first_segment() + numbered_++, announcer_.event_time(cut.born), cut.keyframe, cut.size,

@@ -31,6 +31,9 @@ class Origin final : public Node {
 
   // Whether a safe first number is known.
   [[nodiscard]] bool ready() const { return announcer_.first_segment().has_value(); }
+  // Numbers must not run ahead of the event clock's milliseconds, however fast the input comes (see
+  // SegmentId).
+  [[nodiscard]] Instant next_number_at() const;
   // Only when ready().
   [[nodiscard]] Segment number(Cut cut);
   // In the order of their numbers.

@@ -167,13 +167,14 @@ void Announcer::try_to_start(Instant now) {
   }
 
   const EventTime wall_clock = config_.wall_clock + (now - created_);
-  const Result<EventTime> start =
-      choose_run_start(now, testimonies, {wall_clock, config_.last_stored, config_.key_is_new});
+  const OwnKnowledge own{wall_clock, config_.last_stored, config_.key_is_new};
+  const Result<EventTime> start = choose_run_start(now, testimonies, own);
   if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
   clock_offset_ = start->time_since_epoch() - now.time_since_epoch();
   may_warn_ = now;
-  publish_beacon(now,
-                 {.first_segment = start->time_since_epoch() / 1ms, .delay = config_.delay, .origin = self_});
+  publish_beacon(now, {.first_segment = first_number(*start, now - created_, testimonies, own),
+                       .delay = config_.delay,
+                       .origin = self_});
 }
 
 void Announcer::watch_for_rival(Instant now, const Session& session, const Status& status) {

@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "base/segment.h"
+
 namespace mixcast::tracking {
 namespace {
 
 constexpr Duration kAgreement = 2s;
 // A reading this little behind what is proved is only imprecise.
 constexpr Duration kImprecision = 250ms;
+
+// Of a wait beyond the longest delay, this much is made good. It numbers more than an origin holds.
+constexpr Duration kMostCredit = 2s;
 
 using Reading = std::optional<EventTime>;
 
@@ -83,6 +88,13 @@ Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testi
   return fail(
       "no tracker knows this event, and our clock is {:+.0f} s from a tracker's; set the wrong one right",
       to_seconds(own.wall_clock - *first_wall));
+}
+
+SegmentId first_number(EventTime start, Duration waited, std::span<const Testimony> testimonies,
+                       const OwnKnowledge& own) {
+  const bool alone = proved_floor(testimonies, own.last_stored) <= start - waited + kImprecision;
+  const Duration credit = alone ? std::clamp<Duration>(waited - kMaxDelay, 0ms, kMostCredit) : 0ms;
+  return (start - credit).time_since_epoch() / 1ms;
 }
 
 }  // namespace mixcast::tracking

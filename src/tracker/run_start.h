@@ -34,4 +34,9 @@ struct OwnKnowledge {
 [[nodiscard]] Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
                                                  const OwnKnowledge& own);
 
+// The run's first number: `start` in milliseconds, or after a long wait a little less, so that the input that
+// has waited can be numbered at once. No run has used those numbers, unless one began during the wait.
+[[nodiscard]] SegmentId first_number(EventTime start, Duration waited, std::span<const Testimony> testimonies,
+                                     const OwnKnowledge& own);
+
 }  // namespace mixcast::tracking

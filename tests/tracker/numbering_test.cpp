@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/tracker/harness.h"
+#include "tracker/run_start.h"
 
 namespace mixcast::tracker_test {
 namespace {
@@ -50,6 +51,18 @@ TEST(FirstStart, TakesOneRoundTrip) {
   EXPECT_NEAR(*origin.origin->first_segment(), kEpoch.time_since_epoch() / 1ms, 50);
   world.run_for(30s);
   EXPECT_TRUE(origin.warnings.empty());
+}
+
+TEST(FirstNumber, MakesUpForALongWaitUnlessAnotherRunBeganInIt) {
+  const SegmentId start = kEpoch.time_since_epoch() / 1ms;
+  const auto first = [](Duration waited, Duration last_stored_ago) {
+    return tracking::first_number(kEpoch, waited, {}, {.last_stored = kEpoch - last_stored_ago});
+  };
+
+  EXPECT_EQ(first(5s, 6s), start);
+  EXPECT_EQ(first(6s, 6s), start - 500);
+  EXPECT_EQ(first(40s, 41s), start - 2000);
+  EXPECT_EQ(first(40s, 30s), start);
 }
 
 TEST(FirstStart, WaitsOnlyBrieflyForADeadTracker) {
