@@ -4,6 +4,8 @@
 #include <fstream>
 #include <limits>
 
+#include "base/segment.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -11,6 +13,8 @@ namespace {
 constexpr double kBytesForHost = 1'000;
 constexpr double kBytesForRunningViewer = 100'000;
 constexpr double kBytesForNothing = 64e6;
+// Under poison a viewer also keeps every row with its seal.
+constexpr double kSealedFactor = 1.6;
 
 double share_done(Duration at, Duration start, Duration over) {
   if (at >= start + over) return 1;
@@ -33,6 +37,14 @@ Shares shares_at(const Scenario& scenario, Duration at) {
   return shares;
 }
 
+// Most of it is segments, which are held for as long as the delay.
+double bytes_for_viewer(const Scenario& scenario, Duration delay) {
+  const bool poisoned =
+      std::ranges::count(scenario.audience.classes, Behavior::kPolluter, &ViewerClass::behavior) > 0;
+  return kBytesForRunningViewer * std::max(to_seconds(delay) / to_seconds(kDefaultDelay), 1.0) *
+         (poisoned ? kSealedFactor : 1);
+}
+
 std::int64_t number_after(const char* file, std::string_view label) {
   std::ifstream in(file);
   std::string word;
@@ -43,12 +55,12 @@ std::int64_t number_after(const char* file, std::string_view label) {
 
 }  // namespace
 
-std::int64_t memory_estimate(const Scenario& scenario) {
+std::int64_t memory_estimate(const Scenario& scenario, Duration delay) {
   double peak = 0;
   for (Duration at{}; at <= scenario.duration; at += 100ms)
     peak = std::max(peak, shares_at(scenario, at).running);
-  const double each =
-      peak * kBytesForRunningViewer + shares_at(scenario, scenario.duration).arrived * kBytesForHost;
+  const double each = peak * bytes_for_viewer(scenario, delay) +
+                      shares_at(scenario, scenario.duration).arrived * kBytesForHost;
   return static_cast<std::int64_t>(kBytesForNothing + each * scenario.audience.viewers);
 }
 

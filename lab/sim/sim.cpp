@@ -21,8 +21,8 @@ int useful_threads(const Scenario& scenario) {
   return std::clamp(scenario.audience.viewers / kViewersForThread, 1, available_cores());
 }
 
-Result<> check_memory(const Scenario& scenario) {
-  const auto needed = static_cast<double>(memory_estimate(scenario));
+Result<> check_memory(const Scenario& scenario, Duration delay) {
+  const auto needed = static_cast<double>(memory_estimate(scenario, delay));
   const auto available = static_cast<double>(memory_available());
   if (needed <= available) return {};
   return fail("{} viewers need about {:.1f} GiB of memory, and {:.1f} GiB is available",
@@ -57,7 +57,7 @@ int available_cores() {
 }
 
 Result<int> run_simulation(const Scenario& scenario, const Options& options, const SimOptions& sim) {
-  if (const auto fits = check_memory(scenario); !fits) return fail("{}", fits.error());
+  if (const auto fits = check_memory(scenario, options.delay); !fits) return fail("{}", fits.error());
   const auto began = std::chrono::steady_clock::now();
   const int threads = sim.threads > 0 ? sim.threads : useful_threads(scenario);
   Simulation simulation(scenario, options, threads, launch_mixcast);
