@@ -96,7 +96,6 @@ inline constexpr double kPressingShare = 0.04;     // and of all its time.
 inline constexpr int kPressingRoom = 8;            // Packets on offer to one neighbor.
 inline constexpr int kPressingSeats = 3;           // As kRepairSeats.
 
-
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;
 inline constexpr double kHushOfUplink = 0.1;
