@@ -39,7 +39,10 @@ The lesson we would keep: in this mesh *moving is the expensive thing*. Searchin
 | A cold start of 20 viewers took over 4 s on 17 seeds of 80 | far joiners lost the race for places, and would not repair for 3 s | repair after 1.2 s, from a keyframe on: 1 of 80 |
 | `hostile.toml` collapsed from the start on some seeds | **our own fix**: the origin gave stuck segments 30% more repair, which filled its queue, which kept segments stuck | a host that is behind takes no repairs |
 
-The last one first showed at a delay of 4,000 ms, so we blamed the long delay three times over: joiners' backlogs, rising bids,
+Later still, a test showed that roots left a dead origin for neighbors whose offers were 100 ms old, and did not come back. They now wait
+300 ms first. The p99 of the first two seconds after a restart went from 820, 720 and 920, 680 ms to 820, 650 and 680, 450 (500 viewers, two seeds).
+
+The last one in the table first showed at a delay of 4,000 ms, so we blamed the long delay three times over: joiners' backlogs, rising bids,
 and the repair horizon. None was the cause. Running the same seed at the default delay, which should have been the first step,
 showed it there too, and the origin's own receivers were 280 ms late. After the fix (d3d5f59), the first 36 s of `hostile.toml` kept every
 promise on five seeds of five at 4,000 ms, and five of six at the default. In the sixth, the event's very first viewer missed 52 segments.

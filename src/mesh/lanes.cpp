@@ -9,6 +9,7 @@ using wire::Standing;
 
 constexpr Duration kPlanPeriod = 100ms;
 constexpr Duration kHopeless = 900ms;
+constexpr Duration kOriginPatience = 300ms;
 
 }  // namespace
 
@@ -118,10 +119,15 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
 
 bool Lanes::movable(Instant now, wire::Lane lane) const {
   if (lanes_[lane].changing()) return false;
+  // If the origin is down, others still offer the lane for a moment. A root that went to one of them would
+  // not come back.
+  const auto silent = lanes_[lane].silent_for(now);
+  if (silent && *silent < kOriginPatience && lanes_[lane].current() && lanes_[lane].current()->path.empty())
+    return false;
   if (urgent(now, lane)) return true;
   // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
   // they all moved too, they would tear the tree apart, and take the places that it needs.
-  if (lanes_[lane].cut_off() || lanes_[lane].silent_for(now) || !exchange_.store.flowing(now)) return false;
+  if (lanes_[lane].cut_off() || silent || !exchange_.store.flowing(now)) return false;
   if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
   return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
          now - lanes_[lane].changed() > tuning::kSwitchRest;
