@@ -12,11 +12,8 @@ constexpr Duration kUnwanted = 6s;
 // that everyone gets a turn.
 double seniority(const Situation& situation) {
   if (situation.playing) return tuning::kPlayingBid;
-  // Waiting out a long delay is no hardship. And if a whole crowd bid without limit, no lane would have a
-  // top.
-  const Duration excess =
-      situation.waited - tuning::kLongWait - (situation.delay - tuning::horizon(situation.delay));
-  return std::clamp(25 * to_seconds(excess), 0.0, 2.5 * tuning::kPlayingBid);
+  // If a whole crowd bid without limit, no lane would have a top.
+  return std::clamp(25 * to_seconds(situation.overdue()), 0.0, 2.5 * tuning::kPlayingBid);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mesh/store.h"
+#include "mesh/tuning.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {
@@ -22,7 +23,9 @@ class Playback {
   void expect_end(SegmentId end, Instant by);
 
   // Time in which nobody in reach has the stream is no sign that upload is short. Only a second of it counts.
-  void excuse_wait(Instant now) { started_ = std::max(started_, now - 1s); }
+  void excuse_wait(Instant now) {
+    started_ = std::max(started_, std::min(started_ + tuning::kTick, now - 1s));
+  }
 
   // For the first picture.
   [[nodiscard]] Duration waited(Instant now) const { return playing_ ? 0ms : now - started_; }

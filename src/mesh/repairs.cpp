@@ -115,7 +115,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     if (open.id < first && exchange_.store.find(open.id) != nullptr) continue;
     const auto [packets, uncovered, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered)) continue;
-    open.pressing = situation.playing && now - open.born > tuning::kPressingAge && !exchange_.hushed();
+    open.pressing = presses(now, open, situation);
     const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       const auto wait =
@@ -173,6 +173,14 @@ SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
     if (segment->header().keyframe && segment->born() + situation.delay > now + needed) return id;
   }
   return wire::kNoEnd;
+}
+
+bool Repairs::presses(Instant now, const Open& open, const Situation& situation) const {
+  if (exchange_.hushed()) return false;
+  if (situation.playing) return now - open.born > tuning::kPressingAge;
+  // One whole keyframe is all that a joiner needs to get its turn.
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  return segment != nullptr && segment->header().keyframe && situation.overdue() > 0ms;
 }
 
 bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {

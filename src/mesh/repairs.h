@@ -59,6 +59,7 @@ class Repairs {
   void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
   [[nodiscard]] SegmentId first_wanted(Instant now, const Situation& situation) const;
+  [[nodiscard]] bool presses(Instant now, const Open& open, const Situation& situation) const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/tuning.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -13,6 +14,11 @@ struct Situation {
   bool interrupted = false;  // It has been paused or cut off since it started.
   Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
+
+  // How much longer than is usual it has waited. Waiting out a long delay is no hardship.
+  [[nodiscard]] Duration overdue() const {
+    return waited - tuning::kLongWait - (delay - tuning::horizon(delay));
+  }
 };
 
 }  // namespace mixcast
