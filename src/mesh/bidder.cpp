@@ -13,7 +13,7 @@ constexpr Duration kUnwanted = 6s;
 double seniority(const Situation& situation) {
   if (situation.playing) return tuning::kPlayingBid;
   // If a whole crowd bid without limit, no lane would have a top.
-  return std::clamp(25 * to_seconds(situation.overdue()), 0.0, 2.5 * tuning::kPlayingBid);
+  return std::clamp(25 * to_seconds(situation.overdue()), 0.0, 4.5 * tuning::kPlayingBid);
 }
 
 }  // namespace

@@ -55,11 +55,12 @@ void Scout::handle_lead(Instant now, Neighbor& from, const wire::Lead& lead) {
   neighbors.dial(now, lead.contact);
 }
 
-void Scout::tick(Instant now) {
+void Scout::tick(Instant now, const Situation& situation) {
   for (const Contact& contact : exchange_.neighbors.take_lost()) remember(old_friends_, contact);
   call_for_help(now);
 
-  if (now - searched_ >= search_period(now) + rest() && exchange_.neighbors.size() > 0) search(now);
+  if (now - searched_ >= search_period(now, situation) + rest() && exchange_.neighbors.size() > 0)
+    search(now);
   prune(now);
 }
 
@@ -69,9 +70,9 @@ Duration Scout::rest() const {
   return 4 * exchange_.neighbors.strain() + (exchange_.hushed() ? tuning::kHushRest : 0ms);
 }
 
-Duration Scout::search_period(Instant now) const {
+Duration Scout::search_period(Instant now, const Situation& situation) const {
   if (lanes_.any_urgent(now)) return kUrgentSearchPeriod;
-  if (searches_ < tuning::kEagerSearches) return tuning::kEagerSearchPeriod;
+  if (searches_ < tuning::kEagerSearches || situation.overdue() > 0ms) return tuning::kEagerSearchPeriod;
   const auto& home = lanes_[lanes_.home()].current();
   const bool climbing = lanes_.bid(lanes_.home()) >= kStrongBid && home && home->path.size() >= 2;
   return climbing ? tuning::kClimbPeriod : tuning::kSearchPeriod;

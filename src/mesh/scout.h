@@ -14,11 +14,11 @@ class Scout {
 
   void handle_candidates(Instant now, const Candidates& candidates);
   void handle_lead(Instant now, Neighbor& from, const wire::Lead& lead);
-  void tick(Instant now);
+  void tick(Instant now, const Situation& situation);
 
  private:
   [[nodiscard]] Duration rest() const;
-  [[nodiscard]] Duration search_period(Instant now) const;
+  [[nodiscard]] Duration search_period(Instant now, const Situation& situation) const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
   void search(Instant now);
   void call_for_help(Instant now);

@@ -107,6 +107,6 @@ inline constexpr Duration kJoinLookback = 650ms;  // unless it has taken longer 
 inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
 inline constexpr double kGuessedLanes = 5;        // What it bids before it has measured its uplink.
 inline constexpr Duration kPatience = 1200ms;     // Until then, it waits for lanes and orders no repairs.
-inline constexpr Duration kLongWait = 4000ms;  // From then on, its bids rise, and it presses for keyframes.
+inline constexpr Duration kLongWait = 3000ms;     // From then on, it bids more, searches and presses.
 
 }  // namespace mixcast::tuning

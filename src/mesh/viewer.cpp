@@ -241,7 +241,7 @@ void Viewer::tick(Instant now) {
   shun_liars(now);
   lanes_.tick(now, situation(now));
   schedule(now);
-  scout_.tick(now);
+  scout_.tick(now, situation(now));
   succession_.tick(now);
   reporter_.tick(now);
 }
