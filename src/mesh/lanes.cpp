@@ -50,6 +50,7 @@ void Lanes::tick(Instant now, const Situation& situation) {
     exchange_.supplier.set_feed(lane, feed(now, lane, situation));
   }
   bidder_.tick(now, situation, [this, &now](wire::Lane lane) { return cost(now, lane); });
+  exchange_.supplier.set_starving(situation.overdue() > tuning::kStarving);
   exchange_.supplier.set_standing_by(situation.duty && !urgent(now, *situation.duty));
 }
 

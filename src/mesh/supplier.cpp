@@ -172,6 +172,9 @@ void Supplier::set_room(Instant now) {
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
     if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
+    if (starving_)
+      return auctions_[0].set_room({normal, tuning::kStarvingReceivers},
+                                   {normal, tuning::kStarvingReceivers});
     return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
   }
   // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.

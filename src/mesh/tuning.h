@@ -108,5 +108,7 @@ inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after
 inline constexpr double kGuessedLanes = 5;        // What it bids before it has measured its uplink.
 inline constexpr Duration kPatience = 1200ms;     // Until then, it waits for lanes and orders no repairs.
 inline constexpr Duration kLongWait = 3000ms;     // From then on, it bids more, searches and presses.
+inline constexpr Duration kStarving = 3500ms;     // This much later still,
+inline constexpr int kStarvingReceivers = 2;      // it serves only so many.
 
 }  // namespace mixcast::tuning
