@@ -1,5 +1,7 @@
 #include "mesh/lanes.h"
 
+#include <bit>
+
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -50,7 +52,7 @@ void Lanes::tick(Instant now, const Situation& situation) {
     exchange_.supplier.set_feed(lane, feed(now, lane, situation));
   }
   bidder_.tick(now, situation, [this, &now](wire::Lane lane) { return cost(now, lane); });
-  exchange_.supplier.set_starving(situation.overdue() > tuning::kStarving);
+  exchange_.supplier.set_starving(situation.starving());
   exchange_.supplier.set_standing_by(situation.duty && !urgent(now, *situation.duty));
 }
 
@@ -114,8 +116,14 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->one_way();
-  const Duration age = std::max(lanes_[lane].age(now), offered);
+  const Duration age = std::max(lanes_[lane].age(now), offered) + patchiness(*supplier);
   return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
+}
+
+// Only a supplier that decodes can give all of a lane. That matters more than its age to a joiner that cannot
+// start.
+Duration Lanes::patchiness(const Neighbor& supplier) const {
+  return exchange_.supplier.starving() ? std::popcount(~supplier.holdings.bits) * 8ms : 0ms;
 }
 
 bool Lanes::movable(Instant now, wire::Lane lane) const {
@@ -130,6 +138,7 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   // they all moved too, they would tear the tree apart, and take the places that it needs.
   if (lanes_[lane].cut_off() || silent || !exchange_.store.flowing(now)) return false;
   if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
+  if (exchange_.supplier.starving()) return now - lanes_[lane].changed() > 1s;
   return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
          now - lanes_[lane].changed() > tuning::kSwitchRest;
 }
@@ -148,7 +157,7 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   if (!offer.age) return std::nullopt;
   // It has kept a place for us, which it offers to nobody.
   if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
-  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt;
+  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + patchiness(neighbor);
   if (offer.affordable(bid(lane))) return age;
   if (pressed && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
   return std::nullopt;

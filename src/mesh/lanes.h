@@ -41,6 +41,7 @@ class Lanes {
   };
   using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
 
+  [[nodiscard]] Duration patchiness(const Neighbor& supplier) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
   [[nodiscard]] Needs needs(Instant now) const;
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,

@@ -31,7 +31,7 @@ void Playback::advance(Instant now, EventTime clock, Duration delay) {
 
 void Playback::break_silence(Instant now, std::string_view reason) {
   if (now < speak_by_ || ended_) return;
-  const HeldSegment* waiting = playing_ ? nullptr : next_verified();
+  const HeldSegment* waiting = playing_ || waited(now) > kChoosy ? nullptr : next_verified();
   if (waiting != nullptr && waiting->header().id > cursor_) {
     passed_from_ = passed_from_.value_or(waiting->header().id - 1);
     cursor_ = waiting->header().id;
@@ -81,7 +81,9 @@ bool Playback::step(Instant now, EventTime clock, Duration delay) {
   const bool follows = !playing_ || id == cursor_;
   // A joiner passes over segments as soon as they are well in the past, so that it has something to report.
   const bool pointless = !playing_ && !segment->header().keyframe && segment->header().size != 0;
-  if (late < (pointless ? std::min<Duration>(1500ms - delay, 0ms) : follows ? 0ms : kGrace)) return false;
+  // One that has waited long gives a late keyframe before them all the time there is.
+  const Duration pass_at = waited(now) > kChoosy ? kGrace : std::min<Duration>(1500ms - delay, 0ms);
+  if (late < (pointless ? pass_at : follows ? 0ms : kGrace)) return false;
 
   if (segment->header().size == 0) {
     skip_to(now, id);

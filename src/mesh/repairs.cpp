@@ -111,8 +111,12 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
 
+  const HeldSegment* start = situation.starving() ? exchange_.store.find(first) : nullptr;
+  const bool keyframes_only = start != nullptr && !start->body();
   for (Open& open : open_) {
-    if (open.id < first && exchange_.store.find(open.id) != nullptr) continue;
+    const HeldSegment* segment = exchange_.store.find(open.id);
+    if (open.id < first && segment != nullptr) continue;
+    if (keyframes_only && (segment == nullptr || !segment->header().keyframe)) continue;
     const auto [packets, uncovered, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered)) continue;
     open.pressing = presses(now, open, situation);
@@ -169,7 +173,7 @@ void Repairs::open(SegmentId id, Instant born) {
 SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
   if (situation.playing) return 0;
   for (const auto& [id, segment] : exchange_.store.from(0)) {
-    const Duration needed = segment->body() ? -200ms : situation.delay / 4;
+    const Duration needed = segment->body() ? -200ms : situation.starving() ? 0ms : situation.delay / 4;
     if (segment->header().keyframe && segment->born() + situation.delay > now + needed) return id;
   }
   return wire::kNoEnd;

@@ -19,6 +19,8 @@ struct Situation {
   [[nodiscard]] Duration overdue() const {
     return waited - tuning::kLongWait - (delay - tuning::horizon(delay));
   }
+  // It wants nothing but one whole keyframe, and all its seats to get it.
+  [[nodiscard]] bool starving() const { return overdue() > tuning::kStarving; }
 };
 
 }  // namespace mixcast

@@ -122,7 +122,7 @@ int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
 }
 
 bool Supplier::can_seat(Instant now, const Neighbor& neighbor, int reserved) const {
-  return !retired_ && (neighbor.seated(now) || neighbors_.free_seats(now) > reserved);
+  return !retired_ && (neighbor.seated(now) || (!starving_ && neighbors_.free_seats(now) > reserved));
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
