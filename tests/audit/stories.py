@@ -2,6 +2,7 @@
 
 import asyncio
 from signal import SIGKILL, SIGTERM
+from time import monotonic
 
 from stream import Stream
 
@@ -264,6 +265,7 @@ async def trackerless_end(s):
     await s.at(34)
 
 
+@story("held_input_slow", viewers=6, trackers=1, stream=Stream(kbps=200, keyframe_s=4))
 @story("held_input_overflows", viewers=6, trackers=1, stream=Stream(kbps=8000))
 @story(viewers=6, trackers=1)
 async def held_input(s):
@@ -276,6 +278,54 @@ async def held_input(s):
     await s.at(49)
     s.start_trackers()
     await s.at(82)
+
+
+async def forget_once_caught_up(s):
+    """Kills the origin as soon as it has published what it holds now, and takes its mark."""
+    life, deadline = s.origin.life, monotonic() + 5
+    held = max(1, len(life.input) - min(life.keyframes, default=len(life.input)))
+    while sum(line["bytes"] for _, line in life.lines("published")) < held and monotonic() < deadline:
+        await asyncio.sleep(0.002)
+    await s.stop_origin()
+    (s.folder / "key.used").unlink(missing_ok=True)
+
+
+@story(viewers=6, trackers=1)
+async def killed_after_backlog(s):
+    """Runs follow so closely that their numbers nearly touch. Each has no disk and no mark, and every other one has to wait."""
+    await s.open(6)
+    await s.at(6)
+    for wait in 25, 1.5, 3:
+        await forget_once_caught_up(s)
+        await s.kill_trackers(1)
+        s.start_origin("empty")
+        await s.hurt("cut", s.viewers, wait)
+        s.start_trackers()
+        await forget_once_caught_up(s)
+        s.start_origin("empty")
+    await s.at(80)
+
+
+@story(viewers=24, stream=Stream(kbps=500, fps=60), uplinks_kbps=[1600, 200, 900, 1300, 500, 1100, 700])
+async def slow_stream(s):
+    """Frames of a few packets on uplinks as tight as ever, under churn. The origin restarts, the encoder stalls, the event ends."""
+    await s.open(20)
+    v = s.viewers
+    await s.at(10)
+    s.meanwhile(v[0].stop(SIGKILL), v[7].stop(SIGKILL), s.hurt("pause", [v[3]], 8), s.hurt("cut", [v[5]], 7))
+    await s.at(15)
+    s.join(4)
+    await s.at(22)
+    s.meanwhile(s.hurt("pause", [v[14]], 2), s.throttle(v[17], 10))
+    await s.at(30.4)
+    await s.restart_origin(1, "empty")
+    await s.at(42.55)
+    s.source.cancel()
+    await s.at(45)
+    s.start_source()
+    await s.at(62.25)
+    await s.end_input()
+    await s.at(75)
 
 
 @story(viewers=8)
