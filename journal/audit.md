@@ -111,3 +111,14 @@ while the origin waits for a number, and the old stories' records pass that too.
 | Failed | What happened |
 | --- | --- |
 | `held_input`, `held_input_overflows` | The origin waited 42 s with nobody to ask, and then the tracker and six viewers came back. It archived all its input, but took 1.3 s over it, and live segments queued behind. Each viewer missed about a second; the worst had **96.5%**. With a wait of 8 s the worst had 99.5%, and with the same cut but no restart, 100%. |
+
+**5e6f58d, by a third auditor, at a load of 16 to 30: the old 41 passed unchanged, and 3 of 3 new ones.** Six ran at a time, on eight cores.
+392,000 plays and 282 stretches; the recorder was at worst 63 ms late. A round at 8de1305 was stopped because the code changed; the six stories that had ended had passed.
+
+- `held_input` had 99.63%: each viewer still misses the two or three segments born as its cut ends. `held_input_overflows` had 100%.
+  Before that the fix's author ran them: a first version failed one and then both (97.5 to 98.6%), and 0d5ad02 passed both.
+- New, all at 100%: `slow_stream` (500 kbit/s on uplinks a fifth as fast, with churn, a restart and a stalled encoder), `held_input_slow` (200 kbit/s), and
+  `killed_after_backlog` (six restarts with no disk and no mark). Only its first wait is long enough for a run to begin 2,000 numbers back.
+- **`ThoseWhoWaitTakeNoMoreThanTheirShare` is sound, but not as strict as it can be.** The old test's "none who wait" contradicts
+  [docs/tracker.md](../docs/tracker.md), and the new one keeps its crowd and its 0.75. But those who wait get 0.10, where it allows 0.19. So the share with
+  spare upload, now 0.70, could fall to 0.61 unnoticed. A limit of 0.10 would hold it above 0.675.
