@@ -121,4 +121,4 @@ while the origin waits for a number, and the old stories' records pass that too.
   `killed_after_backlog` (six restarts with no disk and no mark). Only its first wait is long enough for a run to begin 2,000 numbers back.
 - **`ThoseWhoWaitTakeNoMoreThanTheirShare` is sound, but not as strict as it can be.** The old test's "none who wait" contradicts
   [docs/tracker.md](../docs/tracker.md), and the new one keeps its crowd and its 0.75. But those who wait get 0.10, where it allows 0.19. So the share with
-  spare upload, now 0.70, could fall to 0.61 unnoticed. A limit of 0.10 would hold it above 0.675.
+  spare upload, now 0.70, could fall to 0.61 unnoticed. A limit of 0.10 would hold it above 0.675. *Since then* that is its limit.

@@ -44,6 +44,11 @@ All three have a stream of 500 kbit/s, where headers and control traffic take a 
 - **98** has a restart, 40% joiners and a partition within 4 s.
 - **516** loses 15 of the origin's receivers a second for 2 s, from 17 places. The trees never reconnect meanwhile, and everyone misses up to a second.
 
+The whole sweep at 3f75ca2 gave **997 of 1,000**, with those three. Gathering a slow stream's frames into segments of up to 100 ms
+([cutting.md](cutting.md), 0d5ad02) then took 488 from 25,928 missed to 230, and 98 from 828 to 269, but all three still break promise 3.
+For 516 we also tried naming standbys sooner, a longer backlog for successors, a less loaded origin, slower keepalives and a dozen other
+numbers in one design of 32 runs. The best run still missed 696 segments. A hop takes 140 ms there, and every root is lost three times in 5 s.
+
 ## Wrong guesses
 
 - Pressing repairs with 30% of an uplink made 488 collapse again (over 100,000 missed). The delay that they cause adds up along a lane.

@@ -50,7 +50,7 @@ TEST(Candidates, ThoseWhoWaitTakeNoMoreThanTheirShare) {
   const double waiting =
       share_offered(world, asker, [](const Host& host) { return host.line.delay == 10ms; });
   const double spare = share_offered(world, asker, [](const Host& host) { return host.line.delay == 12ms; });
-  EXPECT_LE(waiting, 30.0 / 160);
+  EXPECT_LE(waiting, 0.1);
   EXPECT_GT(spare / (1 - waiting), 0.75);
 }
 
