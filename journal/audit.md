@@ -122,3 +122,7 @@ while the origin waits for a number, and the old stories' records pass that too.
 - **`ThoseWhoWaitTakeNoMoreThanTheirShare` is sound, but not as strict as it can be.** The old test's "none who wait" contradicts
   [docs/tracker.md](../docs/tracker.md), and the new one keeps its crowd and its 0.75. But those who wait get 0.10, where it allows 0.19. So the share with
   spare upload, now 0.70, could fall to 0.61 unnoticed. A limit of 0.10 would hold it above 0.675. *Since then* that is its limit.
+
+**6fd4ea2, by a fourth auditor, the audit unchanged: 41 of 44.** 390,000 plays and 282 stretches. **`churn` (96.5%), `restarts_ragged` (98.4%) and `restarts` (98.7%) failed `smooth`**, and were not rerun.
+They ran while 12 checks, not six, shared the eight cores, and their recorders were up to 283 to 356 ms late. All 937 misses were decoded before their playback time, and seen played at most 286 ms past the limit.
+That points to a lack of CPU, but does not prove it. `sabotage` was started twice: the first time in the wrong folder, where it found no record to spoil.
