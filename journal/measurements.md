@@ -115,7 +115,63 @@ Three VMs, divided by blank rows. The starred commits are as they were before a 
 No honest viewer was banned, and at most 0.2% of joiners were told to retry. In `hostile`, a viewer still takes more than 2% of a core,
 `viewer_rss_mb` is 15 to 19, and most runs warned of one to four hosts that outlived the event. We have not looked into the last two.
 
+## 6. The baseline against 3f75ca2
+
+`finals.toml`, alternately, each at its default delay: 1,500 for c39010f and 1,800 for 3f75ca2.
+
+| commit | seed | promises | decode p50 / p99 | safe | missed | start p50 / p99 | redundant | overhead | neighbors | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c39010f | 1 | held | 216 / 386 | 963 | 0 | 1,939 / 3,433 | 1.47% | 12.3% | 20 | 1.95% | 22% | 0.3% |
+| 3f75ca2 | 1 | held | 218 / 381 | 1,256 | 0 | 1,928 / 2,976 | 1.48% | 12.4% | 19 | 1.85% | 25% | 0.1% |
+| c39010f | 2 | held | 224 / 404 | 1,030 | 3 | 1,933 / 3,402 | 1.55% | 12.4% | 20 | 1.90% | 25% | 0.1% |
+| 3f75ca2 | 2 | held | 219 / 385 | 1,209 | 0 | 1,916 / 3,177 | 1.52% | 12.4% | 19 | 1.86% | 25% | 0.1% |
+| c39010f | 3 | held | 222 / 405 | 861 | 0 | 1,942 / 3,565 | 1.56% | 12.4% | 20 | 1.92% | 24% | 0.2% |
+| 3f75ca2 | 3 | held | 218 / **390** | 1,162 | 0 | 1,914 / 2,807 | 1.49% | 12.3% | 19 | 1.89% | 22% | 0.1% |
+
+- The p99 is lower on every seed, but the gain at the median run, 19 ms, is no larger than the baseline's own range. The start's
+  p99 is clearly better, and `safe_delay_ms` clearly **worse**.
+- At worst for 3f75ca2: 0.14% told to retry, `uplink_queue_p95_ms` 8.2, `schedule_p99_us` 469, `viewer_rss_mb` 7.6 (the baseline: 7.2),
+  `origin_share` 0.48%.
+- `build/bench/origin_bench`, three runs: 985 Mbit/s to 2,200 receivers on 0.70, 0.69 and 0.71 cores, in at most 17 MB; packet age p99 87, 88 and 87.
+- `build/bench/tracker_bench`, three runs: 200,000 joiners at 20,000 a second were all introduced, with a p99 of 1.0 each time, in at most 56 MiB.
+  At 40,000 a second all 160,000 were answered (p99 1.8, 1.7 and 2.0), and 28% were told to retry.
+
+## 7. Attack, outage and overload: b56abfd against 3f75ca2
+
+The commits alternated on one VM, seed by seed; the rows are sorted here. The delay is 1,800 unless noted. **Every promise held in every run.**
+
+| scenario, seed | commit | decode p50 / p99 | safe | missed | start p50 / p99 | told to retry | redundant | overhead | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| hostile 1, delay 4,000 | b56abfd | 290 / 632 | 2,424 | 6 | 4,481 / 8,001 | 0.18% | 2.02% | 20.2% | 2.34% | 6% | 1.1% |
+| | 3f75ca2 | 260 / 556 | 2,492 | 28 | 4,503 / 7,739 | 0% | 1.75% | 21.3% | 2.18% | 11% | 3.2% |
+| hostile 2, delay 4,000 | b56abfd | 257 / 554 | 1,864 | 9 | 4,410 / 7,928 | 0.09% | 2.15% | 20.3% | 2.31% | 7% | 0.2% |
+| | 3f75ca2 | 243 / 532 | 2,182 | 46 | 4,412 / 6,914 | 0% | 1.72% | 21.1% | 2.13% | 14% | 0.1% |
+| hostile 3, delay 4,000 | b56abfd | 263 / 538 | 2,125 | 1 | 4,293 / 6,923 | 0% | 2.26% | 19.7% | 2.31% | 9% | 0.1% |
+| | 3f75ca2 | 243 / 520 | 2,053 | 22 | 4,325 / 6,553 | 0% | 1.74% | 20.4% | 2.12% | 14% | 0.0% |
+| outage 1 | b56abfd | 232 / 539 | 1,074 | 0 | 1,999 / 6,616 | 1.83% | 2.32% | 13.2% | 1.89% | 18% | 1.1% |
+| | 3f75ca2 | 223 / **744** | 1,260 | 0 | 1,975 / 6,609 | 1.75% | 2.53% | 13.6% | 1.83% | 15% | 2.0% |
+| outage 2 | b56abfd | 229 / 435 | 1,088 | 0 | 1,993 / 6,619 | 1.58% | 2.16% | 12.9% | 1.84% | 22% | 0.1% |
+| | 3f75ca2 | 226 / **743** | 1,173 | 0 | 1,972 / 6,602 | 1.58% | 2.34% | 13.3% | 1.79% | 20% | 0.7% |
+| outage 3 | b56abfd | 234 / 470 | 1,257 | 0 | 1,966 / 6,604 | 1.83% | 2.25% | 13.0% | 1.83% | 21% | 0.1% |
+| | 3f75ca2 | 223 / **598** | 1,201 | 0 | 1,952 / 6,605 | 1.67% | 2.19% | 12.9% | 1.79% | 22% | 0.1% |
+| overload 1 | b56abfd | 223 / 379 | 1,051 | 0 | 2,048 / 10,146 | 8.89% | 2.25% | 32.3% | 2.07% | 8% | 2.4% |
+| | 3f75ca2 | 214 / 372 | 1,012 | 0 | 2,016 / 10,808 | 8.79% | 2.16% | 29.4% | 1.99% | 12% | 0.1% |
+| overload 2 | b56abfd | 226 / 387 | 1,072 | 0 | 2,050 / 9,924 | 8.69% | 2.33% | 32.1% | 2.04% | 10% | 0.1% |
+| | 3f75ca2 | 220 / 383 | 1,170 | 0 | 2,012 / 10,803 | 8.99% | 2.19% | 29.8% | 1.97% | 10% | 0.2% |
+| overload 3 | b56abfd | 226 / 377 | 892 | 0 | 2,026 / 10,044 | 8.89% | 2.24% | 32.6% | 2.05% | 12% | 0.4% |
+| | 3f75ca2 | 215 / 369 | 1,005 | 0 | 1,993 / 10,706 | 8.89% | 2.16% | 29.6% | 2.00% | 10% | 0.1% |
+| hostile 1 | 3f75ca2 | 244 / 503 | 1,086 | 32 | 2,362 / 6,531 | 0% | 1.69% | 20.2% | 2.14% | 14% | 0.1% |
+| hostile 2 | 3f75ca2 | 251 / 514 | 1,276 | 62 | 2,305 / 5,081 | 0% | 1.75% | 20.1% | 2.15% | 12% | 1.3% |
+| hostile 3 | 3f75ca2 | 252 / 504 | 1,232 | 39 | 2,213 / 4,582 | 0% | 1.71% | 19.6% | 2.15% | 13% | 0.7% |
+
+- **Worse at 3f75ca2:** the p99 of `outage`, by 130 to 310; the segments missed in `hostile` at 4,000; and the start's p99 in `overload`.
+- **Better:** 0.15 to 0.2 points of CPU in `hostile`, and 2 to 3 points of overhead in `overload`.
+- b56abfd did not collapse at a delay of 4,000 either, so these runs do not show that the later work is what cured series 4's collapse.
+- In every run `neighbors_max` was 19 and no honest viewer was banned. The worst stretch was 99.86% on time. In `hostile`,
+  `viewer_rss_mb` was 17 to 19, and five runs of nine warned of hosts that outlived the event.
+
 ## Not measured
 
-- `flash`, `uneven`, `outage` and `overload` ran on seed 1 only, and not after f305ed2.
+- `flash` and `uneven` ran on seed 1 only, and not after f305ed2.
+- The changes after 3f75ca2 are not in series 6 and 7.
 - `quick` did not run in these series after c39010f.
