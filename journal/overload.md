@@ -25,4 +25,4 @@ under overload the lanes alone take 0.6 s. We have not run the last rule without
 With 500 viewers, pressing for keyframes alone did nothing (slowest 11.0 to 12.2 s against 11.1 to 12.6, six seeds), and raising bids
 2.5 s sooner took 2 s off.
 
-**The margin is thin.** The slowest of those 2,000 joiners took 11.8 s. A hundred times as many might use up the rest.
+**The margin is thin.** On seeds 1 to 3 the slowest of 2,000 joiners took 12.6, 11.8 and 13.0 s. Ten times as many might use up the rest.

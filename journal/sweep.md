@@ -49,6 +49,9 @@ The whole sweep at 3f75ca2 gave **997 of 1,000**, with those three. Gathering a 
 For 516 we also tried naming standbys sooner, a longer backlog for successors, a less loaded origin, slower keepalives and a dozen other
 numbers in one design of 32 runs. The best run still missed 696 segments. A hop takes 140 ms there, and every root is lost three times in 5 s.
 
+At 6fd4ea2 the sweep gave **995**: those three, and 250 (1 Mbit/s, one viewer) and 586 (8 Mbit/s, 19 viewers), which had held with 99.6%.
+We have not traced which change tipped them.
+
 ## Wrong guesses
 
 - Pressing repairs with 30% of an uplink made 488 collapse again (over 100,000 missed). The delay that they cause adds up along a lane.
