@@ -26,3 +26,6 @@ With 500 viewers, pressing for keyframes alone did nothing (slowest 11.0 to 12.2
 2.5 s sooner took 2 s off.
 
 **The margin is thin.** On seeds 1 to 3 the slowest of 2,000 joiners took 12.6, 11.8 and 13.0 s. Ten times as many might use up the rest.
+
+At 6fd4ea2, `hostile` (delay 4,000), `outage` and `overload` also held on three seeds with 1,000 simulated viewers. With real processes, on seed 1
+and a 32-core AMD EPYC VM, `hostile` held (p99 560 ms, 2.35% CPU a viewer) and so did `overload` (377 ms, 2.28%, slowest joiner 10.1 s).
