@@ -30,7 +30,7 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, i
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
   if (normal_room(bidder) > 0) return 0;
-  return to_beat_ ? std::clamp(*to_beat_ + handicap, 1, UINT8_MAX) : UINT8_MAX;
+  return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
 }
 
 Auction::Place* Auction::find(NeighborId neighbor, wire::Lane lane) {
@@ -56,6 +56,7 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   drop_lapsed(now, neighbors);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
+  least_price_ = now - last_loss_ < tuning::kSuccession ? reserve_ : 1;
   taken_ = {};
   to_beat_.reset();
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
@@ -101,7 +102,7 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
   for (Place& place : places_) {
     Neighbor* neighbor = neighbors.find(place.neighbor);
     if (neighbor == nullptr) continue;
-    place.silent = neighbors.heard() - neighbor->heard > patience_;
+    place.silent = silent(*neighbor, neighbors);
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);

@@ -29,11 +29,15 @@ class Auction {
     bool silent = false;
     bool joiner = false;  // It held nothing when it was admitted.
 
+    [[nodiscard]] bool stays_in(wire::Lane lane) const {
+      return order.lane == lane && standing != wire::Standing::kEvicted;
+    }
     [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
   };
 
   // A receiver that is silent for longer than `patience` is probably gone, and is the first to make way.
-  explicit Auction(Duration patience) : patience_(patience) {}
+  // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
+  Auction(Duration patience, wire::Bid reserve) : patience_(patience), reserve_(reserve) {}
 
   void set_room(Room normal, Room urgent);
   [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
@@ -43,6 +47,9 @@ class Auction {
   [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, urgent_); }
   [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
 
+  [[nodiscard]] bool silent(const Neighbor& receiver, const Neighborhood& neighbors) const {
+    return neighbors.heard() - receiver.heard > patience_;
+  }
   // When a receiver was last seen to be silent.
   [[nodiscard]] Instant last_loss() const { return last_loss_; }
 
@@ -63,6 +70,8 @@ class Auction {
   void drop_lapsed(Instant now, Neighborhood& neighbors);
 
   Duration patience_;
+  wire::Bid reserve_;
+  wire::Bid least_price_ = 1;
   Instant last_loss_ = kLongAgo;
   Room normal_;
   Room urgent_;

@@ -23,7 +23,7 @@ Bidder::Bidder(Exchange& exchange, Random& random)
 
 void Bidder::tick(Instant now, const Situation& situation, const std::function<Duration(wire::Lane)>& cost) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
-    receivers_[lane] = exchange_.supplier.load(lane).receivers;
+    receivers_[lane] = exchange_.supplier.receivers(lane);
   choose_home(now, situation, cost);
   set_bids(situation);
 }

@@ -7,6 +7,7 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kLeads = 3;
+constexpr Duration kCrowdedQueue = 30ms;
 // Timeouts follow the round trip, and the neighbor can stretch it at will.
 constexpr Duration kLongestRoundTrip = 800ms;
 
@@ -192,6 +193,9 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   const HeldSegment* segment = store.find(push.segment);
   if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) || !to->seated(now))
     return std::nullopt;
+
+  // A host that is behind needs the time for whoever takes over from the dead.
+  if (now - push.turn > kCrowdedQueue && supplier.takes_for_dead(*to)) return std::nullopt;
 
   wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;

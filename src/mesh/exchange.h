@@ -19,9 +19,10 @@ struct ExchangeConfig {
   std::shared_ptr<Conduct> conduct;
 };
 
-// Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys.
+// Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys. The rest
+// is for callers: when roots fail, a hundred of their receivers call at once.
 constexpr int server_links(Rate uplink) {
-  return std::clamp(static_cast<int>(uplink.to_kbps() / 180), 24, 8000) + 24;
+  return std::clamp(static_cast<int>(uplink.to_kbps() / 180), 24, 8000) + 124;
 }
 
 // What the origin and a viewer have in common: neighbors, segments, and an uplink to serve one with the

@@ -64,12 +64,15 @@ bool Playback::can_start_with(Instant now, const HeldSegment& segment, Duration 
   const Duration overdue = wary_ ? std::min(kOverdue, delay * 2 / 5) : kOverdue;
   const Instant horizon = std::max(segment.born() + 100ms, now - overdue);
   SegmentId expected = segment.header().id;
+  const HeldSegment* last = &segment;
   for (const auto& [id, next] : store_.from(expected)) {
     if (id != expected++) return false;
-    if (next->born() > horizon) break;
+    if (next->born() > horizon) return true;
     if (!next->body()) return false;
+    last = next.get();
   }
-  return true;
+  // Nothing at all has come of what follows, which is in order only if it is young, or the event is over.
+  return last->born() + 2 * store_.interval() > horizon || last->header().size == 0;
 }
 
 // Whether it moved on.

@@ -11,8 +11,9 @@ constexpr std::size_t kMaxWaiting = 256;
 constexpr Duration kRepairHorizon = 200ms;
 // Between a lane's packets that are let through at once, so that every receiver gets its first early.
 constexpr Duration kRoundSpacing = 4ms;
-// A failed root has been replaced within this time.
-constexpr Duration kSuccession = 600ms;
+// A successor's backlog adds to the origin's lag, and beyond this would make more segments late than it
+// saves.
+constexpr Duration kSwamped = 400ms;
 
 // What a joiner has ordered of the past must not hold up the live packets of others, even if it is only just
 // reaching us.
@@ -67,15 +68,15 @@ void Pusher::release(Instant now, HeldSegment& segment) {
 void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
   if (order.from == 0) return;
   // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
-  const bool succeeds = supplier_.is_origin() && order.urgent &&
-                        now - supplier_.last_loss(order.lane) < kSuccession &&
-                        queue_.lag(now) < tuning::kBehind;
+  const bool succeeds = supplier_.is_origin() && order.bid >= tuning::kRelayBid &&
+                        now - supplier_.last_loss(order.lane) < tuning::kSuccession &&
+                        queue_.lag(now) < kSwamped;
   Instant turn = now;
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!order.covers(id) || to.holdings.has(id)) continue;
     if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      const bool first = succeeds && now - segment->born() < kSuccession;
+      const bool first = succeeds && now - segment->born() < tuning::kSuccession;
       turn += first ? 1us : kRoundSpacing;
       queue_.add({turn, id, to.id, order.lane, index, order.sealed, !first, wire::Holdup::kBacklog});
     }
@@ -87,8 +88,8 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
   if (order.pressing && segment != nullptr && push_pressing(now, from, *segment, order.count)) return;
   const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
   const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
-  if (hopeless || !affordable || !supplier_.can_seat(now, from, tuning::kRepairSeats) ||
-      waiting_.size() == kMaxWaiting || !allow_extras(now, from, order.count)) {
+  if (hopeless || !affordable || !has_repair_seat(now, from) || waiting_.size() == kMaxWaiting ||
+      !allow_extras(now, from, order.count)) {
     return neighbors_.post(from, wire::RepairRefusal{order.segment});
   }
 
@@ -112,8 +113,7 @@ void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& mi
 }
 
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
-  if (supplier_.can_seat(now, to, tuning::kRepairSeats))
-    offer.repair_room = std::min(repair_room(now), UINT8_MAX);
+  if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
 }
 
@@ -124,9 +124,13 @@ Duration Pusher::spare_spacing() const {
   return (std::max(supplier_.capacity(), Rate::kbps(100)) * free_share).time_for(kPacketBytes);
 }
 
+bool Pusher::has_repair_seat(Instant now, const Neighbor& to) const {
+  return supplier_.can_seat(now, to, supplier_.standing_by() ? tuning::kStandbySeats : tuning::kRepairSeats);
+}
+
 int Pusher::repair_room(Instant now) const {
   // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
-  if (supplier_.capacity() == Rate{} || supplier_.standing_by() ||
+  if (supplier_.capacity() == Rate{} ||
       queue_.lag(now) > (supplier_.is_origin() ? tuning::kOriginBehind : tuning::kBehind))
     return 0;
   const Duration free = now + kRepairHorizon - std::max(spare_until_, now);

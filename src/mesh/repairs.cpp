@@ -180,7 +180,6 @@ SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
 }
 
 bool Repairs::presses(Instant now, const Open& open, const Situation& situation) const {
-  if (exchange_.hushed()) return false;
   if (situation.playing) return now - open.born > tuning::kPressingAge;
   // One whole keyframe is all that a joiner needs to get its turn.
   const HeldSegment* segment = exchange_.store.find(open.id);

@@ -121,14 +121,14 @@ void Scout::call_for_help(Instant now) {
   }
 
   if (!urgent) content_ = now;
-  const bool starving = now - content_ > 300ms;
+  const bool deprived = now - content_ > 300ms;
   const bool few = neighbors.size() < tuning::kFewestNeighbors - 2;
-  if (stranded || now - asked_trackers_ > (starving ? 500ms : few ? 2s : 15s) + 2 * rest()) {
+  if (stranded || now - asked_trackers_ > (deprived ? 500ms : few ? 2s : 15s) + 2 * rest()) {
     asked_trackers_ = now;
     trackers_.want_candidates(now);
   }
   // In a partition we hear each other, and still nobody has the stream.
-  const bool adrift = stranded || (starving && !exchange_.store.flowing(now));
+  const bool adrift = stranded || (deprived && !exchange_.store.flowing(now));
   if (now - redialed_ < 200ms || !(adrift || near_origin)) return;
   redialed_ = now;
   if (const auto origin = trackers_.origin(); origin && near_origin) {

@@ -78,7 +78,10 @@ std::size_t Store::position(SegmentId id) const {
 void Store::note_newest(const HeldSegment& segment) {
   const SegmentId step = segment.header().id - holdings_.newest;
   if (step < 64)
-    interval_ += (std::clamp<Duration>((segment.born() - newest_born_) / step, 4ms, 1s) - interval_) / 16;
+    interval_ +=
+        (std::clamp<Duration>((segment.born() - newest_born_) / step, kShortestInterval, kLongestInterval) -
+         interval_) /
+        16;
   holdings_.bits = step < 64 ? holdings_.bits << step : 0;
   holdings_.newest = segment.header().id;
   newest_born_ = segment.born();

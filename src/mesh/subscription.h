@@ -42,6 +42,7 @@ class Subscription {
   void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
 
   [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
+  [[nodiscard]] bool from_origin() const { return current_ && current_->path.empty(); }
   [[nodiscard]] bool changing() const { return next_.has_value(); }
   [[nodiscard]] bool uses(NeighborId neighbor) const;
   // The order that should bring this segment's packets, if any.

@@ -7,13 +7,11 @@ namespace {
 
 constexpr Duration kAnnouncePeriod = 500ms;
 constexpr Duration kTerm = 3 * kAnnouncePeriod;
-// A new root's receivers are still changing.
-constexpr Duration kSettling = 1s;
+// Whatever killed a root may kill the next, so one that has no standby keeps looking.
+constexpr Duration kSearchPeriod = 100ms;
 
 // It could serve all the others.
 constexpr int kStrongEnough = 120;
-
-bool relays(const Auction::Place& place) { return place.order.bid > tuning::kPlayingBid + 30; }
 
 }  // namespace
 
@@ -39,10 +37,9 @@ void Succession::tick(Instant now) {
   }
   const wire::Lane lane = lanes_.home();
   Neighbor* origin = origin_in(lane);
-  if (origin == nullptr || exchange_.supplier.is_relay() || now - lanes_[lane].changed() < kSettling)
-    return standby_.reset();
+  if (origin == nullptr || exchange_.supplier.is_relay()) return standby_.reset();
   if (exchange_.supplier.retired()) return hand_over(lane, *origin);
-  if (now - announced_ < kAnnouncePeriod) return;
+  if (now - announced_ < (standby_ ? kAnnouncePeriod : kSearchPeriod)) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
   standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;
@@ -65,10 +62,8 @@ std::optional<wire::Lane> Succession::duty(Instant now) const {
   return std::nullopt;
 }
 
-// The origin, if it supplies this lane.
 Neighbor* Succession::origin_in(wire::Lane lane) const {
-  const auto& current = lanes_[lane].current();
-  return current && current->path.empty() ? exchange_.neighbors.find(current->supplier) : nullptr;
+  return lanes_[lane].from_origin() ? exchange_.neighbors.find(lanes_[lane].current()->supplier) : nullptr;
 }
 
 // The one that would be the best root. None in a small audience, which has room at the top and no uplink to
@@ -82,7 +77,8 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     const Neighbor* neighbor = exchange_.neighbors.find(place.neighbor);
     if (place.order.lane != lane || neighbor == nullptr) continue;
     ++receivers;
-    if (!relays(place) || place.silent || place.standing == wire::Standing::kEvicted) continue;
+    if (place.order.bid < tuning::kRelayBid || place.silent || place.standing == wire::Standing::kEvicted)
+      continue;
     ++relaying;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
                          to_ms(neighbor->round_trip) * tuning::kStandbyDistance +

@@ -23,8 +23,8 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind)
       store_(store),
       is_origin_(kind == HostKind::kOrigin),
       is_relay_(kind == HostKind::kRelay),
-      auctions_(is_origin_ ? wire::kLanes : 1,
-                Auction{is_origin_ ? tuning::kRootLease : 2 * tuning::kStatusPeriod + 100ms}) {}
+      auctions_(is_origin_ ? wire::kLanes : 1, is_origin_ ? Auction{tuning::kRootLease, tuning::kRelayBid}
+                                                          : Auction{2 * tuning::kStatusPeriod + 100ms, 1}) {}
 
 void Supplier::tick(Instant now, Rate capacity, Rate control) {
   capacity_ = capacity;
@@ -74,14 +74,15 @@ void Supplier::describe(Instant now, const Neighbor& to, wire::Status& status) {
   });
 }
 
-Supplier::Load Supplier::load(wire::Lane lane) const {
-  Load load;
-  for (const Auction::Place& place : auction(lane).places()) {
-    if (place.order.lane != lane || place.standing == wire::Standing::kEvicted) continue;
-    ++load.receivers;
-    load.sealed = load.sealed || place.order.sealed;
-  }
-  return load;
+int Supplier::receivers(wire::Lane lane) const {
+  return static_cast<int>(
+      std::ranges::count_if(places(lane), [&](const Auction::Place& place) { return place.stays_in(lane); }));
+}
+
+bool Supplier::wanted_sealed(wire::Lane lane) const {
+  return sealing_ && std::ranges::any_of(places(lane), [&](const Auction::Place& place) {
+           return place.stays_in(lane) && place.order.sealed;
+         });
 }
 
 double Supplier::bookable_lanes() const {
@@ -133,7 +134,8 @@ bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
 }
 
 wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
-  wire::Offer offer{.stream_rate = store_.stream_rate(), .decode_age = store_.decode_age()};
+  wire::Offer offer{
+      .stream_rate = store_.stream_rate(), .interval = store_.interval(), .decode_age = store_.decode_age()};
   if (capacity_ == Rate{}) return offer;
   offer.packet_time = capacity_.time_for(kPacketBytes);
   const double load = std::min((booked() + 1) / std::max(lanes_in(1), 1.0), 1.0);

@@ -32,7 +32,7 @@ class Supplier {
   [[nodiscard]] bool standing_by() const { return standing_by_; }
   // A joiner that cannot start needs its seats to find better suppliers, and repairs.
   void set_starving(bool starving) { starving_ = starving; }
-  [[nodiscard]] bool starving() const { return starving_; }
+
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
   [[nodiscard]] bool retired() const { return retired_; }
@@ -45,16 +45,16 @@ class Supplier {
   // Adds the offer and the grants.
   void describe(Instant now, const Neighbor& to, wire::Status& status);
 
-  struct Load {
-    int receivers = 0;
-    bool sealed = false;  // Whether any of them wants sealed rows.
-  };
   // Of this lane, among others.
   [[nodiscard]] const std::vector<Auction::Place>& places(wire::Lane lane) const {
     return auction(lane).places();
   }
-  [[nodiscard]] Load load(wire::Lane lane) const;
+  [[nodiscard]] int receivers(wire::Lane lane) const;
+  [[nodiscard]] bool wanted_sealed(wire::Lane lane) const;
   [[nodiscard]] Instant last_loss(wire::Lane lane) const { return auction(lane).last_loss(); }
+  [[nodiscard]] bool takes_for_dead(const Neighbor& receiver) const {
+    return auctions_[0].silent(receiver, neighbors_);
+  }
   [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, int reserved = 1) const;
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes this share of the uplink could carry, with the fraction.

@@ -33,10 +33,12 @@ inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
 // Repair takes no new seat unless more are free: lanes need them more.
 inline constexpr int kRepairSeats = 4;
+inline constexpr int kStandbySeats = 9;  // The same at a standby, which may need them all at any moment.
 
 // The auction.
-inline constexpr int kPlayingBid = 20;   // Added to all its bids, so that joiners displace each other first.
-inline constexpr double kOutbid = 1.45;  // A newcomer must bid this much more than whom it displaces.
+inline constexpr int kPlayingBid = 20;  // Added to all its bids, so that joiners displace each other first.
+inline constexpr int kRelayBid = kPlayingBid + 35;  // Of one that could pass a lane on to several.
+inline constexpr double kOutbid = 1.45;      // A newcomer must bid this much more than whom it displaces.
 inline constexpr int kOffLaneHandicap = 12;  // Off a bid for any lane but the supplier's home lane.
 inline constexpr double kFarHandicap = 1.3;  // Off a bid at the origin, for each ms of round trip.
 inline constexpr Duration kEvictionGrace = 800ms;
@@ -50,7 +52,8 @@ inline constexpr int kStandbyLoyalty = 40;       // Added to its bid when a root
 inline constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round trip.
 inline constexpr int kSuccessorBonus = 60;       // Added at the origin while it settles in.
 inline constexpr Duration kRootSilence = 70ms;   // The origin believes a standby whose root is this quiet,
-inline constexpr Duration kRootLease = 180ms;    // and after this long gives the place to anyone.
+inline constexpr Duration kRootLease = 180ms;    // and after this long gives the place to any relay.
+inline constexpr Duration kSuccession = 600ms;   // By then a failed root has been replaced.
 
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
 inline constexpr Duration kSwitchMargin = 42ms;

@@ -66,7 +66,7 @@ void Viewer::handle_stop(Instant now) {
 
 std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
   // Once for all the datagrams that came together, so that a host that is behind plans less, not more.
-  if (schedule_due_) schedule(now);
+  if (schedule_due_) schedule(now, situation(now));
   if (const auto transmit = trackers_.poll_transmit(now, buffer)) {
     exchange_.note_sent(now, *transmit);
     return transmit;
@@ -115,8 +115,7 @@ ViewerStats Viewer::take_stats() {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& current = lanes_[lane].current();
     const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
-    LaneStats& out =
-        stats.lanes.emplace_back(LaneStats{.receivers = exchange_.supplier.load(lane).receivers});
+    LaneStats& out = stats.lanes.emplace_back(LaneStats{.receivers = exchange_.supplier.receivers(lane)});
     if (supplier == nullptr) continue;
     out.supplier = exchange_.neighbors.contact(*supplier).address;
     out.hops = static_cast<int>(current->path.size()) + 1;
@@ -190,6 +189,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status);
   if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
+  if (status.holdings.newest != 0) exchange_.store.hear_interval(status.offer.interval);
   absence_.note_holdings(from, exchange_.store);
   if (exchange_.store.from(0).empty()) resume_ = join_point(from, exchange_.store, situation(now));
   repairs_.note_holdings(now, from, first_wanted(), delay());
@@ -239,9 +239,10 @@ void Viewer::tick(Instant now) {
   exchange_.tick(now, delay());
   assembler_.tick();
   shun_liars(now);
-  lanes_.tick(now, situation(now));
-  schedule(now);
-  scout_.tick(now, situation(now));
+  const Situation situation = this->situation(now);
+  lanes_.tick(now, situation);
+  schedule(now, situation);
+  scout_.tick(now, situation);
   succession_.tick(now);
   reporter_.tick(now);
 }
@@ -256,12 +257,12 @@ void Viewer::hand_over(Instant now) {
   exchange_.leave();
 }
 
-void Viewer::schedule(Instant now) {
+void Viewer::schedule(Instant now, const Situation& situation) {
   schedule_due_ = false;
   if (!trackers_.beacon() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
-  const bool moved_lanes = lanes_.plan(now, situation(now));
-  const bool repaired = repairs_.plan(now, situation(now));
+  const bool moved_lanes = lanes_.plan(now, situation);
+  const bool repaired = repairs_.plan(now, situation);
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }

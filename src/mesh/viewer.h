@@ -38,7 +38,7 @@ class Viewer final : public Node {
 
   void tick(Instant now);
   void hand_over(Instant now);
-  void schedule(Instant now);
+  void schedule(Instant now, const Situation& situation);
 
   [[nodiscard]] SegmentId first_wanted() const;
   [[nodiscard]] Duration delay() const;

@@ -8,6 +8,7 @@ namespace {
 constexpr int kNoLane = 7;
 constexpr int kNoAge = 255;
 constexpr Duration kAgeStep = 4ms;
+constexpr Duration kIntervalStep = 2ms;
 constexpr Duration kDecodeAgeStep = 16ms;
 constexpr Duration kPacketTimeStep = 250us;
 
@@ -52,6 +53,7 @@ void put(Writer& out, const Offer& m) {
   out.u8(m.pressing_room);
   put_steps(out, m.packet_time, kPacketTimeStep);
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
+  put_steps(out, m.interval, kIntervalStep);
   put_steps(out, m.decode_age, kDecodeAgeStep);
 }
 void get(Reader& in, Offer& m) {
@@ -66,6 +68,7 @@ void get(Reader& in, Offer& m) {
   m.pressing_room = in.u8();
   m.packet_time = in.u8() * kPacketTimeStep;
   m.stream_rate = Rate::kbps(in.u16());
+  m.interval = in.u8() * kIntervalStep;
   m.decode_age = in.u8() * kDecodeAgeStep;
 }
 

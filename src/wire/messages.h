@@ -102,7 +102,8 @@ struct Offer {
   std::uint8_t pressing_room = 0;  // And of pressing repair, beside those.
   Duration packet_time{};          // How long one full packet takes on its uplink.
   Rate stream_rate;                // So that a joiner can book its uplink before it has verified anything.
-  Duration decode_age{};           // When it typically has a segment verified.
+  Duration interval{};    // Between segments, so that a joiner can tell how old an advertised keyframe is.
+  Duration decode_age{};  // When it typically has a segment verified.
 };
 
 // "For each packet of this lane that reaches you, push me a mix of all that you hold of that segment."
