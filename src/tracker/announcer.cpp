@@ -31,7 +31,7 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
     sessions_.push_back(
-        {.address = address, .exchange = Exchange{static_cast<std::uint32_t>(token)}, .due = now});
+        {.address = address, .matcher = Matcher{static_cast<std::uint32_t>(token)}, .due = now});
   }
   reschedule();
 }
@@ -56,7 +56,7 @@ void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
   }
   const auto* introduce = message ? std::get_if<Introduce>(&*message) : nullptr;
   const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
-  if (introduce && introduce->token == session->exchange.token()) {
+  if (introduce && introduce->token == session->matcher.token()) {
     if (introductions_.size() < kMostIntroductions) introductions_.push_back(introduce->caller);
   } else if (status && handle_status(now, datagram.arrived, *session, *status)) {
     reschedule();
@@ -123,7 +123,7 @@ bool Announcer::handle_viewer(Instant now, const Address& from, const Request& r
 }
 
 bool Announcer::handle_status(Instant now, Instant arrived, Session& session, const Status& status) {
-  const std::optional<Instant> sent = session.exchange.match(status.token, status.sent_us);
+  const std::optional<Instant> sent = session.matcher.match(status.token, status.sent_us);
   if (!sent) return false;
   const bool foreign = status.beacon && status.beacon->beacon.origin != self_;
   if (foreign && !is_authentic(*crypto_, config_.key.channel, *status.beacon)) return false;
@@ -193,7 +193,7 @@ void Announcer::publish_beacon(Instant now, const Beacon& beacon) {
 }
 
 Announce Announcer::announcement(Instant now, Session& session) {
-  Announce announce{.token = session.exchange.token(), .sent_us = session.exchange.stamp(now)};
+  Announce announce{.token = session.matcher.token(), .sent_us = session.matcher.stamp(now)};
   if (beacon_ && now - session.heard < CookieJar::kLifetime) {
     announce.signed_claim = sign_claim(*crypto_, config_.key,
                                        {.cookie = session.cookie,

@@ -7,8 +7,8 @@
 
 #include "base/node.h"
 #include "crypto/crypto.h"
-#include "tracker/exchange.h"
 #include "tracker/last_resort.h"
+#include "tracker/matcher.h"
 #include "tracker/messages.h"
 #include "tracker/run_start.h"
 
@@ -54,7 +54,7 @@ class Announcer {
  private:
   struct Session {
     Address address;
-    tracking::Exchange exchange;
+    tracking::Matcher matcher;
     Instant due;
     tracking::Cookie cookie;
     Instant heard = kLongAgo;

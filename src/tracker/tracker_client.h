@@ -93,7 +93,7 @@ class TrackerClient {
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};
   std::optional<Address> origin_;
-  tracking::Exchange with_origin_;
+  tracking::Matcher with_origin_;
   bool asking_origin_ = false;
   tracking::ClockBounds clock_;
   SegmentId clock_run_ = 0;

@@ -5,8 +5,8 @@
 namespace mixcast::tracking {
 
 void TrackerSession::complete(Instant now, Request& request) {
-  request.token = exchange_.token();
-  request.sent_us = exchange_.stamp(now);
+  request.token = matcher_.token();
+  request.sent_us = matcher_.stamp(now);
   request.cookie = cookie_;
   request.wants_candidates = asking_;
   request.padded = asking_ && now - cookie_arrived_ > CookieJar::kLifetime - 5s;
@@ -15,7 +15,7 @@ void TrackerSession::complete(Instant now, Request& request) {
 }
 
 std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& reply) {
-  const std::optional<Instant> sent = exchange_.match(reply.token, reply.sent_us);
+  const std::optional<Instant> sent = matcher_.match(reply.token, reply.sent_us);
   if (!sent) return std::nullopt;
 
   const Duration round_trip = std::max(arrived - *sent, Duration{});
@@ -37,8 +37,8 @@ std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& repl
 
 Instant TrackerSession::due() const {
   if (asking_ || urgent_) return refused_until_;
-  const bool early = changed_ || !exchange_.answered();
-  return std::max(refused_until_, exchange_.last_sent() + (early ? heartbeat_ / 2 : heartbeat_));
+  const bool early = changed_ || !matcher_.answered();
+  return std::max(refused_until_, matcher_.last_sent() + (early ? heartbeat_ / 2 : heartbeat_));
 }
 
 }  // namespace mixcast::tracking

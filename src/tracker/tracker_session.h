@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tracker/exchange.h"
+#include "tracker/matcher.h"
 #include "tracker/messages.h"
 
 namespace mixcast::tracking {
@@ -8,7 +8,7 @@ namespace mixcast::tracking {
 // A viewer's dealings with one tracker: when the next request is due, and what it must echo.
 class TrackerSession {
  public:
-  TrackerSession(const Address& address, std::uint32_t token) : address_(address), exchange_(token) {}
+  TrackerSession(const Address& address, std::uint32_t token) : address_(address), matcher_(token) {}
 
   void ask_for_candidates() { asking_ = true; }
   void stop_asking() { asking_ = false; }
@@ -22,8 +22,8 @@ class TrackerSession {
 
   [[nodiscard]] Instant due() const;
   [[nodiscard]] const Address& address() const { return address_; }
-  [[nodiscard]] std::uint32_t token() const { return exchange_.token(); }
-  [[nodiscard]] bool responsive() const { return exchange_.answered() && refusal_ == Refusal::kNone; }
+  [[nodiscard]] std::uint32_t token() const { return matcher_.token(); }
+  [[nodiscard]] bool responsive() const { return matcher_.answered() && refusal_ == Refusal::kNone; }
   [[nodiscard]] bool has_cookie() const { return cookie_arrived_ != kLongAgo; }
   // Whether it lacked the event clock when it last answered.
   [[nodiscard]] bool lacks_clock() const { return lacks_clock_; }
@@ -37,7 +37,7 @@ class TrackerSession {
  private:
   Address address_;
   std::optional<Address> seen_as_;
-  Exchange exchange_;
+  Matcher matcher_;
   Cookie cookie_;
   Instant cookie_arrived_ = kLongAgo;
   Instant refused_until_ = kLongAgo;

@@ -9,9 +9,9 @@ namespace mixcast::tracking {
 
 // Matches a tracker's answers to our requests. Trackers have no key: an answer is believed if it comes from
 // the tracker's address and echoes our secret token. The echoed stamp says which request it answers.
-class Exchange {
+class Matcher {
  public:
-  explicit Exchange(std::uint32_t token) : token_(token) {}
+  explicit Matcher(std::uint32_t token) : token_(token) {}
 
   // The stamp for a request that leaves now.
   std::uint32_t stamp(Instant now) {
