@@ -56,7 +56,7 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
   drop_lapsed(now, neighbors);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
-  least_price_ = now - last_loss_ < tuning::kSuccession ? reserve_ : 1;
+  least_price_ = now < reserved_until_ ? reserve_ : 1;
   taken_ = {};
   to_beat_.reset();
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
@@ -102,7 +102,8 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
   for (Place& place : places_) {
     Neighbor* neighbor = neighbors.find(place.neighbor);
     if (neighbor == nullptr) continue;
-    place.silent = silent(*neighbor, neighbors);
+    const bool was_silent = std::exchange(place.silent, silent(*neighbor, neighbors));
+    if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);

@@ -73,6 +73,7 @@ class Auction {
   wire::Bid reserve_;
   wire::Bid least_price_ = 1;
   Instant last_loss_ = kLongAgo;
+  Instant reserved_until_ = kLongAgo;
   Room normal_;
   Room urgent_;
   Room taken_;

@@ -26,7 +26,7 @@ void Audit::handle_sources(Instant now, const Neighbor& witness, const wire::Sou
   const Address site = site_of(neighbors.contact(witness).address);
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     for (Neighbor* root : neighbors.tagged(sources.roots[lane])) {
-      if (root->served_lanes >> lane != 0 && site_of(neighbors.contact(*root).address) != site)
+      if ((root->served_lanes >> lane & 1) != 0 && site_of(neighbors.contact(*root).address) != site)
         root->vouched_until[lane] = now + kVouching;
     }
   }

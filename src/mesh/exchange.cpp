@@ -7,7 +7,8 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kLeads = 3;
-constexpr Duration kCrowdedQueue = 30ms;
+// A host whose pushes wait this long has no time to spare.
+constexpr Duration kHurried = 30ms;
 // Timeouts follow the round trip, and the neighbor can stretch it at will.
 constexpr Duration kLongestRoundTrip = 800ms;
 
@@ -194,8 +195,8 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) || !to->seated(now))
     return std::nullopt;
 
-  // A host that is behind needs the time for whoever takes over from the dead.
-  if (now - push.turn > kCrowdedQueue && supplier.takes_for_dead(*to)) return std::nullopt;
+  // Whoever takes over from the dead needs the time more.
+  if (push.lane && now - push.turn > kHurried && supplier.takes_for_dead(*to)) return std::nullopt;
 
   wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;

@@ -47,7 +47,7 @@ struct Neighbor {
   Instant fresh;  // When its newest datagram would have come, had it not queued.
   Instant told;
   Instant status_due;
-  // A viewer exchanges coded packets only with neighbors that hold one of its 20 seats.
+  // A viewer exchanges coded packets only with neighbors that hold one of its seats.
   Instant seat_until = kLongAgo;
   Duration round_trip{};
 

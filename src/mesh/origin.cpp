@@ -141,7 +141,7 @@ void Origin::recall_rate() {
   if (rates.empty()) return;
   const auto median = rates.begin() + std::ssize(rates) / 2;
   std::ranges::nth_element(rates, median);
-  exchange_.store.hear_stream_rate(*median);
+  exchange_.store.hear_pace(*median, exchange_.store.interval());
   recalled_rate_ = true;
 }
 

@@ -68,7 +68,7 @@ void Pusher::release(Instant now, HeldSegment& segment) {
 void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
   if (order.from == 0) return;
   // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
-  const bool succeeds = supplier_.is_origin() && order.bid >= tuning::kRelayBid &&
+  const bool succeeds = supplier_.is_origin() && (order.bid >= tuning::kRelayBid || to.succeeded == now) &&
                         now - supplier_.last_loss(order.lane) < tuning::kSuccession &&
                         queue_.lag(now) < kSwamped;
   Instant turn = now;
@@ -137,9 +137,13 @@ int Pusher::repair_room(Instant now) const {
   return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
 }
 
+double Pusher::pressing_share() const {
+  return supplier_.is_origin() ? tuning::kOriginPressingShare : tuning::kPressingShare;
+}
+
 int Pusher::pressing_room(Instant now, const Neighbor& to) const {
   if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, tuning::kPressingSeats)) return 0;
-  const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * tuning::kPressingShare);
+  const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * pressing_share());
   return std::clamp<int>(supplier_.capacity().bytes_in(tuning::kPressingBurst - used) / kPacketBytes, 0,
                          coding::kMaxBlocks / 2);
 }
@@ -158,7 +162,7 @@ bool Pusher::push_pressing(Instant now, Neighbor& to, const HeldSegment& segment
     return false;
   to.hold_seat(now + kRepairSeatHold);
   pressed_until_ = std::max(pressed_until_, now) +
-                   (supplier_.capacity() * tuning::kPressingShare).time_for(count * kPacketBytes);
+                   (supplier_.capacity() * pressing_share()).time_for(count * kPacketBytes);
   const Push push{.turn = now - std::max<Duration>(queue_.lag(now), 0ms) - 1us,
                   .segment = segment.header().id,
                   .neighbor = to.id,

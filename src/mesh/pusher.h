@@ -37,6 +37,7 @@ class Pusher {
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
   [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] double pressing_share() const;
   [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);

@@ -36,7 +36,7 @@ SegmentId join_point(const Neighbor& neighbor, const Store& store, const Situati
   if (held.newest == 0) return 0;
 
   const Duration lookback = keyframe_lookback(situation) - neighbor.offer.decode_age;
-  const bool from_keyframe = !situation.playing && held.since_keyframe <= store.segments_in(lookback);
+  const bool from_keyframe = !situation.playing && held.since_keyframe * neighbor.offer.interval <= lookback;
   const SegmentId start = from_keyframe ? held.newest - held.since_keyframe : held.newest + 1;
   if (store.last_verified() == kLongAgo) return start;
   // One that has had the stream may still play what it holds, and must go on from there without a gap.

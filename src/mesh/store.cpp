@@ -6,6 +6,8 @@ namespace {
 // The longest delay at well over 100 segments a second.
 constexpr std::size_t kMaxSegments = 1024;
 
+Duration plausible(Duration interval) { return std::clamp<Duration>(interval, 4ms, 1s); }
+
 }  // namespace
 
 HeldSegment* Store::find(SegmentId id) const {
@@ -38,6 +40,12 @@ void Store::note_verified(Instant now, const HeldSegment& segment) {
                  : change < 0ms             ? change / 4
                                             : std::min<Duration>(change / 8, 6ms);
   last_verified_ = now;
+}
+
+void Store::hear_pace(Rate rate, Duration interval) {
+  if (last_verified_ != kLongAgo || rate == Rate{}) return;
+  stream_rate_ = rate;
+  interval_ = plausible(interval);
 }
 
 void Store::drop(SegmentId id) {
@@ -77,11 +85,7 @@ std::size_t Store::position(SegmentId id) const {
 
 void Store::note_newest(const HeldSegment& segment) {
   const SegmentId step = segment.header().id - holdings_.newest;
-  if (step < 64)
-    interval_ +=
-        (std::clamp<Duration>((segment.born() - newest_born_) / step, kShortestInterval, kLongestInterval) -
-         interval_) /
-        16;
+  if (step < 64) interval_ += (plausible((segment.born() - newest_born_) / step) - interval_) / 16;
   holdings_.bits = step < 64 ? holdings_.bits << step : 0;
   holdings_.newest = segment.header().id;
   newest_born_ = segment.born();

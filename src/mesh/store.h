@@ -27,14 +27,8 @@ class Store {
   // Whether new segments keep appearing, verified or not.
   [[nodiscard]] bool flowing(Instant now) const { return now - last_new_ < 150ms + 2 * interval_; }
   [[nodiscard]] Instant last_verified() const { return last_verified_; }
-  // A neighbor's word will do until a segment has been verified.
-  void hear_stream_rate(Rate rate) {
-    stream_rate_ = last_verified_ == kLongAgo && rate > Rate{} ? rate : stream_rate_;
-  }
-  void hear_interval(Duration interval) {
-    interval_ =
-        last_verified_ == kLongAgo ? std::clamp(interval, kShortestInterval, kLongestInterval) : interval_;
-  }
+  // A supplier's word will do until a segment has been verified.
+  void hear_pace(Rate rate, Duration interval);
 
   [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
   [[nodiscard]] Duration decode_age() const { return decode_age_; }
@@ -45,9 +39,6 @@ class Store {
   void list_hot(SegmentId next_played, HotMemory& hot) const;
 
  private:
-  static constexpr Duration kShortestInterval = 4ms;
-  static constexpr Duration kLongestInterval = 1s;
-
   [[nodiscard]] std::size_t position(SegmentId id) const;
   void note_newest(const HeldSegment& segment);
 

@@ -8,6 +8,7 @@ namespace {
 using wire::Standing;
 
 constexpr Duration kAnswerWait = 120ms;  // Beyond a round trip.
+constexpr Duration kRepeat = 30ms;       // Beyond a round trip, too.
 constexpr Duration kRefusalRest = 300ms;
 // Packets may still come for this long after we withdraw an order, if our word is lost.
 constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
@@ -17,6 +18,14 @@ constexpr Duration kProving = 600ms;
 constexpr Duration kHandOver = 1s;
 // The usual spread between an offer and what comes of it.
 constexpr Duration kTolerance = 60ms;
+
+// An order that was lost gets a second round trip, unless it is urgent and its supplier has said nothing
+// since.
+bool unanswered(Instant now, const Placed& placed, const Neighbor& supplier, Duration slack) {
+  const bool mute = placed.order.urgent && supplier.heard < placed.placed + supplier.round_trip;
+  const Duration retry = mute ? std::min<Duration>(supplier.round_trip, kRepeat) : supplier.round_trip;
+  return supplier.given_up || now - placed.placed > supplier.round_trip + retry + kAnswerWait + slack;
+}
 
 std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.front(); }
 
@@ -33,7 +42,7 @@ void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOr
   next_->order.serial = ++serial_;
   supplier.hold_seat(now + supplier.round_trip + kWithdrawal);
   neighbors.send_status(supplier);
-  repeat_at_ = now + supplier.round_trip + 30ms;
+  repeat_at_ = now + supplier.round_trip + kRepeat;
 }
 
 void Subscription::renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors) {
@@ -91,11 +100,9 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
   for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) {
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);
-    const auto unanswered = [&] {
-      return supplier->given_up ||
-             now - next_->placed > 2 * supplier->round_trip + kAnswerWait + neighbors.slack();
-    };
-    const bool failed = supplier == nullptr || (placed == &next_ && unanswered());
+
+    const bool failed =
+        supplier == nullptr || (placed == &next_ && unanswered(now, *next_, *supplier, neighbors.slack()));
     if (failed) {
       if (supplier != nullptr) supplier->given_up = true;
       if (placed == &current_) changed_ = now;
@@ -105,7 +112,7 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
     supplier->hold_seat(now + supplier->round_trip + kWithdrawal);
     if (placed == &next_ && now >= repeat_at_) {
       neighbors.send_status(*supplier);
-      repeat_at_ = now + supplier->round_trip / 2 + 30ms;
+      repeat_at_ = now + supplier->round_trip / 2 + kRepeat;
     }
   }
   watch_supplier(now, neighbors, store);

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kAnnouncePeriod = 500ms;
 constexpr Duration kTerm = 3 * kAnnouncePeriod;
 // Whatever killed a root may kill the next, so one that has no standby keeps looking.
-constexpr Duration kSearchPeriod = 100ms;
+constexpr Duration kLookPeriod = 100ms;
 
 // It could serve all the others.
 constexpr int kStrongEnough = 120;
@@ -39,7 +39,7 @@ void Succession::tick(Instant now) {
   Neighbor* origin = origin_in(lane);
   if (origin == nullptr || exchange_.supplier.is_relay()) return standby_.reset();
   if (exchange_.supplier.retired()) return hand_over(lane, *origin);
-  if (now - announced_ < (standby_ ? kAnnouncePeriod : kSearchPeriod)) return;
+  if (now - announced_ < (standby_ ? kAnnouncePeriod : kLookPeriod)) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
   standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;

@@ -27,8 +27,8 @@ inline constexpr Duration kSlackStep = 3ms;         // For each repair that was 
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.78;
 inline constexpr double kUrgentBookable = 0.92;
-inline constexpr double kOriginBookable = 0.86;
-// Hosts that a viewer serves. With its own suppliers, they leave two of its 20 seats free for changes.
+inline constexpr double kOriginBookable = 0.81;
+// Hosts that a viewer serves. With its own suppliers, they leave two of its seats free for changes.
 inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
 // Repair takes no new seat unless more are free: lanes need them more.
@@ -53,7 +53,7 @@ inline constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round
 inline constexpr int kSuccessorBonus = 60;       // Added at the origin while it settles in.
 inline constexpr Duration kRootSilence = 70ms;   // The origin believes a standby whose root is this quiet,
 inline constexpr Duration kRootLease = 180ms;    // and after this long gives the place to any relay.
-inline constexpr Duration kSuccession = 600ms;   // By then a failed root has been replaced.
+inline constexpr Duration kSuccession = 750ms;   // By then a failed root has been replaced.
 
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
 inline constexpr Duration kSwitchMargin = 42ms;
@@ -65,7 +65,7 @@ inline constexpr Duration kSharingPenalty = 10ms;
 inline constexpr Duration kAgeRise = 2ms;  // The most that one packet adds to a lane's usual age.
 inline constexpr Duration kDry = 400ms;    // A lane that is this overdue counts as late, and growing later.
 inline constexpr Duration kLeafPatience = 120ms;  // With a silent supplier, if nobody gets the lane from us.
-inline constexpr Duration kStrandedWait = 600ms;  // For a break further up the lane to be mended.
+inline constexpr Duration kStrandedWait = 400ms;  // For a break further up the lane to be mended.
 
 // Finding neighbors.
 inline constexpr int kFewestNeighbors = 12;
@@ -83,7 +83,7 @@ inline constexpr Duration kStillMargin = 50ms;   // and the lane has been still 
 inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
 // This long past a neighbor's usual time, we wait for its advert.
 inline constexpr Duration kSpeculation = 350ms;
-inline constexpr Duration kBehind = 160ms;  // A host whose queue is this long takes no repair orders.
+inline constexpr Duration kBehind = 120ms;  // A host whose queue is this long takes no repair orders.
 inline constexpr Duration kOriginBehind = 50ms;
 inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: they often lose a packet.
 
@@ -94,10 +94,11 @@ constexpr Duration horizon(Duration delay) { return std::min(delay, kDefaultDela
 // A repair is pressing if a playing viewer still needs it at this age. It goes ahead of live packets, which
 // can wait for a second more. The delays that this causes add up along a lane, so it gets only a little time.
 inline constexpr Duration kPressingAge = 650ms;
-inline constexpr Duration kPressingBurst = 150ms;  // Of an uplink's time at once,
-inline constexpr double kPressingShare = 0.04;     // and of all its time.
-inline constexpr int kPressingRoom = 8;            // Packets on offer to one neighbor.
-inline constexpr int kPressingSeats = 3;           // As kRepairSeats.
+inline constexpr Duration kPressingBurst = 120ms;     // Of an uplink's time at once,
+inline constexpr double kPressingShare = 0.08;        // and of all its time.
+inline constexpr double kOriginPressingShare = 0.02;  // There, everyone pays for the delay.
+inline constexpr int kPressingRoom = 8;               // Packets on offer to one neighbor.
+inline constexpr int kPressingSeats = 3;              // As kRepairSeats.
 
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;

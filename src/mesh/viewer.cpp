@@ -35,7 +35,6 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
       reporter_(now, exchange_, lanes_, playback_, trackers_),
-
       absence_(now),
       next_tick_(now) {}
 
@@ -188,8 +187,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   assembler_.hear_alarm(now, status.alarm);
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status);
-  if (!status.grants.empty()) exchange_.store.hear_stream_rate(status.offer.stream_rate);
-  if (status.holdings.newest != 0) exchange_.store.hear_interval(status.offer.interval);
+  if (!status.grants.empty()) exchange_.store.hear_pace(status.offer.stream_rate, status.offer.interval);
   absence_.note_holdings(from, exchange_.store);
   if (exchange_.store.from(0).empty()) resume_ = join_point(from, exchange_.store, situation(now));
   repairs_.note_holdings(now, from, first_wanted(), delay());
