@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
 constexpr Duration kFairWindow = 2s;
-
+// By this age, its neighbors have normally decoded a segment and said so.
+constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
@@ -25,7 +26,6 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
                  .known_uplink = config.uplink},
                 seed),
       audit_(std::move(config.relays)),
-      rescue_(exchange_),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
       next_tick_(now) {
@@ -86,7 +86,7 @@ void Origin::handle_wakeup(Instant now) {
   exchange_.tick(now, delay_);
   audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
 
-  rescue_.tick(now, delay_);
+  exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }
@@ -169,6 +169,18 @@ void Origin::spread(Instant now, const Segment& segment) {
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   exchange_.store.note_verified(now, *held);
   exchange_.pusher.release(now, *held);
+}
+
+// Whether none of our neighbors has been able to decode some segment that is still of use.
+bool Origin::has_stuck_segment(Instant now) const {
+  return std::ranges::any_of(exchange_.store.from(0), [&](const Store::Entry& entry) {
+    const Duration age = now - entry.segment->born();
+    const auto holds = [&](const Neighbor* neighbor) {
+      return neighbor->holdings.has(entry.id) || neighbor->holdings.newest - entry.id >= 64;
+    };
+    return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
+           std::ranges::none_of(exchange_.neighbors.all(), holds);
+  });
 }
 
 void Origin::part_with_idlers(Instant now) {

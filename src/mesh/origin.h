@@ -3,7 +3,7 @@
 #include "base/node.h"
 #include "base/segment.h"
 #include "mesh/audit.h"
-#include "mesh/rescue.h"
+#include "mesh/exchange.h"
 #include "tracker/announcer.h"
 
 namespace mixcast {
@@ -57,7 +57,7 @@ class Origin final : public Node {
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment);
-
+  [[nodiscard]] bool has_stuck_segment(Instant now) const;
   void part_with_idlers(Instant now);
 
   EventKey key_;
@@ -65,7 +65,6 @@ class Origin final : public Node {
   Duration delay_;
   Exchange exchange_;
   Audit audit_;
-  Rescue rescue_;
   Announcer announcer_;
 
   SegmentId numbered_ = 0;

@@ -163,16 +163,12 @@ bool Pusher::push_pressing(Instant now, Neighbor& to, const HeldSegment& segment
   to.hold_seat(now + kRepairSeatHold);
   pressed_until_ = std::max(pressed_until_, now) +
                    (supplier_.capacity() * pressing_share()).time_for(count * kPacketBytes);
-  push_first(now, to.id, segment.header().id, count);
-  return true;
-}
-
-void Pusher::push_first(Instant now, NeighborId to, SegmentId segment, int count) {
   const Push push{.turn = now - std::max<Duration>(queue_.lag(now), 0ms) - 1us,
-                  .segment = segment,
-                  .neighbor = to,
+                  .segment = segment.header().id,
+                  .neighbor = to.id,
                   .holdup = wire::Holdup::kRepair};
   for (int i = 0; i < count; ++i) queue_.add(push);
+  return true;
 }
 
 // Repairs take turns only as fast as the uplink has time to spare, so they never pile up ahead of live

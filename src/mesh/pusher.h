@@ -19,8 +19,6 @@ class Pusher {
   void release(Instant now, HeldSegment& segment);
   // Queues what the gates let through before this order came.
   void push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order);
-  // Queues repairs ahead of all else.
-  void push_first(Instant now, NeighborId to, SegmentId segment, int count);
   void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 

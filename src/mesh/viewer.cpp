@@ -161,11 +161,10 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   const bool ordered =
       packet.lane ? lanes_[*packet.lane].uses(from.id) : repairs_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);
-  if (!born) return;
-  const bool from_origin = from.peer == trackers_.beacon()->origin;
-  if (!ordered && !(from_origin && !packet.lane)) return;
+  if (!ordered || !born) return;
 
-  const auto outcome = assembler_.take(now, packet, {*born, from.peer, from_origin});
+  const auto outcome =
+      assembler_.take(now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin});
   if (outcome.start_over) lanes_.start_over(now);
   if (outcome.segment == nullptr) return;
 
