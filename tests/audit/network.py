@@ -29,6 +29,15 @@ table ip audit {
     numgen random mod 1000 < %d drop
   }
 }"""
+# No status or announcement is this long.
+MEDIA = """
+table ip media {
+  set fed { type inet_service; flags dynamic; }
+  chain sent {
+    type filter hook output priority 0
+    udp sport %d udp length > 600 add @fed { udp dport counter }
+  }
+}"""
 
 
 def shell(script):
@@ -52,6 +61,13 @@ class Network:
     async def edit(self, verb, name, hosts):
         ports = ", ".join(str(host.port) for host in hosts)
         await asyncio.to_thread(shell, f"nft {verb} element ip audit {name} {{ {ports} }}")
+
+    async def fed_by(self, port):
+        """The ports to which `port` sends media in the next second, the best fed first."""
+        listing = await asyncio.to_thread(shell, f"""echo '{MEDIA % port}' | nft -f -; sleep 1
+            nft -j list set ip media fed; nft delete table ip media""")
+        elements = [item["elem"] for item in json.loads(listing)["nftables"][1]["set"].get("elem", [])]
+        return [element["val"] for element in sorted(elements, key=lambda element: -element["counter"]["bytes"])]
 
     def counters(self):
         items = json.loads(shell("nft -j list counters"))["nftables"]

@@ -21,7 +21,8 @@ class Judge:
         for life in self.record.origins:
             found += self.about(life, self.input_is_published, self.archive, self.exit)
         for life in self.record.viewers:
-            found += self.about(life, self.exact, self.live, self.smooth, self.starts, self.speaks, self.exit, self.ends)
+            found += self.about(life, self.exact, self.live, self.smooth, self.starts, self.settles,
+                                self.speaks, self.exit, self.ends)
         for life in self.record.trackers:
             found += self.about(life, self.exit)
         return found
@@ -146,9 +147,12 @@ class Judge:
             start = max(start, until)
         yield start, end
 
+    def on_time(self, plays):
+        return {number for number, _, done in plays if done - self.segments[number].born <= self.record.delay + 0.25}
+
     def smooth(self, life):
         plays = self.plays(life)
-        on_time = {number for number, _, done in plays if done - self.segments[number].born <= self.record.delay + 0.25}
+        on_time = self.on_time(plays)
         origins = self.record.origins
         outages = [(min(a.stopped, a.exited) - 2, b.started + 2) for a, b in zip(origins, origins[1:])]
         outages += [(since - self.record.delay, until + 15) for since, until in self.record.overloads]
@@ -177,6 +181,14 @@ class Judge:
                 time += 0.1
             if waited > 15:
                 yield "starts", f"had not played by {self.clock(time)}"
+
+    def settles(self, life):
+        if plays := self.plays(life):
+            first, on_time = self.segments[plays[0][0]].born, self.on_time(plays)
+            missed = [number for number, segment in self.segments.items()
+                      if first <= segment.born < first + life.flawless_s and number not in on_time]
+            if missed:
+                yield "settles", f"began with {plays[0][0]} at {self.clock(plays[0][2])}, and missed {len(missed)} from {missed[0]} on"
 
     def speaks(self, life):
         last, allowed = life.started, 4

@@ -23,6 +23,7 @@ class Life:
     faults: list = empty()  # [kind, from, to]
     # A viewer's:
     writes: list = empty()  # (time of the last byte, SHA-256) for each `played` line
+    flawless_s: float = 0  # For so long from its first segment, it may miss none.
     unclaimed: int = 0  # Output that no `played` line accounts for.
     # An origin's:
     input: bytearray = empty(bytearray)

@@ -27,6 +27,7 @@ SPOILERS = [
     ("paced", lambda v, o: [o.due.append((offset, time + 1)) for offset, time in (o.due.pop(0) for _ in list(o.due))]),
     ("smooth", lambda v, o: delay(v, slice(50, 62), 0.3)),
     ("starts", lambda v, o: unplay(v, slice(0, 600))),
+    ("settles", lambda v, o: [setattr(v, "flawless_s", 4), unplay(v, slice(5, 6))]),
     ("speaks", lambda v, o: unplay(v, slice(50, 180))),
     ("ends", lambda v, o: unplay(v, slice(-1, None))),
     ("stays", lambda v, o: setattr(v, "code", 1)),

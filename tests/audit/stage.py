@@ -28,14 +28,14 @@ def with_clock_error(seconds, command):
 
 class Stage:
     def __init__(self, program, folder, viewers, trackers=2, delay_ms=None, stream=Stream(), loss=0.005,
-                 one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS):
+                 one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS, origin_kbps=10000):
         self.program, self.folder, self.stream, self.sync_fault = program, folder, stream, sync_fault
         self.delay_flag = ["--delay-ms", delay_ms] if delay_ms else []
         usage = self.run("origin", "--help").decode()
         self.record = Record((delay_ms or int(usage.split("--delay-ms N=")[1].split()[0])) / 1000, sync_delay)
         self.channel = self.run("keygen", "--out", folder / "key").decode().strip()
         scale = max(1, stream.kbps / 2500)
-        rates = [10000] + [2500] * trackers + [uplinks_kbps[n % len(uplinks_kbps)] for n in range(viewers)]
+        rates = [origin_kbps] + [2500] * trackers + [uplinks_kbps[n % len(uplinks_kbps)] for n in range(viewers)]
         hosts = [Host(f"{'127.0.0.1' if one_address else f'10.9.{n}.1'}:{7000 + n}", 7000 + n, int(kbps * scale))
                  for n, kbps in enumerate(rates)]
         self.network = Network(loss)
@@ -102,6 +102,14 @@ class Stage:
         self.record.overloads.append((self.record.began + needed_since, now()))
         link = f"mixcast://{self.tracker_hosts[0].address}/{self.channel}"
         return Process(self, RELAY, name, [self.program, "relay", link, "--listen", RELAY.address, "--upload-kbps", RELAY.kbps])
+
+    async def roots(self, count):
+        """The viewers that get the most straight from the origin, as seen on the wire."""
+        ports = await self.network.fed_by(self.origin_host.port)
+        running = {viewer.port: viewer for viewer in self.viewers if viewer.life.stopped == NEVER}
+        roots = [running[port] for port in ports if port in running][:count]
+        assert roots, "the origin feeds nobody"
+        return roots
 
     async def hurt(self, kind, victims, seconds):
         """`kind` is "pause", "cut", "island" (they reach only each other) or "stuck" (their players stop reading)."""

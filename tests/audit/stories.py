@@ -7,6 +7,7 @@ from time import monotonic
 from stream import Stream
 
 STORIES = {}
+SLOW_UPLINKS_KBPS = [1600, 200, 900, 1300, 500, 1100, 700]
 
 
 def story(name=None, **setting):
@@ -306,7 +307,7 @@ async def killed_after_backlog(s):
     await s.at(80)
 
 
-@story(viewers=24, stream=Stream(kbps=500, fps=60), uplinks_kbps=[1600, 200, 900, 1300, 500, 1100, 700])
+@story(viewers=24, stream=Stream(kbps=500, fps=60), uplinks_kbps=SLOW_UPLINKS_KBPS)
 async def slow_stream(s):
     """Frames of a few packets on uplinks as tight as ever, under churn. The origin restarts, the encoder stalls, the event ends."""
     await s.open(20)
@@ -326,6 +327,33 @@ async def slow_stream(s):
     await s.at(62.25)
     await s.end_input()
     await s.at(75)
+
+
+@story(viewers=52, stream=Stream(kbps=500), uplinks_kbps=SLOW_UPLINKS_KBPS, origin_kbps=2000)
+async def slow_beheading(s):
+    """Five waves kill or pause the origin's four best fed receivers, while others join. The killed return, so upload stays ample."""
+    await s.open(42)
+    for wave, (killed, paused) in enumerate([(4, 0), (0, 4), (2, 2), (4, 0), (0, 4)]):
+        await s.at(14 + 8.3 * wave)
+        roots = await s.roots(killed + paused)
+        s.meanwhile(*(root.stop(SIGKILL) for root in roots[:killed]), s.hurt("pause", roots[killed:], 5))
+        s.join(2)
+        await asyncio.sleep(2)
+        for root in roots[:killed]:
+            s.join(host=root.host)
+    await s.at(88)
+
+
+@story(viewers=42, stream=Stream(kbps=500, fps=15, keyframe_s=2, keyframe_weight=8), uplinks_kbps=SLOW_UPLINKS_KBPS, origin_kbps=2000)
+async def slow_joiners(s):
+    """Viewers join at every distance from a keyframe, and may miss nothing in their first 4 s. Then two roots die."""
+    await s.open(21)
+    for n in range(21):
+        await s.at(12 + 0.7 * n)
+        s.join()[0].life.flawless_s = 4
+    await s.at(38)
+    s.meanwhile(*(root.stop(SIGKILL) for root in await s.roots(2)))
+    await s.at(64)
 
 
 @story(viewers=8)
