@@ -3,11 +3,11 @@
 Someone who wrote none of the system, and read neither `src/` nor `lab/`, listed its promises from the contract and the
 documents, and checked them with a source, a recorder and a checker of their own: `make audit`, in `tests/audit/`.
 
-**How.** Each *story* starts the real `mixcast` with the contract's flags in a network namespace: 2 to 25 viewers with
-uplinks of 1 to 8 Mbit/s, a 10 Mbit/s origin, 0.5% loss, an MTU of 1,500. It records every input byte, event line and
+**How.** Each *story* starts the real `mixcast` with the contract's flags in a network namespace: 2 to 52 viewers with
+uplinks of 1 to 8 Mbit/s and a 10 Mbit/s origin (or a fifth of that, for a slow stream), 0.5% loss, an MTU of 1,500. It records every input byte, event line and
 output byte on one clock. Events come through a FIFO or a file. There is no path delay and no NAT in the stories, so six
 fresh scenario files add those, and up to 1,000 viewers, through `mixcast-lab`; these rest on the lab's checkers.
-`sabotage` spoils a good record in 15 ways, to show that the checker notices.
+`sabotage` spoils a good record in 16 ways, to show that the checker notices.
 
 ## The promises
 
@@ -19,8 +19,9 @@ The first column is the name under which the checker complains.
 | complete | What is published is the input, whole packets, nothing left out but the wait for a keyframe. | restarts, also inside a packet; frames in one write, trickled, or ten seconds at once; 42 s without a safe number, at 2.5 and 8 Mbit/s |
 | skips | Every published number between two played ones is reported as skipped, before the next `played`, and is not played later. | kills, pauses, cuts, a partition |
 | order, live | Played numbers rise, and nothing is older than 6 s. | pauses of 0.4 to 9 s at a delay of 5,500; stuck players; a paused origin; a 7 s sync |
-| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns |
+| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns; 500 kbit/s, with the origin's receivers killed and paused in waves |
 | starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM |
+| settles | A joiner misses nothing in its first 4 s. This asks more than the contract does. | 500 kbit/s at 15 frames a second, joining at every distance from a keyframe |
 | speaks, retry | Never 4 s without a word; `after_ms` is at most 5,000, with a reason. | no tracker, no origin, no first byte; a stalled encoder; cuts |
 | synced | `published` follows the sync, and precedes every `decoded`. A failed sync publishes nothing. | syncs slowed or failed by `strace` |
 | archive | `archive list` holds every `published` line, and `export` matches it. | after every kill |
@@ -36,7 +37,7 @@ The first column is the name under which the checker complains.
 
 **Promised, and not audited:** all of `broadcast`, `watch` and `doctor`; a named relay; config, metrics, pruning and the package;
 IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
-floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the simulator's determinism; and every figure of speed or scale.
+floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the rules inside a link (seats, hushing, who gets a root's place), but for what they do to playback; the trackers' limits and choice of candidates; the simulator's determinism; and every figure of speed or scale.
 
 ## Rulings on changed tests
 
@@ -126,3 +127,12 @@ while the origin waits for a number, and the old stories' records pass that too.
 **6fd4ea2, by a fourth auditor, the audit unchanged: 41 of 44.** 390,000 plays and 282 stretches. **`churn` (96.5%), `restarts_ragged` (98.4%) and `restarts` (98.7%) failed `smooth`**, and were not rerun.
 They ran while 12 checks, not six, shared the eight cores, and their recorders were up to 283 to 356 ms late. All 937 misses were decoded before their playback time, and seen played at most 286 ms past the limit.
 That points to a lack of CPU, but does not prove it. `sabotage` was started twice: the first time in the wrong folder, where it found no record to spoil.
+
+**554a08f, the final code, by a fifth auditor: the old 44 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, six at a time, on 12 cores
+that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on average, and 10% in the worst second. 392,000 plays and 282 stretches; the worst had 99.88%
+(`held_input_overflows`). The recorder was at worst 123 ms late.
+
+- `churn`, `restarts_ragged` and `restarts` had 100%, with recorders at most 65 ms late. That fits a lack of CPU in the round before, but the code has changed too.
+- New, both at 100%, with 500 kbit/s and a 2 Mbit/s origin. `slow_beheading` finds the origin's best fed receivers on the wire, and kills ten and pauses ten in five waves while 20 join.
+  In `slow_joiners`, 21 join and miss nothing; the slowest start took 3.1 s. The two ran together afterwards, on cores at least 79% idle, with recorders up to 143 ms late.
+  They have no path delay, and were not tried on older code.
