@@ -8,9 +8,10 @@ on a shared 32-core EPYC VM. A full sweep costs about 3,700 CPU seconds.
 | --- | --- | --- | --- |
 | b56abfd | 13 | 23 | 68 |
 | 8a55489 with the rules of ae15a66 | 5 | 5 | 31 |
+| 6fd4ea2 | 5 | 8 | 28 |
+| 554a08f | **0** | 1 | 10 |
 
 The second row includes the standbys of the origin's roots, which came meanwhile. Its five were 98, 270, 488, 516 and 586.
-At 3f75ca2 we ran only 19 hard seeds again. **98, 488 and 516 still fail**; 586, 250, 669 and 756 hold with 99.6%.
 The first 60 s of the finals gave a p99 of 403 to 429 ms before dbc2e41 and 406 to 445 with it (four seeds); an early form of ae15a66 gave 402 to 416.
 
 ## Causes
@@ -23,7 +24,7 @@ The first 60 s of the finals gave a p99 of 403 to 429 ms before dbc2e41 and 406 
 | 516, 488 | 16,850 → 3,464; 279,985 → 25,928 | control traffic was booked at 70 kbit/s and took 240; the origin ran 700 ms behind, so more viewers called it | it is booked as it is sent; news of an offer is paced |
 | 98 | 1,363 → 828 | a restarted origin guessed 2.5 Mbit/s for a stream of 0.5, and filled 10 places of 48 | it takes the median of its neighbors' rates |
 | 98 | | on a slow uplink, four repair orders in five were refused, and asking took the upload that was asked for | a *hushed* viewer searches less and orders only what is advertised |
-| 166, 303 | 96 → 2; 79 → 0 | joiners took all spare upload, and a hole that was about to play waited behind packets with a second to spare | *pressing* repairs go first, within 4% of an uplink |
+| 166, 303 | 96 → 2; 79 → 0 | joiners took all spare upload, and a hole that was about to play waited behind packets with a second to spare | *pressing* repairs go first, within a small share of an uplink |
 | 250 | 236 → 32 | orders went to suppliers already given up for dead; a new order began after small segments of which nothing had come | neither any more |
 | 341 | 306 → 5 | viewers in a partition heard each other, so they did not feel stranded, and afterwards fetched 1.4 s, oldest first | without the stream they redial lost neighbors, and catch up only from the fault's end |
 | 829 | 15 → 0 | joiners that had waited for a tracker counted as desperate, and began on a keyframe with holes behind it | the wait counts only while the stream is in reach |
@@ -35,22 +36,12 @@ The first 60 s of the finals gave a p99 of 403 to 429 ms before dbc2e41 and 406 
 symmetric NATs; the run killed the open hosts that fed them. It now rehearses both. That redraws 76, 270 and 729, and the new three hold.
 The old 729 failed at b56abfd and held with the rules above.
 
-## What still fails
+## What was left
 
-All three have a stream of 500 kbit/s, where headers and control traffic take a third of the upload. The sweep's 1.5 times does not count that.
-
-- **488** (60 frames a second, 1.53 times the need) has about 1.03 times after it, by our estimate. Its audience nearly doubles, and the origin restarts.
-  It missed 3,155 segments in the second sweep and 25,928 at 3f75ca2, where it does not recover. We have not found out why.
-- **98** has a restart, 40% joiners and a partition within 4 s.
-- **516** loses 15 of the origin's receivers a second for 2 s, from 17 places. The trees never reconnect meanwhile, and everyone misses up to a second.
-
-The whole sweep at 3f75ca2 gave **997 of 1,000**, with those three. Gathering a slow stream's frames into segments of up to 100 ms
-([cutting.md](cutting.md), 0d5ad02) then took 488 from 25,928 missed to 230, and 98 from 828 to 269, but all three still break promise 3.
-For 516 we also tried naming standbys sooner, a longer backlog for successors, a less loaded origin, slower keepalives and a dozen other
-numbers in one design of 32 runs. The best run still missed 696 segments. A hop takes 140 ms there, and every root is lost three times in 5 s.
-
-At 6fd4ea2 the sweep gave **995**: those three, and 250 (1 Mbit/s, one viewer) and 586 (8 Mbit/s, 19 viewers), which had held with 99.6%.
-We have not traced which change tipped them.
+At 3f75ca2 the sweep gave **997 of 1,000**: 98, 488 and 516 failed, all with a stream of 500 kbit/s. There, headers and control traffic take a
+third of the upload, which the sweep's 1.5 times does not count. Gathering a slow stream's frames into segments of up to 100 ms
+([cutting.md](cutting.md), 0d5ad02) took 488 from 25,928 missed to 230, and 98 from 828 to 269. For 516, the best of 32 runs over a dozen
+numbers still missed 696. At 6fd4ea2 the sweep gave **995**, with 250 and 586 too. [last-five.md](last-five.md) is how it came to 1,000.
 
 ## Wrong guesses
 
@@ -59,5 +50,4 @@ We have not traced which change tipped them.
 - Ending the grace of the evicted when behind, higher bids for a starving lane, and closing a swamped origin's places: nothing beyond the noise.
 - Rationing the backlog of a failed root's successors: worse (seed 756: about 700 missed, against under 40).
 - Dropping queued pushes of an order that has ended: a root that left lost segments for hundreds.
-- Sending a stuck segment's backlog first helped when all roots crash, but cost one segment in a cold start and was not kept. The weakness is
-  real: when the origin is over 160 ms behind, a successor's backlog waits for an idle uplink, which may never come.
+- Sending a stuck segment's backlog first helped when all roots crash, but cost one segment in a cold start and was not kept.
