@@ -113,7 +113,7 @@ Three VMs, divided by blank rows. The starred commits are as they were before a 
 | 9c941e5 | hostile 3 | held | 241 / 493 | 1,395 | 40 | 4,713 | 19.5% | 20 | 2.13% | 14% | 0.0% |
 
 No honest viewer was banned, and at most 0.2% of joiners were told to retry. In `hostile`, a viewer still takes more than 2% of a core,
-`viewer_rss_mb` is 15 to 19, and most runs warned of one to four hosts that outlived the event. We have not looked into the last two.
+`viewer_rss_mb` is 15 to 19, and most runs warned of one to four hosts that outlived the event. Series 9 looks into the last two.
 
 ## 6. The baseline against 3f75ca2
 
@@ -170,8 +170,62 @@ The commits alternated on one VM, seed by seed; the rows are sorted here. The de
 - In every run `neighbors_max` was 19 and no honest viewer was banned. The worst stretch was 99.86% on time. In `hostile`,
   `viewer_rss_mb` was 17 to 19, and five runs of nine warned of hosts that outlived the event.
 
+## 8. The final code, 554a08f, against the baseline
+
+`finals.toml`, alternately, at delays of 1,500 and 1,800. **The series was run twice**, on two VMs, because other tenants slowed
+the first: in the starred runs the lab warned that packets were 6 to 7.5 ms late. Both count. Every promise held in every run.
+
+| commit | seed | decode p50 / p99 | safe | missed | start p50 / p99 | told to retry | redundant | overhead | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c39010f | 1 | 229 / 1,013 | 1,484 | 286 | 1,950 / 3,614 | 0% | 2.28% | 13.6% | 1.90% | 13% | 7.7% |
+| 554a08f | 1* | 226 / 412 | 1,289 | 0 | 1,925 / 2,842 | 0% | 1.49% | 12.4% | 1.76% | 24% | 18.2% |
+| c39010f | 2* | 240 / 411 | 966 | 0 | 1,942 / 3,475 | 0.14% | 1.62% | 12.6% | 1.79% | 22% | 18.7% |
+| 554a08f | 2* | 237 / 423 | 1,252 | 0 | 1,948 / 3,330 | 0.07% | 1.50% | 12.4% | 1.72% | 24% | 21.8% |
+| c39010f | 3* | 239 / 418 | 766 | 0 | 1,944 / 3,393 | 0.07% | 1.60% | 12.6% | 1.83% | 19% | 19.4% |
+| 554a08f | 3* | 240 / **435** | 1,284 | 0 | 1,937 / 2,852 | 0.14% | 1.52% | 12.5% | 1.69% | 24% | 23.6% |
+| | | | | | | | | | | | |
+| c39010f | 1 | 226 / 385 | 863 | 1 | 1,949 / 3,485 | 0% | 1.50% | 12.4% | 1.89% | 22% | 13.5% |
+| 554a08f | 1 | 212 / 384 | 1,342 | 0 | 1,938 / 3,038 | 0% | 1.48% | 12.4% | 1.89% | 23% | 7.5% |
+| c39010f | 2 | 226 / 430 | 1,143 | 14 | 1,939 / 3,482 | 0.14% | 1.61% | 12.5% | 1.92% | 22% | 5.7% |
+| 554a08f | 2 | 215 / 392 | 1,322 | 0 | 1,944 / 3,237 | 0.07% | 1.51% | 12.4% | 1.87% | 25% | 0.2% |
+| c39010f | 3 | 225 / 424 | 800 | 0 | 1,940 / 3,473 | 0.14% | 1.57% | 12.5% | 1.93% | 24% | 1.1% |
+| 554a08f | 3 | 214 / **399** | 1,151 | 0 | 1,921 / 2,758 | 0.07% | 1.51% | 12.4% | 1.90% | 25% | 0.2% |
+
+- **No gain in the p99 is shown:** in both series the median run lies inside the baseline's range, and whichever commit had less
+  steal had the lower p99 in five pairs of six. The start's p99 is better in all six, and `safe_delay_ms` **worse** in five.
+- At worst for 554a08f: 19 neighbors (the baseline: 20), `origin_share` 0.47% (0.48%), `viewer_rss_mb` 7.6 (7.2),
+  `uplink_queue_p95_ms` 9.6, and `schedule_p99_us` 1,167 on the first VM and 495 on the second.
+
+## 9. The other scenarios and the servers, at 554a08f
+
+Two more VMs, at a delay of 1,800. The first alternated with 3f75ca2. In the starred runs the lab warned that the machine was a limit.
+
+| scenario, seed | commit | promises | decode p50 / p99 | safe | missed | start p50 / p99 | told to retry | overhead | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| hostile 1* | 3f75ca2 | **smooth: 814, stall: 1** | 452 / 6,000 | 6,000 | 289,044 | 3,124 / 26,715 | 10.7% | 38.0% | 1.96% | 10% | 32.9% |
+| hostile 1* | 554a08f | held | 335 / 683 | 1,161 | 52 | 2,412 / 5,383 | 0% | 19.7% | 1.98% | 13% | 16.7% |
+| outage 1* | 3f75ca2 | held | 290 / 1,260 | 1,494 | 7 | 1,964 / 7,818 | 1.75% | 14.2% | 1.64% | 16% | 25.6% |
+| outage 1 | 554a08f | held | 217 / 784 | 1,077 | 0 | 1,993 / 6,618 | 1.83% | 13.2% | 1.78% | 22% | 0.5% |
+| overload 1 | 3f75ca2 | held | 216 / 377 | 969 | 0 | 2,025 / 10,598 | 8.79% | 29.7% | 2.01% | 10% | 1.1% |
+| overload 1 | 554a08f | held | 217 / 378 | 959 | 0 | 2,022 / 8,718 | 8.69% | 28.5% | 2.02% | 8% | 2.6% |
+| | | | | | | | | | | | |
+| flash 1 | 554a08f | held | 221 / 493 | 1,178 | 0 | 1,963 / 3,130 | 0% | 11.8% | 1.93% | 26% | 0.3% |
+| uneven 1 | 554a08f | held | 200 / 439 | 1,329 | 0 | 2,502 / 3,862 | 0.09% | 12.2% | 1.96% | 25% | 0.8% |
+| hostile 2 | 554a08f | held | 248 / 514 | 1,229 | 52 | 2,336 / 4,737 | 0% | 20.2% | 2.14% | 13% | 0.2% |
+| hostile 3 | 554a08f | held | 250 / 523 | 1,111 | 21 | 2,223 / 4,358 | 0% | 19.7% | 2.16% | 14% | 0.1% |
+
+- In the broken run packets were 49 ms late (p99), against 9 in the next. 554a08f met no such machine, so this is no evidence
+  that it would have held. No honest viewer was banned, and `neighbors_max` was 19, or 20 in `overload`.
+- **The host that outlives the event** on seed 1, number 982, is a returning polluter, which starts afresh every 13 s. By that count
+  its last life begins after the end, too late to wind up within the lab's 4 s. On seed 2 the last process left was another,
+  hearing only from the trackers; it exited in time. No honest viewer lingered.
+- **The 19 MB of `hostile`** are the attackers', who run inside `mixcast-lab`. At the end, the largest honest viewer held 8.3 MB.
+- `build/bench/origin_bench`, three runs: **960 Mbit/s**, just short of 1 Gbit/s, to 2,200 receivers on 0.74, 0.72 and 0.81 cores, in 16 MB;
+  packet age p99 76, 74 and 77. The benchmark fixes the number of receivers, not the rate.
+- `build/bench/tracker_bench`, three runs: 200,000 joiners at 20,000 a second were all introduced, with a p99 of 1.2, 1.1 and 1.0, in 56 MiB.
+  At 40,000 a second all 160,000 were answered (p99 4.3, 2.7 and 3.7), and 28% were told to retry, after 0.5 to 5 s.
+
 ## Not measured
 
-- `flash` and `uneven` ran on seed 1 only, and not after f305ed2.
-- The changes after 3f75ca2 are not in series 6 and 7.
+- At 554a08f, `flash`, `uneven`, `outage` and `overload` ran on seed 1 only, and `hostile` not at a delay of 4,000.
 - `quick` did not run in these series after c39010f.
