@@ -20,7 +20,7 @@
 namespace mixcast {
 namespace {
 
-constexpr int kReceivers = 2'200;  // A lane is about 470 kbit/s.
+constexpr int kReceivers = 2'340;  // A lane is about 440 kbit/s.
 constexpr int kReceiverThreads = 4;
 constexpr const char* kUploadKbps = "1400000";  // So that the share that may be booked is over 1 Gbit/s.
 constexpr Duration kWarmUp = 8s;
