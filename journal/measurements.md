@@ -221,7 +221,8 @@ Two more VMs, at a delay of 1,800. The first alternated with 3f75ca2. In the sta
   hearing only from the trackers; it exited in time. No honest viewer lingered.
 - **The 19 MB of `hostile`** are the attackers', who run inside `mixcast-lab`. At the end, the largest honest viewer held 8.3 MB.
 - `build/bench/origin_bench`, three runs: **960 Mbit/s**, just short of 1 Gbit/s, to 2,200 receivers on 0.74, 0.72 and 0.81 cores, in 16 MB;
-  packet age p99 76, 74 and 77. The benchmark fixes the number of receivers, not the rate.
+  packet age p99 76, 74 and 77. The benchmark fixes the number of receivers, not the rate. With 2,340 (e912417), three more runs gave
+  1,015 to 1,017 Mbit/s on 0.74 to 0.77 cores.
 - `build/bench/tracker_bench`, three runs: 200,000 joiners at 20,000 a second were all introduced, with a p99 of 1.2, 1.1 and 1.0, in 56 MiB.
   At 40,000 a second all 160,000 were answered (p99 4.3, 2.7 and 3.7), and 28% were told to retry, after 0.5 to 5 s.
 
