@@ -120,12 +120,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     const auto [packets, uncovered, late_lanes] = shortfall(now, open);
     if (packets <= 0 || (patient && uncovered)) continue;
     open.pressing = presses(now, open, situation);
-    const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
-    for (int i = 0; i < std::ssize(neighbors); ++i) {
-      const auto wait =
-          seat || neighbors[i]->seated(now) ? wait_for(now, *neighbors[i], open, late_lanes) : std::nullopt;
-      if (wait) snapshot.options.push_back({static_cast<int>(short_of.size()), i, *wait});
-    }
+    add_options(now, open, late_lanes, snapshot);
     snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
     short_of.push_back(&open);
   }
@@ -241,6 +236,18 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
   }
   return wait + std::max<Duration>(usually - now - neighbor.one_way(), 0ms) +
          (unlikely ? kUnlikely : kUnsure);
+}
+
+// For the deficit that is added next.
+void Repairs::add_options(Instant now, const Open& open, unsigned late_lanes,
+                          schedule::RepairSnapshot& snapshot) const {
+  const auto& neighbors = exchange_.neighbors.all();
+  const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
+  for (int i = 0; i < std::ssize(neighbors); ++i) {
+    if (!seat && !neighbors[i]->seated(now)) continue;
+    if (const auto wait = wait_for(now, *neighbors[i], open, late_lanes))
+      snapshot.options.push_back({static_cast<int>(snapshot.deficits.size()), i, *wait});
+  }
 }
 
 void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {

@@ -64,6 +64,8 @@ class Repairs {
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,
                                                  unsigned late_lanes) const;
+  void add_options(Instant now, const Open& open, unsigned late_lanes,
+                   schedule::RepairSnapshot& snapshot) const;
   void order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait);
 
   Exchange& exchange_;
