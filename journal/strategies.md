@@ -26,6 +26,8 @@ neighbors, measure their own uplinks, and pay for every message. The origin serv
 | `pull` | 714 | **1,880** | 1818, 1806, 1880 | 5,500 | 100.000% | 0.0% | 25% | 20 | 0 |
 | `blind` | 572 | **924** | 896, 924, 883 | 5,500 | 100.000% | 35.1% | 85% | 20 | 0 |
 
+At 554a08f, seed 1 gave 357, 596, 1,888, 1,815 and 902 ms in that order, with no violation. The picture is of that run.
+
 **Lanes stay.** They beat gates by a third. The larger step is forwarding before decoding at all.
 
 `blind` first reached 23 neighbors (p99 899, 915, 882): a neighbor that was dropped before it had answered kept pushing, but
