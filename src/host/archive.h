@@ -31,7 +31,7 @@ class Archive {
   Result<> recover();
   Result<> recover_chunk(const Path& path);
   bool open_chunk(SegmentId first);
-  [[nodiscard]] bool write(Bytes records);
+  [[nodiscard]] bool write(const Bytes& records);
   void cut_tail();
   void note_stored(const Segment& segment);
 

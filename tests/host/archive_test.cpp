@@ -163,6 +163,21 @@ TEST_F(Archiving, AFailedWriteOrSyncIsAnErrorAndLeavesOnlyWhatWasPublished) {
   }
 }
 
+TEST_F(Archiving, ANearlyFullDiskTakesAllThatFits) {
+  struct SmallDisk : Disk {
+    bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+      const std::size_t room = 30'000 - offset;
+      return Disk::write(file, offset, bytes.first(std::min(room, bytes.size()))) && bytes.size() <= room;
+    }
+  } small;
+  Archive archive = Archive::open(folder, small).value();
+
+  EXPECT_TRUE(commit(archive, {1, 2}));
+  EXPECT_TRUE(commit(archive, {3}));
+  EXPECT_FALSE(commit(archive, {4}));
+  EXPECT_THAT(list(folder).ids, ElementsAre(1, 2, 3));
+}
+
 TEST_F(Archiving, MostCommitsLeaveTheFilesSizeAlone) {
   Archive archive = open();
   std::set<std::uintmax_t> sizes;
