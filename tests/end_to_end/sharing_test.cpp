@@ -50,6 +50,8 @@ TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
   home.limit_uplink(kLine, buffer_ms * 1ms);
   Program& viewer = watch_at(home);
   ASSERT_TRUE(plays(viewer, 1));
+  // While the line is free: a SYN that is dropped would block this thread, which also feeds the origin.
+  Upload upload{home, free_address(), congestion_control};
   // They cannot reach the origin, so they want all that the line can carry, and none of what feeds it.
   for (int i = 0; i < 2; ++i) {
     Home& poor = add_home();
@@ -61,7 +63,6 @@ TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
 
   const std::size_t skips = viewer.events("skipped").size();
   const Instant began = host_now();
-  Upload upload{home, free_address(), congestion_control};
   ASSERT_TRUE(run_until([&] {
     upload.tend();
     return host_now() > began + 10s;
