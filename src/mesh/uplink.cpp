@@ -14,6 +14,8 @@ constexpr Duration kPersistent = 120ms;
 // On one neighbor's word.
 constexpr Rate kMostAtFirst = Rate::kbps(5'000);
 constexpr double kOwnShare = 1.0 / 3;
+// In a short buffer, our bursts also cost the other program packets.
+constexpr double kOwnShareIfShort = 0.25;
 constexpr Duration kOwnShareLasts = 3s;
 constexpr Duration kYieldLasts = 5s;
 
@@ -69,7 +71,7 @@ void Uplink::add_measurement(Rate measured) {
 }
 
 void Uplink::keep_own_share(Instant now, Rate line) {
-  own_share_ = std::min(line, best_) * kOwnShare;
+  own_share_ = std::min(line, best_) * (now < yielding_until_ ? kOwnShareIfShort : kOwnShare);
   own_share_until_ = now + kOwnShareLasts;
   // If the line has shrunk, this is quicker than cuts of a tenth.
   capacity_ = std::max({std::clamp(line, capacity_ * 0.5, capacity_), own_share_, kLeast});
@@ -77,6 +79,7 @@ void Uplink::keep_own_share(Instant now, Rate line) {
 
 void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
   if (known_ || sent < judged_until_ || capacity_ == Rate{}) return;
+  if (queued < kQueued) queued = overflow_.steady(now, queued);
   if (queued < least_queue(now)) {
     judged_until_ = sent;
     if (queueing_ && sent >= queueing_->sent) queueing_.reset();
@@ -117,7 +120,7 @@ void Uplink::cut(Instant now, Instant sent, Duration queued) {
   // once.
   const bool short_buffer = queued < kQueued;
   if (short_buffer) yielding_until_ = now + kYieldLasts;
-  const double most = short_buffer ? 0.6 : 0.9;  // Two such cuts bring us near our own share.
+  const double most = short_buffer ? 0.5 : 0.9;  // Two such cuts bring us near our own share.
   // What went out since has piled up behind that datagram. Let it all drain.
   capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * most), kLeast);
   if (now < own_share_until_) capacity_ = std::max(capacity_, own_share_);

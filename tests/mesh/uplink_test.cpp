@@ -128,5 +128,19 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
   });
 }
 
+TEST(ShortQueue, CountsThoughEveryThirdDatagramFindsItEmpty) {
+  Uplink uplink{std::nullopt, std::nullopt};
+  Instant now{1h};
+  for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
+  uplink.note_lost(now, 50);
+
+  for (std::uint16_t i = 0; i < 20; ++i) {
+    now += 50ms;
+    const NeighborId witness{static_cast<std::uint16_t>(i % 3)};
+    uplink.note_delay(now, witness, now - 20ms, i % 3 == 2 ? 1ms : 18ms, 3);
+  }
+  EXPECT_LT(uplink.capacity(), Rate::kbps(2'500));
+}
+
 }  // namespace
 }  // namespace mixcast
