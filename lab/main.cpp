@@ -45,6 +45,7 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
   CLI::App& sim = add_mode(app, "sim", "The protocol on a simulated network", arguments);
   sim.add_option("--threads", options.threads, "Changes the speed, never the result")
       ->check(CLI::Range(1, 256));
+  sim.add_option("--shuffle", arguments.options.shuffle, "Gives the same hosts other keys and other luck");
   sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
       ->delimiter(',');
   return sim;

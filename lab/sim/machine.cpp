@@ -16,7 +16,9 @@ constexpr int kMaxTransmitsAtOnce = 1'000'000;
 }  // namespace
 
 Machine::Machine(const World& world, HostId id)
-    : id_(id), role_(world.hosts[id].role), random_(random_for(world.scenario, "machine", id)) {
+    : id_(id),
+      role_(world.hosts[id].role),
+      random_(random_for(world.scenario, "machine", world.shuffle << 32 | id)) {
   zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
 }
 
