@@ -44,21 +44,23 @@ class SharedUplink : public Homes, public ::testing::WithParamInterface<std::tup
 
 TEST_P(SharedUplink, AViewerLeavesAnUploadItsHalfAndPlaysOn) {
   const auto [congestion_control, buffer_ms] = GetParam();
-  origin_kbps = kOneViewersWorth;
-  start_origin();
+  // This thread also feeds the origin, so whatever may block it comes first: commands, and a SYN that a full
+  // line would drop.
   Home& home = add_home();
   home.limit_uplink(kLine, buffer_ms * 1ms);
-  Program& viewer = watch_at(home);
-  ASSERT_TRUE(plays(viewer, 1));
-  // While the line is free: a SYN that is dropped would block this thread, which also feeds the origin.
   Upload upload{home, free_address(), congestion_control};
   // They cannot reach the origin, so they want all that the line can carry, and none of what feeds it.
-  for (int i = 0; i < 2; ++i) {
-    Home& poor = add_home();
-    poor.limit_uplink(Rate::kbps(400), 200ms);
-    poor.block(origin_address);
-    watch_at(poor);
+  const std::array poor_homes{&add_home(), &add_home()};
+  for (Home* poor : poor_homes) {
+    poor->limit_uplink(Rate::kbps(400), 200ms);
+    poor->block(origin_address);
   }
+
+  origin_kbps = kOneViewersWorth;
+  start_origin();
+  Program& viewer = watch_at(home);
+  ASSERT_TRUE(plays(viewer, 1));
+  for (const Home* poor : poor_homes) watch_at(*poor);
   ASSERT_TRUE(run_until([&] { return figure(viewer, "coded_sent") > 600; }));
 
   const std::size_t skips = viewer.events("skipped").size();
