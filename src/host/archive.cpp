@@ -68,14 +68,12 @@ Result<> Archive::commit(std::span<const Segment> segments) {
 // time. The zeros stop where the chunk is full, so that none is left in it.
 bool Archive::write(const Bytes& records) {
   const std::size_t end = end_ + records.size();
-
   if (end > zeros_end_ && end < kChunkBytes) {
     zeros_end_ = std::min(end + kZerosAhead, kChunkBytes);
-        Bytes padded = records;
+    Bytes padded = records;
     padded.resize(zeros_end_ - end_);
     // A disk that has no room for the zeros may still have room for the records.
     if (disk_.write(chunk_, end_, padded)) return true;
-
   }
   return disk_.write(chunk_, end_, records);
 }
