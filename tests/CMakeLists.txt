@@ -6,6 +6,12 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_tes
 list(TRANSFORM sources REPLACE "/.*" "" OUTPUT_VARIABLE areas)
 list(REMOVE_DUPLICATES areas)
 
+# Only a guard against hangs. The sanitizers make a simulation many times slower.
+set(timeout 300)
+if(MIXCAST_SANITIZE)
+  set(timeout 1200)
+endif()
+
 add_custom_target(tests)
 foreach(area IN LISTS areas)
   file(GLOB sources CONFIGURE_DEPENDS ${area}/*.cpp)
@@ -15,9 +21,11 @@ foreach(area IN LISTS areas)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${area}_tests TEST_PREFIX ${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES TIMEOUT 300)
+    PROPERTIES TIMEOUT ${timeout})
   add_dependencies(tests ${area}_tests)
 endforeach()
+
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 
 add_dependencies(end_to_end_tests mixcast)
 # Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
@@ -26,5 +34,5 @@ foreach(script IN LISTS scripts ITEMS ${PROJECT_SOURCE_DIR}/bench/source_to_scre
   cmake_path(GET script STEM name)
   string(REPLACE _test "" name e2e.${name})
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/e2e/run ${CMAKE_BINARY_DIR} ${script})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 300 PROCESSORS 2)
+  set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 2)
 endforeach()
