@@ -26,7 +26,7 @@ constexpr const char* kUploadKbps = "1400000";  // So that the share that may be
 constexpr Duration kWarmUp = 8s;
 constexpr Duration kMeasured = 10s;
 
-UdpSocket loopback_socket() { return UdpSocket::bind(Address::v4(0x7f000001, 0)).value(); }
+UdpSocket loopback_socket() { return UdpSocket::bind(Address::loopback(0)).value(); }
 
 // Anything with poll_transmit().
 void send_all(Instant now, auto& sender, UdpSocket& socket) {

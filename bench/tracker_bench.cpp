@@ -21,7 +21,6 @@ namespace mixcast {
 namespace {
 
 constexpr int kCrowdThreads = 8;
-constexpr std::uint32_t kLoopback = 0x7f000001;
 constexpr std::uint32_t kFirstClientIp = 0x7f100000;
 
 struct Trial {
@@ -174,7 +173,7 @@ class Crowd {
 
 // Plays the origin's part, and returns the largest audience that the tracker reported.
 int announce(const EventKey& key, const Address& tracker, Duration length) {
-  UdpSocket socket = UdpSocket::bind(Address::v4(kLoopback, 0)).value();
+  UdpSocket socket = UdpSocket::bind(Address::loopback(0)).value();
   const Instant start = host_now();
   Announcer announcer{start, real_crypto(), {key, {tracker}, 1500ms, wall_clock()}, PeerId{1}, fresh_seed()};
   int largest = 0;
@@ -249,7 +248,7 @@ void run(const Trial& trial, const EventKey& key, const Address& address, pid_t 
              usage.ru_maxrss / 1024.0, seconds(usage.ru_utime), seconds(usage.ru_stime));
 }
 
-Address free_address() { return UdpSocket::bind(Address::v4(kLoopback, 0)).value().local_address(); }
+Address free_address() { return UdpSocket::bind(Address::loopback(0)).value().local_address(); }
 
 }  // namespace
 }  // namespace mixcast

@@ -16,6 +16,7 @@ struct Address {
   std::uint16_t port = 0;
 
   static Address v4(std::uint32_t ip, std::uint16_t port);
+  static Address loopback(std::uint16_t port) { return v4(0x7f000001, port); }
   // "1.2.3.4:5" or "[::1]:5".
   static Result<Address> parse(std::string_view text);
 

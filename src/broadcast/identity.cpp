@@ -24,7 +24,7 @@ bool is_private(const Address& address) {
 // A public address if this machine has one, else its first on a local network.
 Address guess_own_address(const Address& listen) {
   if (!listen.is_wildcard()) return listen;
-  Address best = Address::v4(0x7f000001, listen.port);
+  Address best = Address::loopback(listen.port);
   ifaddrs* first = nullptr;
   if (getifaddrs(&first) != 0) return best;
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {

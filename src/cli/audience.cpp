@@ -11,7 +11,7 @@
 namespace mixcast {
 namespace {
 
-const Address kDefaultPlayerAddress = Address::v4(0x7f000001, 8700);
+const Address kDefaultPlayerAddress = Address::loopback(8700);
 
 constexpr std::string_view kPrivacyNote =
     "The video comes from other viewers. They can see your IP address, and you upload to them.\n"

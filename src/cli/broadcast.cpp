@@ -13,7 +13,7 @@ constexpr int kDefaultUploadKbps = 10'000;
 struct BroadcastFlags {
   BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)},
                            .config = {.uplink = Rate::kbps(kDefaultUploadKbps)},
-                           .control = Address::v4(0x7f000001, 8701)};
+                           .control = Address::loopback(8701)};
   std::vector<std::string> inputs = kDefaultInputs;
 };
 

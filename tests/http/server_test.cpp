@@ -46,7 +46,7 @@ struct ServerTest : testing::Test {
 
   std::promise<std::weak_ptr<Stream>> opened;
   std::shared_future<std::weak_ptr<Stream>> stream = opened.get_future();
-  Server server = *Server::start(Address::v4(0x7f000001, 0), [this](const Request&) {
+  Server server = *Server::start(Address::loopback(0), [this](const Request&) {
     return Response{.stream = [this](auto body) { opened.set_value(body); }};
   });
 };
