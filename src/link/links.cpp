@@ -108,7 +108,7 @@ bool Links::handle(Instant now, const Address& from, const linking::Welcome& wel
   if (!opening) return false;
   const Contact& callee = peer(opening->slot);
   if (prevails_over(callee.id)) answerer_.cancel(opening->slot);
-  opened_ = {.link = opening->slot, .peer = callee, .dialed = true, .round_trip = opening->round_trip};
+  opened_ = {.link = opening->slot, .peer = callee, .round_trip = opening->round_trip};
   return true;
 }
 
@@ -147,8 +147,7 @@ std::optional<linking::Unsealed> Links::unseal_first(Instant now, const linking:
   linking::Answerer::Answer* answer = answerer_.find(header.route);
   const auto unsealed = answer ? answer->session.unseal(crypto_, header, datagram) : std::nullopt;
   if (!unsealed) return std::nullopt;
-  opened_ = {
-      .link = header.route.slot, .peer = answer->peer, .dialed = false, .round_trip = now - answer->sent};
+  opened_ = {.link = header.route.slot, .peer = answer->peer, .round_trip = now - answer->sent};
   answerer_.confirm(header.route);
   end_dials(header.route.slot);
   return unsealed;

@@ -28,7 +28,6 @@ struct LinkConfig {
 struct LinkOpened {
   LinkId link = 0;
   Contact peer;
-  bool dialed = false;    // By us.
   Duration round_trip{};  // Too long if a handshake datagram was lost.
 };
 

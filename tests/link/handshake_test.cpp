@@ -23,8 +23,6 @@ TEST_F(Handshakes, OpenInTwoRoundTripsAndThenGoQuiet) {
 
   EXPECT_EQ(ann.opened[0].peer, bob.contact());
   EXPECT_EQ(bob.opened[0].peer, ann.contact());
-  EXPECT_TRUE(ann.opened[0].dialed);
-  EXPECT_FALSE(bob.opened[0].dialed);
   EXPECT_EQ(ann.opened[0].round_trip, 2 * Net::kOneWay);
   EXPECT_EQ(bob.opened[0].round_trip, 2 * Net::kOneWay);
   EXPECT_EQ(ann.links.next_counter(ann.last_link()), 0u);
@@ -156,7 +154,6 @@ TEST(Crossing, DialsAtTheSameMomentOpenOneLink) {
 
   ASSERT_EQ(ann.opened.size(), 1u);
   ASSERT_EQ(bob.opened.size(), 1u);
-  EXPECT_NE(ann.opened[0].dialed, bob.opened[0].dialed);
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
