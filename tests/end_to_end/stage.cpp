@@ -62,7 +62,10 @@ lab::Command Stage::view_command(const std::string& listen) const {
 Program& Stage::start_origin(const lab::Command& wrapper) {
   Pipe pipe = Pipe::open();
   fcntl(pipe.writing.get(), F_SETPIPE_SZ, 1 << 20);
+  // The thread that feeds a paused origin is also the one that must wake it.
+  fcntl(pipe.writing.get(), F_SETFL, O_NONBLOCK);
   input_ = std::move(pipe.writing);
+  unfed_ = {};
   fed.clear();
   if (!source_start_) source_start_ = host_now();
   return origins_.emplace_back(origin_command(origin_address), lab::Streams{.input = std::move(pipe.reading)},
@@ -92,12 +95,15 @@ bool Stage::plays(const Program& viewer, std::size_t more_segments) {
 }
 
 void Stage::feed_due_frames() {
-  for (; source_start_ && next_frame_ < frames_.size() &&
-         *source_start_ + frames_[next_frame_].due <= host_now();
-       ++next_frame_) {
-    const ByteView frame = ByteView{stream}.subspan(frames_[next_frame_].offset, frames_[next_frame_].size);
-    if (::write(input_.get(), frame.data(), frame.size()) > 0)
-      fed.insert(fed.end(), frame.begin(), frame.end());
+  while (source_start_ && next_frame_ < frames_.size() &&
+         *source_start_ + frames_[next_frame_].due <= host_now()) {
+    const lab::Frame& frame = frames_[next_frame_];
+    if (unfed_.empty()) unfed_ = ByteView{stream}.subspan(frame.offset, frame.size);
+    const ssize_t count = ::write(input_.get(), unfed_.data(), unfed_.size());
+    if (count < 0 && errno == EAGAIN) return;
+    if (count > 0) std::ranges::copy(unfed_.first(count), std::back_inserter(fed));
+    unfed_ = count > 0 ? unfed_.subspan(count) : ByteView{};  // With no origin, the frame is lost.
+    if (unfed_.empty()) ++next_frame_;
   }
 }
 

@@ -55,6 +55,7 @@ class Stage : public ::testing::Test {
   int hosts_ = 0;
   std::vector<lab::Frame> frames_;
   std::size_t next_frame_ = 0;
+  ByteView unfed_;  // What a full pipe did not take of that frame.
   std::optional<Instant> source_start_;
   Fd input_;
   std::deque<Program> origins_;
