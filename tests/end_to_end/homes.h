@@ -17,6 +17,7 @@ class Homes : private Internet, public Stage {
   // An origin that cannot feed two viewers, unless they feed each other.
   static constexpr int kOneViewersWorth = 4'200;
 
+  // Call it before start_origin(): it can take seconds, and the source stands still meanwhile.
   Home& add_home(Nat nat = Nat::kUsual);
   Program& watch_at(const Home& home, const lab::Command& wrapper = {});
 

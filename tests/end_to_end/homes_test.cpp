@@ -91,18 +91,20 @@ TEST_F(Homes, AViewerBehindASymmetricNatIsFedByAnother) {
   origin_kbps = kOneViewersWorth;
   more_trackers.push_back(free_address());
   Program second_tracker{{"tracker", "--channel", channel, "--listen", more_trackers[0]}};
+  const std::array homes{&add_home(Nat::kForwarding), &add_home(), &add_home(Nat::kSymmetric)};
   start_origin();
-  Program& open = watch_at(add_home(Nat::kForwarding));
-  Program& guarded = watch_at(add_home());
-  Program& symmetric = watch_at(add_home(Nat::kSymmetric));
+  Program& open = watch_at(*homes[0]);
+  Program& guarded = watch_at(*homes[1]);
+  Program& symmetric = watch_at(*homes[2]);
   for (const Program* viewer : {&symmetric, &guarded, &open}) EXPECT_TRUE(plays_live(*viewer));
 }
 
 // The kernel's stamps on datagrams do not jump here. ArrivalClock's test covers those.
 TEST_F(Homes, AViewerPlaysOnWhenItsWallClockJumps) {
   const FakeClock clock;
+  const Home& home = add_home();
   start_origin();
-  Program& viewer = watch_at(add_home(), clock.wrapper());
+  Program& viewer = watch_at(home, clock.wrapper());
   ASSERT_TRUE(plays(viewer, 1));
   clock.set("-1h");
   EXPECT_TRUE(plays_live(viewer));
