@@ -21,7 +21,7 @@ class Overflow {
     explained_until_ = now + kRemembered;
   }
 
-    // A short buffer that TCP keeps overflowing also runs empty several times a second, so there the mean of
+  // A short buffer that TCP keeps overflowing also runs empty several times a second, so there the mean of
   // the last few delays stands for each.
   Duration steady(Instant now, Duration queued) {
     mean_queue_ += (queued - mean_queue_) / 4;

@@ -79,7 +79,9 @@ void Uplink::keep_own_share(Instant now, Rate line) {
 
 void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
   if (known_ || sent < judged_until_ || capacity_ == Rate{}) return;
+  const Duration latest = queued;
   if (queued < kQueued) queued = overflow_.steady(now, queued);
+  if (now < yielding_until_ && std::min(latest, queued) >= least_queue(now)) yield_on(now);
   if (queued < least_queue(now)) {
     judged_until_ = sent;
     if (queueing_ && sent >= queueing_->sent) queueing_.reset();
@@ -101,6 +103,12 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
   queueing_->queued = queued;
 }
 
+// A queue that outlasts a cut by half is not ours, and needs no second proof.
+void Uplink::yield_on(Instant now) {
+  yielding_until_ = now + kYieldLasts;
+  capacity_ = std::min(capacity_, std::max(best_ * kOwnShareIfShort, kLeast));
+}
+
 Duration Uplink::least_queue(Instant now) const {
   if (!overflow_.suspected(now)) return kQueued;
   return std::min(kQueuedIfShort + std::max(best_, capacity_).time_for(kMaxDatagram), kQueued);
@@ -115,12 +123,13 @@ std::uint32_t Uplink::sent_by(Instant time) const {
 void Uplink::cut(Instant now, Instant sent, Duration queued) {
   const Duration span = std::max<Duration>(sent + queued - queueing_->sent - queueing_->queued, 1ms);
   const Rate drained = Rate::of(sent_by(sent) - sent_by(queueing_->sent), span);
-  if (queued > 2 * kQueued) overflow_.note_long_queue(now);
+  // One long delay may be a host's hiccup.
+  const bool short_buffer = std::min(queued, queueing_->queued) < kQueued;
+  if (!short_buffer && queued > 2 * kQueued) overflow_.note_long_queue(now);
   // A short buffer often runs empty while TCP still wants the line, so cuts are deeper, and are not undone at
   // once.
-  const bool short_buffer = queued < kQueued;
   if (short_buffer) yielding_until_ = now + kYieldLasts;
-  const double most = short_buffer ? 0.5 : 0.9;  // Two such cuts bring us near our own share.
+  const double most = short_buffer ? 0.5 : 0.9;
   // What went out since has piled up behind that datagram. Let it all drain.
   capacity_ = std::max(std::clamp(drained * 0.95, capacity_ * 0.2, capacity_ * most), kLeast);
   if (now < own_share_until_) capacity_ = std::max(capacity_, own_share_);

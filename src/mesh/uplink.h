@@ -62,6 +62,7 @@ class Uplink {
   [[nodiscard]] std::uint32_t sent_by(Instant time) const;
   void add_measurement(Rate measured);
   void keep_own_share(Instant now, Rate line);
+  void yield_on(Instant now);
   void cut(Instant now, Instant sent, Duration queued);
 
   bool known_;

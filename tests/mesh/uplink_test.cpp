@@ -128,18 +128,45 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
   });
 }
 
-TEST(ShortQueue, CountsThoughEveryThirdDatagramFindsItEmpty) {
+// A line of 4 Mbit/s whose buffer overflows.
+class ShortQueue : public ::testing::Test {
+ protected:
+  ShortQueue() {
+    for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
+  }
+  // From three neighbors in turn.
+  void hear(std::initializer_list<Duration> delays, int times = 1) {
+    for (int i = 0; i < times; ++i) {
+      for (const Duration queued : delays) {
+        uplink.note_lost(now += 50ms, 50);
+        uplink.note_delay(now, NeighborId{static_cast<std::uint16_t>(++heard % 3)}, now - 20ms, queued, 3);
+      }
+    }
+  }
+
   Uplink uplink{std::nullopt, std::nullopt};
   Instant now{1h};
-  for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
-  uplink.note_lost(now, 50);
+  int heard = 0;
+};
 
-  for (std::uint16_t i = 0; i < 20; ++i) {
-    now += 50ms;
-    const NeighborId witness{static_cast<std::uint16_t>(i % 3)};
-    uplink.note_delay(now, witness, now - 20ms, i % 3 == 2 ? 1ms : 18ms, 3);
-  }
+TEST_F(ShortQueue, CountsThoughEveryThirdDatagramFindsItEmpty) {
+  hear({18ms, 18ms, 1ms}, 6);
   EXPECT_LT(uplink.capacity(), Rate::kbps(2'500));
+}
+
+TEST_F(ShortQueue, KeepsUsAtAQuarterThoughItShowsOnlyNowAndThen) {
+  while (!uplink.diminished() && heard < 20) hear({18ms});
+  hear({0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 20ms, 20ms}, 20);
+  uplink.note_probe(now, Rate::kbps(4'000));
+  EXPECT_LT(uplink.capacity(), Rate::kbps(1'100));
+}
+
+TEST_F(ShortQueue, IsNotTakenForALongOneAfterAHiccup) {
+  hear({24ms, 24ms, 24ms, 90ms});
+  hear({0ms}, 20);
+  for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
+  hear({18ms}, 20);
+  EXPECT_LT(uplink.capacity(), Rate::kbps(1'100));
 }
 
 }  // namespace
