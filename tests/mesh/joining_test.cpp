@@ -20,18 +20,22 @@ TEST(Joining, TellsAKeyframesAgeByTheStreamsOwnPace) {
   EXPECT_EQ(join_point_at(100ms), 101);
 }
 
+// Adds a segment of a stream whose first, number 10, was born at kBirth.
+void hold(Store& store, int index, Duration interval, bool keyframe) {
+  static const EventKey key = lab::stand_in_crypto().event_key({});
+  static const Channel channel{lab::stand_in_crypto(), key.channel, true};
+  const Instant born = kBirth + index * interval;
+  const wire::SegmentHeader header{.id = 10 + index, .size = 9000, .keyframe = keyframe};
+  HeldSegment& segment = *store.add(born, channel, header, born);
+  segment.set_body(Body::sign(channel, key, header, {.born = EventTime{index * interval}}, {}));
+  store.note_verified(born, segment);
+}
+
 // Whether a joiner plays a keyframe when it is due, if it holds so many segments from there on.
 bool starts_holding(int segments) {
-  const EventKey key = lab::stand_in_crypto().event_key({});
-  const Channel channel{lab::stand_in_crypto(), key.channel, true};
   const Instant due = kBirth + kDefaultDelay;
   Store store;
-  for (int i = 0; i < segments; ++i) {
-    const wire::SegmentHeader header{.id = 10 + i, .size = 9000, .keyframe = i == 0};
-    HeldSegment& segment = *store.add(due, channel, header, kBirth + i * 33ms);
-    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{i * 33ms}}, {}));
-    store.note_verified(due, segment);
-  }
+  for (int i = 0; i < segments; ++i) hold(store, i, 33ms, i == 0);
   std::deque<ViewerEvent> events;
   Playback playback{due - 500ms, store, events};
   playback.advance(due, EventTime{kDefaultDelay}, kDefaultDelay);
@@ -42,6 +46,18 @@ TEST(Joining, PassesOverAKeyframeAfterWhichNothingHasCome) {
   EXPECT_FALSE(starts_holding(1));
   EXPECT_FALSE(starts_holding(8));
   EXPECT_TRUE(starts_holding(30));
+}
+
+TEST(Joining, AfterALongWaitStartsAt60FramesASecondWhereverItsTicksFall) {
+  for (Duration phase = 0ms; phase < tuning::kTick; phase += 1ms) {
+    Store store;
+    for (int i = 0; i < 60; ++i) hold(store, i, 16'667us, i == 30);
+    std::deque<ViewerEvent> events;
+    Playback playback{kBirth - 10s, store, events};
+    for (Duration at = phase; at < kDefaultDelay + 1s; at += tuning::kTick)
+      playback.advance(kBirth + at, EventTime{at}, kDefaultDelay);
+    EXPECT_TRUE(playback.playing()) << phase / 1ms;
+  }
 }
 
 }  // namespace
