@@ -11,10 +11,12 @@ class Absence {
  public:
   explicit Absence(Instant now) : heard_(now) {}
 
-  void note_datagram(Instant now) {
-    if (now - heard_ > kUnnoticed) back_since_ = now;
-    interrupted_ = interrupted_ || now - heard_ > tuning::kLease;
-    heard_ = now;
+  // Whether it is the first after a long fault.
+  [[nodiscard]] bool note_datagram(Instant now) {
+    const Duration silence = now - std::exchange(heard_, now);
+    if (silence > kUnnoticed) back_since_ = now;
+    interrupted_ = interrupted_ || silence > tuning::kLease;
+    return silence > tuning::kLease;
   }
   // In a partition it hears others all along. That ends with the first link to a host that has the stream.
   void note_holdings(const Neighbor& from, const Store& store) {

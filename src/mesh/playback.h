@@ -27,6 +27,9 @@ class Playback {
     started_ = std::max(started_, std::min(started_ + tuning::kTick, now - 1s));
   }
 
+  // Nor is a fault of its own, or the time before.
+  void wait_anew(Instant now) { started_ = now; }
+
   // For the first picture.
   [[nodiscard]] Duration waited(Instant now) const { return playing_ ? 0ms : now - started_; }
   [[nodiscard]] bool playing() const { return playing_; }
