@@ -46,14 +46,13 @@ void Lanes::start_over(Instant now) {
 }
 
 void Lanes::tick(Instant now, const Situation& situation) {
-  starving_ = situation.starving();
+  exchange_.supplier.set_starving(situation.starving());
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     lanes_[lane].tick(now, exchange_.neighbors, exchange_.store);
     keep_sealing(now, lane, situation.wary || exchange_.supplier.wanted_sealed(lane));
     exchange_.supplier.set_feed(lane, feed(now, lane, situation));
   }
   bidder_.tick(now, situation, [this, &now](wire::Lane lane) { return cost(now, lane); });
-  exchange_.supplier.set_starving(starving_);
   exchange_.supplier.set_standing_by(situation.duty && !urgent(now, *situation.duty));
 }
 
@@ -124,7 +123,7 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
 // Only a supplier that decodes can give all of a lane. That matters more than its age to a joiner that cannot
 // start.
 Duration Lanes::patchiness(const Neighbor& supplier) const {
-  return starving_ ? std::popcount(~supplier.holdings.bits) * 8ms : 0ms;
+  return exchange_.supplier.starving() ? std::popcount(~supplier.holdings.bits) * 8ms : 0ms;
 }
 
 bool Lanes::movable(Instant now, wire::Lane lane) const {
@@ -138,7 +137,7 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   // they all moved too, they would tear the tree apart, and take the places that it needs.
   if (lanes_[lane].cut_off() || silent || !exchange_.store.flowing(now)) return false;
   if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
-  if (starving_) return now - lanes_[lane].changed() > 1s;
+  if (exchange_.supplier.starving()) return now - lanes_[lane].changed() > 1s;
   return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
          now - lanes_[lane].changed() > tuning::kSwitchRest;
 }

@@ -63,7 +63,6 @@ class Lanes {
 
   Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.
   Instant next_plan_ = kLongAgo;
-  bool starving_ = false;
 };
 
 }  // namespace mixcast

@@ -26,7 +26,6 @@ class Playback {
   void excuse_wait(Instant now) {
     started_ = std::max(started_, std::min(started_ + tuning::kTick, now - 1s));
   }
-
   // Nor is a fault of its own, or the time before.
   void wait_anew(Instant now) { started_ = now; }
 

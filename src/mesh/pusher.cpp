@@ -13,7 +13,7 @@ constexpr Duration kRepairHorizon = 200ms;
 constexpr Duration kRoundSpacing = 4ms;
 // A successor's backlog adds to the origin's lag, and beyond this would make more segments late than it
 // saves.
-constexpr Duration kSwamped = 400ms;
+constexpr Duration kSwamped = 650ms;
 
 // What a joiner has ordered of the past must not hold up the live packets of others, even if it is only just
 // reaching us.
@@ -67,17 +67,19 @@ void Pusher::release(Instant now, HeldSegment& segment) {
 
 void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
   if (order.from == 0) return;
-  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of newer packets.
+  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of all newer packets,
+  // even of those that are waiting already.
   const bool succeeds = supplier_.is_origin() && (order.bid >= tuning::kRelayBid || to.succeeded == now) &&
                         now - supplier_.last_loss(order.lane) < tuning::kSuccession &&
                         queue_.lag(now) < kSwamped;
   Instant turn = now;
+  const Instant front = front_of_queue(now);
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!order.covers(id) || to.holdings.has(id)) continue;
     if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
+    const bool first = succeeds && now - segment->born() < tuning::kSuccession;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      const bool first = succeeds && now - segment->born() < tuning::kSuccession;
-      turn += first ? 1us : kRoundSpacing;
+      turn = first ? std::max(front, segment->born()) : turn + kRoundSpacing;
       queue_.add({turn, id, to.id, order.lane, index, order.sealed, !first, wire::Holdup::kBacklog});
     }
   }
@@ -117,10 +119,14 @@ void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
 }
 
+Instant Pusher::front_of_queue(Instant now) const {
+  return now - std::max<Duration>(queue_.lag(now), 0ms) - 1us;
+}
+
 // How often the uplink has time for a packet beside its standing orders.
 Duration Pusher::spare_spacing() const {
   const double free_share =
-      std::max(1 - supplier_.booked() / std::max(supplier_.lanes_in(1), 1.0), rescuing_ ? 0.3 : 0.05);
+      std::max(1 - supplier_.load() / std::max(supplier_.lanes_in(1), 1.0), rescuing_ ? 0.3 : 0.05);
   return (std::max(supplier_.capacity(), Rate::kbps(100)) * free_share).time_for(kPacketBytes);
 }
 
@@ -163,7 +169,7 @@ bool Pusher::push_pressing(Instant now, Neighbor& to, const HeldSegment& segment
   to.hold_seat(now + kRepairSeatHold);
   pressed_until_ = std::max(pressed_until_, now) +
                    (supplier_.capacity() * pressing_share()).time_for(count * kPacketBytes);
-  const Push push{.turn = now - std::max<Duration>(queue_.lag(now), 0ms) - 1us,
+  const Push push{.turn = front_of_queue(now),
                   .segment = segment.header().id,
                   .neighbor = to.id,
                   .holdup = wire::Holdup::kRepair};

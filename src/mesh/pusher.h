@@ -34,6 +34,7 @@ class Pusher {
     Instant until;
   };
 
+  [[nodiscard]] Instant front_of_queue(Instant now) const;
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
   [[nodiscard]] int repair_room(Instant now) const;

@@ -110,6 +110,15 @@ int Supplier::booked() const {
   return static_cast<int>(places);
 }
 
+// When roots die, their share is wanted for repairs at once.
+int Supplier::load() const {
+  if (!is_origin_) return booked();
+  std::ptrdiff_t places = 0;
+  for (const Auction& each : auctions_)
+    places += std::ranges::count(each.places(), false, &Auction::Place::silent);
+  return static_cast<int>(places);
+}
+
 void Supplier::list_hot(HotMemory& hot) const {
   hot.add_all(auctions_);
   for (const Auction& each : auctions_) hot.add_all(each.places());

@@ -32,6 +32,7 @@ class Supplier {
   [[nodiscard]] bool standing_by() const { return standing_by_; }
   // A joiner that cannot start needs its seats to find better suppliers, and repairs.
   void set_starving(bool starving) { starving_ = starving; }
+  [[nodiscard]] bool starving() const { return starving_; }
 
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
@@ -62,6 +63,8 @@ class Supplier {
   [[nodiscard]] double bookable_lanes() const;
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
+  // The places that repairs have to leave time for.
+  [[nodiscard]] int load() const;
   void list_hot(HotMemory& hot) const;
 
  private:

@@ -65,7 +65,7 @@ inline constexpr Duration kSharingPenalty = 10ms;
 inline constexpr Duration kAgeRise = 2ms;  // The most that one packet adds to a lane's usual age.
 inline constexpr Duration kDry = 400ms;    // A lane that is this overdue counts as late, and growing later.
 inline constexpr Duration kLeafPatience = 120ms;  // With a silent supplier, if nobody gets the lane from us.
-inline constexpr Duration kStrandedWait = 400ms;  // For a break further up the lane to be mended.
+inline constexpr Duration kStrandedWait = 300ms;  // For a break further up the lane to be mended.
 
 // Finding neighbors.
 inline constexpr int kFewestNeighbors = 12;
@@ -103,7 +103,7 @@ inline constexpr int kPressingSeats = 3;              // As kRepairSeats.
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;
 inline constexpr double kHushOfUplink = 0.1;
-inline constexpr Duration kHushRest = 400ms;  // Between its searches.
+inline constexpr Duration kHushRest = 1500ms;  // Between its searches.
 
 // Joining. A joiner takes a keyframe that plays this soon after its own start,
 inline constexpr Duration kQuickStart = 1380ms;
