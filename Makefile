@@ -25,7 +25,7 @@ test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
 # These once broke a promise: see journal/sweep.md.
-HARD_SEEDS = 98 250 488 516 586
+HARD_SEEDS = 98 250 488 516 586 1238 1946 2764 3085
 
 # The same scenarios each time, so that a failure is the change's.
 simulate: all

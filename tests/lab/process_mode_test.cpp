@@ -20,8 +20,7 @@ class ProcessMode : public testing::Test {
     fs::create_directories(folder_);
     const bool allowed = access("/dev/net/tun", R_OK | W_OK) == 0 &&
                          (output_of({"unshare", "-n", "true"}) || output_of({"unshare", "-Urn", "true"}));
-    const char* ci = std::getenv("CI");
-    if (!allowed && !(ci && ci == std::string{"true"}))
+    if (!allowed && std::getenv("CI") == nullptr)
       GTEST_SKIP() << "needs /dev/net/tun and a network namespace";
   }
   void TearDown() override { fs::remove_all(folder_); }
