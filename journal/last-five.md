@@ -2,7 +2,7 @@
 
 **Problem.** At 6fd4ea2, seeds 98, 250, 488, 516 and 586 of [the sweep](sweep.md) broke promise 3, and tuning had not moved them.
 All figures are simulated, on a 32-core EPYC VM. A run is chaotic, so we ran each scenario with many *shuffles*: the same audience
-and faults, but other keys and random choices in the hosts (a patch of one line in `Machine`, not kept).
+and faults, but other keys and random choices in the hosts (`--shuffle` does that now, though with other numbers).
 
 We stopped following single viewers, and counted instead: what the origin sent and dropped every 200 ms, every change of its places, and for
 each segment how many viewers got each lane and when the first one decoded. That showed that **the origin was the bottleneck**, and not by its upload.
@@ -62,3 +62,4 @@ CI runs the five. The finals did not change: a p99 of 357 to 382 ms on three see
 
 **That pass had luck in it.** On twelve more shuffles each, 516 broke promise 3 three times, 98, 250 and 669 once each, and 488 and 586 never.
 So about every other change to the mesh will tip one of them. Before, 98 and 516 failed on every shuffle.
+[unseen-seeds.md](unseen-seeds.md) goes on from here.

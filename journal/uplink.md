@@ -74,6 +74,23 @@ At first the rule also fired after a throttle had overflowed a long buffer, and 
 `uneven.toml` 461, 454, 450 and 455, 474, 457. `start_p99_ms` in finals was 3,020, 2,660, 2,660 and 3,260, 2,900, 2,760. One run of each with 300 viewers counted no such cut at all.
 With the final rule and 300 viewers in finals, seeds 1 and 2 gave the same figures as without it; with every buffer at 20 ms, 377, 372, 372 became 392, 366, 361.
 
+## A short buffer on a busy machine
+
+CI then failed `cubic_20ms` under the sanitizers. We ran the two 20 ms cases 24 at a time beside a full load of simulations, and found four causes.
+
+| Found | Now |
+| --- | --- |
+| The buffer runs empty several times a second, and each prompt datagram acquitted it. The first cut came after 2 s. | The mean of the last few delays counts. |
+| At half the line the queue showed only now and then, so the second cut came 3 s late. | A queue that outlasts the first cut takes us to a quarter of the line, and keeps us there. |
+| One delay of over 50 ms, a host's hiccup, passed for a long buffer for 5 s. | It takes two. |
+| The test built homes and connected in the thread that feeds the origin, so the source stood still for 1 to 3 s. | It does that first. A reader who had not written it found it as strict; without yielding it fails 8 times of 8. |
+
+Before, CUBIC's least share in 72 runs was 0.52. With only the first row, BBR's was 0.49. With all, none of 195 runs failed, and BBR's least was 0.57.
+One run on the way, on a badly overloaded machine, gave BBR 0.06; we do not know why.
+
+The stalled source showed a weakness of its own. After a stall of 1.2 s, the burst put an origin with one viewer's worth of upload 800 ms behind,
+where it drops pushes, and a few segments were lost. That is not mended.
+
 ## What it does not do
 
 - It does not yield to loss alone, which looks the same on Wi-Fi, where yielding would give the uplink away for nothing.

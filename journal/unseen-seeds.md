@@ -1,0 +1,62 @@
+# Seeds that nobody had tuned against
+
+**Problem.** Seeds 1 to 1,000 of [the sweep](sweep.md) passed, but every rule had been fitted to them. So we ran 1,001 to 4,500 with
+the same code (b2762b9), and **11 of 3,500** broke promise 3. All figures are simulated, on a 32-core EPYC VM.
+
+```
+mixcast-lab sweep --seed 1001 --count 3500 --max-viewers 300 --out DIR
+mixcast-lab sim DIR/seed-N/scenario.toml --shuffle S --out DIR2
+```
+
+A failure that comes back on most shuffles is a defect. One that comes back on some is a thin margin.
+
+## Two defects
+
+- **A viewer that held every segment never played** (1238, 1946, 2764). After a long wait it kept a useless frame until that was 160 ms late,
+  in case a keyframe came before it. At 60 frames a second, the keyframe *after* it could then be too late to start with. Ticks of 20 ms divide
+  the keyframe interval, so it happened every time. One long wait in six ended so. `tests/mesh/joining_test.cpp` tries every phase.
+- **A joiner counted its own pause as waiting** (3085). It came back *starving*, repaired only keyframes, and began on one with nothing behind it.
+  Now the wait begins anew. It failed 5 shuffles of 20, then 1.
+
+## Thin margins
+
+We drew settings at random, over 40 to 180 shuffles a seed, and fitted the logarithm of the misses. These are the factors.
+
+| Change | Factor, by seed | Kept |
+| --- | --- | --- |
+| A successor's backlog goes ahead of what is already queued at the origin | **0.53** in 516 | yes |
+| and does so up to 650 ms of lag, not 400 | **0.59** in 516 | yes |
+| A dead root's share of the origin goes to repairs at once | 0.70 in 669, **0.79** in 1206 | yes |
+| A hushed viewer rests 800 ms between searches, not 400 | **0.59** in 2189, **0.68** in 4324 | yes |
+| and 1,600, not 1,000 | **0.58** in 516 | 1,500 |
+| Those below a break wait 280 ms, not 400; or 700 | 0.68; **1.68** in 516 | 300 |
+| A lane with no live root drops its reserve price | **0.68** in 1206, then 0.95 on more runs | no |
+| A head start for a backlog of 1,100 ms, not 750 | **2.5** in 516 | no |
+| Urgent orders may fill 85% of an uplink, not 92% | **10** in 4088 | no |
+| The origin gives no leads while it is behind | 0.63, then 0.83 in 516 | no |
+
+Bold is beyond twice the standard error. With some 250 such figures, a dozen are bold by chance; two settings that did nothing, by a slip of
+ours, came out at up to 1.67.
+
+The first row was a mistake of long standing. The backlog was to go "ahead of newer packets", but took its turn behind all that were
+waiting, so the oldest segments got the origin's whole lag on top. Seed 516 failed 7 shuffles of 20 before, and 14% of 150 around the new values.
+
+**A longer delay buys less than we thought.** On the eleven thinnest seeds, 29 of 88 shuffles failed at 1,800 ms, 18 at 2,000 and 12 at 2,200.
+Some segments are stuck rather than slow, and the start would be that much later. It stays at 1,800.
+
+## What is left
+
+At 51d54ad, seeds 1 to 1,000 pass, and **998 of the fresh 5,001 to 6,000**, each in its first run. That is no proof of a better rate than 11 in 3,500.
+The finals did not change: a p99 of 354 to 382 ms on six seeds before, and 352 to 375 after.
+
+| Seed | Why it still fails |
+| --- | --- |
+| 3487 | 15 viewers, all behind NATs. Five can reach only the origin, whose places go to others who do not need them. They miss most of the stream. |
+| 2618 | Uplinks of 1.5 times a 500 kbit/s stream. Headers, control traffic and 3% loss take all of that slack. |
+| 4324 | Half of the audience is throttled to a third in the same instant. |
+| 1206 | A partition takes the roots and their standbys together. For 0.8 s nobody has all six lanes. |
+| 5538 | A far viewer needs 0.9 s after a pause to place its first order. |
+| 5718 | Not traced. |
+
+For 3487 we let the origin prefer a viewer that had long lacked two lanes. That cut the misses from about 4,300 to 100, but still broke
+the promise, gave 516 nearly twice its misses, and would reward a viewer for offering nothing. It was not kept.
