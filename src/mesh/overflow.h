@@ -21,13 +21,6 @@ class Overflow {
     explained_until_ = now + kRemembered;
   }
 
-  // A short buffer that TCP keeps overflowing also runs empty several times a second, so there the mean of
-  // the last few delays stands for each.
-  Duration steady(Instant now, Duration queued) {
-    mean_queue_ += (queued - mean_queue_) / 4;
-    return suspected(now) ? mean_queue_ : queued;
-  }
-
   [[nodiscard]] bool suspected(Instant now) const { return now < suspected_until_; }
 
  private:
@@ -37,7 +30,6 @@ class Overflow {
   static constexpr Duration kRemembered = 5s;
 
   double loss_ = 0;
-  Duration mean_queue_{};
   Instant suspected_until_ = kLongAgo;
   Instant explained_until_ = kLongAgo;
 };

@@ -77,23 +77,18 @@ void Uplink::keep_own_share(Instant now, Rate line) {
   capacity_ = std::max({std::clamp(line, capacity_ * 0.5, capacity_), own_share_, kLeast});
 }
 
-void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
+void Uplink::note_delay(Instant now, Neighbor& neighbor, Instant sent, Duration queued, int neighbors) {
   if (known_ || sent < judged_until_ || capacity_ == Rate{}) return;
-  const Duration latest = queued;
-  if (queued < kQueued) queued = overflow_.steady(now, queued);
-  if (now < yielding_until_ && std::min(latest, queued) >= least_queue(now)) yield_on(now);
+  if (now < yielding_until_ && queued >= least_queue(now) && still_queued_.add(neighbor.id, neighbors))
+    yield_on(now);
+  queued = steady(now, neighbor, queued);
   if (queued < least_queue(now)) {
     judged_until_ = sent;
     if (queueing_ && sent >= queueing_->sent) queueing_.reset();
     return;
   }
   if (!queueing_) queueing_ = {sent, queued};
-  auto& witnesses = queueing_->witnesses;
-  if (witnesses.size() < witnesses.capacity() && std::ranges::count(witnesses, neighbor) == 0) {
-    witnesses.push_back(neighbor);
-  }
-  const bool confirmed =
-      std::ssize(witnesses) >= std::min<int>(neighbors, static_cast<int>(witnesses.capacity()));
+  const bool confirmed = queueing_->witnesses.add(neighbor.id, neighbors);
   // Only a line that has suddenly shrunk makes a queue grow this fast, and then every moment counts.
   const bool soaring = queued - queueing_->queued > kPersistent / 2;
   if (!confirmed || sent - queueing_->sent < (soaring ? kPersistent / 4 : kPersistent)) return;
@@ -103,10 +98,25 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
   queueing_->queued = queued;
 }
 
-// A queue that outlasts a cut by half is not ours, and needs no second proof.
+bool Uplink::Witnesses::add(NeighborId witness, int neighbors) {
+  if (heard_.size() < heard_.capacity() && std::ranges::count(heard_, witness) == 0)
+    heard_.push_back(witness);
+  return std::ssize(heard_) >= std::min<int>(neighbors, static_cast<int>(heard_.capacity()));
+}
+
+// A short buffer that TCP keeps overflowing also runs empty several times a second, so there one prompt
+// datagram proves nothing.
+Duration Uplink::steady(Instant now, Neighbor& neighbor, Duration queued) const {
+  if (queued >= kQueued) return queued;
+  neighbor.mean_queue += (queued - neighbor.mean_queue) / 3;
+  return overflow_.suspected(now) ? std::max(queued, neighbor.mean_queue) : queued;
+}
+
+// A queue that outlasts a cut by half is not ours, and need not stand unbroken again.
 void Uplink::yield_on(Instant now) {
   yielding_until_ = now + kYieldLasts;
-  capacity_ = std::min(capacity_, std::max(best_ * kOwnShareIfShort, kLeast));
+  still_queued_ = {};
+  if (best_ > Rate{}) capacity_ = std::min(capacity_, std::max(best_ * kOwnShareIfShort, kLeast));
 }
 
 Duration Uplink::least_queue(Instant now) const {
@@ -137,6 +147,7 @@ void Uplink::cut(Instant now, Instant sent, Duration queued) {
   drained_at_ = std::clamp(clear_at, now, now + 1s);
   judged_until_ = drained_at_;
   queueing_ = {judged_until_, queued, true};
+  still_queued_ = {};
   measured_ = 0;
   growing_ = false;
 }

@@ -16,7 +16,8 @@ namespace mixcast {
 //
 // This reads too high once the queue overflows, since dropped bytes count as sent; so each cut takes at least
 // a tenth. Behind another program's standing queue it reads our own rate, and the cuts make us yield.
-// A train still crosses such a queue at the line's rate, and we yield no further than to a third of that.
+// A train still crosses such a queue at the line's rate, and we yield no further than to a third of that,
+// or a quarter in a short buffer.
 class Uplink {
  public:
   // An origin is told its rate. A viewer may be given a cap.
@@ -43,7 +44,7 @@ class Uplink {
   void set_lag(Duration lag) { burst_ = std::clamp<Duration>(lag + 1ms, kBurst, kLongestBurst); }
   void note_probe(Instant now, Rate measured);
   // The datagram that left at `sent` queued this long on its way to that neighbor.
-  void note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors);
+  void note_delay(Instant now, Neighbor& neighbor, Instant sent, Duration queued, int neighbors);
 
  private:
   // How far ahead of the line we send. It saves wakeups, and is all the queue that we cause.
@@ -51,13 +52,24 @@ class Uplink {
   static constexpr Duration kLongestBurst = 22ms;  // Less than what passes for a queue.
   static constexpr Duration kHistoryStep = 16ms;
 
+  // One neighbor may lie, or have a slow line of its own.
+  class Witnesses {
+   public:
+    // Whether they are enough now, for a host with so many neighbors.
+    [[nodiscard]] bool add(NeighborId witness, int neighbors);
+
+   private:
+    wire::Few<NeighborId, 3> heard_;
+  };
+
   struct Queueing {
     Instant sent;
     Duration queued{};
     bool was_cut = false;
-    wire::Few<NeighborId, 3> witnesses;
+    Witnesses witnesses;
   };
 
+  [[nodiscard]] Duration steady(Instant now, Neighbor& neighbor, Duration queued) const;
   [[nodiscard]] Duration least_queue(Instant now) const;
   [[nodiscard]] std::uint32_t sent_by(Instant time) const;
   void add_measurement(Rate measured);
@@ -80,6 +92,7 @@ class Uplink {
 
   Overflow overflow_;
   Instant yielding_until_ = kLongAgo;
+  Witnesses still_queued_;  // Since we last yielded.
   std::optional<Queueing> queueing_;
   Instant judged_until_ = kLongAgo;           // Datagrams sent before this are old news.
   std::array<std::uint32_t, 128> history_{};  // Bytes sent by the start of each step.

@@ -139,18 +139,19 @@ class ShortQueue : public ::testing::Test {
     for (int i = 0; i < times; ++i) {
       for (const Duration queued : delays) {
         uplink.note_lost(now += 50ms, 50);
-        uplink.note_delay(now, NeighborId{static_cast<std::uint16_t>(++heard % 3)}, now - 20ms, queued, 3);
+        uplink.note_delay(now, neighbors[++heard % 3], now - 20ms, queued, 3);
       }
     }
   }
 
   Uplink uplink{std::nullopt, std::nullopt};
   Instant now{1h};
+  std::array<Neighbor, 3> neighbors{{{.id = {0}}, {.id = {1}}, {.id = {2}}}};
   int heard = 0;
 };
 
-TEST_F(ShortQueue, CountsThoughEveryThirdDatagramFindsItEmpty) {
-  hear({18ms, 18ms, 1ms}, 6);
+TEST_F(ShortQueue, CountsThoughEveryFourthDatagramFindsItEmpty) {
+  hear({18ms, 18ms, 18ms, 1ms}, 6);
   EXPECT_LT(uplink.capacity(), Rate::kbps(2'500));
 }
 
@@ -159,6 +160,22 @@ TEST_F(ShortQueue, KeepsUsAtAQuarterThoughItShowsOnlyNowAndThen) {
   hear({0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 20ms, 20ms}, 20);
   uplink.note_probe(now, Rate::kbps(4'000));
   EXPECT_LT(uplink.capacity(), Rate::kbps(1'100));
+}
+
+TEST_F(ShortQueue, IsNotBelievedOnOneNeighborsWord) {
+  for (int i = 0; i < 30; ++i) {
+    for (int lie = 0; lie < 10; ++lie) uplink.note_delay(now, neighbors[0], now - 20ms, 24ms, 3);
+    hear({0ms});
+  }
+  EXPECT_FALSE(uplink.diminished());
+}
+
+TEST_F(ShortQueue, IsNotProlongedOnOneNeighborsWord) {
+  hear({18ms}, 12);
+  ASSERT_TRUE(uplink.diminished());
+  hear({30ms, 0ms, 0ms}, 50);
+  for (int i = 0; i < 6; ++i) uplink.note_probe(now, Rate::kbps(4'000));
+  EXPECT_FALSE(uplink.diminished());
 }
 
 TEST_F(ShortQueue, IsNotTakenForALongOneAfterAHiccup) {
