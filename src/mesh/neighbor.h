@@ -74,6 +74,7 @@ struct Neighbor {
   std::array<Instant, wire::kLanes> vouched_until{};
   std::optional<PeerId> standby;   // Whom it has named to the origin as its successor.
   Instant succeeded = kLongAgo;    // When it took the place of a root.
+  Instant favored = kLongAgo;      // When its backlog last went ahead of live packets.
   Instant extras_from = kLongAgo;  // Paces the repairs and backlog that it asks for.
 
   // As our supplier.

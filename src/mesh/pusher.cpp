@@ -14,6 +14,8 @@ constexpr Duration kRoundSpacing = 4ms;
 // A successor's backlog adds to the origin's lag, and beyond this would make more segments late than it
 // saves.
 constexpr Duration kSwamped = 650ms;
+// Or a root could fall silent for a moment, and then order its backlog again and again.
+constexpr Duration kFavorRest = 2s;
 
 // What a joiner has ordered of the past must not hold up the live packets of others, even if it is only just
 // reaching us.
@@ -67,11 +69,8 @@ void Pusher::release(Instant now, HeldSegment& segment) {
 
 void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
   if (order.from == 0) return;
-  // What the origin sent to a root that had failed, nobody below has got. It goes ahead of all newer packets,
-  // even of those that are waiting already.
-  const bool succeeds = supplier_.is_origin() && (order.bid >= tuning::kRelayBid || to.succeeded == now) &&
-                        now - supplier_.last_loss(order.lane) < tuning::kSuccession &&
-                        queue_.lag(now) < kSwamped;
+  const bool succeeds = takes_over(now, to, order);
+  if (succeeds) to.favored = now;
   Instant turn = now;
   const Instant front = front_of_queue(now);
   for (const auto& [id, segment] : store_.from(order.from)) {
@@ -117,6 +116,14 @@ void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& mi
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
   if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
+}
+
+// What the origin sent to a root that has failed, nobody below has got. So its successor's backlog goes ahead
+// of all newer packets, even of those that are waiting already.
+bool Pusher::takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const {
+  const bool rested = to.favored == now || now - to.favored > kFavorRest;
+  return supplier_.is_origin() && rested && (order.bid >= tuning::kRelayBid || to.succeeded == now) &&
+         now - supplier_.last_loss(order.lane) < tuning::kSuccession && queue_.lag(now) < kSwamped;
 }
 
 Instant Pusher::front_of_queue(Instant now) const {

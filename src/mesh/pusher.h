@@ -34,6 +34,7 @@ class Pusher {
     Instant until;
   };
 
+  [[nodiscard]] bool takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const;
   [[nodiscard]] Instant front_of_queue(Instant now) const;
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
