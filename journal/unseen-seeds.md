@@ -16,7 +16,7 @@ A failure that comes back on most shuffles is a defect. One that comes back on s
   in case a keyframe came before it. At 60 frames a second, the keyframe *after* it could then be too late to start with. Ticks of 20 ms divide
   the keyframe interval, so it happened every time. One long wait in six ended so. `tests/mesh/joining_test.cpp` tries every phase.
 - **A joiner counted its own pause as waiting** (3085). It came back *starving*, repaired only keyframes, and began on one with nothing behind it.
-  Now the wait begins anew. It failed 5 shuffles of 20, then 1.
+  Now a fault sets the wait back to 3 s. It failed 5 shuffles of 20, then 1.
 
 ## Thin margins
 

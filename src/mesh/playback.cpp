@@ -84,9 +84,10 @@ bool Playback::step(Instant now, EventTime clock, Duration delay) {
   const bool follows = !playing_ || id == cursor_;
   // A joiner passes over segments as soon as they are well in the past, so that it has something to report.
   const bool pointless = !playing_ && !segment->header().keyframe && segment->header().size != 0;
-  // One that has waited long gives a late keyframe before them more time, but not all: a keyframe that is
-  // next in line must still be playable when its turn comes.
-  const Duration pass_at = waited(now) > kChoosy ? kGrace / 2 : std::min<Duration>(1500ms - delay, 0ms);
+  // After a fault or a long wait, it gives a late keyframe before them more time. But not all: a keyframe
+  // that is next in line must still be playable when its turn comes.
+  const Duration pass_at =
+      interrupted_ || waited(now) > kChoosy ? kGrace / 2 : std::min<Duration>(1500ms - delay, 0ms);
   if (late < (pointless ? pass_at : follows ? 0ms : kGrace)) return false;
 
   if (segment->header().size == 0) {

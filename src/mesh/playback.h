@@ -26,8 +26,11 @@ class Playback {
   void excuse_wait(Instant now) {
     started_ = std::max(started_, std::min(started_ + tuning::kTick, now - 1s));
   }
-  // Nor is a fault of its own, or the time before.
-  void wait_anew(Instant now) { started_ = now; }
+  // Nor is a fault of its own. What only looked like one must not cost the whole wait, so some still counts.
+  void excuse_fault(Instant now) {
+    started_ = std::max(started_, now - tuning::kLongWait);
+    interrupted_ = true;
+  }
 
   // For the first picture.
   [[nodiscard]] Duration waited(Instant now) const { return playing_ ? 0ms : now - started_; }
@@ -52,6 +55,7 @@ class Playback {
   Instant started_;
   Instant speak_by_;
   bool playing_ = false;
+  bool interrupted_ = false;
   bool wary_ = false;
   bool ended_ = false;
   SegmentId cursor_ = 0;

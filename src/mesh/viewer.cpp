@@ -40,7 +40,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
-  if (absence_.note_datagram(now)) playback_.wait_anew(now);
+  if (absence_.note_datagram(now)) playback_.excuse_fault(now);
   if (is_tracker_datagram(datagram.bytes)) {
     trackers_.handle_datagram(now, datagram);
     return handle_tracker_news(now);

@@ -48,6 +48,19 @@ TEST(Joining, PassesOverAKeyframeAfterWhichNothingHasCome) {
   EXPECT_TRUE(starts_holding(30));
 }
 
+TEST(Joining, BackFromAFaultPassesOverAKeyframeWithAHoleBehindIt) {
+  const Instant due = kBirth + kDefaultDelay;
+  Store store;
+  for (const int i : {0, 10}) hold(store, i, 33ms, i == 0);
+  for (const bool fault : {false, true}) {
+    std::deque<ViewerEvent> events;
+    Playback playback{due - 10s, store, events};
+    if (fault) playback.excuse_fault(due - 1s);
+    playback.advance(due, EventTime{kDefaultDelay}, kDefaultDelay);
+    EXPECT_EQ(playback.playing(), !fault);
+  }
+}
+
 TEST(Joining, AfterALongWaitStartsAt60FramesASecondWhereverItsTicksFall) {
   for (Duration phase = 0ms; phase < tuning::kTick; phase += 1ms) {
     Store store;
