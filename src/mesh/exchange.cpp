@@ -116,7 +116,7 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
                                                                 : std::min<Duration>(change / 8, 30ms);
     // With few neighbors, a burst of losses falls on one of them, and could cost us its lease.
     from.missing_us = neighbors.size() <= 3 && elapsed > from.round_trip + tuning::kIdleStatusPeriod + 100ms;
-    uplink.note_delay(now, from, arrived - elapsed, from.base_delay.excess(now, *status.echo),
+    uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
                       neighbors.size());
   }
   for (const wire::StandingOrder& order :

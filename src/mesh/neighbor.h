@@ -56,7 +56,6 @@ struct Neighbor {
   bool queued = false;  // For a control datagram.
   Bytes notes;          // Encoded messages that wait for one.
   BaseDelay base_delay;
-  Duration mean_queue{};  // Of our last few datagrams to it, long queues aside.
   Instant probed = kLongAgo;
   BaseDelay inbound_delay;
   Instant favors_from = kLongAgo;

@@ -77,9 +77,9 @@ void Uplink::keep_own_share(Instant now, Rate line) {
   capacity_ = std::max({std::clamp(line, capacity_ * 0.5, capacity_), own_share_, kLeast});
 }
 
-void Uplink::note_delay(Instant now, Neighbor& neighbor, Instant sent, Duration queued, int neighbors) {
+void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors) {
   if (known_ || sent < judged_until_ || capacity_ == Rate{}) return;
-  if (now < yielding_until_ && queued >= least_queue(now) && still_queued_.add(neighbor.id, neighbors))
+  if (now < yielding_until_ && queued >= least_queue(now) && still_queued_.add(neighbor, neighbors))
     yield_on(now);
   queued = steady(now, neighbor, queued);
   if (queued < least_queue(now)) {
@@ -88,7 +88,7 @@ void Uplink::note_delay(Instant now, Neighbor& neighbor, Instant sent, Duration 
     return;
   }
   if (!queueing_) queueing_ = {sent, queued};
-  const bool confirmed = queueing_->witnesses.add(neighbor.id, neighbors);
+  const bool confirmed = queueing_->witnesses.add(neighbor, neighbors);
   // Only a line that has suddenly shrunk makes a queue grow this fast, and then every moment counts.
   const bool soaring = queued - queueing_->queued > kPersistent / 2;
   if (!confirmed || sent - queueing_->sent < (soaring ? kPersistent / 4 : kPersistent)) return;
@@ -106,10 +106,11 @@ bool Uplink::Witnesses::add(NeighborId witness, int neighbors) {
 
 // A short buffer that TCP keeps overflowing also runs empty several times a second, so there one prompt
 // datagram proves nothing.
-Duration Uplink::steady(Instant now, Neighbor& neighbor, Duration queued) const {
+Duration Uplink::steady(Instant now, NeighborId neighbor, Duration queued) {
   if (queued >= kQueued) return queued;
-  neighbor.mean_queue += (queued - neighbor.mean_queue) / 3;
-  return overflow_.suspected(now) ? std::max(queued, neighbor.mean_queue) : queued;
+  Duration& mean = mean_queues_[neighbor.link % mean_queues_.size()];
+  mean += (queued - mean) / 3;
+  return overflow_.suspected(now) ? std::max(queued, mean) : queued;
 }
 
 // A queue that outlasts a cut by half is not ours, and need not stand unbroken again.

@@ -44,7 +44,7 @@ class Uplink {
   void set_lag(Duration lag) { burst_ = std::clamp<Duration>(lag + 1ms, kBurst, kLongestBurst); }
   void note_probe(Instant now, Rate measured);
   // The datagram that left at `sent` queued this long on its way to that neighbor.
-  void note_delay(Instant now, Neighbor& neighbor, Instant sent, Duration queued, int neighbors);
+  void note_delay(Instant now, NeighborId neighbor, Instant sent, Duration queued, int neighbors);
 
  private:
   // How far ahead of the line we send. It saves wakeups, and is all the queue that we cause.
@@ -69,7 +69,7 @@ class Uplink {
     Witnesses witnesses;
   };
 
-  [[nodiscard]] Duration steady(Instant now, Neighbor& neighbor, Duration queued) const;
+  [[nodiscard]] Duration steady(Instant now, NeighborId neighbor, Duration queued);
   [[nodiscard]] Duration least_queue(Instant now) const;
   [[nodiscard]] std::uint32_t sent_by(Instant time) const;
   void add_measurement(Rate measured);
@@ -91,6 +91,7 @@ class Uplink {
   Instant own_share_until_ = kLongAgo;
 
   Overflow overflow_;
+  std::array<Duration, 32> mean_queues_{};  // Toward each link lately, long queues aside.
   Instant yielding_until_ = kLongAgo;
   Witnesses still_queued_;  // Since we last yielded.
   std::optional<Queueing> queueing_;

@@ -139,14 +139,13 @@ class ShortQueue : public ::testing::Test {
     for (int i = 0; i < times; ++i) {
       for (const Duration queued : delays) {
         uplink.note_lost(now += 50ms, 50);
-        uplink.note_delay(now, neighbors[++heard % 3], now - 20ms, queued, 3);
+        uplink.note_delay(now, NeighborId{static_cast<std::uint16_t>(++heard % 3)}, now - 20ms, queued, 3);
       }
     }
   }
 
   Uplink uplink{std::nullopt, std::nullopt};
   Instant now{1h};
-  std::array<Neighbor, 3> neighbors{{{.id = {0}}, {.id = {1}}, {.id = {2}}}};
   int heard = 0;
 };
 
@@ -164,7 +163,7 @@ TEST_F(ShortQueue, KeepsUsAtAQuarterThoughItShowsOnlyNowAndThen) {
 
 TEST_F(ShortQueue, IsNotBelievedOnOneNeighborsWord) {
   for (int i = 0; i < 30; ++i) {
-    for (int lie = 0; lie < 10; ++lie) uplink.note_delay(now, neighbors[0], now - 20ms, 24ms, 3);
+    for (int lie = 0; lie < 10; ++lie) uplink.note_delay(now, NeighborId{0}, now - 20ms, 24ms, 3);
     hear({0ms});
   }
   EXPECT_FALSE(uplink.diminished());
