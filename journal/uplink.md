@@ -81,7 +81,7 @@ CI then failed `cubic_20ms` under the sanitizers. We ran the two 20 ms cases 24 
 | Found | Now |
 | --- | --- |
 | The buffer runs empty several times a second, and each prompt datagram acquitted it. The first cut came after 2 s. | Each neighbor's mean of the last few delays counts. |
-| At half the line the queue showed only now and then, so the second cut came 3 s late. | A queue that outlasts the first cut takes us to a quarter of the line, and keeps us there, on the word of three neighbors. |
+| At half the line the queue showed only now and then, so the second cut came 3 s late. | A queue that outlasts the first cut takes us to a fifth of the line, and keeps us there, on the word of three neighbors. |
 | One delay of over 50 ms, a host's hiccup, passed for a long buffer for 5 s. | It takes two. |
 | The test built homes and connected in the thread that feeds the origin, so the source stood still for 1 to 3 s. | It does that first. A reader who had not written it found it as strict; without yielding it fails 8 times of 8. |
 

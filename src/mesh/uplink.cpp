@@ -15,7 +15,7 @@ constexpr Duration kPersistent = 120ms;
 constexpr Rate kMostAtFirst = Rate::kbps(5'000);
 constexpr double kOwnShare = 1.0 / 3;
 // In a short buffer, our bursts also cost the other program packets.
-constexpr double kOwnShareIfShort = 0.25;
+constexpr double kOwnShareIfShort = 0.2;
 constexpr Duration kOwnShareLasts = 3s;
 constexpr Duration kYieldLasts = 5s;
 
@@ -88,12 +88,14 @@ void Uplink::note_delay(Instant now, NeighborId neighbor, Instant sent, Duration
     return;
   }
   if (!queueing_) queueing_ = {sent, queued};
+  // One long delay may be a host's hiccup.
+  const bool short_buffer = std::min(queued, std::exchange(last_queued_, queued)) < kQueued;
   const bool confirmed = queueing_->witnesses.add(neighbor, neighbors);
   // Only a line that has suddenly shrunk makes a queue grow this fast, and then every moment counts.
   const bool soaring = queued - queueing_->queued > kPersistent / 2;
   if (!confirmed || sent - queueing_->sent < (soaring ? kPersistent / 4 : kPersistent)) return;
   // A queue that is going down came from a stall, and the line is no slower than we are.
-  if (queued > queueing_->queued - 10ms) return cut(now, sent, queued);
+  if (queued > queueing_->queued - 10ms) return cut(now, sent, queued, short_buffer);
   queueing_->sent = sent;
   queueing_->queued = queued;
 }
@@ -131,11 +133,9 @@ std::uint32_t Uplink::sent_by(Instant time) const {
   return history_[std::max<std::int64_t>(step, step_ - std::ssize(history_) + 1) % history_.size()];
 }
 
-void Uplink::cut(Instant now, Instant sent, Duration queued) {
+void Uplink::cut(Instant now, Instant sent, Duration queued, bool short_buffer) {
   const Duration span = std::max<Duration>(sent + queued - queueing_->sent - queueing_->queued, 1ms);
   const Rate drained = Rate::of(sent_by(sent) - sent_by(queueing_->sent), span);
-  // One long delay may be a host's hiccup.
-  const bool short_buffer = std::min(queued, queueing_->queued) < kQueued;
   if (!short_buffer && queued > 2 * kQueued) overflow_.note_long_queue(now);
   // A short buffer often runs empty while TCP still wants the line, so cuts are deeper, and are not undone at
   // once.

@@ -17,7 +17,7 @@ namespace mixcast {
 // This reads too high once the queue overflows, since dropped bytes count as sent; so each cut takes at least
 // a tenth. Behind another program's standing queue it reads our own rate, and the cuts make us yield.
 // A train still crosses such a queue at the line's rate, and we yield no further than to a third of that,
-// or a quarter in a short buffer.
+// or a fifth in a short buffer.
 class Uplink {
  public:
   // An origin is told its rate. A viewer may be given a cap.
@@ -75,7 +75,7 @@ class Uplink {
   void add_measurement(Rate measured);
   void keep_own_share(Instant now, Rate line);
   void yield_on(Instant now);
-  void cut(Instant now, Instant sent, Duration queued);
+  void cut(Instant now, Instant sent, Duration queued, bool short_buffer);
 
   bool known_;
   Rate cap_;
@@ -95,6 +95,7 @@ class Uplink {
   Instant yielding_until_ = kLongAgo;
   Witnesses still_queued_;  // Since we last yielded.
   std::optional<Queueing> queueing_;
+  Duration last_queued_{};                    // Of those that counted as a queue.
   Instant judged_until_ = kLongAgo;           // Datagrams sent before this are old news.
   std::array<std::uint32_t, 128> history_{};  // Bytes sent by the start of each step.
   std::int64_t step_ = 0;

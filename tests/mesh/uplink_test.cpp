@@ -154,7 +154,7 @@ TEST_F(ShortQueue, CountsThoughEveryFourthDatagramFindsItEmpty) {
   EXPECT_LT(uplink.capacity(), Rate::kbps(2'500));
 }
 
-TEST_F(ShortQueue, KeepsUsAtAQuarterThoughItShowsOnlyNowAndThen) {
+TEST_F(ShortQueue, KeepsUsDownThoughItShowsOnlyNowAndThen) {
   while (!uplink.diminished() && heard < 20) hear({18ms});
   hear({0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 20ms, 20ms}, 20);
   uplink.note_probe(now, Rate::kbps(4'000));
