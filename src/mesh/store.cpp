@@ -57,6 +57,8 @@ void Store::drop_born_before(Instant time) {
   const auto old = [&](const Entry& entry) { return entry.segment->born() < time; };
   entries_.erase(entries_.begin(), std::ranges::find_if_not(entries_, old));
   while (!entries_.empty() && old(entries_.back())) entries_.pop_back();
+  // Or others who are back from the same fault would take these for recent, and order them.
+  if (entries_.empty()) holdings_.bits = 0;
 }
 
 std::span<const Store::Entry> Store::from(SegmentId id) const {

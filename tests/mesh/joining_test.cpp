@@ -48,6 +48,14 @@ TEST(Joining, PassesOverAKeyframeAfterWhichNothingHasCome) {
   EXPECT_TRUE(starts_holding(30));
 }
 
+TEST(Joining, BackFromAFaultAdvertisesNothingThatItHasDropped) {
+  Store store;
+  hold(store, 0, 33ms, true);
+  ASSERT_TRUE(store.holdings().has(10));
+  store.drop_born_before(kBirth + 5s);
+  EXPECT_FALSE(store.holdings().has(10));
+}
+
 TEST(Joining, BackFromAFaultPassesOverAKeyframeWithAHoleBehindIt) {
   const Instant due = kBirth + kDefaultDelay;
   Store store;
