@@ -45,9 +45,8 @@ class Repairs {
     bool repaired = false;
     bool pressing = false;
 
-    [[nodiscard]] int reserved_seats() const {
-      return pressing ? tuning::kPressingSeats : tuning::kRepairSeats;
-    }
+    // For a hole of its own that is about to play, a viewer keeps back only one, for a lane.
+    [[nodiscard]] int reserved_seats() const { return pressing ? 1 : tuning::kRepairSeats; }
   };
   struct Shortfall {
     int packets = 0;

@@ -98,7 +98,7 @@ inline constexpr Duration kPressingBurst = 120ms;     // Of an uplink's time at 
 inline constexpr double kPressingShare = 0.08;        // and of all its time.
 inline constexpr double kOriginPressingShare = 0.02;  // There, everyone pays for the delay.
 inline constexpr int kPressingRoom = 8;               // Packets on offer to one neighbor.
-inline constexpr int kPressingSeats = 1;              // As kRepairSeats.
+inline constexpr int kPressingSeats = 3;              // As kRepairSeats.
 
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;
