@@ -51,8 +51,9 @@ Viewers crash, pause, leave and join throughout. Besides:
 | fb059be, 1, 1,500 | held | 122, 495 | 33 of 1,407,147 | 99.87% | 1,835, 3,622, 6,738 | 1.0% | 5,710 |
 | 3f75ca2, 1, 1,800 | held | 120, 488 | 0 of 1,400,852 | 100% | 1,928, 5,136, 7,693 | 0.8% | 5,665 |
 | 3f75ca2, 2, 1,800 | held | 120, 475 | 0 of 1,410,192 | 100% | 1,912, 3,929, 7,025 | 1.0% | 5,673 |
-| **554a08f**, 1, 1,800 | held | 115, 463 | 0 of 1,397,319 | 100% | 1,890, 5,145, 7,701 | 0.8% | 5,660 |
-| **554a08f**, 2, 1,800 | held | 118, 450 | 0 of 1,406,424 | 100% | 1,935, 5,147, 7,686 | 1.3% | 5,657 |
+| 554a08f, 1, 1,800 | held | 115, 463 | 0 of 1,397,319 | 100% | 1,890, 5,145, 7,701 | 0.8% | 5,660 |
+| 554a08f, 2, 1,800 | held | 118, 450 | 0 of 1,406,424 | 100% | 1,935, 5,147, 7,686 | 1.3% | 5,657 |
+| **ced8d94**, 1, 1,800 | held | 118, 444 | 0 of 1,389,427 | 100% | 1,922, 6,153, 8,698 | 1.3% | 5,648 |
 
 Times are in ms. In a typical second the 99th percentile was about 230; the slow disk sets the figure for the run.
 The weakest moment is a site's return: 60 viewers want suppliers at once, and what is born in the next second takes up to 1.35 s
@@ -61,12 +62,16 @@ at the 99th percentile. Before 3f75ca2 it took 1.5 s or was missed; two of those
 At 3f75ca2 the origin was started up to 0.5 s later, just after a keyframe, and so published less. The start's p99 is set by the few who
 join as the origin goes down or while it is: one more of them made it 5.1 s on seed 1. Overhead was 11.7% by the hosts' own count.
 
-**The last round, at 554a08f**, repeated the three runs of 3f75ca2 on fresh machines, once each, with the commands above. In these two, every fault
+The round at 554a08f repeated the three runs of 3f75ca2 on fresh machines, once each, with the commands above. In these two, every fault
 that the records show came within 0.5 s of its time then. The clock error was under 15 ms, and overhead 11.5 and 11.6%. Three things went worse:
 
 - The worst stretch's p99 rose from 997 to 1,051 ms on seed 1, and from 1,164 to 1,372 on seed 2. All four begin at the site's return.
 - On seed 2 the start's p99 rose from 3.9 to 5.1 s. The second power cut came 0.3 s sooner, and caught one more joiner before its first picture.
 - On seed 2, five joiners of 390 were told to retry instead of four. Outside the origin's outages that is 0.8%, against a limit of 1%.
+
+**The final code, ced8d94**, ran seed 1 once, on fresh machines. The worst stretch's p99 was 1,028 ms. Starts went worse: the six who joined around the origin's
+outages each took 1 s longer, and five joiners were told to retry instead of three (0.3% outside the outages, as before). The origin was restarted 0.6 and 0.8 s
+later than at 554a08f: 0.04 s before a keyframe, and just after one. The second explains its lost second. The first probably does, but one run cannot rule out the code.
 
 With no faults and no churn, 300 viewers missed nothing in 60 s: decode p50 115 and p99 247 ms, start p99 2,619 ms,
 overhead 10.4% by their own count (fb059be, delay 1,800).
@@ -81,7 +86,7 @@ None of 521,940 segments was missed, and all 2,434 were archived. But the mesh i
 its start it had 2 or 3 neighbors, against 58 with a tracker in the run above. The 99th percentile was 1,420 and 1,020 ms in the first
 second that counts, against 200 to 230, and took 4 s to settle. For the whole run it was 874.
 
-At **554a08f** every promise held again, and the origin is found sooner. It had 21 and 29 neighbors a second after its start, the first second
+At 554a08f every promise held again, and the origin is found sooner. It had 21 and 29 neighbors a second after its start, the first second
 that counts had a p99 of 450 and 550 ms, and the whole run 399. None of 504,210 segments was missed, and all 2,384 were archived.
 Both power cuts came 0.8 s early, so the origin was down for 5 s instead of 4.
 
