@@ -23,6 +23,7 @@ would hold up the stream for half a second. We took it out.
 Then a real disk of 20 operations a second, with a journal, [broke promise 3](real-machines.md): a sync took 500 ms after
 an append or `fallocate`, and 100 to 200 ms over zeros. So they are back, in the commit that would grow the file anyway.
 The price is as feared: at 1 MiB/s the 99th percentile of decode age rose from 427 to 995 ms, and a disk needs twice the stream's rate.
+The zeros once made a commit fail on a disk that still had room for its records; now it is written again without them.
 
 The sync runs on a thread of its own. What gathers during one sync shares the next, so a disk that takes 400 ms a sync
 adds age but does not fall behind: with `strace` adding that delay, 8 s of ffmpeg's video took 23 syncs instead of 250,

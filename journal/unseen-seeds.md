@@ -16,7 +16,7 @@ A failure that comes back on most shuffles is a defect. One that comes back on s
   in case a keyframe came before it. At 60 frames a second, the keyframe *after* it could then be too late to start with. Ticks of 20 ms divide
   the keyframe interval, so it happened every time. One long wait in six ended so. `tests/mesh/joining_test.cpp` tries every phase.
 - **A joiner counted its own pause as waiting** (3085). It came back *starving*, repaired only keyframes, and began on one with nothing behind it.
-  Now a fault sets the wait back to 3 s. It failed 5 shuffles of 20, then 1.
+  It failed 5 shuffles of 20, and 1 once a fault forgave the wait. Now all but 3 s of it are forgiven: see the review below.
 
 ## Thin margins
 
@@ -44,18 +44,40 @@ waiting, so the oldest segments got the origin's whole lag on top. Seed 516 fail
 **A longer delay buys less than we thought.** On the eleven thinnest seeds, 29 of 88 shuffles failed at 1,800 ms, 18 at 2,000 and 12 at 2,200.
 Some segments are stuck rather than slow, and the start would be that much later. It stays at 1,800.
 
+## What a review found
+
+A reader who had not written these changes found that a root could fall silent for a moment and then have its backlog go first again and again. It now
+goes first at most every 2 s. Forgiving a joiner's whole wait could also have run past the 15 s of promise 3, after a silence that was no fault of its own.
+
+## Seats, and the luck in 1,000 of 1,000
+
+Any change moves the chaos, so here is every sweep of seeds 1 to 1,000 that we ran to its end.
+
+| Commit | Passed | What we did next |
+| --- | --- | --- |
+| 51d54ad | 1,000 | The review. |
+| aa178db | 1,000 | The [uplink's](uplink.md) tests still failed. |
+| 532f7ed | 999 (250) | A viewer with a hole had no seat left to order a repair. Viewers back from a fault also advertised segments that they had dropped. |
+| 7874439 | 999 (28) | Pressing repairs could now take all seats but one, and a viewer with a hole gave its seats to those of others. |
+| **ced8d94** | **1,000** | Only its own may. |
+
+The last two changes follow from traces, but their gain is within the noise: with an early form, 37 of 200 shuffles of five thin seeds failed, against 43.
+Ordering a late repair from two neighbors, and keeping seats back while a lane is missing, gained nothing.
+**So expect about one failure in these 1,000 after any change, and two or three in 1,000 fresh seeds.** At 51d54ad, 998 of 5,001 to 6,000 passed.
+
+The finals did not change: a p99 of 354 to 382 ms on six seeds before, and 352 to 375 at 51d54ad.
+
 ## What is left
 
-At 51d54ad, seeds 1 to 1,000 pass, and **998 of the fresh 5,001 to 6,000**, each in its first run. That is no proof of a better rate than 11 in 3,500.
-The finals did not change: a p99 of 354 to 382 ms on six seeds before, and 352 to 375 after.
+Of the 13 fresh seeds that ever failed, these do at ced8d94.
 
-| Seed | Why it still fails |
+| Seed | Why |
 | --- | --- |
 | 3487 | 15 viewers, all behind NATs. Five can reach only the origin, whose places go to others who do not need them. They miss most of the stream. |
 | 2618 | Uplinks of 1.5 times a 500 kbit/s stream. Headers, control traffic and 3% loss take all of that slack. |
 | 4324 | Half of the audience is throttled to a third in the same instant. |
 | 1206 | A partition takes the roots and their standbys together. For 0.8 s nobody has all six lanes. |
-| 5538 | A far viewer needs 0.9 s after a pause to place its first order. |
+| 2189 | A viewer comes back from a pause to a mesh with no free place. |
 | 5718 | Not traced. |
 
 For 3487 we let the origin prefer a viewer that had long lacked two lanes. That cut the misses from about 4,300 to 100, but still broke

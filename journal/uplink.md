@@ -85,7 +85,9 @@ CI then failed `cubic_20ms` under the sanitizers. We ran the two 20 ms cases 24 
 | One delay of over 50 ms, a host's hiccup, passed for a long buffer for 5 s. | It takes two. |
 | The test built homes and connected in the thread that feeds the origin, so the source stood still for 1 to 3 s. | It does that first. A reader who had not written it found it as strict; without yielding it fails 8 times of 8. |
 
-Before, CUBIC's least share in 72 runs was 0.52. With only the first row, BBR's was 0.49. With all, none of 195 runs failed, and BBR's least was 0.57.
+Before, CUBIC's least share in 72 runs was 0.52. With only the first row, BBR's was 0.49. With all four and a quarter of the line, BBR
+failed once in 120 runs (0.48). With a fifth, at 532f7ed, its least in 180 was 0.55 and its median 0.68.
+A review found that our first mean, over all neighbors, let one liar start a yield and keep it up for ever.
 One run on the way, on a badly overloaded machine, gave BBR 0.06; we do not know why.
 
 The stalled source showed a weakness of its own. After a stall of 1.2 s, the burst put an origin with one viewer's worth of upload 800 ms behind,
