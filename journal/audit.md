@@ -19,8 +19,8 @@ The first column is the name under which the checker complains.
 | complete | What is published is the input, whole packets, nothing left out but the wait for a keyframe. | restarts, also inside a packet; frames in one write, trickled, or ten seconds at once; 42 s without a safe number, at 2.5 and 8 Mbit/s |
 | skips | Every published number between two played ones is reported as skipped, before the next `played`, and is not played later. | kills, pauses, cuts, a partition |
 | order, live | Played numbers rise, and nothing is older than 6 s. | pauses of 0.4 to 9 s at a delay of 5,500; stuck players; a paused origin; a 7 s sync |
-| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns; 500 kbit/s, with the origin's receivers killed and paused in waves |
-| starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM |
+| smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns; 500 kbit/s, with the origin's receivers killed and paused in waves; 60 frames a second, with joiners paused before their first picture, and a root killed every 1.5 s |
+| starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM; joiners that wait 7 to 10 s for the origin, or are paused for 8 s |
 | settles | A joiner misses nothing in its first 4 s. This asks more than the contract does. | 500 kbit/s at 15 frames a second, joining at every distance from a keyframe |
 | speaks, retry | Never 4 s without a word; `after_ms` is at most 5,000, with a reason. | no tracker, no origin, no first byte; a stalled encoder; cuts |
 | synced | `published` follows the sync, and precedes every `decoded`. A failed sync publishes nothing. | syncs slowed or failed by `strace` |
@@ -36,8 +36,9 @@ The first column is the name under which the checker complains.
 | the lab's | The report has every key. At most 20 neighbors. No honest viewer is banned. NATs and wrong clocks do no harm. Standbys replace the origin's receivers. | the scenario files |
 
 **Promised, and not audited:** all of `broadcast`, `watch` and `doctor`; a named relay; config, metrics, pruning and the package;
-IPv6, moving addresses and small MTUs; yielding to a TCP upload; two origins with one key; the links' secrecy and bounds;
-floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the rules inside a link (seats, hushing, who gets a root's place), but for what they do to playback; the trackers' limits and choice of candidates; the simulator's determinism; and every figure of speed or scale.
+IPv6, moving addresses and small MTUs; yielding to a TCP upload, in a long or a short buffer; a nearly full disk; an encoder that catches up after a stall;
+two origins with one key; the links' secrecy and bounds;
+floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the rules inside a link (seats, hushing, who gets a root's place, when a dead root's backlog goes first, how a fault sets a joiner's wait back), but for what they do to playback; the trackers' limits and choice of candidates; the simulator's determinism and `--shuffle`; and every figure of speed or scale.
 
 ## Rulings on changed tests
 
@@ -128,7 +129,7 @@ while the origin waits for a number, and the old stories' records pass that too.
 They ran while 12 checks, not six, shared the eight cores, and their recorders were up to 283 to 356 ms late. All 937 misses were decoded before their playback time, and seen played at most 286 ms past the limit.
 That points to a lack of CPU, but does not prove it. `sabotage` was started twice: the first time in the wrong folder, where it found no record to spoil.
 
-**554a08f, the final code, by a fifth auditor: the old 44 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, six at a time, on 12 cores
+**554a08f, by a fifth auditor: the old 44 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, six at a time, on 12 cores
 that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on average, and 10% in the worst second. 392,000 plays and 282 stretches; the worst had 99.88%
 (`held_input_overflows`). The recorder was at worst 123 ms late.
 
@@ -136,3 +137,12 @@ that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on
 - New, both at 100%, with 500 kbit/s and a 2 Mbit/s origin. `slow_beheading` finds the origin's best fed receivers on the wire, and kills ten and pauses ten in five waves while 20 join.
   In `slow_joiners`, 21 join and miss nothing; the slowest start took 3.1 s. The two ran together afterwards, on cores at least 79% idle, with recorders up to 143 ms late.
   They have no path delay, and were not tried on older code.
+
+**ced8d94, by a sixth auditor: the old 46 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, three at a time with the new ones
+beside them, on 12 cores of the shared VM, at a load of 10 to 32. 574,000 plays and 437 stretches. The recorder was at worst 205 ms late.
+
+- `paused_joiners` pauses 16 joiners of a 60 frames a second stream for 8 s before their first picture, and kills a root. All played within 2.1 s of waking.
+  One missed 6 segments: 99.54%, the round's worst. **At 554a08f the story fails**: one joiner missed 25, and had 98.2%. But all played there too,
+  so it does not reproduce the joiners that never played before f6e78ed.
+- In `waiting_joiners`, 12 wait for a dead origin, and then five roots die 1.5 s apart: 100%. It passes at 554a08f too.
+- After the round, the same opening lines of `churn` and `slow_stream` became one function. On a mock stage both make the same calls as before.

@@ -18,13 +18,18 @@ def story(name=None, **setting):
     return add
 
 
-@story(viewers=24)
-async def churn(s):
-    """The best uploaders die, freeze and are cut off, while others come and go."""
+async def open_and_lose_the_best(s):
     await s.open(20)
     v = s.viewers
     await s.at(10)
     s.meanwhile(v[0].stop(SIGKILL), v[7].stop(SIGKILL), s.hurt("pause", [v[3]], 8), s.hurt("cut", [v[5]], 7))
+
+
+@story(viewers=24)
+async def churn(s):
+    """The best uploaders die, freeze and are cut off, while others come and go."""
+    await open_and_lose_the_best(s)
+    v = s.viewers
     await s.at(15)
     s.join(host=v[0].host)
     s.join(4)
@@ -310,10 +315,8 @@ async def killed_after_backlog(s):
 @story(viewers=24, stream=Stream(kbps=500, fps=60), uplinks_kbps=SLOW_UPLINKS_KBPS)
 async def slow_stream(s):
     """Frames of a few packets on uplinks as tight as ever, under churn. The origin restarts, the encoder stalls, the event ends."""
-    await s.open(20)
+    await open_and_lose_the_best(s)
     v = s.viewers
-    await s.at(10)
-    s.meanwhile(v[0].stop(SIGKILL), v[7].stop(SIGKILL), s.hurt("pause", [v[3]], 8), s.hurt("cut", [v[5]], 7))
     await s.at(15)
     s.join(4)
     await s.at(22)
@@ -354,6 +357,41 @@ async def slow_joiners(s):
     await s.at(38)
     s.meanwhile(*(root.stop(SIGKILL) for root in await s.roots(2)))
     await s.at(64)
+
+
+async def pause_before_first_picture(s, viewer, after):
+    await asyncio.sleep(after)
+    assert not viewer.life.lines("played"), f"{viewer.life.name} played before its pause"
+    await s.hurt("pause", [viewer], 8)
+
+
+@story(viewers=30, stream=Stream(fps=60))
+async def paused_joiners(s):
+    """Sixteen joiners are paused before their first picture. They wake at every distance from a keyframe, and a root dies."""
+    await s.open(14)
+    for n in range(16):
+        await s.at(8 + 0.31 * n)
+        s.meanwhile(pause_before_first_picture(s, s.join()[0], 0.1 + 0.1 * (n % 4)))
+    await s.at(17)
+    s.meanwhile(*(root.stop(SIGKILL) for root in await s.roots(1)))
+    await s.at(58)
+
+
+@story(viewers=26, stream=Stream(fps=60))
+async def waiting_joiners(s):
+    """Twelve joiners wait 7 to 10 s for a dead origin, with no fault of their own. Then a root dies every 1.5 s, and returns."""
+    await s.open(14)
+    await s.at(7)
+    s.meanwhile(s.restart_origin(11))
+    for n in range(12):
+        await s.at(8 + 0.25 * n)
+        s.join()
+    for n in range(5):
+        await s.at(28 + 1.5 * n)
+        [root] = await s.roots(1)
+        await root.stop(SIGKILL)
+        s.join(host=root.host)
+    await s.at(72)
 
 
 @story(viewers=8)
