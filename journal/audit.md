@@ -140,6 +140,7 @@ that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on
 
 **ced8d94, by a sixth auditor: the old 46 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, three at a time with the new ones
 beside them, on 12 cores of the shared VM, at a load of 10 to 32. 574,000 plays and 437 stretches. The recorder was at worst 205 ms late.
+In `run_everything` the lab warned that the machine was a limit (packets up to 10.3 ms late), and every promise held.
 
 - `paused_joiners` pauses 16 joiners of a 60 frames a second stream for 8 s before their first picture, and kills a root. All played within 2.1 s of waking.
   One missed 6 segments: 99.54%, the round's worst. **At 554a08f the story fails**: one joiner missed 25, and had 98.2%. But all played there too,
