@@ -170,7 +170,7 @@ The commits alternated on one VM, seed by seed; the rows are sorted here. The de
 - In every run `neighbors_max` was 19 and no honest viewer was banned. The worst stretch was 99.86% on time. In `hostile`,
   `viewer_rss_mb` was 17 to 19, and five runs of nine warned of hosts that outlived the event.
 
-## 8. The final code, 554a08f, against the baseline
+## 8. The baseline against 554a08f
 
 `finals.toml`, alternately, at delays of 1,500 and 1,800. **The series was run twice**, on two VMs, because other tenants slowed
 the first: in the starred runs the lab warned that packets were 6 to 7.5 ms late. Both count. Every promise held in every run.
@@ -226,7 +226,37 @@ Two more VMs, at a delay of 1,800. The first alternated with 3f75ca2. In the sta
 - `build/bench/tracker_bench`, three runs: 200,000 joiners at 20,000 a second were all introduced, with a p99 of 1.2, 1.1 and 1.0, in 56 MiB.
   At 40,000 a second all 160,000 were answered (p99 4.3, 2.7 and 3.7), and 28% were told to retry, after 0.5 to 5 s.
 
+## 10. The final code, ced8d94
+
+Two VMs, divided by a blank row. It alternated with the baseline (at a delay of 1,500) on the first, and with 554a08f on the second.
+**Every promise held in every run**, and the lab never warned that the machine was a limit.
+
+| scenario, seed | commit | decode p50 / p99 | safe | missed | start p50 / p99 | told to retry | redundant | overhead | CPU | idle | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| finals 1 | c39010f | 224 / 399 | 1,174 | 16 | 1,934 / 3,369 | 0% | 1.55% | 12.4% | 1.93% | 21% | 14.7% |
+| | ced8d94 | 214 / 391 | 1,414 | 0 | 1,937 / 3,028 | 0% | 1.51% | 12.4% | 1.90% | 23% | 10.9% |
+| finals 2 | c39010f | 227 / 437 | 1,247 | 11 | 1,935 / 3,763 | 0.14% | 1.63% | 12.6% | 1.96% | 22% | 1.2% |
+| | ced8d94 | 218 / **393** | 1,125 | 0 | 1,945 / 3,241 | 0.14% | 1.55% | 12.5% | 1.89% | 23% | 0.5% |
+| finals 3 | c39010f | 225 / 410 | 764 | 0 | 1,940 / 3,632 | 0.14% | 1.56% | 12.5% | 1.93% | 23% | 4.5% |
+| | ced8d94 | 216 / 387 | 1,394 | 0 | 1,925 / 2,816 | 0.07% | 1.47% | 12.3% | 1.89% | 23% | 9.0% |
+| | | | | | | | | | | | |
+| hostile 1 | 554a08f | 252 / 529 | 1,192 | 45 | 2,331 / 5,140 | 0% | 1.73% | 20.2% | 2.19% | 12% | 1.0% |
+| | ced8d94 | 250 / 520 | 1,171 | 34 | 2,366 / 5,742 | 0% | 1.72% | 20.3% | 2.19% | 13% | 0.1% |
+| outage 1 | 554a08f | 222 / 911 | 1,246 | 0 | 1,972 / 6,612 | 1.83% | 2.73% | 13.8% | 1.81% | 17% | 0.1% |
+| | ced8d94 | 216 / 761 | 1,151 | 0 | 1,982 / 6,605 | 1.75% | 2.57% | 13.5% | 1.81% | 20% | 0.2% |
+| overload 1 | 554a08f | 216 / 381 | 1,029 | 0 | 2,030 / 8,170 | 8.89% | 2.19% | 28.2% | 2.04% | 9% | 0.3% |
+| | ced8d94 | 213 / 375 | 926 | 0 | 2,031 / 8,194 | 8.79% | 2.16% | 28.3% | 2.03% | 9% | 0.5% |
+
+- Against the baseline, the p99 is lower on every seed, but the gain at the median run, 19 ms, is half the baseline's own range.
+  The p50 and the start's p99 are better on all three. **Worse:** `safe_delay_ms` on two, and on all three the p99.9 (780 to 814, against
+  559 to 617) and the p99 of viewers that are joining (891 to 920, against 571 to 628).
+- At worst for ced8d94 on `finals`: 19 neighbors (the baseline: 20), `origin_share` 0.47% (0.48%), `viewer_rss_mb` 7.6 (7.2),
+  `uplink_queue_p95_ms` 8.2 and `schedule_p99_us` 497.
+- Against 554a08f, the start's p99 in `hostile` is **worse** by 600, and the p99 of `outage` better by 150. One pair shows neither:
+  in series 9, 554a08f itself gave 5,383 and 784. No honest viewer was banned, and host 982 outlived both `hostile` runs.
+
 ## Not measured
 
-- At 554a08f, `flash`, `uneven`, `outage` and `overload` ran on seed 1 only, and `hostile` not at a delay of 4,000.
+- At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the servers' benchmarks last ran in series 9,
+  and `hostile` at a delay of 4,000 in series 7.
 - `quick` did not run in these series after c39010f.
