@@ -254,9 +254,11 @@ Two VMs, divided by a blank row. It alternated with the baseline (at a delay of 
   `uplink_queue_p95_ms` 8.2 and `schedule_p99_us` 497.
 - Against 554a08f, the start's p99 in `hostile` is **worse** by 600, and the p99 of `outage` better by 150. One pair shows neither:
   in series 9, 554a08f itself gave 5,383 and 784. No honest viewer was banned, and host 982 outlived both `hostile` runs.
+- `build/bench/origin_bench`, three runs: 1,017 to 1,018 Mbit/s on 1.10, 0.79 and 0.74 cores. Keeping a count of the origin's silent places, instead of
+  counting them for each status, gave 1.06, 0.76 and 0.77 alternately, and was not kept. A VM that was also simulating gave 935 to 1,014 Mbit/s on 1.2 to 1.4 cores.
 
 ## Not measured
 
-- At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the servers' benchmarks last ran in series 9,
+- At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the tracker's benchmark last ran in series 9,
   and `hostile` at a delay of 4,000 in series 7.
 - `quick` did not run in these series after c39010f.

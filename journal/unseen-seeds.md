@@ -63,13 +63,14 @@ Any change moves the chaos, so here is every sweep of seeds 1 to 1,000 that we r
 
 The last two changes follow from traces, but their gain is within the noise: with an early form, 37 of 200 shuffles of five thin seeds failed, against 43.
 Ordering a late repair from two neighbors, and keeping seats back while a lane is missing, gained nothing.
-**So expect about one failure in these 1,000 after any change, and two or three in 1,000 fresh seeds.** At 51d54ad, 998 of 5,001 to 6,000 passed.
+**So expect about one failure in these 1,000 after any change, and two or three in 1,000 fresh seeds.** At 51d54ad, 998 of 5,001 to 6,000 passed,
+and at ced8d94, 998 of 6,001 to 7,000.
 
 The finals did not change: a p99 of 354 to 382 ms on six seeds before, and 352 to 375 at 51d54ad.
 
 ## What is left
 
-Of the 13 fresh seeds that ever failed, these do at ced8d94.
+Of the 15 fresh seeds that ever failed, these do at ced8d94.
 
 | Seed | Why |
 | --- | --- |
@@ -78,7 +79,7 @@ Of the 13 fresh seeds that ever failed, these do at ced8d94.
 | 4324 | Half of the audience is throttled to a third in the same instant. |
 | 1206 | A partition takes the roots and their standbys together. For 0.8 s nobody has all six lanes. |
 | 2189 | A viewer comes back from a pause to a mesh with no free place. |
-| 5718 | Not traced. |
+| 5718, 6525, 6671 | Not traced. The worst stretches of the last two have 98.9%. |
 
 For 3487 we let the origin prefer a viewer that had long lacked two lanes. That cut the misses from about 4,300 to 100, but still broke
 the promise, gave 516 nearly twice its misses, and would reward a viewer for offering nothing. It was not kept.
