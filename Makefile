@@ -24,7 +24,7 @@ test: all
 	cmake --build $(BUILD) -j $(JOBS) --target tests
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
-# These once broke a promise: see journal/sweep.md.
+# These once broke a promise: see journal/last-five.md and journal/unseen-seeds.md.
 HARD_SEEDS = 98 250 488 516 586 1238 1946 2764 3085
 
 # The same scenarios each time, so that a failure is the change's.

@@ -12,8 +12,8 @@ struct Options {
   std::filesystem::path out;
   Duration delay = kDefaultDelay;
   std::string strategy = "mixcast";
-  std::uint32_t shuffle =
-      0;  // Only in the simulator: other keys and choices for the same audience and faults.
+  // Only in the simulator: other keys and choices for the same audience and faults.
+  std::uint32_t shuffle = 0;
 };
 
 }  // namespace mixcast::lab
