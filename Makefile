@@ -42,7 +42,7 @@ sanitize:
 # Needs root, and about ten minutes. STORIES picks some by name.
 audit: all
 	@tools/install-packages audit
-	tests/audit/audit.py $(BUILD)/bin out/audit $(STORIES)
+	audit/audit.py $(BUILD)/bin out/audit $(STORIES)
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.
 fuzz: | packages
@@ -55,7 +55,7 @@ bench: all
 	cmake --build $(BUILD) -j $(JOBS) --target benchmarks
 	set -e; for program in $(basename $(wildcard bench/*.cpp)); do $(BUILD)/$$program; done
 	@tools/install-packages test
-	tests/e2e/run $(BUILD) bench/source_to_screen.mjs
+	tests/product/run $(BUILD) bench/source_to_screen.mjs
 	$(BUILD)/bin/mixcast-lab run $(SCENARIO) --seed $(SEED) --out out/bench
 	@tools/figures out/bench/report.json
 

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "host/archive.h"
+#include "archive/archive.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast {

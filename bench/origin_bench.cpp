@@ -8,12 +8,12 @@
 #include <csignal>
 #include <thread>
 
-#include "host/hex.h"
-#include "host/udp_socket.h"
+#include "crypto/hex.h"
 #include "lab/run/process.h"
 #include "lab/source/transport_stream.h"
-#include "mesh/neighborhood.h"
+#include "mesh/neighbors/neighborhood.h"
 #include "mesh/tuning.h"
+#include "net/udp_socket.h"
 #include "tests/support/scratch.h"
 #include "tracker/tracker_client.h"
 

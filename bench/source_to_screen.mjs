@@ -1,8 +1,8 @@
 // How old is the picture on the screen? The test pattern carries the time at which each frame was made. This
 // reads it back from the frames that Chromium shows, through the encoder, a mesh on loopback and the player page.
 // It fails if any picture, from the page's first seconds on, is older than the playback delay plus 1 s.
-import { openPage, pictureAge, untilLive } from "../tests/e2e/browser.mjs";
-import { Show, sleep } from "../tests/e2e/harness.mjs";
+import { openPage, pictureAge, untilLive } from "../tests/product/browser.mjs";
+import { Show, sleep } from "../tests/product/harness.mjs";
 
 const SECONDS = Number(process.env.SECONDS_WATCHED ?? 10);
 

@@ -12,8 +12,8 @@
 #include <queue>
 #include <thread>
 
-#include "host/run_tracker.h"
-#include "host/udp_socket.h"
+#include "net/udp_socket.h"
+#include "roles/run_tracker.h"
 #include "tracker/announcer.h"
 #include "tracker/tracker_client.h"
 

@@ -2,7 +2,7 @@
 #include <sys/socket.h>
 
 #include "ingest/rtmp_session.h"
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 using namespace mixcast;
 

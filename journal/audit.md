@@ -1,7 +1,7 @@
 # The audit
 
 Someone who wrote none of the system, and read neither `src/` nor `lab/`, listed its promises from the contract and the
-documents, and checked them with a source, a recorder and a checker of their own: `make audit`, in `tests/audit/`.
+documents, and checked them with a source, a recorder and a checker of their own: `make audit`, in `audit/`.
 
 **How.** Each *story* starts the real `mixcast` with the contract's flags in a network namespace: 2 to 52 viewers with
 uplinks of 1 to 8 Mbit/s and a 10 Mbit/s origin (or a fifth of that, for a slow stream), 0.5% loss, an MTU of 1,500. It records every input byte, event line and
@@ -129,7 +129,7 @@ while the origin waits for a number, and the old stories' records pass that too.
 They ran while 12 checks, not six, shared the eight cores, and their recorders were up to 283 to 356 ms late. All 937 misses were decoded before their playback time, and seen played at most 286 ms past the limit.
 That points to a lack of CPU, but does not prove it. `sabotage` was started twice: the first time in the wrong folder, where it found no record to spoil.
 
-**554a08f, by a fifth auditor: the old 44 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, six at a time, on 12 cores
+**554a08f, by a fifth auditor: the old 44 passed unchanged, and 2 of 2 new ones.** Each ran once: `audit/audit.py BIN OUT`, six at a time, on 12 cores
 that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on average, and 10% in the worst second. 392,000 plays and 282 stretches; the worst had 99.88%
 (`held_input_overflows`). The recorder was at worst 123 ms late.
 
@@ -138,7 +138,7 @@ that nothing else was to use, at a load of 7 to 22. Those cores were 75% idle on
   In `slow_joiners`, 21 join and miss nothing; the slowest start took 3.1 s. The two ran together afterwards, on cores at least 79% idle, with recorders up to 143 ms late.
   They have no path delay, and were not tried on older code.
 
-**ced8d94, by a sixth auditor: the old 46 passed unchanged, and 2 of 2 new ones.** Each ran once: `tests/audit/audit.py BIN OUT`, three at a time with the new ones
+**ced8d94, by a sixth auditor: the old 46 passed unchanged, and 2 of 2 new ones.** Each ran once: `audit/audit.py BIN OUT`, three at a time with the new ones
 beside them, on 12 cores of the shared VM, at a load of 10 to 32. 574,000 plays and 437 stretches. The recorder was at worst 205 ms late.
 In `run_everything` the lab warned that the machine was a limit (packets up to 10.3 ms late), and every promise held.
 

@@ -26,7 +26,7 @@ down: under 100 ms on a restart, under 300 ms on a first start.
 and in `mixcast broadcast` one clock is all of them. Waiting for viewers would slow every first start by seconds. The key's creation
 time misses a clock that is set back to after it, and stops a first start if the key was made under a fast clock. But an origin always
 has its key, so before each publication it writes how far it has come to `KEY.used`: one `pwrite`, synced once a run. That refutes
-like the disk, and a fresh key has none. `tests/end_to_end/restart_test.cpp` tries it with real processes.
+like the disk, and a fresh key has none. `tests/system/restart_test.cpp` tries it with real processes.
 
 **A new key.** A first start used to wait for ever if no two servers' clocks agreed. Going by the latest clock after a while would have ended that,
 but made one fast clock enough to spoil a later blind start. Instead `keygen` leaves a mark that says "never used". Then any number is safe, and

@@ -8,7 +8,7 @@ opens a new one, which begins with the last keyframe. VLC's address goes on acro
 
 **Drift.** The page keeps 0.25 s of buffer, plays 15% faster above 0.4 s, and jumps above 0.6 s.
 
-`SECONDS_WATCHED=30 tests/e2e/run build bench/source_to_screen.mjs` reads the test pattern's clock from the frames that
+`SECONDS_WATCHED=30 tests/product/run build bench/source_to_screen.mjs` reads the test pattern's clock from the frames that
 headless Chromium shows. At 7b7314f, with 9 real viewers on loopback and a playback delay of 1,500 ms, on a 32-core AMD EPYC VM
 that other jobs shared (load 30 to 40):
 

@@ -23,7 +23,7 @@ All 24 viewers then played smoothly within 6 s, in 6 of 6 runs.
 already had. Now a lane that others vouch for uses up none of that trust, so a relay earns its lanes two at a time. A boaster is vouched for in
 none, and still gets two. One with an accomplice gains nothing new: it could always lower the bids of the lanes that it held.
 
-`tests/e2e/relay_test.mjs` names no relay again. Before this change it timed out (one run); after it, it passed 11 of 11 in 16 to 18 s, on a shared machine.
+`tests/product/relay_test.mjs` names no relay again. Before this change it timed out (one run); after it, it passed 11 of 11 in 16 to 18 s, on a shared machine.
 **Simulated**, 400 viewers for 60 s without churn, seeds 1 to 3, before and after:
 
 | Boasters | decode p99, ms | viewers that broke promise 3 |

@@ -44,7 +44,7 @@ caused needless cuts. With 20 viewers at 500 kbit/s, the slowest start fell from
 
 ## Beside real TCP
 
-`tests/end_to_end/sharing_test.cpp`: a 4 Mbit/s `tbf`, and two neighbors who want all of it. TCP's share of the line, one run each:
+`tests/system/sharing_test.cpp`: a 4 Mbit/s `tbf`, and two neighbors who want all of it. TCP's share of the line, one run each:
 
 | | CUBIC | BBR | The viewer |
 | --- | --- | --- | --- |

@@ -27,12 +27,12 @@ endforeach()
 
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 
-add_dependencies(end_to_end_tests mixcast)
+add_dependencies(system_tests mixcast)
 # Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
-file(GLOB scripts CONFIGURE_DEPENDS e2e/*_test.mjs)
+file(GLOB scripts CONFIGURE_DEPENDS product/*_test.mjs)
 foreach(script IN LISTS scripts ITEMS ${PROJECT_SOURCE_DIR}/bench/source_to_screen.mjs)
   cmake_path(GET script STEM name)
-  string(REPLACE _test "" name e2e.${name})
-  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/e2e/run ${CMAKE_BINARY_DIR} ${script})
+  string(REPLACE _test "" name product.${name})
+  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
   set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 2)
 endforeach()

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "mesh/conduct.h"
+#include "mesh/supply/conduct.h"
 
 namespace mixcast::lab {
 

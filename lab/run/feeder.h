@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "base/bytes.h"
-#include "host/system.h"
 #include "lab/run/clock.h"
 #include "lab/scenario/scenario.h"
+#include "os/system.h"
 
 namespace mixcast::lab {
 

@@ -4,12 +4,12 @@
 #include <mutex>
 #include <thread>
 
-#include "host/system.h"
 #include "lab/network/network.h"
 #include "lab/record/traffic.h"
 #include "lab/run/clock.h"
 #include "lab/run/due_queue.h"
 #include "lab/run/ip_packet.h"
+#include "os/system.h"
 
 namespace mixcast::lab {
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "host/system.h"
+#include "os/system.h"
 
 namespace mixcast::lab {
 

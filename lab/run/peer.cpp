@@ -3,12 +3,12 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "host/hex.h"
-#include "host/key_file.h"
-#include "host/run_viewer.h"
-#include "host/stop.h"
+#include "archive/key_file.h"
+#include "crypto/hex.h"
 #include "lab/hostile/hostile.h"
 #include "lab/strategy/hosts.h"
+#include "os/stop.h"
+#include "roles/run_viewer.h"
 
 namespace mixcast::lab {
 

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <thread>
 
-#include "host/system.h"
 #include "lab/run/clock.h"
+#include "os/system.h"
 
 namespace mixcast::lab {
 

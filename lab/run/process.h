@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::lab {
 

@@ -1,11 +1,11 @@
 #include "lab/strategy/hosts.h"
 
-#include "host/archive_thread.h"
-#include "host/ingest.h"
-#include "host/loop.h"
-#include "host/playout.h"
+#include "archive/archive_thread.h"
 #include "lab/strategy/recut.h"
 #include "lab/strategy/rival.h"
+#include "net/loop.h"
+#include "roles/ingest.h"
+#include "roles/playout.h"
 
 namespace mixcast::lab {
 namespace {

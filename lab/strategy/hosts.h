@@ -1,8 +1,8 @@
 #pragma once
 
-#include "host/run_origin.h"
-#include "host/run_viewer.h"
 #include "lab/strategy/strategy.h"
+#include "roles/run_origin.h"
+#include "roles/run_viewer.h"
 
 // The rivals as real processes.
 namespace mixcast::lab {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "mesh/neighbor.h"
+#include "mesh/neighbors/neighbor.h"
 
 namespace mixcast::lab {
 

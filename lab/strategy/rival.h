@@ -2,7 +2,7 @@
 
 #include "lab/strategy/swarm.h"
 #include "mesh/origin.h"
-#include "mesh/playback.h"
+#include "mesh/playback/playback.h"
 
 namespace mixcast::lab {
 

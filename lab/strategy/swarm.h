@@ -3,8 +3,8 @@
 #include <list>
 
 #include "lab/strategy/policy.h"
-#include "mesh/store.h"
-#include "mesh/uplink.h"
+#include "mesh/segments/store.h"
+#include "mesh/uplink/uplink.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast::lab {

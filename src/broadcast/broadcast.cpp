@@ -6,7 +6,7 @@
 #include "broadcast/control_room.h"
 #include "broadcast/identity.h"
 #include "broadcast/intake.h"
-#include "host/stop.h"
+#include "os/stop.h"
 
 namespace mixcast {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "broadcast/source.h"
-#include "host/run_origin.h"
 #include "monitor/gauges.h"
+#include "roles/run_origin.h"
 
 namespace mixcast {
 

@@ -3,9 +3,9 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
-#include "host/hex.h"
-#include "host/key_file.h"
-#include "host/socket_address.h"
+#include "archive/key_file.h"
+#include "crypto/hex.h"
+#include "net/socket_address.h"
 
 namespace mixcast {
 namespace {

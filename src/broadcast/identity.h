@@ -2,7 +2,7 @@
 
 #include "broadcast/broadcast.h"
 #include "broadcast/control_room.h"
-#include "host/event_link.h"
+#include "roles/event_link.h"
 
 namespace mixcast {
 

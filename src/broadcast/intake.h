@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "broadcast/source.h"
-#include "process/child.h"
-#include "process/pipe.h"
+#include "os/child.h"
+#include "os/pipe.h"
 
 namespace mixcast {
 

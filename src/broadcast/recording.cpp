@@ -2,9 +2,9 @@
 
 #include <csignal>
 
-#include "host/archive_reader.h"
-#include "process/child.h"
-#include "process/pipe.h"
+#include "archive/archive_reader.h"
+#include "os/child.h"
+#include "os/pipe.h"
 
 namespace mixcast {
 

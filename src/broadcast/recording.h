@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/system.h"
+#include "os/system.h"
 
 namespace mixcast {
 

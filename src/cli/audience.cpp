@@ -4,8 +4,8 @@
 
 #include "cli/role.h"
 #include "doctor/diagnosis.h"
-#include "host/event_link.h"
-#include "host/run_viewer.h"
+#include "roles/event_link.h"
+#include "roles/run_viewer.h"
 #include "watch/player_site.h"
 
 namespace mixcast {

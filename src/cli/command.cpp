@@ -1,7 +1,7 @@
 #include "cli/command.h"
 
-#include "host/hex.h"
-#include "host/system.h"
+#include "crypto/hex.h"
+#include "os/system.h"
 
 namespace mixcast {
 namespace {

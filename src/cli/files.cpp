@@ -1,11 +1,11 @@
 // The commands that only touch files: keygen, archive and config.
 
+#include "archive/archive_reader.h"
+#include "archive/key_file.h"
 #include "broadcast/recording.h"
 #include "cli/command.h"
 #include "cli/settings.h"
-#include "host/archive_reader.h"
-#include "host/hex.h"
-#include "host/key_file.h"
+#include "crypto/hex.h"
 
 namespace mixcast {
 namespace {

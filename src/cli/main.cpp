@@ -1,7 +1,7 @@
 #include "base/segment.h"
 #include "cli/command.h"
 #include "cli/role.h"
-#include "host/system.h"
+#include "os/system.h"
 
 int main(int argc, char** argv) {
   using namespace mixcast;

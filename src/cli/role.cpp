@@ -1,8 +1,8 @@
 #include "cli/role.h"
 
 #include "cli/settings.h"
-#include "host/stop.h"
 #include "monitor/monitor.h"
+#include "os/stop.h"
 
 namespace mixcast {
 namespace {

@@ -1,12 +1,12 @@
 // The commands that run a node: tracker, origin and view.
 
+#include "archive/key_file.h"
 #include "cli/command.h"
 #include "cli/role.h"
-#include "host/key_file.h"
-#include "host/run_origin.h"
-#include "host/run_tracker.h"
-#include "host/run_viewer.h"
 #include "monitor/gauges.h"
+#include "roles/run_origin.h"
+#include "roles/run_tracker.h"
+#include "roles/run_viewer.h"
 
 namespace mixcast {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <poll.h>
 
-#include "host/run_viewer.h"
-#include "host/stop.h"
-#include "host/udp_socket.h"
+#include "net/udp_socket.h"
+#include "os/stop.h"
+#include "roles/run_viewer.h"
 
 namespace mixcast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "host/event_link.h"
 #include "mesh/viewer_types.h"
+#include "roles/event_link.h"
 #include "tracker/messages.h"
 
 namespace mixcast {

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {

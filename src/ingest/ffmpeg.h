@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "process/child.h"
+#include "os/child.h"
 
 // The runs of FFmpeg that write MPEG-TS to our stdout, each frame as soon as it is there.
 namespace mixcast::ingest {

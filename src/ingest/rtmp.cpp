@@ -7,7 +7,7 @@
 #include "ingest/listeners.h"
 #include "ingest/rtmp_session.h"
 #include "ingest/socket.h"
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {

@@ -5,7 +5,7 @@
 #include <array>
 #include <bit>
 
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {

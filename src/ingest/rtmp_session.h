@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "host/system.h"
 #include "ingest/rtmp_chunks.h"
+#include "os/system.h"
 
 namespace mixcast::ingest {
 

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/address.h"
-#include "host/socket_address.h"
-#include "host/system.h"
+#include "net/socket_address.h"
+#include "os/system.h"
 
 namespace mixcast::ingest {
 

@@ -1,7 +1,7 @@
 #include "ingest/stage.h"
 
 #include "media/ts_packet.h"
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/node.h"
 #include "base/segment.h"
-#include "mesh/audit.h"
-#include "mesh/exchange.h"
+#include "mesh/supply/audit.h"
+#include "mesh/supply/exchange.h"
 #include "tracker/announcer.h"
 
 namespace mixcast {

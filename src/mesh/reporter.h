@@ -1,7 +1,7 @@
 #pragma once
 
-#include "mesh/lanes.h"
-#include "mesh/playback.h"
+#include "mesh/demand/lanes.h"
+#include "mesh/playback/playback.h"
 #include "tracker/tracker_client.h"
 
 namespace mixcast {

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/node.h"
-#include "mesh/absence.h"
-#include "mesh/repairs.h"
+#include "mesh/demand/repairs.h"
+#include "mesh/demand/scout.h"
+#include "mesh/demand/succession.h"
+#include "mesh/playback/absence.h"
 #include "mesh/reporter.h"
-#include "mesh/scout.h"
-#include "mesh/succession.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/segment.h"
-#include "mesh/conduct.h"
+#include "mesh/supply/conduct.h"
 #include "tracker/tracker_client.h"
 
 namespace mixcast {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "host/system.h"
 #include "http/server.h"
 #include "monitor/vitals.h"
+#include "os/system.h"
 
 namespace mixcast {
 

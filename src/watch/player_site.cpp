@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "host/system.h"
 #include "http/assets.h"
 #include "monitor/rate_meter.h"
+#include "os/system.h"
 #include "watch/feed.h"
 #include "watch/progress.h"
 

@@ -5,8 +5,8 @@
 
 #include <future>
 
-#include "host/socket_address.h"
-#include "host/system.h"
+#include "net/socket_address.h"
+#include "os/system.h"
 
 namespace mixcast::http {
 namespace {

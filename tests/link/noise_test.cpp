@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "host/hex.h"
+#include "crypto/hex.h"
 
 namespace mixcast::linking {
 namespace {

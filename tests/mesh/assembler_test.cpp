@@ -1,4 +1,4 @@
-#include "mesh/assembler.h"
+#include "mesh/poison/assembler.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "mesh/audit.h"
+#include "mesh/supply/audit.h"
 
 #include <gmock/gmock.h>
 

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/neighborhood.h"
-#include "mesh/push_queue.h"
+#include "mesh/neighbors/neighborhood.h"
+#include "mesh/supply/push_queue.h"
 
 namespace mixcast {
 namespace {

@@ -1,8 +1,8 @@
-#include "mesh/lag.h"
+#include "mesh/neighbors/lag.h"
 
 #include <gtest/gtest.h>
 
-#include "mesh/uplink.h"
+#include "mesh/uplink/uplink.h"
 
 namespace mixcast {
 namespace {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "mesh/exchange.h"
+#include "mesh/supply/exchange.h"
 
 namespace mixcast {
 

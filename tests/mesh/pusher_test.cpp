@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/exchange.h"
+#include "mesh/supply/exchange.h"
 
 namespace mixcast {
 namespace {

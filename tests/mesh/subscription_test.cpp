@@ -1,4 +1,4 @@
-#include "mesh/subscription.h"
+#include "mesh/demand/subscription.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/segment.h"
-#include "process/pipe.h"
+#include "os/pipe.h"
 
 namespace mixcast::testing {
 

@@ -1,4 +1,4 @@
-#include "host/event_link.h"
+#include "roles/event_link.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,126 @@
+#include "archive/archive.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "archive/archive_chunk.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kZerosAhead = 512 << 10;
+
+bool create_folders(const Path& folder, Disk& disk) {
+  Path partial;
+  for (const Path& name : folder) {
+    partial /= name;
+    if (::access(partial.c_str(), F_OK) == 0) continue;
+    if (::mkdir(partial.c_str(), 0755) != 0 || !disk.sync_entry(partial)) return false;
+  }
+  return true;
+}
+
+Result<Fd> lock_folder(const Path& folder) {
+  Fd lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!lock || ::access(folder.c_str(), W_OK) != 0) return fail_errno("cannot use {}", folder.string());
+  // An origin that has just been killed needs a moment to let go.
+  for (const Instant deadline = host_now() + 500ms; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (errno != EWOULDBLOCK) return fail_errno("cannot lock {}", folder.string());
+    if (host_now() > deadline) return fail("another origin is using {}", folder.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
+}
+
+}  // namespace
+
+Result<Archive> Archive::open(const Path& folder, Disk& disk) {
+  if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
+  return lock_folder(folder).and_then([&](Fd lock) {
+    Archive archive{folder, std::move(lock), disk};
+    return archive.recover().map([&] { return std::move(archive); });
+  });
+}
+
+Result<> Archive::commit(std::span<const Segment> segments) {
+  const SegmentId first = segments.front().id;
+  if (first <= last_segment_)
+    return fail("segment {} is not newer than those in {}", first, folder_.string());
+  if ((!chunk_ || end_ >= kChunkBytes) && !open_chunk(first)) {
+    return fail_errno("cannot create a file in {}", folder_.string());
+  }
+  const Bytes records = encode_commit(segments, end_);
+  if (!write(records) || !disk_.sync(chunk_)) {
+    auto failure = fail_errno("cannot store segment {} in {}", first, folder_.string());
+    // Or the next run would read back, from memory, records that the disk may never have got.
+    cut_tail();
+    return failure;
+  }
+  end_ += records.size();
+  for (const Segment& segment : segments) note_stored(segment);
+  return {};
+}
+
+// A sync of blocks that the file already has spares the file system's journal, and so most of a slow disk's
+// time. The zeros stop where the chunk is full, so that none is left in it.
+bool Archive::write(const Bytes& records) {
+  const std::size_t end = end_ + records.size();
+  if (end > zeros_end_ && end < kChunkBytes) {
+    zeros_end_ = std::min(end + kZerosAhead, kChunkBytes);
+    Bytes padded = records;
+    padded.resize(zeros_end_ - end_);
+    // A disk that has no room for the zeros may still have room for the records.
+    if (disk_.write(chunk_, end_, padded)) return true;
+  }
+  return disk_.write(chunk_, end_, records);
+}
+
+void Archive::cut_tail() {
+  if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
+}
+
+// Only the newest chunk can be torn, since each run begins a new one after this.
+Result<> Archive::recover() {
+  auto paths = list_chunks(folder_);
+  if (!paths) return fail("{}", paths.error());
+  for (; !paths->empty() && !last_stored_; paths->pop_back()) {
+    if (auto recovered = recover_chunk(paths->back()); !recovered) return recovered;
+  }
+  return {};
+}
+
+Result<> Archive::recover_chunk(const Path& path) {
+  const auto chunk = read_chunk(path);
+  if (!chunk) return fail("{}", chunk.error());
+  for (const Segment& segment : chunk->segments) note_stored(segment);
+  for (const std::size_t offset : chunk->damage) {
+    warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
+  }
+  if (chunk->tail == Tail::kTorn)
+    warn(fmt::format("cutting a torn write off {} at byte {}", path.string(), chunk->end));
+
+  // The last run may have died between a write and its sync.
+  const Fd file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (!file || ftruncate(file.get(), static_cast<off_t>(chunk->end)) != 0 || !disk_.sync(file)) {
+    return fail_errno("cannot repair {}", path.string());
+  }
+  if (chunk->end == 0) ::unlink(path.c_str());
+  return {};
+}
+
+bool Archive::open_chunk(SegmentId first) {
+  const Path path = chunk_path(folder_, first);
+  chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
+  end_ = zeros_end_ = 0;
+  return chunk_ && disk_.sync_entry(path);
+}
+
+void Archive::note_stored(const Segment& segment) {
+  last_segment_ = segment.id;
+  last_stored_ = std::max({last_stored_.value_or(segment.born), segment.born, EventTime{segment.id * 1ms}});
+}
+
+}  // namespace mixcast

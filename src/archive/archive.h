@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "archive/disk.h"
+#include "base/segment.h"
+
+namespace mixcast {
+
+// The writing side of an archive (archive_chunk.h has the format). Every call may block on the disk.
+// After a failure it must not be used again: a sync that has failed once may lie the next time.
+class Archive {
+ public:
+  // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
+  static Result<Archive> open(const Path& folder, Disk& disk);
+  Archive(Archive&&) = default;
+  ~Archive() { cut_tail(); }
+
+  // They are durable when it returns.
+  Result<> commit(std::span<const Segment> segments);
+
+  [[nodiscard]] const Path& folder() const { return folder_; }
+  // A time that neither the birth nor the number, read as milliseconds, of any stored segment is beyond.
+  [[nodiscard]] std::optional<EventTime> last_stored() const { return last_stored_; }
+
+ private:
+  Archive(Path folder, Fd lock, Disk& disk)
+      : folder_(std::move(folder)), lock_(std::move(lock)), disk_(disk) {}
+
+  Result<> recover();
+  Result<> recover_chunk(const Path& path);
+  bool open_chunk(SegmentId first);
+  [[nodiscard]] bool write(const Bytes& records);
+  void cut_tail();
+  void note_stored(const Segment& segment);
+
+  Path folder_;
+  Fd lock_;
+  Disk& disk_;
+  Fd chunk_;
+  std::size_t end_ = 0;
+  std::size_t zeros_end_ = 0;
+  SegmentId last_segment_ = -1;
+  std::optional<EventTime> last_stored_;
+};
+
+}  // namespace mixcast

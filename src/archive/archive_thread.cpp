@@ -1,0 +1,81 @@
+#include "archive/archive_thread.h"
+
+#include <sys/eventfd.h>
+
+#include "archive/archive_reader.h"
+#include "crypto/hex.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxBatch = 128;
+constexpr Duration kPruneInterval = 10s;
+
+}  // namespace
+
+ArchiveThread::ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes)
+    : archive_(std::move(archive)),
+      mark_(std::move(mark)),
+      keep_bytes_(keep_bytes),
+      news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void ArchiveThread::store(Segment segment) {
+  pending_bytes_ += segment.size;
+  {
+    const std::lock_guard lock{mutex_};
+    waiting_.push_back(std::move(segment));
+  }
+  work_.notify_one();
+}
+
+Result<std::vector<ArchiveThread::Stored>> ArchiveThread::take_stored() {
+  const std::lock_guard lock{mutex_};
+  eventfd_t ignored = 0;
+  if (health_) eventfd_read(news_.get(), &ignored);
+  if (!health_ && stored_.empty()) return fail("{}", health_.error());
+  for (const Stored& stored : stored_) pending_bytes_ -= stored.segment.size;
+  return std::exchange(stored_, {});
+}
+
+void ArchiveThread::run(const std::stop_token& stop) {
+  Result<> outcome;
+  while (outcome) {
+    auto batch = wait_for_batch(stop);
+    if (stop.stop_requested()) return;
+    outcome = commit(std::move(batch));
+    prune();
+  }
+  const std::lock_guard lock{mutex_};
+  health_ = outcome;
+  eventfd_write(news_.get(), 1);
+}
+
+std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  work_.wait(lock, stop, [&] { return !waiting_.empty(); });
+  const auto end = waiting_.begin() + static_cast<std::ptrdiff_t>(std::min(waiting_.size(), kMaxBatch));
+  std::vector<Segment> batch{std::move_iterator{waiting_.begin()}, std::move_iterator{end}};
+  waiting_.erase(waiting_.begin(), end);
+  return batch;
+}
+
+Result<> ArchiveThread::commit(std::vector<Segment> batch) {
+  if (auto committed = archive_.commit(batch); !committed) return committed;
+  mark_.advance(*archive_.last_stored());
+  for (Segment& segment : batch) {
+    std::string sha256 = sha256_hex(segment.media);
+    const std::lock_guard lock{mutex_};
+    stored_.push_back({std::move(segment), std::move(sha256)});
+  }
+  eventfd_write(news_.get(), 1);
+  return {};
+}
+
+void ArchiveThread::prune() {
+  if (!keep_bytes_ || host_now() < next_prune_) return;
+  next_prune_ = host_now() + kPruneInterval;
+  prune_archive(archive_.folder(), *keep_bytes_).or_else(warn);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <poll.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "archive/archive.h"
+#include "archive/key_mark.h"
+
+namespace mixcast {
+
+// Keeps the disk off the network's thread. Whatever gathers during one sync shares the next, so a slow disk
+// delays segments but does not fall behind.
+class ArchiveThread {
+ public:
+  struct Stored {
+    Segment segment;
+    std::string sha256;
+  };
+
+  // With `keep_bytes`, it prunes the archive to that size as it goes.
+  ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes);
+
+  void store(Segment segment);
+  // Those that have become durable, in order. After a failure no more come.
+  [[nodiscard]] Result<std::vector<Stored>> take_stored();
+
+  // Stored or not, but not yet taken.
+  [[nodiscard]] std::size_t pending_bytes() const { return pending_bytes_; }
+  // What to wait for before take_stored().
+  [[nodiscard]] pollfd interest() const { return {news_.get(), POLLIN}; }
+
+ private:
+  void run(const std::stop_token& stop);
+  std::vector<Segment> wait_for_batch(const std::stop_token& stop);
+  Result<> commit(std::vector<Segment> batch);
+  void prune();
+
+  // The thread's own.
+  Archive archive_;
+  KeyMark mark_;
+  std::optional<std::uint64_t> keep_bytes_;
+  Instant next_prune_ = kLongAgo;
+  // The caller's own.
+  std::size_t pending_bytes_ = 0;
+  // Shared.
+  Fd news_;
+  std::mutex mutex_;
+  std::condition_variable_any work_;
+  std::vector<Segment> waiting_;
+  std::vector<Stored> stored_;
+  Result<> health_;
+
+  std::jthread thread_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,25 @@
+#include "archive/disk.h"
+
+#include <fcntl.h>
+
+namespace mixcast {
+
+bool Disk::write(const Fd& file, std::size_t offset, ByteView bytes) {
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+    if (count < 0) return false;
+    done += count;
+  }
+  return true;
+}
+
+bool Disk::sync(const Fd& file) { return fdatasync(file.get()) == 0; }
+
+bool Disk::sync_entry(const Path& path) {
+  const Path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const Fd folder{::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  return folder && fsync(folder.get()) == 0;
+}
+
+}  // namespace mixcast

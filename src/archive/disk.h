@@ -1,0 +1,19 @@
+#pragma once
+
+#include "os/system.h"
+
+namespace mixcast {
+
+// The calls that durability rests on, where a test can fail them or cut the power between them.
+// Each returns false and sets errno when it fails.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  [[nodiscard]] virtual bool write(const Fd& file, std::size_t offset, ByteView bytes);
+  [[nodiscard]] virtual bool sync(const Fd& file);
+  // Makes the name of a new file or folder durable.
+  [[nodiscard]] virtual bool sync_entry(const Path& path);
+};
+
+}  // namespace mixcast

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "mesh/demand/situation.h"
+#include "mesh/supply/exchange.h"
+
+namespace mixcast {
+
+// What each lane is worth to a viewer.
+//
+// A viewer makes one lane its *home*. There it bids its whole uplink, so it rises toward the origin, and that
+// is the lane that others come to it for. In the other lanes it is mostly a leaf. So a tree's inner nodes
+// have a large fan-out, and the tree is shallow.
+class Bidder {
+ public:
+  Bidder(Exchange& exchange, Random& random);
+
+  // `cost` gives the age at which a lane reaches us.
+  void tick(Instant now, const Situation& situation, const std::function<Duration(wire::Lane)>& cost);
+
+  [[nodiscard]] wire::Lane home() const { return home_; }
+  [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bids_[lane]; }
+  [[nodiscard]] int receivers(wire::Lane lane) const { return receivers_[lane]; }
+
+ private:
+  void choose_home(Instant now, const Situation& situation, const std::function<Duration(wire::Lane)>& cost);
+  void set_bids(const Situation& situation);
+
+  Exchange& exchange_;
+  std::array<wire::Bid, wire::kLanes> bids_{};
+  std::array<int, wire::kLanes> receivers_{};
+  wire::Lane home_;
+  Instant home_served_ = kNever;  // When anyone last took our home lane.
+};
+
+}  // namespace mixcast

@@ -1,0 +1,235 @@
+#include "mesh/demand/lanes.h"
+
+#include <bit>
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kPlanPeriod = 100ms;
+constexpr Duration kHopeless = 900ms;
+constexpr Duration kOriginPatience = 300ms;
+
+}  // namespace
+
+Lanes::Lanes(Exchange& exchange, Random& random)
+    : exchange_(exchange), bidder_(exchange, random), start_points_(exchange) {
+  sealed_until_.fill(kLongAgo);
+}
+
+void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
+  for (const wire::Grant& grant : status.grants)
+    lanes_[grant.lane].handle_grant(now, from, grant, exchange_.neighbors);
+}
+
+void Lanes::note_segment(const HeldSegment& segment) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const bool coming = segment.header().id > lanes_[lane].last_segment();
+    if (coming && segment.owed(lane) > 0) lanes_[lane].note_owed(segment.born());
+  }
+}
+
+void Lanes::note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment) {
+  lanes_[lane].note_packet(now, from, segment);
+}
+
+void Lanes::start_over(Instant now) {
+  const auto held = exchange_.store.from(0);
+  const auto oldest = std::ranges::find_if(held, [&](const Store::Entry& entry) {
+    return !entry.segment->body() && now - entry.segment->born() < 1s;
+  });
+  const SegmentId from = oldest != held.end() ? oldest->id : exchange_.store.holdings().newest + 1;
+  for (Subscription& lane : lanes_) lane.renew(now, from, true, exchange_.neighbors);
+}
+
+void Lanes::tick(Instant now, const Situation& situation) {
+  exchange_.supplier.set_starving(situation.starving());
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    lanes_[lane].tick(now, exchange_.neighbors, exchange_.store);
+    keep_sealing(now, lane, situation.wary || exchange_.supplier.wanted_sealed(lane));
+    exchange_.supplier.set_feed(lane, feed(now, lane, situation));
+  }
+  bidder_.tick(now, situation, [this, &now](wire::Lane lane) { return cost(now, lane); });
+  exchange_.supplier.set_standing_by(situation.duty && !urgent(now, *situation.duty));
+}
+
+bool Lanes::plan(Instant now, const Situation& situation) {
+  if (now < next_plan_ && !any_urgent(now)) return false;
+  next_plan_ = now + kPlanPeriod;
+
+  const auto& neighbors = exchange_.neighbors.all();
+  thread_local schedule::LaneSnapshot snapshot;
+  snapshot.options.clear();
+  snapshot.neighbors.clear();
+  const Needs needs = this->needs(now);
+  bool promising = false;
+  for (const Neighbor* neighbor : neighbors)
+    promising = add_options(now, *neighbor, needs, snapshot) || promising;
+  if (!promising) return false;
+
+  snapshot.weights.clear();
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
+    snapshot.weights.push_back(1 + std::max(bid(lane) - tuning::kPlayingBid, 0) / 30);
+  snapshot.sharing_penalty = tuning::kSharingPenalty;
+  for (const schedule::Share& share : schedule::plan_lanes(snapshot)) {
+    const auto& current = lanes_[share.need].current();
+    Neighbor& supplier = *neighbors[share.supplier];
+    if (!current || current->supplier != supplier.id) order(now, supplier, share.need, situation);
+  }
+  return true;
+}
+
+void Lanes::add_orders(NeighborId to, wire::Status& status) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) lanes_[lane].add_order(to, bid(lane), status);
+}
+
+bool Lanes::urgent(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  // A leaf can live on repairs for a moment, and so leaves the free places to those on whom others depend.
+  const auto silent = lanes_[lane].silent_for(now);
+  if (silent && (bidder_.receivers(lane) > 0 || *silent > tuning::kLeafPatience)) return true;
+  return !current || lanes_[lane].falling_back(now) || current->standing == Standing::kEvicted ||
+         lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
+         (lanes_[lane].age(now) > kHopeless && exchange_.store.flowing(now));
+}
+
+bool Lanes::any_urgent(Instant now) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!lanes_[lane].changing() && urgent(now, lane)) return true;
+  }
+  return false;
+}
+
+bool Lanes::falls_back_on(Instant now, PeerId peer) const {
+  return std::ranges::any_of(lanes_, [&](const Subscription& lane) { return lane.fallback(now) == peer; });
+}
+
+Duration Lanes::margin(wire::Lane lane) const {
+  return lane == home() && bidder_.receivers(lane) >= 4 ? tuning::kRelayMargin : tuning::kSwitchMargin;
+}
+
+Duration Lanes::cost(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
+  if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
+  const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->one_way();
+  const Duration age = std::max(lanes_[lane].age(now), offered) + patchiness(*supplier);
+  return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
+}
+
+// Only a supplier that decodes can give all of a lane. That matters more than its age to a joiner that cannot
+// start.
+Duration Lanes::patchiness(const Neighbor& supplier) const {
+  return exchange_.supplier.starving() ? std::popcount(~supplier.holdings.bits) * 8ms : 0ms;
+}
+
+bool Lanes::movable(Instant now, wire::Lane lane) const {
+  if (lanes_[lane].changing()) return false;
+  // If the origin is down, others still offer the lane for a moment. A root that went to one of them would
+  // not come back.
+  const auto silent = lanes_[lane].silent_for(now);
+  if (silent && *silent < kOriginPatience && lanes_[lane].from_origin()) return false;
+  if (urgent(now, lane)) return true;
+  // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
+  // they all moved too, they would tear the tree apart, and take the places that it needs.
+  if (lanes_[lane].cut_off() || silent || !exchange_.store.flowing(now)) return false;
+  if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
+  if (exchange_.supplier.starving()) return now - lanes_[lane].changed() > 1s;
+  return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
+         now - lanes_[lane].changed() > tuning::kSwitchRest;
+}
+
+Lanes::Needs Lanes::needs(Instant now) const {
+  Needs needs;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (movable(now, lane)) needs[lane] = {cost(now, lane), urgent(now, lane)};
+  }
+  return needs;
+}
+
+std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
+                                           bool pressed) const {
+  const auto& offer = neighbor.offer.lanes[lane];
+  if (!offer.age) return std::nullopt;
+  // It has kept a place for us, which it offers to nobody.
+  if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
+  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + patchiness(neighbor);
+  if (offer.affordable(bid(lane))) return age;
+  if (pressed && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
+  return std::nullopt;
+}
+
+// Those that this neighbor supplies, and that cannot move now.
+int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
+  int fixed = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!needs[lane] && lanes_[lane].uses(neighbor.id)) ++fixed;
+  }
+  return fixed;
+}
+
+// Whether any of the neighbor's options is better than what we have.
+bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
+                        schedule::LaneSnapshot& snapshot) const {
+  const int index = static_cast<int>(snapshot.neighbors.size());
+  int& room = snapshot.neighbors.emplace_back().room;
+  const bool alive = neighbor.takes_orders(now);
+  const Duration sharing = tuning::kSharingPenalty * fixed_lanes(neighbor, needs);
+
+  bool promising = false;
+  int added_room = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!needs[lane]) continue;
+    const auto [to_beat, pressed] = *needs[lane];
+    if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
+      snapshot.options.push_back({lane, index, to_beat + sharing});
+      ++room;
+    } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
+      if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
+      if (!neighbor.seated(now) && exchange_.neighbors.free_seats(now) < (pressed ? 1 : 2)) continue;
+      snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
+      added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
+      promising = promising || *age + margin(lane) + sharing < to_beat;
+    }
+  }
+  room += added_room;
+  return promising;
+}
+
+Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const {
+  const auto& current = lanes_[lane].current();
+  Feed feed{.path = current ? current->path : wire::Path{}};
+  feed.path.push_back(path_tag(exchange_.neighbors.self()));
+  if (!current || lanes_[lane].cut_off() || lanes_[lane].age(now) >= kHopeless) return feed;
+  // A standby takes orders while it mends the break, so that all is in place when the packets come.
+  if (situation.duty == lane || (!lanes_[lane].silent_for(now) && exchange_.store.flowing(now)))
+    feed.age = lanes_[lane].age(now);
+  return feed;
+}
+
+void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Situation& situation) {
+  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) < 1) return;
+  const wire::StandingOrder order{.lane = lane,
+                                  .bid = bid(lane),
+                                  .urgent = urgent(now, lane),
+                                  .sealed = now < sealed_until_[lane],
+                                  .from = start_points_.choose(now, supplier, lane, lanes_[lane], situation)};
+  const Duration promised = *supplier.offer.lanes[lane].age + supplier.one_way();
+  if (!order.urgent) moved_until_ = std::max(moved_until_, now) + tuning::kMovePeriod;
+  lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);
+}
+
+// A lane is sealed for as long as we, or anyone who gets it from us, want it so.
+void Lanes::keep_sealing(Instant now, wire::Lane lane, bool wanted) {
+  if (wanted) sealed_until_[lane] = now + 10s;
+  const bool sealed = now < sealed_until_[lane];
+  const auto& current = lanes_[lane].current();
+  if (!current || current->order.sealed == sealed) return;
+  const SegmentId from = lanes_[lane].last_segment() != 0 ? lanes_[lane].last_segment() : current->order.from;
+  lanes_[lane].renew(now, from, sealed, exchange_.neighbors);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,274 @@
+#include "mesh/demand/repairs.h"
+
+#include <bit>
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxOpen = 256;
+// However busy a lane is, we wait no longer than this past its usual age.
+constexpr Duration kLongestWait = 350ms;
+// What it costs to ask a neighbor that may not have the segment yet, and one that probably lacks what we
+// lack.
+constexpr Duration kUnsure = 20ms;
+constexpr Duration kUnlikely = 120ms;
+// Each order counts against a neighbor that has never delivered, until it does.
+constexpr Duration kUntried = 30ms;
+// A neighbor that has let an order run out is not asked for the same segment again for this long.
+constexpr Duration kSecondChance = 300ms;
+// A plan costs more the more is missing, so a host that is short of CPU rests this long for each deficit.
+constexpr Duration kRestPerDeficit = 1ms;
+
+}  // namespace
+
+Repairs::Repairs(Exchange& exchange, const Lanes& lanes, const Assembler& assembler)
+    : exchange_(exchange), lanes_(lanes), assembler_(assembler) {
+  stirred_.fill(kLongAgo);
+}
+
+void Repairs::note_segment(const HeldSegment& segment) {
+  if (Open* known = find(segment.header().id)) {
+    known->born = segment.born();
+  } else {
+    open(segment.header().id, segment.born());
+  }
+}
+
+void Repairs::note_packet(Instant now, NeighborId from, const wire::Coded& packet) {
+  if (packet.lane) {
+    stirred_[*packet.lane] = now;
+    for (Open& open : open_) {
+      if (open.id >= packet.header.id) open.stirred[*packet.lane] = now;
+    }
+  } else if (Open* open = find(packet.header.id)) {
+    const auto order = std::ranges::find_if(
+        open->orders, [&](const Order& each) { return each.supplier == from && each.count > 0; });
+    if (order == open->orders.end()) return;
+    order->expires = std::max(order->expires, now + tuning::kRepairMargin);
+    if (--order->count == 0) open->orders.erase(order);
+  }
+}
+
+void Repairs::note_verified(Instant now, const HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  if (now - segment.born() > exchange_.store.decode_age() + tuning::kSpeculation) announce(now, id);
+  Open* open = find(id);
+  if (open == nullptr) return;
+  const auto tell = [&](NeighborId supplier) {
+    if (Neighbor* neighbor = exchange_.neighbors.find(supplier)) exchange_.neighbors.send_status(*neighbor);
+  };
+  for (const Order& order : open->orders) {
+    if (order.count > 0) tell(order.supplier);
+  }
+  for (wire::Lane lane = 0; lane < wire::kLanes && open->repaired; ++lane) {
+    const Placed* placed = lanes_[lane].covering(id);
+    if (placed != nullptr && segment.owed(lane) > 0) tell(placed->supplier);
+  }
+  open_.erase(open_.begin() + (open - open_.data()));
+}
+
+void Repairs::note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay) {
+  const Store& store = exchange_.store;
+  const wire::Holdings& ours = store.holdings();
+  const SegmentId lead = from.holdings.newest - ours.newest;
+  // While the stream flows, anything far ahead of it is made up.
+  if (lead > store.segments_in(1s) && now - store.last_verified() < 300ms) return;
+  const std::uint64_t known = std::abs(lead) >= 64 ? 0 : lead >= 0 ? ours.bits << lead : ours.bits >> -lead;
+
+  for (std::uint64_t news = from.holdings.bits & ~known; news != 0 && open_.size() < kMaxOpen / 2;
+       news &= news - 1) {
+    const int behind = std::countr_zero(news);
+    const SegmentId id = from.holdings.newest - behind;
+    const Instant born = now - from.one_way() - from.offer.decode_age - store.interval() * behind;
+    if (id < first || born + delay < now + 300ms) return;
+    if (store.find(id) == nullptr && find(id) == nullptr) open(id, born);
+  }
+}
+
+void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal) {
+  Open* open = find(refusal.segment);
+  if (open == nullptr) return;
+  for (Order& order : open->orders) {
+    if (order.supplier != from.id) continue;
+    order.expires = std::min(order.expires, from.heard);
+    order.count = 0;
+  }
+}
+
+bool Repairs::plan(Instant now, const Situation& situation) {
+  if (now < next_plan_) return false;
+  const Duration delay = situation.delay;
+  // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
+  const bool patient = !situation.playing && situation.waited < tuning::kPatience;
+  const SegmentId first = first_wanted(now, situation);
+  std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
+  // A join or a fault opens ten times as many as are usual.
+  if (open_.capacity() > 4 * open_.size() + 16) open_.shrink_to_fit();
+
+  const auto& neighbors = exchange_.neighbors.all();
+  schedule::RepairSnapshot snapshot;
+  std::vector<Open*> short_of;
+
+  const HeldSegment* start = situation.starving() ? exchange_.store.find(first) : nullptr;
+  const bool keyframes_only = start != nullptr && !start->body();
+  for (Open& open : open_) {
+    const HeldSegment* segment = exchange_.store.find(open.id);
+    if (open.id < first && segment != nullptr) continue;
+    if (keyframes_only && (segment == nullptr || !segment->header().keyframe)) continue;
+    const auto [packets, uncovered, late_lanes] = shortfall(now, open);
+    if (packets <= 0 || (patient && uncovered)) continue;
+    open.pressing = presses(now, open, situation);
+    add_options(now, open, late_lanes, snapshot);
+    snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
+    short_of.push_back(&open);
+  }
+  next_plan_ = now + std::min(kRestPerDeficit * std::ssize(short_of), exchange_.neighbors.strain());
+  if (snapshot.options.empty()) return false;
+
+  const bool pressing = std::ranges::any_of(short_of, &Open::pressing);
+  for (const Neighbor* neighbor : neighbors) {
+    snapshot.neighbors.push_back(
+        {neighbor->repair_room(pressing), std::max<Duration>(neighbor->offer.packet_time * 2, 4ms)});
+  }
+  for (const schedule::Share& share : schedule::plan_repairs(snapshot)) {
+    const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
+      return each.deficit == share.need && each.neighbor == share.supplier;
+    });
+    order(now, *neighbors[share.supplier], *short_of[share.need], share.units, option->wait);
+  }
+  return true;
+}
+
+bool Repairs::ordered(SegmentId segment, NeighborId from) const {
+  const auto open = std::ranges::find(open_, segment, &Open::id);
+  return open != open_.end() && std::ranges::count(open->orders, from, &Order::supplier) > 0;
+}
+
+Repairs::Open* Repairs::find(SegmentId id) {
+  const auto found = std::ranges::find(open_, id, &Open::id);
+  return found == open_.end() ? nullptr : &*found;
+}
+
+void Repairs::announce(Instant now, SegmentId id) {
+  if (exchange_.neighbors.shaken()) return;
+  for (Neighbor* neighbor : exchange_.neighbors.all()) {
+    // One that is merely behind will get it from its lanes.
+    const bool hole = id < neighbor->holdings.newest && !neighbor->holdings.has(id);
+    if (hole) neighbor->status_due = std::min(neighbor->status_due, now);
+  }
+}
+
+void Repairs::open(SegmentId id, Instant born) {
+  if (open_.size() < kMaxOpen) open_.push_back({id, born, stirred_});
+}
+
+// A joiner has no use for what comes before a keyframe that it can still play.
+SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
+  if (situation.playing) return 0;
+  for (const auto& [id, segment] : exchange_.store.from(0)) {
+    const Duration needed = segment->body() ? -200ms : situation.starving() ? 0ms : situation.delay / 4;
+    if (segment->header().keyframe && segment->born() + situation.delay > now + needed) return id;
+  }
+  return wire::kNoEnd;
+}
+
+bool Repairs::presses(Instant now, const Open& open, const Situation& situation) const {
+  if (situation.playing) return now - open.born > tuning::kPressingAge;
+  // One whole keyframe is all that a joiner needs to get its turn.
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  return segment != nullptr && segment->header().keyframe && situation.overdue() > 0ms;
+}
+
+bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
+  const Placed* placed = lanes_[lane].covering(open.id);
+  const Neighbor* supplier = placed != nullptr ? exchange_.neighbors.find(placed->supplier) : nullptr;
+  if (supplier == nullptr) return false;
+  const Duration age = std::min<Duration>(
+      std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), 500ms);
+  const Instant due = std::max(open.born + age, placed->placed + supplier->round_trip);
+  const Instant overdue = std::max(due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin);
+  return now < std::min(overdue, due + kLongestWait) + exchange_.neighbors.slack();
+}
+
+Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  // Of a segment that we know only by its number, the first packets tell the size.
+  Shortfall result{.packets = segment != nullptr ? segment->deficit() : 2};
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const int owed = segment != nullptr ? segment->owed(lane) : 2;
+    if (owed == 0) continue;
+    result.uncovered = result.uncovered || lanes_[lane].covering(open.id) == nullptr;
+    counts_on(now, open, lane) ? result.packets -= owed : result.late_lanes |= 1U << lane;
+  }
+  for (const Order& order : open.orders) {
+    if (now < order.expires) result.packets -= order.count;
+  }
+  return result;
+}
+
+std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor, const Open& open,
+                                          unsigned late_lanes) const {
+  const auto failed = [&](const Order& order) {
+    return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
+  };
+  const bool alive = neighbor.takes_orders(now);
+  const bool beyond_advert = open.id <= neighbor.holdings.newest - 64;
+  const int room = neighbor.repair_room(open.pressing && (beyond_advert || neighbor.holdings.has(open.id)));
+  if (!alive || !neighbor.status_heard || room <= 0 || neighbor.holdings.newest == 0 ||
+      std::ranges::any_of(open.orders, failed) || assembler_.suspects(open.id, neighbor.peer)) {
+    return std::nullopt;
+  }
+  const Duration wait = neighbor.round_trip + neighbor.offer.packet_time + neighbor.doubt;
+  if (neighbor.holdings.has(open.id)) return wait;
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  if (segment == nullptr) return std::nullopt;
+  if (beyond_advert) return wait + kUnsure;
+
+  // Its last advert is older than the segment, so go by when it usually has one of this size.
+  const Instant usually = open.born + neighbor.offer.decode_age + segment->blocks() * 2ms;
+  if (now > usually + tuning::kSpeculation || exchange_.hushed()) return std::nullopt;
+  bool unlikely = *neighbor.status_heard - neighbor.one_way() > usually + 50ms;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if ((late_lanes >> lane & 1) == 0) continue;
+    unlikely = unlikely || !neighbor.offer.lanes[lane].age || lanes_[lane].uses(neighbor.id);
+  }
+  return wait + std::max<Duration>(usually - now - neighbor.one_way(), 0ms) +
+         (unlikely ? kUnlikely : kUnsure);
+}
+
+// For the deficit that is added next.
+void Repairs::add_options(Instant now, const Open& open, unsigned late_lanes,
+                          schedule::RepairSnapshot& snapshot) const {
+  const auto& neighbors = exchange_.neighbors.all();
+  const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
+  for (int i = 0; i < std::ssize(neighbors); ++i) {
+    if (!seat && !neighbors[i]->seated(now)) continue;
+    if (const auto wait = wait_for(now, *neighbors[i], open, late_lanes))
+      snapshot.options.push_back({static_cast<int>(snapshot.deficits.size()), i, *wait});
+  }
+}
+
+void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {
+  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) <= open.reserved_seats()) return;
+  if (open.orders.size() == open.orders.capacity()) {
+    const auto oldest = std::ranges::min_element(open.orders, {}, &Order::expires);
+    if (now < oldest->expires) return;
+    open.orders.erase(oldest);
+  }
+  const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
+  const Instant expires =
+      now + wait - supplier.doubt + backlog + tuning::kRepairMargin + exchange_.neighbors.slack();
+  open.repaired = true;
+  open.orders.push_back({supplier.id, count, expires});
+  supplier.repairs_asked += count;
+  if (!supplier.delivered) supplier.doubt += kUntried;
+  supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
+  exchange_.neighbors.post(supplier,
+                           wire::RepairOrder{open.id, static_cast<std::uint8_t>(count), open.pressing});
+  HeldSegment* segment = exchange_.store.find(open.id);
+  if (segment != nullptr && supplier.holdings.has(open.id)) segment->expect_repair(expires);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "mesh/demand/lanes.h"
+#include "mesh/poison/assembler.h"
+#include "schedule/repair_plan.h"
+
+namespace mixcast {
+
+// Orders whatever the lanes fail to bring. With no lanes at all, it carries the whole stream, slowly.
+//
+// For each segment under way it counts on the packets that lanes still owe, until they are overdue, and on
+// repair orders, until they run out. What the deficit exceeds that count by is ordered. Giving up on a packet
+// too soon costs a redundant one; too late, and the segment joins the slowest hundredth.
+class Repairs {
+ public:
+  Repairs(Exchange& exchange, const Lanes& lanes, const Assembler& assembler);
+
+  void note_segment(const HeldSegment& segment);
+  void note_packet(Instant now, NeighborId from, const wire::Coded& packet);
+  // Tells those who may still push for the segment that there is no need.
+  // If it comes very late, also tells those who lack it: they have stopped asking.
+  void note_verified(Instant now, const HeldSegment& segment);
+  // Learns of segments from `first` on of which no packet has come.
+  void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
+  void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
+  // Whether it ran the solver.
+  bool plan(Instant now, const Situation& situation);
+
+  [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
+  void list_hot(HotMemory& hot) const { hot.add_all(open_); }
+
+ private:
+  struct Order {
+    NeighborId supplier;
+    int count = 0;  // Still to come.
+    Instant expires;
+  };
+  struct Open {
+    SegmentId id = 0;
+    Instant born;  // A guess, until a packet has come.
+    // When each lane last brought something of this segment or an earlier one, and so was still on its way
+    // here.
+    std::array<Instant, wire::kLanes> stirred{};
+    wire::Few<Order, 8> orders;
+    bool repaired = false;
+    bool pressing = false;
+
+    // For a hole of its own that is about to play, a viewer keeps back only one, for a lane.
+    [[nodiscard]] int reserved_seats() const { return pressing ? 1 : tuning::kRepairSeats; }
+  };
+  struct Shortfall {
+    int packets = 0;
+    bool uncovered = false;  // Some lane has no order for it.
+    unsigned late_lanes = 0;
+  };
+
+  [[nodiscard]] Open* find(SegmentId id);
+  void announce(Instant now, SegmentId id);
+  void open(SegmentId id, Instant born);
+  [[nodiscard]] SegmentId first_wanted(Instant now, const Situation& situation) const;
+  [[nodiscard]] bool presses(Instant now, const Open& open, const Situation& situation) const;
+  [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
+  [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
+  [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,
+                                                 unsigned late_lanes) const;
+  void add_options(Instant now, const Open& open, unsigned late_lanes,
+                   schedule::RepairSnapshot& snapshot) const;
+  void order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait);
+
+  Exchange& exchange_;
+  const Lanes& lanes_;
+  const Assembler& assembler_;
+  std::vector<Open> open_;
+  std::array<Instant, wire::kLanes> stirred_{};
+  Instant next_plan_ = kLongAgo;
+};
+
+}  // namespace mixcast

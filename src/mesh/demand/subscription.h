@@ -1,0 +1,102 @@
+#pragma once
+
+#include "mesh/neighbors/neighborhood.h"
+#include "mesh/segments/store.h"
+
+namespace mixcast {
+
+// A standing order that we have placed.
+struct Placed {
+  NeighborId supplier;
+  wire::StandingOrder order;
+  Instant placed;
+  Duration promised{};                     // The age at which its supplier said the packets would arrive.
+  SegmentId newest = 0;                    // That its supplier held then.
+  std::optional<wire::Standing> standing;  // None until it is answered.
+  wire::Path path;
+};
+
+// Whom to order a lane from if its supplier fails. See Succession.
+struct Fallback {
+  PeerId peer{};
+  Instant until = kLongAgo;
+  bool due = false;  // The supplier is leaving.
+};
+
+// Where one lane comes from, and how well it does.
+//
+// It changes hands without a gap or an overlap: the next order begins at a segment that is still to come, and
+// once it is granted, the current one is told to end there.
+class Subscription {
+ public:
+  void place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
+             Neighborhood& neighbors);
+  // Asks the same supplier again, from this segment on.
+  void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
+  void handle_grant(Instant now, Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
+  void set_fallback(const Fallback& fallback) { fallback_ = fallback; }
+  void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
+  void note_packet(Instant now, NeighborId from, const HeldSegment& segment);
+  // Gives up on suppliers that are gone or do not answer, and holds seats for the others.
+  void tick(Instant now, Neighborhood& neighbors, const Store& store);
+  void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
+
+  [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
+  [[nodiscard]] bool from_origin() const { return current_ && current_->path.empty(); }
+  [[nodiscard]] bool changing() const { return next_.has_value(); }
+  [[nodiscard]] bool uses(NeighborId neighbor) const;
+  // The order that should bring this segment's packets, if any.
+  [[nodiscard]] const Placed* covering(SegmentId id) const;
+  // At which the lane's packets arrive when all is well, or have been overdue while nothing comes.
+  [[nodiscard]] Duration age(Instant now) const;
+  [[nodiscard]] Duration usual_age() const { return age_; }
+  [[nodiscard]] SegmentId last_segment() const { return last_segment_; }
+  // For how long the supplier has been saying that the lane does not reach it either.
+  [[nodiscard]] Duration cut_off_for(Instant now) const {
+    return cut_off_since_ ? now - *cut_off_since_ : 0ms;
+  }
+  [[nodiscard]] bool cut_off() const { return cut_off_since_.has_value(); }
+  // The origin's receiver through which the lane's packets are coming, or 0.
+  [[nodiscard]] std::uint16_t root(Instant now) const;
+  // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
+  [[nodiscard]] Neighbor* liar(Instant now, const Neighborhood& neighbors, const Store& store) const;
+  // For how long the supplier has been overdue to say anything. Until another is found, it may yet come back.
+  [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
+    return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;
+  }
+  [[nodiscard]] std::optional<PeerId> fallback(Instant now) const {
+    return now < fallback_.until ? std::optional{fallback_.peer} : std::nullopt;
+  }
+  // Whether it is time to order from the fallback.
+  [[nodiscard]] bool falling_back(Instant now) const {
+    return fallback(now) && (silent_since_ || fallback_.due);
+  }
+  // When it last gained or lost a supplier.
+  [[nodiscard]] Instant changed() const { return changed_; }
+  // Whether the last supplier was the origin, or was fed by it.
+  [[nodiscard]] bool near_origin() const { return near_origin_; }
+
+ private:
+  void watch_supplier(Instant now, Neighborhood& neighbors, const Store& store);
+  void take_over(Instant now, Neighborhood& neighbors);
+  static void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
+
+  std::optional<Placed> ending_;
+  std::optional<Placed> current_;
+  std::optional<Placed> next_;
+  Fallback fallback_;
+  std::uint8_t serial_ = 0;
+  Instant repeat_at_ = kNever;
+  Instant changed_ = kLongAgo;
+  std::optional<Instant> silent_since_;
+  std::optional<Instant> cut_off_since_;
+  Instant rooted_ = kLongAgo;  // When the lane's root last changed.
+  Instant last_packet_ = kLongAgo;
+  Duration age_{};
+  // The birth of the oldest segment that the lane has owed since its last packet.
+  Instant owed_since_ = kNever;
+  SegmentId last_segment_ = 0;
+  bool near_origin_ = false;
+};
+
+}  // namespace mixcast

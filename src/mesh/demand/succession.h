@@ -1,0 +1,37 @@
+#pragma once
+
+#include "mesh/demand/lanes.h"
+#include "tracker/tracker_client.h"
+
+namespace mixcast {
+
+// Keeps a successor ready for each of the origin's receivers, the *roots* of the lanes.
+//
+// The auction leaves no room near the top of a tree. So when a root fails, its receivers would find places
+// only below leaves, and late. Instead each root names one strong receiver its *standby*. That one keeps its
+// uplink free and a link to the origin, and the other receivers keep a link to it. If the root fails, the
+// standby takes its place and they all order from the standby: one round trip, and the tree keeps its shape.
+class Succession {
+ public:
+  Succession(Exchange& exchange, Lanes& lanes, const TrackerClient& trackers);
+
+  void handle_standby(Instant now, Neighbor& from, const wire::Standby& standby);
+  void tick(Instant now);
+
+  // The lane in which this viewer stands by.
+  [[nodiscard]] std::optional<wire::Lane> duty(Instant now) const;
+
+ private:
+  [[nodiscard]] Neighbor* origin_in(wire::Lane lane) const;
+  [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
+  void hand_over(wire::Lane lane, Neighbor& origin);
+  void announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin);
+
+  Exchange& exchange_;
+  Lanes& lanes_;
+  const TrackerClient& trackers_;
+  std::optional<NeighborId> standby_;  // Ours, while we are a root.
+  Instant announced_ = kLongAgo;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,264 @@
+#include "mesh/neighbors/neighborhood.h"
+
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxNotesBytes = 160;
+constexpr std::size_t kMaxLost = 24;
+constexpr std::size_t kMaxAvoided = 256;
+// Keys cost nothing, so an address is refused too. Not for long: others may share it.
+constexpr Duration kLongestSiteBan = 5min;
+// A longer gap is an outage, and what fell into it is better repaired than replaced.
+constexpr std::uint64_t kMaxGap = 16;
+
+std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer); }
+
+}  // namespace
+
+Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
+    : links_(crypto, config, seed), seats_(seats), by_link_(config.max_links) {}
+
+Neighbor* Neighborhood::find(NeighborId id) const {
+  Neighbor* neighbor = by_link_[id.link].get();
+  return neighbor != nullptr && neighbor->id == id ? neighbor : nullptr;
+}
+
+Neighbor* Neighborhood::find(PeerId peer) const {
+  const auto alike = tagged(path_tag(peer));
+  const auto found = std::ranges::find(alike, peer, &Neighbor::peer);
+  return found == alike.end() ? nullptr : *found;
+}
+
+std::span<Neighbor* const> Neighborhood::tagged(std::uint16_t tag) const {
+  return std::ranges::equal_range(by_tag_, tag, {}, tag_of);
+}
+
+int Neighborhood::free_seats(Instant now) const {
+  if (seats_ > static_cast<int>(by_link_.size())) return seats_;
+  const auto taken =
+      std::ranges::count_if(open_, [&](const Neighbor* neighbor) { return neighbor->seated(now); });
+  return seats_ - static_cast<int>(taken + std::ssize(cooling_seats_));
+}
+
+void Neighborhood::dial(Instant now, const Contact& peer) {
+  if (peer.id != self() && !avoids(now, peer)) links_.dial(now, peer);
+}
+
+void Neighborhood::part(Neighbor& neighbor) {
+  std::array<std::uint8_t, 64> buffer{};
+  Writer out = begin(neighbor.heard, buffer);
+  wire::write(out, wire::Goodbye{});
+  const Transmit sealed = links_.seal(neighbor.id.link, buffer, out.size());
+  goodbyes_.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
+  close(neighbor);
+}
+
+void Neighborhood::close(Neighbor& neighbor) {
+  links_.close(neighbor.id.link);
+  forget(neighbor);
+}
+
+void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
+  if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
+  Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
+  Neighbor* neighbor = find(peer);
+  if (neighbor == nullptr) return;
+  entry.site = site_of(contact(*neighbor).address);
+  entry.site_until = now + std::min(span, kLongestSiteBan);
+  part(*neighbor);
+  // Twice: it is in the middle of pushing, and if it misses our word it goes on after its seat is given away.
+  goodbyes_.push_back(goodbyes_.back());
+}
+
+void Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {
+  std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
+  Writer out{buffer};
+  wire::write(out, message);
+  if (neighbor.notes.size() + out.size() > kMaxNotesBytes) return;
+  neighbor.notes.insert(neighbor.notes.end(), buffer.data(), buffer.data() + out.size());
+  queue(neighbor);
+}
+
+void Neighborhood::send_status(Neighbor& neighbor) {
+  neighbor.status_due = kLongAgo;
+  queue(neighbor);
+}
+
+void Neighborhood::keep_alive(Instant now, Neighbor& neighbor) {
+  if (now - neighbor.told >= tuning::kKeepalive) queue(neighbor);
+}
+
+Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  wake_up(now);
+  const auto message = links_.handle_datagram(now, datagram);
+  while (const auto opened = links_.poll_opened()) open(now, *opened);
+  Neighbor* neighbor = message ? by_link_[message->link].get() : nullptr;
+  if (neighbor == nullptr) return nullptr;
+  if (!wire::parse(message->plaintext, packet)) {
+    ++malformed_;
+    return nullptr;
+  }
+  neighbor->heard = std::max(neighbor->heard, datagram.arrived);
+  note_gap(std::max(datagram.arrived - heard_, now - datagram.arrived));
+  heard_ = std::max(heard_, datagram.arrived);
+  lag_.note(now, datagram.arrived);
+  neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
+  neighbor->fresh = std::max(
+      neighbor->fresh,
+      datagram.arrived -
+          std::max<Duration>(neighbor->inbound_delay.excess(now, *neighbor->echo) - tuning::kChoked, 0ms));
+  fresh_ = std::max(fresh_, neighbor->fresh);
+  if (neighbor->given_up && fresh_ - neighbor->fresh < tuning::kKeepalive) {
+    neighbor->given_up = false;
+    add_slack(tuning::kFalseAlarmSlack);
+    tremor_ = std::max(tremor_, tuning::kTremor);
+  }
+  note_counter(now, *neighbor, message->counter, packet);
+  return neighbor;
+}
+
+void Neighborhood::tick(Instant now) {
+  if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  wake_up(now);
+  note_gap(now - std::exchange(ticked_, now));
+
+  slack_ -= std::min<Duration>(slack_, tuning::kTick / 100);
+  tremor_ -= std::min<Duration>(tremor_, tuning::kTick / tuning::kTremorFade);
+  std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
+  for (std::size_t i = open_.size(); i-- > 0;) {
+    Neighbor& neighbor = *open_[i];
+    if (now - neighbor.heard > tuning::kLinkTimeout) {
+      note_lost(neighbor);
+      close(neighbor);
+    } else if (now >= neighbor.status_due) {
+      queue(neighbor);
+    } else if (neighbor.served_lanes != 0) {
+      keep_alive(now, neighbor);
+    }
+  }
+}
+
+Neighbor* Neighborhood::next_to_tell() {
+  while (!to_tell_.empty()) {
+    Neighbor* neighbor = find(to_tell_.front());
+    to_tell_.pop_front();
+    if (neighbor == nullptr) continue;
+    neighbor->queued = false;
+    return neighbor;
+  }
+  return nullptr;
+}
+
+Writer Neighborhood::begin(Instant now, ByteSpan buffer) {
+  Writer out{buffer.subspan(kLinkHeaderBytes,
+                            std::min(buffer.size(), kMaxDatagram) - kLinkHeaderBytes - kLinkTagBytes)};
+  out.u16(wire::stamp_of(now));
+  return out;
+}
+
+Transmit Neighborhood::finish(Instant now, Neighbor& neighbor, ByteSpan buffer, const Writer& plaintext) {
+  neighbor.told = now;
+  return links_.seal(neighbor.id.link, buffer, plaintext.size());
+}
+
+std::optional<Transmit> Neighborhood::poll_transmit(Instant now, ByteSpan buffer) {
+  if (goodbyes_.empty()) return links_.poll_transmit(now, buffer);
+  const auto [to, bytes] = std::move(goodbyes_.back());
+  goodbyes_.pop_back();
+  std::ranges::copy(bytes, buffer.begin());
+  return Transmit{.to = to, .size = bytes.size()};
+}
+
+std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
+  return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
+}
+
+void Neighborhood::list_hot(HotMemory& hot) const {
+  hot.add_all(by_link_);
+  hot.add_all(open_);
+  for (const Neighbor* neighbor : open_) {
+    hot.add(*neighbor);
+    links_.list_hot(neighbor->id.link, hot);
+  }
+}
+
+void Neighborhood::open(Instant now, const LinkOpened& link) {
+  if (by_link_[link.link]) forget(*by_link_[link.link]);
+  by_link_[link.link] =
+      std::make_unique<Neighbor>(Neighbor{.id = {static_cast<std::uint16_t>(link.link), ++epoch_},
+                                          .peer = link.peer.id,
+                                          .opened = now,
+                                          .heard = now,
+                                          .fresh = now,
+                                          .told = now,
+                                          // A handshake that spans a fault takes seconds.
+                                          .round_trip = std::min<Duration>(link.round_trip, 400ms)});
+  Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
+  by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
+  avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
+}
+
+void Neighborhood::forget(Neighbor& neighbor) {
+  if (neighbor.seat_until != kLongAgo) cooling_seats_.push_back(neighbor.seat_until);
+  std::erase(open_, &neighbor);
+  std::erase(by_tag_, &neighbor);
+  by_link_[neighbor.id.link].reset();
+}
+
+// A short time in which we did not run, or heard nobody, is a stall that many share. A long one is our own
+// fault.
+void Neighborhood::note_gap(Duration gap) {
+  if (gap > tuning::kStall && gap < 600ms) tremor_ = std::max(tremor_, tuning::kTremor);
+}
+
+// After a long pause, all that waits in the socket is stale, and its senders may have closed their links
+// since.
+void Neighborhood::wake_up(Instant now) {
+  if (ticked_ == kLongAgo || now - ticked_ < tuning::kLease) return;
+  while (!open_.empty()) {
+    Neighbor& neighbor = *open_.back();
+    const bool may_have_pushed = neighbor.seated(ticked_) && neighbor.served_lanes == 0;
+    if (may_have_pushed) neighbor.hold_seat(ticked_ + tuning::kLease + kSeatCooling);
+    note_lost(neighbor);
+    part(neighbor);
+  }
+  ticked_ = now;
+}
+
+void Neighborhood::note_lost(const Neighbor& neighbor) {
+  if (lost_.size() < kMaxLost) lost_.push_back(contact(neighbor));
+}
+
+void Neighborhood::queue(Neighbor& neighbor) {
+  if (!std::exchange(neighbor.queued, true)) to_tell_.push_back(neighbor.id);
+}
+
+void Neighborhood::note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter,
+                                wire::Packet& packet) {
+  if (counter < neighbor.next_counter) {
+    // It was overtaken, so its status may be older than one that we have acted on.
+    auto& messages = packet.messages;
+    const auto is_status = [](const wire::Message& message) {
+      return std::holds_alternative<wire::Status>(message);
+    };
+    messages.erase(std::remove_if(messages.begin(), messages.end(), is_status), messages.end());
+    return;
+  }
+  const std::uint64_t gap = counter - neighbor.next_counter;
+  if (gap > 0 && gap <= kMaxGap && neighbor.seated(now)) {
+    post(neighbor,
+         wire::Missing{static_cast<std::uint16_t>(neighbor.next_counter), static_cast<std::uint8_t>(gap)});
+  }
+  neighbor.next_counter = counter + 1;
+}
+
+bool Neighborhood::avoids(Instant now, const Contact& peer) const {
+  const Address site = site_of(peer.address);
+  return std::ranges::any_of(avoided_, [&](const Avoided& entry) {
+    return (entry.peer == peer.id && now < entry.until) || (entry.site == site && now < entry.site_until);
+  });
+}
+
+}  // namespace mixcast

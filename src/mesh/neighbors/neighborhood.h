@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "mesh/neighbors/lag.h"
+#include "mesh/neighbors/neighbor.h"
+#include "wire/codec.h"
+
+namespace mixcast {
+
+// The most hosts that a viewer exchanges coded packets with in any second.
+// One less than promised, since a queue that drains at once can crowd two seconds into one.
+inline constexpr int kViewerSeats = 19;
+// A seat stays taken this long after its last coded packet: that second, and some time in flight.
+inline constexpr Duration kSeatCooling = 1250ms;
+
+// A repair order holds a seat at both ends for this long. What has not left by then is not sent.
+inline constexpr Duration kRepairSeatHold = 500ms;
+
+// The table of neighbors over their links: who is alive, who holds a seat, and what waits to be said to whom.
+class Neighborhood {
+ public:
+  Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed);
+
+  [[nodiscard]] PeerId self() const { return links_.self(); }
+  [[nodiscard]] Neighbor* find(NeighborId id) const;
+  [[nodiscard]] Neighbor* find(PeerId peer) const;
+  // Those that would appear as this in a path.
+  [[nodiscard]] std::span<Neighbor* const> tagged(std::uint16_t tag) const;
+  // Oldest first.
+  [[nodiscard]] const std::vector<Neighbor*>& all() const { return open_; }
+  [[nodiscard]] int size() const { return static_cast<int>(open_.size()); }
+  [[nodiscard]] const Contact& contact(const Neighbor& neighbor) const {
+    return links_.peer(neighbor.id.link);
+  }
+  [[nodiscard]] int free_seats(Instant now) const;
+  // When anything last came from anyone.
+  [[nodiscard]] Instant heard() const { return heard_; }
+  // How far the neighbor's newest word lags behind anyone else's. It grows in silence, and behind a choked
+  // uplink.
+  [[nodiscard]] Duration lag_of(const Neighbor& neighbor) const { return fresh_ - neighbor.fresh; }
+  // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
+  // busy host we do not answer delay with more traffic.
+  [[nodiscard]] Duration slack() const { return slack_ + tremor_ + lag_.strain(); }
+  [[nodiscard]] Duration lag() const { return lag_.worst(); }
+  [[nodiscard]] Duration strain() const { return lag_.strain(); }
+  // Whether everything has just been late at once. Then other suppliers only look better: their offers are
+  // older.
+  [[nodiscard]] bool shaken() const { return tremor_ + lag_.strain() > 0ms; }
+  void add_slack(Duration more) { slack_ = std::min<Duration>(slack_ + more, 300ms); }
+  // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
+  [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
+
+  void dial(Instant now, const Contact& peer);
+  void punch(Instant now, const Contact& peer) { links_.punch(now, peer); }
+  // Says goodbye, then closes.
+  void part(Neighbor& neighbor);
+  void close(Neighbor& neighbor);
+  // Parts with the peer, and refuses it for that long. New links from its address are refused for a while
+  // too.
+  void avoid(Instant now, PeerId peer, Duration span);
+
+  void post(Neighbor& neighbor, const wire::Message& message);
+  void send_status(Neighbor& neighbor);
+  // Sends an empty datagram, if we have been quiet toward it for as long as a supplier may.
+  void keep_alive(Instant now, Neighbor& neighbor);
+
+  // The sender, if the datagram held a well-formed packet.
+  [[nodiscard]] Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
+  void tick(Instant now);
+
+  // A neighbor that is owed a control datagram.
+  [[nodiscard]] Neighbor* next_to_tell();
+  // A writer for the plaintext of a datagram in `buffer`, which finish() then seals.
+  [[nodiscard]] static Writer begin(Instant now, ByteSpan buffer);
+  [[nodiscard]] Transmit finish(Instant now, Neighbor& neighbor, ByteSpan buffer, const Writer& plaintext);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
+  [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
+  void list_hot(HotMemory& hot) const;
+
+ private:
+  struct Avoided {
+    PeerId peer{};
+    Instant until;
+    Address site;
+    Instant site_until = kLongAgo;
+  };
+
+  void open(Instant now, const LinkOpened& link);
+  void forget(Neighbor& neighbor);
+  void wake_up(Instant now);
+  void note_lost(const Neighbor& neighbor);
+  void queue(Neighbor& neighbor);
+  void note_gap(Duration gap);
+  void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);
+  [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
+
+  Links links_;
+  int seats_;
+  std::vector<std::unique_ptr<Neighbor>> by_link_;
+  std::vector<Neighbor*> open_;
+  std::vector<Neighbor*> by_tag_;  // Sorted.
+  std::uint16_t epoch_ = 0;
+  std::deque<NeighborId> to_tell_;
+  std::vector<std::pair<Address, Bytes>> goodbyes_;
+  std::vector<Instant> cooling_seats_;  // Of neighbors that are gone.
+  std::vector<Contact> lost_;
+  std::vector<Avoided> avoided_;
+  Instant heard_ = kLongAgo;
+  Instant fresh_ = kLongAgo;
+  Duration slack_{};
+  Duration tremor_{};  // Slack for a moment, after a stall.
+  Lag lag_;
+  Instant ticked_ = kLongAgo;
+  std::uint64_t malformed_ = 0;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,77 @@
+#include "mesh/segments/layout.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::string_view kBodyContext = "segment";
+
+std::size_t divide_up(std::size_t total, std::size_t parts) { return (total + parts - 1) / parts; }
+
+}  // namespace
+
+coding::Shape shape_of(const wire::SegmentHeader& header) {
+  const std::size_t body = header.size + kBodyOverhead;
+  auto blocks = static_cast<int>(divide_up(body, kMaxRowBytes));
+  while (blocks * largest_block(blocks, header.spares) < body) ++blocks;
+  return {blocks, divide_up(body, blocks)};
+}
+
+int packets_dealt(const wire::SegmentHeader& header) { return shape_of(header).blocks + header.spares; }
+
+coding::Shape Channel::stored_shape(const wire::SegmentHeader& header) const {
+  coding::Shape shape = shape_of(header);
+  if (omit_media) shape.block_bytes = divide_up(kBodyOverhead, shape.blocks);
+  return shape;
+}
+
+Body::Body(const Channel& channel, const wire::SegmentHeader& header)
+    : shape_(channel.stored_shape(header)),
+      media_bytes_(channel.omit_media ? 0 : header.size),
+      bytes_(wire::kSegmentHeaderBytes + shape_.total_bytes() + coding::kMinRowBytes) {
+  Writer out{bytes_};
+  wire::write_header(out, header);
+}
+
+Body Body::sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
+                const Segment& segment, Rate stream_rate) {
+  Body body{channel, header};
+  MIXCAST_CHECK(segment.media.size() == body.media_bytes_);
+  Writer out{body.blocks()};
+  out.u64(segment.born.time_since_epoch().count());
+  out.u32(stream_rate.bits_per_second);
+  out.bytes(segment.media);
+  std::ranges::copy(channel.crypto.sign(key, kBodyContext, body.signed_part()),
+                    body.blocks().last(sizeof(Signature)).begin());
+  return body;
+}
+
+std::optional<Body> Body::verify(const Channel& channel, const wire::SegmentHeader& header,
+                                 const coding::Generation& rows) {
+  Body body{channel, header};
+  rows.solve(body.blocks());
+  Signature signature;
+  std::ranges::copy(body.blocks().last(sizeof(Signature)), signature.begin());
+  if (!channel.crypto.verify(channel.id, kBodyContext, body.signed_part(), signature)) return std::nullopt;
+  return body;
+}
+
+EventTime Body::born() const {
+  Reader in{ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes)};
+  return EventTime{Duration{static_cast<std::int64_t>(in.u64())}};
+}
+
+Rate Body::stream_rate() const {
+  return {Reader{ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes + 8)}.u32()};
+}
+
+ByteView Body::media() const {
+  return ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes + kManifestBytes, media_bytes_);
+}
+
+ByteSpan Body::blocks() { return ByteSpan{bytes_}.subspan(wire::kSegmentHeaderBytes, shape_.total_bytes()); }
+
+ByteView Body::signed_part() const {
+  return ByteView{bytes_}.first(wire::kSegmentHeaderBytes + shape_.total_bytes() - sizeof(Signature));
+}
+
+}  // namespace mixcast

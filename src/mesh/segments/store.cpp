@@ -1,0 +1,98 @@
+#include "mesh/segments/store.h"
+
+namespace mixcast {
+namespace {
+
+// The longest delay at well over 100 segments a second.
+constexpr std::size_t kMaxSegments = 1024;
+
+Duration plausible(Duration interval) { return std::clamp<Duration>(interval, 4ms, 1s); }
+
+}  // namespace
+
+HeldSegment* Store::find(SegmentId id) const {
+  const std::size_t at = position(id);
+  return at < entries_.size() && entries_[at].id == id ? entries_[at].segment.get() : nullptr;
+}
+
+HeldSegment* Store::add(Instant now, const Channel& channel, const wire::SegmentHeader& header,
+                        Instant born) {
+  auto at = entries_.begin() + static_cast<std::ptrdiff_t>(position(header.id));
+  if (at == entries_.end() || at->id != header.id) {
+    if (entries_.size() == kMaxSegments) return nullptr;
+    if (at == entries_.end()) last_new_ = now;
+    at = entries_.insert(at, Entry{.id = header.id});
+  }
+  at->segment = std::make_unique<HeldSegment>(channel, header, born);
+  return at->segment.get();
+}
+
+void Store::note_verified(Instant now, const HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  if (id > holdings_.newest) note_newest(segment);
+  if (holdings_.newest - id < 64) holdings_.bits |= std::uint64_t{1} << (holdings_.newest - id);
+  if (segment.header().keyframe) newest_keyframe_ = std::max(newest_keyframe_, id);
+  holdings_.since_keyframe = std::min<SegmentId>(holdings_.newest - newest_keyframe_, UINT8_MAX);
+
+  // It falls fast and rises slowly, so that keyframes and repairs do not count as typical.
+  const Duration change = now - segment.born() - decode_age_;
+  decode_age_ += last_verified_ == kLongAgo ? change
+                 : change < 0ms             ? change / 4
+                                            : std::min<Duration>(change / 8, 6ms);
+  last_verified_ = now;
+}
+
+void Store::hear_pace(Rate rate, Duration interval) {
+  if (last_verified_ != kLongAgo || rate == Rate{}) return;
+  stream_rate_ = rate;
+  interval_ = plausible(interval);
+}
+
+void Store::drop(SegmentId id) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.id == id; });
+}
+
+void Store::drop_born_before(Instant time) {
+  // Births rise with numbers, unless a neighbor made them up. Those wait their turn, or stand at the end.
+  const auto old = [&](const Entry& entry) { return entry.segment->born() < time; };
+  entries_.erase(entries_.begin(), std::ranges::find_if_not(entries_, old));
+  while (!entries_.empty() && old(entries_.back())) entries_.pop_back();
+  // Or others who are back from the same fault would take these for recent, and order them.
+  if (entries_.empty()) holdings_.bits = 0;
+}
+
+std::span<const Store::Entry> Store::from(SegmentId id) const {
+  return std::span{entries_}.subspan(position(id));
+}
+
+void Store::list_hot(SegmentId next_played, HotMemory& hot) const {
+  constexpr std::size_t kUnderWay = 6;
+  if (entries_.empty()) return;
+  hot.add_all(entries_);
+  hot.add(*entries_.front().segment);
+  for (const Entry& entry : std::span{entries_}.last(std::min(entries_.size(), kUnderWay)))
+    entry.segment->list_hot(hot);
+  if (const HeldSegment* played = find(next_played)) played->list_hot(hot);
+  if (const HeldSegment* following = find(next_played + 1)) hot.add(*following);
+}
+
+std::size_t Store::position(SegmentId id) const {
+  if (entries_.empty() || id > entries_.back().id) return entries_.size();
+  // Recent numbers are nearly always consecutive.
+  const auto behind = static_cast<std::size_t>(entries_.back().id - id);
+  if (behind < entries_.size() && entries_[entries_.size() - 1 - behind].id == id)
+    return entries_.size() - 1 - behind;
+  return std::ranges::lower_bound(entries_, id, {}, &Entry::id) - entries_.begin();
+}
+
+void Store::note_newest(const HeldSegment& segment) {
+  const SegmentId step = segment.header().id - holdings_.newest;
+  if (step < 64) interval_ += (plausible((segment.born() - newest_born_) / step) - interval_) / 16;
+  holdings_.bits = step < 64 ? holdings_.bits << step : 0;
+  holdings_.newest = segment.header().id;
+  newest_born_ = segment.born();
+  // An origin that has just started does not know it yet.
+  if (const Rate rate = segment.body()->stream_rate(); rate > Rate{}) stream_rate_ = rate;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+
+#include "mesh/segments/held_segment.h"
+
+namespace mixcast {
+
+// The segments that are still of use, in the order of their numbers, and what they tell about the stream.
+class Store {
+ public:
+  struct Entry {
+    SegmentId id = 0;
+    std::unique_ptr<HeldSegment> segment;
+  };
+
+  [[nodiscard]] HeldSegment* find(SegmentId id) const;
+  // Replaces any segment of that number. Null if the store is full.
+  HeldSegment* add(Instant now, const Channel& channel, const wire::SegmentHeader& header, Instant born);
+  void note_verified(Instant now, const HeldSegment& segment);
+  void drop(SegmentId id);
+  void drop_born_before(Instant time);
+
+  // All from this number on.
+  [[nodiscard]] std::span<const Entry> from(SegmentId id) const;
+  [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
+  // Whether new segments keep appearing, verified or not.
+  [[nodiscard]] bool flowing(Instant now) const { return now - last_new_ < 150ms + 2 * interval_; }
+  [[nodiscard]] Instant last_verified() const { return last_verified_; }
+  // A supplier's word will do until a segment has been verified.
+  void hear_pace(Rate rate, Duration interval);
+
+  [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
+  [[nodiscard]] Duration decode_age() const { return decode_age_; }
+  // About how many segments are born in this time.
+  [[nodiscard]] int segments_in(Duration span) const { return static_cast<int>(span / interval_); }
+  [[nodiscard]] Duration interval() const { return interval_; }
+  // The segments that are under way, the one that is played next, and the one that is dropped next.
+  void list_hot(SegmentId next_played, HotMemory& hot) const;
+
+ private:
+  [[nodiscard]] std::size_t position(SegmentId id) const;
+  void note_newest(const HeldSegment& segment);
+
+  std::vector<Entry> entries_;
+  wire::Holdings holdings_{.since_keyframe = UINT8_MAX};
+  SegmentId newest_keyframe_ = 0;
+  Instant newest_born_ = kLongAgo;
+  Instant last_new_ = kLongAgo;
+  Instant last_verified_ = kLongAgo;
+  Rate stream_rate_;
+  Duration interval_ = 33ms;
+  Duration decode_age_{};
+};
+
+}  // namespace mixcast

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "mesh/neighbors/neighborhood.h"
+
+namespace mixcast {
+
+// How many standing orders an uplink has room for, and for how many different hosts.
+struct Room {
+  int places = 0;
+  int hosts = 0;
+};
+
+// Decides whose standing orders a sender serves. The highest bids win, and a bid is how many others the
+// bidder can pass the lane on to. Whoever is outbid moves down, often to the very host that displaced it. So
+// every lane sorts itself into a tree with the strongest uplinks nearest the origin, and nobody sees more
+// than its own neighbors.
+//
+// Past the normal room there is urgent room. Orders there are served but asked to move, which keeps a place
+// for a receiver whose supplier has just died, and lets a mesh that is short of upload use all that it has.
+class Auction {
+ public:
+  struct Place {
+    NeighborId neighbor;
+    wire::StandingOrder order;
+    int handicap = 0;
+    wire::Standing standing = wire::Standing::kGranted;
+    Instant since;    // Of its admission, or its eviction.
+    double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
+    bool silent = false;
+    bool joiner = false;  // It held nothing when it was admitted.
+
+    [[nodiscard]] bool stays_in(wire::Lane lane) const {
+      return order.lane == lane && standing != wire::Standing::kEvicted;
+    }
+    [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
+  };
+
+  // A receiver that is silent for longer than `patience` is probably gone, and is the first to make way.
+  // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
+  Auction(Duration patience, wire::Bid reserve) : patience_(patience), reserve_(reserve) {}
+
+  void set_room(Room normal, Room urgent);
+  [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
+  // The least bid that admits() would take without urgency. 0 if there is room.
+  [[nodiscard]] wire::Bid price(const Neighbor& bidder, int handicap) const;
+  [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, normal_); }
+  [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, urgent_); }
+  [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
+
+  [[nodiscard]] bool silent(const Neighbor& receiver, const Neighborhood& neighbors) const {
+    return neighbors.heard() - receiver.heard > patience_;
+  }
+  // When a receiver was last seen to be silent.
+  [[nodiscard]] Instant last_loss() const { return last_loss_; }
+
+  [[nodiscard]] Place* find(NeighborId neighbor, wire::Lane lane);
+  void add(const Place& place);
+  // Removes a place whose holder is taken for dead.
+  void give_up(Instant now, Neighbor& holder, wire::Lane lane);
+  void remove(NeighborId neighbor, wire::Lane lane);
+  // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
+  void settle(Instant now, Neighborhood& neighbors);
+
+  void end_grace(Instant now, Neighborhood& neighbors);
+
+  [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+
+ private:
+  [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
+  void drop_lapsed(Instant now, Neighborhood& neighbors);
+
+  Duration patience_;
+  wire::Bid reserve_;
+  wire::Bid least_price_ = 1;
+  Instant last_loss_ = kLongAgo;
+  Instant reserved_until_ = kLongAgo;
+  Room normal_;
+  Room urgent_;
+  Room taken_;
+  std::optional<int> to_beat_;  // What displaces the lowest granted place.
+
+  std::vector<Place> places_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,250 @@
+#include "mesh/supply/exchange.h"
+
+#include "mesh/supply/audit.h"
+#include "mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kLeads = 3;
+// A host whose pushes wait this long has no time to spare.
+constexpr Duration kHurried = 30ms;
+// Timeouts follow the round trip, and the neighbor can stretch it at will.
+constexpr Duration kLongestRoundTrip = 800ms;
+
+}  // namespace
+
+Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed)
+    : neighbors(channel.crypto, {channel.id, config.max_links},
+                config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX,
+                channel.crypto.derive(seed, "links")),
+      uplink(config.known_uplink, config.max_upload),
+      supplier(neighbors, store, config.kind),
+      pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
+      config_(std::move(config)),
+      random_(derive_random(channel.crypto, seed, "mixing")) {}
+
+Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  Neighbor* from = neighbors.receive(now, datagram, packet);
+  if (from == nullptr) return nullptr;
+  for (const wire::Message& message : packet.messages) {
+    if (std::holds_alternative<wire::Goodbye>(message)) {
+      neighbors.close(*from);
+      return nullptr;
+    }
+    handle(now, datagram.arrived, *from, message);
+  }
+  return from;
+}
+
+void Exchange::tick(Instant now, Duration delay) {
+  store.drop_born_before(now - delay - 400ms);
+  neighbors.tick(now);
+  uplink.set_lag(neighbors.lag() * 5 / 4);
+  const Rate control = control_.rate(now, uplink.capacity());
+  hushed_ = uplink.capacity() > Rate{} && control > std::max(store.stream_rate() * tuning::kHushOfStream,
+                                                             uplink.capacity() * tuning::kHushOfUplink);
+  supplier.tick(now, uplink.capacity(), control);
+  pusher.tick(now);
+  prober_.tick(now, neighbors, uplink);
+}
+
+void Exchange::leave() {
+  while (neighbors.size() > 0) neighbors.part(*neighbors.all().back());
+}
+
+std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
+  const auto transmit = compose(now, buffer);
+  if (transmit) note_sent(now, *transmit);
+  return transmit;
+}
+
+void Exchange::note_sent(Instant now, const Transmit& transmit) {
+  const std::size_t bytes = transmit.size + transmit.omitted + transmit.to.header_bytes();
+  uplink.note_sent(now, bytes);
+  counters.bytes_sent += bytes;
+  transmit.coded ? ++counters.coded_sent : counters.control_bytes += bytes;
+  if (!transmit.coded) control_.note_sent(bytes);
+}
+
+bool Exchange::stream_in_reach(Instant now) const {
+  const auto has_stream = [](const Neighbor* neighbor) {
+    const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };
+    return neighbor->holdings.newest != 0 && std::ranges::any_of(neighbor->offer.lanes, offered);
+  };
+  return store.flowing(now) || std::ranges::any_of(neighbors.all(), has_stream);
+}
+
+void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message) {
+  if (const auto* status = std::get_if<wire::Status>(&message)) {
+    handle_status(now, arrived, from, *status);
+  } else if (const auto* order = std::get_if<wire::RepairOrder>(&message)) {
+    pusher.handle_repair(now, from, *order);
+  } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
+    uplink.note_lost(now, missing->count);
+    pusher.handle_missing(now, from, *missing);
+  } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
+    if (from.grant_favor(now)) handle_wish(from, *wish);
+  } else if (const auto* request = std::get_if<wire::Introduce>(&message)) {
+    if (from.grant_favor(now)) handle_introduce(from, *request);
+  } else if (const auto* introduction = std::get_if<wire::Introduction>(&message)) {
+    if (from.grant_favor(now)) neighbors.punch(now, introduction->caller);
+  } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
+    prober_.handle_probe(arrived, from, *probe, neighbors);
+  } else if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
+    const int datagram_bytes =
+        static_cast<int>(kMaxDatagram) + neighbors.contact(from).address.header_bytes();
+    prober_.handle_report(now, from, *report, datagram_bytes, uplink);
+  }
+}
+
+void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status) {
+  from.status_heard = arrived;
+  from.holdings = status.holdings;
+  from.offer = status.offer;
+  from.repairs_asked = 0;
+  if (status.echo) {
+    const auto since = [](wire::Stamp later, wire::Stamp earlier) {
+      return static_cast<wire::Stamp>(later - earlier) * wire::kStampStep;
+    };
+    const Duration elapsed = since(wire::stamp_of(arrived), status.echo->sent);
+    const Duration round_trip =
+        std::clamp<Duration>(elapsed - since(from.echo->sent, status.echo->received), 0ms, kLongestRoundTrip);
+    const Duration change = round_trip - from.round_trip;
+    from.round_trip += from.round_trip == 0ms || change < -50ms ? change
+                       : change < 0ms                           ? change / 2
+                                                                : std::min<Duration>(change / 8, 30ms);
+    // With few neighbors, a burst of losses falls on one of them, and could cost us its lease.
+    from.missing_us = neighbors.size() <= 3 && elapsed > from.round_trip + tuning::kIdleStatusPeriod + 100ms;
+    uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
+                      neighbors.size());
+  }
+  for (const wire::StandingOrder& order :
+       supplier.handle_orders(now, from, believed_orders(now, from, status)))
+    pusher.push_backlog(now, from, order);
+}
+
+void Exchange::handle_wish(Neighbor& from, const wire::Wish& wish) {
+  std::vector<std::pair<Duration, wire::Lead>> leads;
+  for (const Neighbor* other : neighbors.all()) {
+    const auto& offer = other->offer.lanes[wish.lane];
+    const auto& age = offer.age;
+    const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
+    if (other == &from || !age || !affordable ||
+        from.heard - other->heard > tuning::kIdleStatusPeriod + 100ms)
+      continue;
+    // Some chance, so that all who ask are not sent to the same host.
+    const Duration merit =
+        *age + other->doubt + std::max(other->one_way(), from.one_way()) + random_.between(0ms, 30ms);
+    leads.emplace_back(
+        merit, wire::Lead{wish.lane, neighbors.contact(*other), *age + other->doubt, other->round_trip});
+  }
+  std::ranges::stable_sort(leads, {}, [](const auto& lead) { return lead.first; });
+  leads.resize(std::min(leads.size(), kLeads));
+  for (const auto& lead : leads) neighbors.post(from, lead.second);
+}
+
+void Exchange::handle_introduce(const Neighbor& from, const wire::Introduce& request) {
+  if (Neighbor* callee = neighbors.find(request.callee)) {
+    neighbors.post(*callee, wire::Introduction{neighbors.contact(from)});
+  }
+}
+
+std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
+  if (const auto transmit = neighbors.poll_transmit(now, buffer)) return transmit;
+  if (const auto transmit = poll_control(now, buffer)) return transmit;
+  if (const auto transmit = poll_probe(now, buffer)) return transmit;
+  return poll_push(now, buffer);
+}
+
+std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {
+  Neighbor* to = neighbors.next_to_tell();
+  if (to == nullptr) return std::nullopt;
+  Writer out = Neighborhood::begin(now, buffer);
+  write_status(now, *to, out, wire::kMaxStatusBytes);
+  if (config_.conduct != nullptr) config_.conduct->amend(now, to->notes);
+  out.bytes(to->notes);
+  to->notes.clear();
+  return neighbors.finish(now, *to, buffer, out);
+}
+
+std::optional<Transmit> Exchange::poll_probe(Instant now, ByteSpan buffer) {
+  while (auto next = prober_.poll_probe()) {
+    Neighbor* to = neighbors.find(next->first);
+    if (to == nullptr) continue;
+    Writer out = Neighborhood::begin(now, buffer);
+    next->second.padding = out.room() - wire::kProbeOverhead;
+    wire::write(out, next->second);
+    return neighbors.finish(now, *to, buffer, out);
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmit> Exchange::poll_push(Instant now, ByteSpan buffer) {
+  while (uplink.may_send(now)) {
+    const auto push = pusher.queue().take(now);
+    if (!push) break;
+    if (auto transmit = send_push(now, *push, buffer)) return transmit;
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteSpan buffer) {
+  Neighbor* to = neighbors.find(push.neighbor);
+  const HeldSegment* segment = store.find(push.segment);
+  if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) || !to->seated(now))
+    return std::nullopt;
+
+  // Whoever takes over from the dead needs the time more.
+  if (push.lane && now - push.turn > kHurried && supplier.takes_for_dead(*to)) return std::nullopt;
+
+  wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
+  std::array<std::uint8_t, kMaxRowBytes> row;
+  const bool as_it_came = push.sealed && segment->sealed(*push.lane, push.index, packet);
+  if (!as_it_came && !segment->mix(random_, row, packet)) return std::nullopt;
+  if (config_.conduct != nullptr) {
+    if (as_it_came) std::ranges::copy(packet.row, row.begin());
+    packet.row = ByteView{row}.first(packet.row.size());
+    if (!config_.conduct->amend(now, packet, ByteSpan{row}.first(packet.row.size()))) return std::nullopt;
+  }
+
+  if (!packet.seal.empty()) packet.row = packet.row.subspan(segment->blocks());
+
+  Writer out = Neighborhood::begin(now, buffer);
+  const std::size_t bytes =
+      wire::kCodedOverhead + packet.seal.size() + packet.row.size() + segment->omitted_bytes();
+  write_status(now, *to, out, out.room() - bytes);
+  wire::write(out, packet);
+  pusher.queue().note_sent(push, neighbors.next_counter(*to));
+  to->hold_seat(now + kSeatCooling);
+
+  Transmit transmit = neighbors.finish(now, *to, buffer, out);
+  transmit.omitted = segment->omitted_bytes();
+  transmit.coded = true;
+  return transmit;
+}
+
+// A status that is due soon rides along if there is room, which saves it a datagram of its own.
+void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t room) {
+  if (to.status_due > now + tuning::kStatusPeriod / 3 || room < wire::kMinStatusBytes) return;
+  wire::Message message{std::in_place_type<wire::Status>};
+  auto& status = std::get<wire::Status>(message);
+  status.echo = to.echo;
+  status.holdings = store.holdings();
+  supplier.describe(now, to, status);
+  pusher.describe(now, to, status.offer);
+  if (config_.add_orders) config_.add_orders(now, to.id, status);
+  if (config_.conduct != nullptr) config_.conduct->amend(now, status);
+
+  std::array<std::uint8_t, wire::kMaxStatusBytes> encoded;
+  Writer draft{encoded};
+  wire::write(draft, message);
+  if (draft.size() > room) return;
+  out.bytes(draft.written());
+  const bool busy = !status.orders.empty() || !status.grants.empty();
+  to.status_due = now + (to.missing_us ? tuning::kKeepalive
+                         : busy        ? tuning::kStatusPeriod
+                                       : tuning::kIdleStatusPeriod);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+
+#include "mesh/supply/conduct.h"
+#include "mesh/supply/pusher.h"
+#include "mesh/uplink/control_load.h"
+#include "mesh/uplink/prober.h"
+
+namespace mixcast {
+
+struct ExchangeConfig {
+  int max_links = 0;
+  HostKind kind = HostKind::kViewer;
+  std::optional<Rate> known_uplink;  // A server is told its own.
+  std::optional<Rate> max_upload;
+  // Adds what the host wants from a neighbor to a status for it.
+  std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
+  std::shared_ptr<Conduct> conduct;
+};
+
+// Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys. The rest
+// is for callers: when roots fail, a hundred of their receivers call at once.
+constexpr int server_links(Rate uplink) {
+  return std::clamp(static_cast<int>(uplink.to_kbps() / 180), 24, 8000) + 124;
+}
+
+// What the origin and a viewer have in common: neighbors, segments, and an uplink to serve one with the
+// other. It answers the messages that ask something of a host, and composes every datagram that goes over a
+// link.
+class Exchange {
+ public:
+  Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed);
+
+  // Handles a datagram's messages as a supplier. If it returns their sender, the caller goes on as a
+  // receiver.
+  [[nodiscard]] Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
+  void tick(Instant now, Duration delay);
+  void leave();
+
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  // For a datagram that the host sends by other ways.
+  void note_sent(Instant now, const Transmit& transmit);
+  [[nodiscard]] Instant next_push() const { return pusher.queue().empty() ? kNever : uplink.resume_at(); }
+
+  [[nodiscard]] bool stream_in_reach(Instant now) const;
+  // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
+  [[nodiscard]] bool hushed() const { return hushed_; }
+
+  struct Counters {
+    std::uint64_t coded_sent = 0;
+    std::uint64_t bytes_sent = 0;
+    std::uint64_t control_bytes = 0;
+  };
+
+  Neighborhood neighbors;
+  Store store;
+  Uplink uplink;
+  Supplier supplier;
+  Pusher pusher;
+  Counters counters;
+
+ private:
+  void handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message);
+  void handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status);
+  void handle_wish(Neighbor& from, const wire::Wish& wish);
+  void handle_introduce(const Neighbor& from, const wire::Introduce& request);
+
+  [[nodiscard]] std::optional<Transmit> compose(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_probe(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> send_push(Instant now, const Push& push, ByteSpan buffer);
+  void write_status(Instant now, Neighbor& to, Writer& out, std::size_t room);
+
+  ExchangeConfig config_;
+  Random random_;
+  Prober prober_;
+  ControlLoad control_;
+  bool hushed_ = false;
+};
+
+}  // namespace mixcast

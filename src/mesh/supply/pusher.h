@@ -1,0 +1,59 @@
+#pragma once
+
+#include "mesh/supply/push_queue.h"
+#include "mesh/supply/supplier.h"
+
+namespace mixcast {
+
+// Turns open gates, repair orders and losses into pushes, and gives each its turn. Live lane packets come
+// first. The rest gets the time that they leave spare.
+class Pusher {
+ public:
+  Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, std::size_t capacity);
+
+  // While a segment is not spreading, repairs get time even on a full uplink.
+  void set_rescuing(bool rescuing) { rescuing_ = rescuing; }
+  void tick(Instant now);
+
+  // Queues whatever the segment's gates have newly let through.
+  void release(Instant now, HeldSegment& segment);
+  // Queues what the gates let through before this order came.
+  void push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order);
+  void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
+  void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
+
+  // Adds the room for repairs.
+  void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
+  [[nodiscard]] PushQueue& queue() { return queue_; }
+  [[nodiscard]] const PushQueue& queue() const { return queue_; }
+
+ private:
+  struct Waiting {
+    NeighborId neighbor;
+    wire::RepairOrder order;
+    Instant until;
+  };
+
+  [[nodiscard]] bool takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const;
+  [[nodiscard]] Instant front_of_queue(Instant now) const;
+  [[nodiscard]] Duration spare_spacing() const;
+  [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
+  [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] double pressing_share() const;
+  [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
+  [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
+  [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);
+  void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
+
+  Neighborhood& neighbors_;
+  const Store& store_;
+  const Supplier& supplier_;
+  PushQueue queue_;
+  std::vector<Waiting> waiting_;  // For a segment to be verified.
+  int waiting_packets_ = 0;
+  Instant spare_until_ = kLongAgo;    // The turn of the last push that is not a live lane packet.
+  Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
+  bool rescuing_ = false;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,83 @@
+#include "roles/ingest.h"
+
+#include <fcntl.h>
+
+namespace mixcast {
+namespace {
+
+// So that a frame of any size is one write and one read. It is the most that an ordinary user may ask for.
+constexpr int kPipeBytes = 1 << 20;
+constexpr std::size_t kMaxHeldBytes = 32 << 20;  // Beyond this the source has to wait.
+constexpr Duration kWarningInterval = 10s;
+
+constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
+constexpr std::string_view kNoKeyframe =
+    "the input has had no keyframe (random_access_indicator on the video PID)";
+
+}  // namespace
+
+Ingest::Ingest(Instant now, int fd)
+    : fd_(fd), buffer_(kPipeBytes / 4), dater_(now), next_warning_(now + kWarningInterval) {
+  fcntl(fd_, F_SETPIPE_SZ, kPipeBytes);
+}
+
+Result<> Ingest::advance(Instant now, bool readable) {
+  if (!reading()) return {};
+  dater_.look(now, readable);
+  Result<> outcome = readable ? read(now) : Result<>{};
+  cutter_.handle_wakeup(now);
+  while (auto cut = cutter_.poll_cut()) {
+    held_bytes_ += cut->size;
+    cuts_.push_back(std::move(*cut));
+  }
+  warn_of_oddities(now);
+  return outcome;
+}
+
+std::optional<Cut> Ingest::poll_cut() {
+  if (cuts_.empty()) return std::nullopt;
+  Cut cut = std::move(cuts_.front());
+  cuts_.pop_front();
+  held_bytes_ -= cut.size;
+  return cut;
+}
+
+Instant Ingest::next_wakeup() const {
+  if (!reading()) return kNever;
+  return std::min(cutter_.next_wakeup(), dater_.next_look());
+}
+
+bool Ingest::reading() const { return !ended_ && held_bytes_ < kMaxHeldBytes; }
+
+Result<> Ingest::read(Instant now) {
+  const ssize_t count = ::read(fd_, buffer_.data(), buffer_.size());
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  if (count < 0) return fail_errno("cannot read the input");
+  if (count == 0) return end();
+
+  empty_ = false;
+  framer_.feed(now, ByteView{buffer_}.first(count));
+  while (const auto framed = framer_.poll_packet()) {
+    cutter_.handle_packet(now, dater_.date(framed->born, framed->packet), framed->packet);
+  }
+  if (!framer_.lost()) return {};
+  return end().and_then([]() -> Result<> { return fail("{}", kNotTs); });
+}
+
+Result<> Ingest::end() {
+  ended_ = true;
+  cutter_.handle_end();
+  if (empty_ || cutter_.saw_keyframe()) return {};
+  return fail("{}", framer_.packets() == 0 ? kNotTs : kNoKeyframe);
+}
+
+void Ingest::warn_of_oddities(Instant now) {
+  if (now < next_warning_) return;
+  next_warning_ = now + kWarningInterval;
+  if (!empty_ && !cutter_.saw_keyframe()) warn(kNoKeyframe);
+  if (const auto junk = framer_.junk_bytes() - std::exchange(junk_reported_, framer_.junk_bytes())) {
+    warn(fmt::format("left out {} bytes of input that belonged to no TS packet", junk));
+  }
+}
+
+}  // namespace mixcast

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <variant>
+
+#include "os/outlet.h"
+#include "roles/event_log.h"
+
+namespace mixcast {
+
+// Hands segments to the player without ever waiting for it, and reports what became of each.
+//
+// Bytes cannot be taken back, so a segment is begun only when the pipe has room for all of it. One that finds
+// no room in time is reported as skipped. A player that comes back finds what the pipe held, then live video.
+class Playout {
+ public:
+  // Without an outlet, segments are only reported.
+  Playout(std::optional<Outlet> outlet, EventLog& events);
+
+  void add(Instant now, Played played);
+  void add(const Skipped& skipped);
+  // Writes or skips what it can. It fails once the player has gone.
+  Result<> advance();
+  // Before exit: completes the segment that it began, if the player will have it.
+  void drain();
+
+  [[nodiscard]] bool idle() const { return queue_.empty(); }
+  [[nodiscard]] Instant next_wakeup(Instant now) const;
+  [[nodiscard]] pollfd interest() const { return outlet_ ? outlet_->interest() : pollfd{-1}; }
+
+ private:
+  [[nodiscard]] bool has_room(std::size_t size) const;
+  Result<> play(const Played& played);
+  Result<> flush();
+
+  std::optional<Outlet> outlet_;
+  EventLog& events_;
+  std::size_t pipe_bytes_ = 0;  // Zero if it is not a pipe.
+  std::deque<std::variant<Played, Skipped>> queue_;
+  bool started_ = false;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,162 @@
+#include "roles/run_origin.h"
+
+#include "archive/archive_thread.h"
+#include "media/gatherer.h"
+#include "net/loop.h"
+#include "roles/event_log.h"
+#include "roles/ingest.h"
+#include "roles/shared_port.h"
+
+namespace mixcast {
+namespace {
+
+// Beyond this, the kernel's half of the work gets a thread of its own.
+constexpr Rate kOneCoreUplink = Rate::kbps(250'000);
+constexpr std::size_t kMaxPendingBytes = 8 << 20;
+// An origin with nothing left to publish waits this long for the trackers, to tell them that the event is
+// over.
+constexpr Duration kMaxWaitToEnd = 5s;
+
+std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& event,
+                                       std::optional<Address> self) {
+  if (!self) return nullptr;
+  const TrackerConfig config{.channel = event.key.channel, .wall_clock = wall_clock()};
+  return std::make_unique<SharedPort>(origin, Tracker{host_now(), real_crypto(), config, fresh_seed()}, *self,
+                                      event.trackers);
+}
+
+// A segment's way is input -> number -> disk -> `published` -> the mesh.
+class OriginHost {
+ public:
+  OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
+             Archive archive, KeyMark mark)
+      : options_(options),
+        events_(events),
+        origin_(host_now(), real_crypto(), config, fresh_seed()),
+        shared_port_(share_port(origin_, config.event, options.own_tracker)),
+        loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
+              {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
+        ingest_(host_now(), options.input),
+        archive_(std::move(archive), std::move(mark), options.keep_bytes) {}
+
+  Result<> run() {
+    if (options_.on_started) options_.on_started();
+    while (!origin_.finished()) {
+      if (over_ || loop_.stopping()) {
+        std::array others{events_.interest()};
+        loop_.turn(ticker_.next(), others);
+      } else {
+        broadcast();
+      }
+      while (const auto warning = origin_.poll_warning()) warn(*warning);
+      if (ticker_.take(host_now())) report_stats();
+      events_.flush();
+    }
+    report_stats();
+    events_.drain();
+    return outcome_;
+  }
+
+ private:
+  void broadcast() {
+    std::array others{ingest_.interest(), archive_.interest(), events_.interest()};
+    loop_.turn(std::min({ticker_.next(), ingest_.next_wakeup(), next_numbering()}), others);
+    if (loop_.stopping()) return;
+    if (others[1].revents != 0) publish();
+    if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
+    number_cuts();
+    const bool all_published =
+        ingest_.ended() && next_segment_at() == kNever && archive_.pending_bytes() == 0;
+    if (!loop_.stopping() && (all_published || (!outcome_ && !origin_.ready()))) end();
+  }
+
+  void number_cuts() {
+    for (const Instant now = host_now(); now >= next_numbering();) {
+      auto cut = gather(now);
+      if (!cut) return;
+      archive_.store(origin_.number(std::move(*cut)));
+    }
+  }
+
+  std::optional<Cut> gather(Instant now) {
+    while (auto cut = ingest_.poll_cut()) {
+      if (auto gathered = gatherer_.add(now, std::move(*cut))) return gathered;
+    }
+    return gatherer_.poll(now);
+  }
+
+  [[nodiscard]] Instant next_segment_at() const {
+    return ingest_.has_cut() ? kLongAgo : gatherer_.next_wakeup();
+  }
+
+  [[nodiscard]] Instant next_numbering() const {
+    return archive_.pending_bytes() < kMaxPendingBytes ? std::max(origin_.next_number_at(), next_segment_at())
+                                                       : kNever;
+  }
+
+  void publish() {
+    const auto stored = archive_.take_stored();
+    if (!stored) {
+      outcome_ = fail("{}", stored.error());
+      return loop_.stop();
+    }
+    for (const auto& [segment, sha256] : *stored) {
+      events_.published(segment, sha256);
+      origin_.publish(host_now(), segment);
+      if (options_.on_published) options_.on_published(segment);
+    }
+    events_.flush();
+    loop_.transmit();
+  }
+
+  void end() {
+    if (outcome_ && origin_.ready()) {
+      over_ = true;
+      origin_.end_event(host_now());
+      loop_.transmit();
+    } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
+      loop_.stop();
+    }
+  }
+
+  void report_stats() {
+    const OriginStats stats = origin_.stats();
+    events_.add(stats);
+    if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
+    if (options_.on_stats) options_.on_stats(stats);
+  }
+
+  const OriginOptions& options_;
+  EventLog& events_;
+  Origin origin_;
+  std::unique_ptr<SharedPort> shared_port_;
+  Loop loop_;
+  Ingest ingest_;
+  Gatherer gatherer_;
+  ArchiveThread archive_;
+  SecondTicker ticker_;
+  const Instant started_ = host_now();
+
+  bool over_ = false;
+  Result<> outcome_;
+};
+
+}  // namespace
+
+Result<> run_origin(const OriginOptions& options, OriginConfig config) {
+  claim_priority();
+  Disk disk;
+  auto archive = Archive::open(options.data, disk);
+  if (!archive) return fail("{}", archive.error());
+  auto socket = UdpSocket::bind(options.listen);
+  if (!socket) return fail("{}", socket.error());
+  auto events = EventLog::open(options.events);
+  if (!events) return fail("{}", events.error());
+  KeyMark mark{options.key_file, config.event.key.channel};
+  config.event.last_stored = std::max(archive->last_stored(), mark.found());
+  config.event.key_is_new = mark.key_is_new();
+  config.event.wall_clock = wall_clock();
+  return OriginHost{options, config, *socket, *events, std::move(*archive), std::move(mark)}.run();
+}
+
+}  // namespace mixcast

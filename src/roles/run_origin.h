@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "mesh/origin.h"
+#include "os/system.h"
+#include "tracker/tracker.h"
+
+namespace mixcast {
+
+struct OriginOptions {
+  Address listen;
+  Path data;
+  Path key_file;
+  std::optional<std::uint64_t> keep_bytes;  // The archive's retention limit.
+  int input = STDIN_FILENO;                 // MPEG-TS. Its end is the end of the event.
+  Path events;                              // Empty is nowhere.
+  // Runs a tracker too, on the same port. This is that port as viewers reach it.
+  std::optional<Address> own_tracker;
+  // Optional. They are called on the loop's thread, and must not block.
+  std::function<void()> on_started;
+  std::function<void(const Segment&)> on_published;
+  std::function<void(const Tracker&)> on_own_tracker;  // Just before on_stats.
+  std::function<void(const OriginStats&)> on_stats;    // Once a second.
+};
+
+// Runs an origin on this thread until the event ends, the input or the disk fails, or a stop is requested.
+// Only the first of these ends the event for viewers: after the others they wait for the next origin.
+// It fills in the wall clock and the last stored time of `config`.
+Result<> run_origin(const OriginOptions& options, OriginConfig config);
+
+}  // namespace mixcast

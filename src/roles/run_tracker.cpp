@@ -1,0 +1,25 @@
+#include "roles/run_tracker.h"
+
+#include "net/loop.h"
+
+namespace mixcast {
+
+// The kernel takes over 3 us for a datagram, and a tracker in a join storm sends 280,000 a second.
+constexpr int kSendThreads = 3;
+
+Result<> run_tracker(const TrackerOptions& options) {
+  claim_priority();
+  return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
+    Tracker tracker{
+        host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
+    Loop loop{socket, tracker, {.send_threads = kSendThreads}};
+    SecondTicker ticker;
+    while (!tracker.finished()) {
+      loop.turn(ticker.next());
+      const Instant now = host_now();
+      if (ticker.take(now) && options.each_second) options.each_second(now, tracker);
+    }
+  });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,83 @@
+#include "roles/run_viewer.h"
+
+#include "mesh/viewer.h"
+#include "net/loop.h"
+#include "os/stop.h"
+#include "roles/playout.h"
+
+namespace mixcast {
+namespace {
+
+class ViewerHost {
+ public:
+  ViewerHost(const ViewerOptions& options, ViewerConfig config, UdpSocket& socket, EventLog& events,
+             std::optional<Outlet> output)
+      : options_(options),
+        events_(events),
+        viewer_(host_now(), real_crypto(), std::move(config), fresh_seed()),
+        loop_(socket, viewer_, {.batches = true}),
+        playout_(std::move(output), events) {}
+
+  Result<> run() {
+    while (!viewer_.finished() || (!playout_.idle() && !stop_requested())) turn();
+    report_stats();
+    events_.drain();
+    playout_.drain();
+    return outcome_;
+  }
+
+ private:
+  void turn() {
+    std::array others{events_.interest(), playout_.interest()};
+    loop_.turn(std::min(ticker_.next(), playout_.next_wakeup(host_now())), others);
+    while (auto event = viewer_.poll_event()) {
+      if (options_.on_event) options_.on_event(*event);
+      std::visit([&](auto& kind) { handle(std::move(kind)); }, *event);
+    }
+    if (const auto advanced = playout_.advance(); !advanced) {
+      outcome_ = fail("--output: {}", advanced.error());
+      loop_.stop();
+    }
+    if (ticker_.take(host_now())) report_stats();
+    events_.flush();
+  }
+
+  void handle(const Decoded& event) { events_.add(event); }
+  void handle(const RetryLater& event) { events_.add(event); }
+  void handle(Played event) { playout_.add(host_now(), std::move(event)); }
+  void handle(const Skipped& event) { playout_.add(event); }
+  void handle(const Ended& /*event*/) { loop_.stop(); }
+
+  void report_stats() {
+    const ViewerStats stats = viewer_.take_stats();
+    events_.add(stats);
+    if (options_.on_stats) options_.on_stats(stats);
+  }
+
+  const ViewerOptions& options_;
+  EventLog& events_;
+  Viewer viewer_;
+  Loop loop_;
+  Playout playout_;
+  SecondTicker ticker_;
+  Result<> outcome_;
+};
+
+}  // namespace
+
+Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
+  auto socket = UdpSocket::bind(options.listen);
+  if (!socket) return fail("{}", socket.error());
+  auto events = EventLog::open(options.events);
+  if (!events) return fail("{}", events.error());
+  std::optional<Outlet> output;
+  if (!options.output.empty()) {
+    auto opened = Outlet::open(options.output);
+    if (!opened) return fail("--output: {}", opened.error());
+    output.emplace(std::move(*opened));
+  }
+  config.stopwatch = [] { return host_now().time_since_epoch(); };
+  return ViewerHost{options, std::move(config), *socket, *events, std::move(output)}.run();
+}
+
+}  // namespace mixcast

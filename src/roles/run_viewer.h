@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "mesh/viewer_types.h"
+#include "os/system.h"
+
+namespace mixcast {
+
+struct ViewerOptions {
+  Address listen;
+  Path output;  // "-" is stdout; empty is nowhere.
+  Path events;  // Empty is nowhere.
+  // Optional. They are called on the loop's thread, and must not block.
+  std::function<void(const ViewerEvent&)> on_event;
+  std::function<void(const ViewerStats&)> on_stats;  // Once a second.
+};
+
+// Runs a viewer on this thread until the event ends, the player goes, or a stop is requested.
+Result<> run_viewer(const ViewerOptions& options, ViewerConfig config);
+
+}  // namespace mixcast

@@ -1,0 +1,35 @@
+#include "roles/shared_port.h"
+
+namespace mixcast {
+
+SharedPort::SharedPort(Node& origin, Tracker tracker, const Address& self, std::vector<Address> trackers)
+    : origin_(origin), tracker_(std::move(tracker)), self_(self), trackers_(std::move(trackers)) {}
+
+void SharedPort::handle_datagram(Instant now, const Datagram& datagram) {
+  if (datagram.from == self_) return;  // Forged: what we say to ourselves never leaves the process.
+  const bool for_tracker =
+      is_tracker_datagram(datagram.bytes) && std::ranges::count(trackers_, datagram.from) == 0;
+  (for_tracker ? tracker_ : origin_).handle_datagram(now, datagram);
+}
+
+void SharedPort::handle_wakeup(Instant now) {
+  if (now >= origin_.next_wakeup()) origin_.handle_wakeup(now);
+  if (now >= tracker_.next_wakeup()) tracker_.handle_wakeup(now);
+}
+
+std::optional<Transmit> SharedPort::poll_transmit(Instant now, ByteSpan buffer) {
+  for (;;) {
+    Node* other = &tracker_;
+    auto transmit = origin_.poll_transmit(now, buffer);
+    if (!transmit) {
+      other = &origin_;
+      transmit = tracker_.poll_transmit(now, buffer);
+    }
+    if (!transmit || transmit->to != self_) return transmit;
+    other->handle_datagram(now, {.from = self_, .bytes = buffer.first(transmit->size), .arrived = now});
+  }
+}
+
+Instant SharedPort::next_wakeup() const { return std::min(origin_.next_wakeup(), tracker_.next_wakeup()); }
+
+}  // namespace mixcast

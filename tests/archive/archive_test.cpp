@@ -1,0 +1,281 @@
+#include "archive/archive.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "archive/archive_chunk.h"
+#include "archive/archive_reader.h"
+#include "archive/archive_thread.h"
+#include "tests/support/scratch.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+namespace fs = std::filesystem;
+
+constexpr int kCallsInTwoRuns = 17;  // Two folders, two files, six commits of two calls, and one recovery.
+
+Segment segment(SegmentId id) { return noise_segment(id, 9'400); }
+
+Result<> commit(Archive& archive, std::initializer_list<SegmentId> ids) {
+  std::vector<Segment> segments;
+  for (const SegmentId id : ids) segments.push_back(segment(id));
+  return archive.commit(segments);
+}
+
+struct Listing {
+  std::vector<SegmentId> ids;
+  Result<> outcome;
+};
+
+Listing list(const Path& folder) {
+  Listing listing;
+  listing.outcome = read_archive(folder, [&](const Segment& stored) {
+    EXPECT_EQ(stored.media, noise(stored.size, stored.id));
+    listing.ids.push_back(stored.id);
+    return Result<>{};
+  });
+  return listing;
+}
+
+// Fails at a chosen call, half-way if it is a write, and remembers what had been synced by then.
+class DyingDisk : public Disk {
+ public:
+  explicit DyingDisk(int calls_left) : calls_left_(calls_left) {}
+
+  bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+    if (alive()) return Disk::write(file, offset, bytes);
+    if (calls_left_ == -1) std::ignore = Disk::write(file, offset, bytes.first(bytes.size() * 2 / 3));
+    return die(file);
+  }
+  bool sync(const Fd& file) override {
+    if (!alive()) return die(file);
+    files_[path_of(file)].synced = files_[path_of(file)].cached = contents(path_of(file));
+    return true;
+  }
+  bool sync_entry(const Path& path) override {
+    if (!alive()) return false;
+    if (fs::is_regular_file(path)) files_[fs::canonical(path)].named = true;
+    return true;
+  }
+
+  [[nodiscard]] bool died() const { return calls_left_ < 0; }
+
+  // Each page that was not synced survives with this chance, and so does each name. A SIGKILL is 1.
+  void lose_power(double survival, Random& random) const {
+    for (auto [path, file] : files_) {
+      file.synced.resize(std::max(file.synced.size(), file.cached.size()));
+      for (std::size_t page = 0; page < file.cached.size(); page += 4096) {
+        const std::size_t size = std::min<std::size_t>(4096, file.cached.size() - page);
+        if (random.chance(survival)) std::copy_n(&file.cached[page], size, &file.synced[page]);
+      }
+      put(path, file.synced);
+      if (!file.named && !random.chance(survival)) fs::remove(path);
+    }
+  }
+
+ private:
+  struct File {
+    Bytes synced;
+    Bytes cached;
+    bool named = false;
+  };
+
+  static Path path_of(const Fd& file) {
+    return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()));
+  }
+  bool alive() { return calls_left_-- > 0; }
+  bool die(const Fd& file) {
+    files_[path_of(file)].cached = contents(path_of(file));
+    errno = EIO;
+    return false;
+  }
+
+  int calls_left_;
+  std::map<Path, File> files_;
+};
+
+class Archiving : public ::testing::Test {
+ protected:
+  Archive open() { return Archive::open(folder, disk).value(); }
+  [[nodiscard]] Path newest() const { return list_chunks(folder)->back(); }
+
+  // Two runs of an origin. Returns the segments that it would have published.
+  std::vector<SegmentId> broadcast_until_failure(Disk& failing) {
+    std::vector<SegmentId> published;
+    for (const SegmentId first : {10, 20}) {
+      auto archive = Archive::open(folder, failing);
+      for (SegmentId id = first; id < first + 9; id += 3) {
+        if (!archive || !archive->commit(std::array{segment(id), segment(id + 1), segment(id + 2)}))
+          return published;
+        published.insert(published.end(), {id, id + 1, id + 2});
+      }
+    }
+    return published;
+  }
+
+  void expect_recovery(const std::vector<SegmentId>& published) {
+    Archive archive = open();
+    if (!published.empty()) {
+      EXPECT_GE(archive.last_stored(), segment(published.back()).born);
+    }
+    EXPECT_TRUE(commit(archive, {99}));
+    const Listing listing = list(folder);
+    EXPECT_TRUE(listing.outcome) << listing.outcome.error();
+    EXPECT_TRUE(std::ranges::includes(listing.ids, published));
+    EXPECT_EQ(listing.ids.back(), 99);
+  }
+
+  Scratch scratch;
+  Path folder = scratch / "new" / "archive";
+  Disk disk;
+};
+
+TEST_F(Archiving, NothingPublishedIsLostWhereverThePowerIsCut) {
+  Random random{1};
+  int step = 0;
+  for (bool died = true; died; ++step) {
+    for (const double survival : {0.0, 0.5, 0.8, 1.0}) {
+      SCOPED_TRACE(fmt::format("step {}, survival {}", step, survival));
+      fs::remove_all(scratch / "new");
+      DyingDisk dying{step};
+      const auto published = broadcast_until_failure(dying);
+      dying.lose_power(survival, random);
+      expect_recovery(published);
+      died = dying.died();
+    }
+  }
+  EXPECT_GT(step, kCallsInTwoRuns);
+}
+
+TEST_F(Archiving, AFailedWriteOrSyncIsAnErrorAndLeavesOnlyWhatWasPublished) {
+  for (int step = 3; step < kCallsInTwoRuns; ++step) {
+    fs::remove_all(scratch / "new");
+    DyingDisk dying{step};
+    const auto published = broadcast_until_failure(dying);
+
+    EXPECT_LT(published.size(), 18);
+    EXPECT_EQ(list(folder).ids, published) << "step " << step;
+  }
+}
+
+TEST_F(Archiving, ANearlyFullDiskTakesAllThatFits) {
+  struct SmallDisk : Disk {
+    bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+      const std::size_t room = 30'000 - offset;
+      return Disk::write(file, offset, bytes.first(std::min(room, bytes.size()))) && bytes.size() <= room;
+    }
+  } small;
+  Archive archive = Archive::open(folder, small).value();
+
+  EXPECT_TRUE(commit(archive, {1, 2}));
+  EXPECT_TRUE(commit(archive, {3}));
+  EXPECT_FALSE(commit(archive, {4}));
+  EXPECT_THAT(list(folder).ids, ElementsAre(1, 2, 3));
+}
+
+TEST_F(Archiving, MostCommitsLeaveTheFilesSizeAlone) {
+  Archive archive = open();
+  std::set<std::uintmax_t> sizes;
+  for (SegmentId id = 1; id <= 100; ++id) {
+    ASSERT_TRUE(commit(archive, {id}));
+    sizes.insert(fs::file_size(newest()));
+  }
+  EXPECT_EQ(sizes.size(), 2);
+  EXPECT_EQ(list(folder).ids.size(), 100);
+  EXPECT_TRUE(list(folder).outcome);
+}
+
+TEST_F(Archiving, ATornLastRecordIsCutOff) {
+  {
+    Archive archive = open();
+    ASSERT_TRUE(commit(archive, {1}) && commit(archive, {2}));
+  }
+  const auto whole = fs::file_size(newest());
+  fs::resize_file(newest(), whole - 1);
+
+  EXPECT_EQ(open().last_stored(), segment(1).born);
+  EXPECT_EQ(fs::file_size(newest()), whole / 2);
+}
+
+TEST_F(Archiving, DamageInTheMiddleIsReportedAndWhatFollowsIsKept) {
+  {
+    Archive archive = open();
+    ASSERT_TRUE(commit(archive, {1}) && commit(archive, {2, 3}) && commit(archive, {4}));
+  }
+  Bytes bytes = contents(newest());
+  bytes[10'000] ^= 1;
+  put(newest(), bytes);
+
+  EXPECT_EQ(open().last_stored(), segment(4).born);
+  EXPECT_EQ(contents(newest()), bytes);
+  EXPECT_THAT(list(folder).ids, ElementsAre(1, 3, 4));
+  EXPECT_THAT(list(folder).outcome.error(), HasSubstr("damaged"));
+}
+
+TEST_F(Archiving, MediaThatLooksLikeARecordIsNotOne) {
+  Segment carrier{.id = 1, .media = encode_commit(std::array{segment(7)}, 0)};
+  Bytes bytes = encode_commit(std::array{carrier}, 0);
+  bytes[0] = 0;
+  EXPECT_TRUE(parse_chunk(bytes).segments.empty());
+}
+
+TEST_F(Archiving, ASecondOriginIsRefused) {
+  const Archive first = open();
+  EXPECT_THAT(Archive::open(folder, disk).error(), HasSubstr("another origin"));
+}
+
+TEST_F(Archiving, AnOldNumberIsRefused) {
+  {
+    Archive archive = open();
+    ASSERT_TRUE(commit(archive, {5}));
+  }
+  Archive archive = open();
+  EXPECT_FALSE(commit(archive, {5}));
+}
+
+TEST_F(Archiving, PruningRemovesOldChunksButNeverTheNewest) {
+  for (const SegmentId id : {1, 2, 3}) {
+    Archive archive = open();
+    ASSERT_TRUE(commit(archive, {id}));
+  }
+  ASSERT_TRUE(prune_archive(folder, 20'000));
+  EXPECT_THAT(list(folder).ids, ElementsAre(2, 3));
+  ASSERT_TRUE(prune_archive(folder, 0));
+  EXPECT_THAT(list(folder).ids, ElementsAre(3));
+}
+
+TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
+  ArchiveThread thread{open(), KeyMark{scratch / "key", {}}, std::nullopt};
+  std::size_t stored = 0;
+  for (SegmentId id = 0; id < 600 || stored < 600;) {
+    for (int i = 0; i < 150 && id < 600; ++i) thread.store(noise_segment(id++, kMaxSegmentBytes));
+    const Listing listing = list(folder);
+    ASSERT_TRUE(listing.outcome) << listing.outcome.error();
+    ASSERT_GE(listing.ids.size(), stored);
+    ASSERT_TRUE(listing.ids.empty() || listing.ids.back() + 1 == std::ssize(listing.ids));
+    stored += thread.take_stored().value().size();
+  }
+  EXPECT_GE(list_chunks(folder)->size(), 2);
+}
+
+TEST_F(Archiving, TheThreadHandsBackWhatIsDurableAndThenTheFailure) {
+  DyingDisk dying{5};  // Two folders, a file, a write and its sync.
+  ArchiveThread thread{Archive::open(folder, dying).value(), KeyMark{scratch / "key", {}}, std::nullopt};
+  const auto wait = [&] {
+    pollfd news = thread.interest();
+    poll(&news, 1, 60'000);
+    return thread.take_stored();
+  };
+  thread.store(segment(1));
+  EXPECT_EQ(wait().value().size(), 1);
+  thread.store(segment(2));
+  EXPECT_THAT(wait().error(), HasSubstr("Input/output error"));
+}
+
+}  // namespace
+}  // namespace mixcast::testing

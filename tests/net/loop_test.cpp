@@ -1,0 +1,120 @@
+#include "net/loop.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+namespace mixcast {
+namespace {
+
+UdpSocket bound(const char* address) { return UdpSocket::bind(Address::parse(address).value()).value(); }
+
+void send(UdpSocket& from, const Address& to, int count) {
+  for (int i = 0; i < count; ++i) from.queue(to, 100);
+  from.flush();
+}
+
+class CountingNode : public Node {
+ public:
+  void handle_datagram(Instant now, const Datagram& datagram) override {
+    ++received;
+    last = datagram;
+    waited = now - datagram.arrived;
+  }
+  void handle_wakeup(Instant /*now*/) override {
+    received_at_wakeup = received;
+    wakeup = kNever;
+  }
+  void handle_stop(Instant /*now*/) override {}
+  std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan /*buffer*/) override {
+    return std::nullopt;
+  }
+  [[nodiscard]] Instant next_wakeup() const override { return wakeup; }
+  [[nodiscard]] bool finished() const override { return false; }
+
+  Instant wakeup = kNever;
+  int received = 0;
+  int received_at_wakeup = -1;
+  Datagram last;
+  Duration waited{};
+};
+
+class Looping : public ::testing::Test {
+ protected:
+  void run_until_received(int count) {
+    for (int i = 0; i < 30 && node.received < count; ++i) loop.turn(kNever);
+  }
+
+  UdpSocket socket = bound("127.0.0.1:0");
+  UdpSocket peer = bound("127.0.0.1:0");
+  CountingNode node;
+  Loop loop{socket, node};
+};
+
+TEST_F(Looping, WhatCameDuringAPauseIsReadBeforeATimerFires) {
+  send(peer, socket.local_address(), 50);
+  node.wakeup = host_now();
+  run_until_received(50);
+  EXPECT_EQ(node.received_at_wakeup, 50);
+}
+
+TEST_F(Looping, AFloodCannotStarveATimer) {
+  node.wakeup = host_now();
+  for (int i = 0; i < 20'000 && node.wakeup != kNever; ++i) {
+    send(peer, socket.local_address(), 2 * UdpSocket::kBatch);
+    loop.turn(kNever);
+  }
+  EXPECT_EQ(node.wakeup, kNever);
+}
+
+TEST_F(Looping, ADatagramIsDatedByItsArrivalNotByItsReading) {
+  // The kernel turns stamping on a moment after it is first asked to.
+  for (int count = 1; count < 100 && node.waited < 19ms; ++count) {
+    send(peer, socket.local_address(), 1);
+    std::this_thread::sleep_for(20ms);
+    run_until_received(count);
+  }
+  EXPECT_GE(node.waited, 19ms);
+  EXPECT_EQ(node.last.from, peer.local_address());
+}
+
+TEST_F(Looping, ADatagramThatCannotBeSentHoldsUpNoOther) {
+  for (const char* nowhere : {"127.0.0.1:0", "[::1]:9"}) peer.queue(Address::parse(nowhere).value(), 100);
+  send(peer, socket.local_address(), 3);
+  run_until_received(3);
+  EXPECT_EQ(node.received, 3);
+}
+
+TEST_F(Looping, OneSendingThreadKeepsTheOrderAndSendsAllBeforeItEnds) {
+  {
+    ParallelSender sender{peer, 1};
+    for (std::size_t size = 1; size <= 100; ++size) {
+      sender.queue({socket.local_address(), size}, Bytes(size));
+      sender.flush();
+    }
+  }
+  std::vector<std::size_t> sizes;
+  for (int i = 0; i < 4; ++i) {
+    for (const Datagram& datagram : socket.receive()) sizes.push_back(datagram.bytes.size());
+  }
+  EXPECT_EQ(sizes.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(sizes));
+}
+
+TEST(ArrivalClock, BelievesAStampOnlyWhileTheWallClockHasNotJumped) {
+  const Instant start{1h};
+  ArrivalClock clock{start, 100s};
+  clock.set_time(start + 5s, 105s);
+  EXPECT_EQ(clock.arrival(101s), start + 1s);
+  EXPECT_EQ(clock.arrival(106s), start + 5s);
+
+  clock.set_time(start + 6s, 136s);
+  EXPECT_EQ(clock.arrival(105s), start + 6s);
+
+  clock.note_socket_empty();
+  clock.set_time(start + 8s, 138s);
+  EXPECT_EQ(clock.arrival(137s), start + 7s);
+}
+
+}  // namespace
+}  // namespace mixcast

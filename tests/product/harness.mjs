@@ -1,0 +1,146 @@
+// Real mixcast processes on loopback. Each Show has a 127.x.y.0/24 of its own, so that tests can run at once.
+import { spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export { sleep };
+export const MIXCAST = join(process.env.MIXCAST_BUILD, "bin/mixcast");
+
+// Resolves to the first truthy value of `probe`. The limit is only there to end a test that has failed.
+export async function until(what, probe, limitS = 40) {
+  let failure = "";
+  for (const end = Date.now() + limitS * 1000; Date.now() < end; await sleep(50)) {
+    try {
+      const value = await probe();
+      if (value) return value;
+    } catch (error) {
+      failure = ` (${error.message})`;
+    }
+  }
+  throw new Error(`timed out waiting until ${what}${failure}`);
+}
+
+export const getJson = async (url) => (await fetch(url)).json();
+
+export class Program {
+  out = "";
+  err = "";
+
+  constructor(command, args, options) {
+    this.child = spawn(command, args.map(String), options);
+    this.child.stdout?.on("data", (text) => (this.out += text));
+    this.child.stderr.on("data", (text) => (this.err += text));
+    this.exited = once(this.child, "close").then(([code, signal]) => code ?? signal);
+  }
+
+  // What follows a label in the addresses that it prints.
+  printed(label) {
+    return until(`it prints "${label}"`, () => {
+      const found = this.out.match(new RegExp(`^  ${label} +(.+)\n`, "m"));
+      if (!found) throw new Error(this.err);
+      return found[1];
+    });
+  }
+
+  says(pattern) {
+    return until(`it says ${pattern}`, () => {
+      if (!pattern.test(this.err)) throw new Error(this.err);
+      return true;
+    });
+  }
+
+  stop(signal = "SIGTERM") {
+    this.child.kill(signal);
+    return this.exited;
+  }
+}
+
+export class Show {
+  folder = mkdtempSync(join(tmpdir(), "mixcast-product-"));
+  data = join(this.folder, "data");
+  #network = `127.${randomInt(16, 255)}.${randomInt(255)}`;
+  #hosts = 1;
+  #cleanUps = [];
+  origin = `${this.#network}.1`;
+
+  // Runs `story` with a new Show, and leaves nothing behind.
+  static async of(story) {
+    const show = new Show();
+    try {
+      return await story(show);
+    } finally {
+      for (const cleanUp of show.#cleanUps.reverse()) await cleanUp();
+      rmSync(show.folder, { recursive: true, force: true });
+    }
+  }
+
+  atEnd(cleanUp) {
+    this.#cleanUps.push(cleanUp);
+  }
+
+  newHost() {
+    return `${this.#network}.${++this.#hosts}`;
+  }
+
+  run(command, args, options = {}) {
+    const program = new Program(command, args, { cwd: this.folder, ...options });
+    this.atEnd(() => program.stop("SIGKILL"));
+    return program;
+  }
+
+  mixcast(...args) {
+    return this.run(MIXCAST, args);
+  }
+
+  ffmpeg(words, options) {
+    return this.run("ffmpeg", `-nostdin -v error ${words}`.split(" "), options);
+  }
+
+  async broadcast(...flags) {
+    const at = (port) => `${this.origin}:${port}`;
+    const program = this.mixcast("broadcast", "--data", this.data, "--listen", at(7700), "--control", at(8701), ...flags);
+    this.link = await program.printed("Link to share");
+    this.control = await program.printed("Control room");
+    return program;
+  }
+
+  async watch(...flags) {
+    const host = this.newHost();
+    const program = this.mixcast("watch", this.link, "--listen", `${host}:7000`, "--http", `${host}:8700`, ...flags);
+    const url = await program.printed("Watch here");
+    return Object.assign(program, { host, url, status: () => getJson(`${url}status.json`) });
+  }
+
+  audience(count, ...flags) {
+    return Promise.all(Array.from({ length: count }, () => this.watch(...flags)));
+  }
+
+  controlRoom() {
+    return getJson(`${this.control}status.json`);
+  }
+
+  endEvent() {
+    return fetch(`${this.control}end`, { method: "POST" });
+  }
+
+  // H.264 with B-frames and AAC, about 600 kbit/s as MPEG-TS. Without noise substitution, what sound decodes to
+  // does not depend on where decoding began.
+  async makeClip(name, seconds, keyframeInterval = 30) {
+    const sources = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i anoisesrc=r=48000:a=0.1";
+    const video = `-c:v libx264 -preset veryfast -g ${keyframeInterval} -sc_threshold 0 -b:v 400k`;
+    const encoder = this.ffmpeg(`${sources} -t ${seconds} ${video} -c:a aac -aac_pns 0 ${name}`);
+    if ((await encoder.exited) !== 0) throw new Error(encoder.err);
+  }
+
+  // A checksum of each decoded picture, and of each decoded piece of sound.
+  async decode(input) {
+    const decoder = this.ffmpeg(`-threads 1 -i ${input} -map 0:v -map 0:a -copyts -fps_mode passthrough -f framemd5 -`);
+    await decoder.exited;
+    const of = (stream) => [...decoder.out.matchAll(new RegExp(`^${stream},.* (\\w{32})`, "gm"))].map((line) => line[1]);
+    return { video: of(0), audio: of(1) };
+  }
+}

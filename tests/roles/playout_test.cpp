@@ -1,0 +1,146 @@
+#include "roles/playout.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "tests/support/scratch.h"
+
+namespace mixcast::testing {
+namespace {
+
+std::string played_line(SegmentId id, std::size_t size) {
+  return fmt::format("{{\"event\":\"played\",\"segment\":{},\"bytes\":{}}}\n", id, size);
+}
+std::string skipped_line(SegmentId from, SegmentId to) {
+  return fmt::format("{{\"event\":\"skipped\",\"from\":{},\"to\":{}}}\n", from, to);
+}
+
+class Playing : public ::testing::Test {
+ protected:
+  void offer(SegmentId id, std::size_t size, Duration overdue = 0s, bool keyframe = true) {
+    if (!playout) playout.emplace(Outlet{std::move(player.writing)}, events);
+    playout->add(host_now() + 1h,
+                 {noise_segment(id, size, keyframe), host_now() + (overdue > 0s ? -overdue : 1h)});
+    outcome = playout->advance();
+  }
+  std::string lines() {
+    events.flush();
+    const Bytes bytes = contents(scratch / "events");
+    return {bytes.begin(), bytes.end()};
+  }
+  const Bytes& read() {
+    read_available(player.reading, output);
+    return output;
+  }
+
+  Scratch scratch;
+  EventLog events = EventLog::open(scratch / "events").value();
+  Pipe player = Pipe::open();
+  std::optional<Playout> playout;
+  Result<> outcome;
+  Bytes output;
+};
+
+TEST_F(Playing, ASegmentThatIsLateAtTheMomentOfOutputIsSkipped) {
+  offer(1, 188);
+  offer(2, 188, 1us);
+  offer(3, 188, 0s, false);
+  EXPECT_EQ(lines(), played_line(1, 188) + skipped_line(2, 2) + played_line(3, 188));
+  EXPECT_EQ(read().size(), 2 * 188);
+}
+
+TEST_F(Playing, IfTheFirstKeyframeIsSkippedItWaitsForAnother) {
+  offer(1, 188, 1us);
+  offer(2, 188, 0s, false);
+  offer(3, 188);
+  EXPECT_EQ(lines(), skipped_line(1, 1) + skipped_line(2, 2) + played_line(3, 188));
+}
+
+TEST_F(Playing, AStuckPlayerIsNeverLeftWithHalfASegment) {
+  // Just over half a page is the size that wastes most of a pipe.
+  for (const std::size_t size : {std::size_t{2'068}, std::size_t{6'204}, kMaxSegmentBytes}) {
+    output.clear();
+    do {
+      offer(1, size);
+    } while (playout->idle());
+    EXPECT_EQ(read().size() % size, 0);
+    EXPECT_LT(output.size(), 130'000);
+
+    EXPECT_TRUE(playout->advance() && playout->idle());
+    read();
+  }
+}
+
+TEST_F(Playing, ASkipWaitsItsTurn) {
+  for (const SegmentId id : {1, 2, 3}) offer(id, 62'040);
+  playout->add(Skipped{4, 9});
+  ASSERT_TRUE(playout->advance());
+  EXPECT_EQ(lines(), played_line(1, 62'040) + played_line(2, 62'040));
+
+  read();
+  ASSERT_TRUE(playout->advance());
+  EXPECT_THAT(lines(), ::testing::EndsWith(played_line(3, 62'040) + skipped_line(4, 9)));
+}
+
+TEST_F(Playing, ASegmentThatASocketTakesInPartsIsCompleted) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const int small = 4096;
+  setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &small, sizeof small);
+  player.reading = Fd{ends[0]};
+  player.writing = Fd{ends[1]};
+
+  offer(1, 62'040);
+  offer(2, 188, 1us);
+  EXPECT_LT(read().size(), 62'040);
+  for (int i = 0; i < 100 && playout->advance(); ++i) read();
+
+  EXPECT_EQ(output, noise(62'040, 1));
+  EXPECT_EQ(lines(), played_line(1, 62'040) + skipped_line(2, 2));
+}
+
+TEST_F(Playing, APlayerThatHasGoneIsAnError) {
+  std::signal(SIGPIPE, SIG_IGN);
+  player.reading = Fd{};
+  offer(1, 188);
+  EXPECT_FALSE(outcome);
+}
+
+TEST(EventLog, APipeThatIsReadLateLosesNothing) {
+  const Scratch scratch;
+  ASSERT_EQ(mkfifo((scratch / "events").c_str(), 0600), 0);
+  EventLog events = EventLog::open(scratch / "events").value();
+  std::string expected;
+  for (SegmentId id = 0; id < 20'000; ++id) {
+    events.add(Skipped{id, id});
+    events.flush();
+    expected += skipped_line(id, id);
+  }
+
+  const Fd reader{::open((scratch / "events").c_str(), O_RDONLY)};
+  std::string lines;
+  for (int i = 0; i < 1'000; ++i, events.flush()) read_available(reader, lines);
+  EXPECT_TRUE(lines == expected);
+}
+
+TEST(EventLog, APipeThatIsNotReadCostsBoundedMemoryAndIsToldWhatItLost) {
+  const Scratch scratch;
+  ASSERT_EQ(mkfifo((scratch / "events").c_str(), 0600), 0);
+  EventLog events = EventLog::open(scratch / "events").value();
+  for (SegmentId id = 0; id < 200'000; ++id) events.add(Skipped{id, id});
+
+  const Fd reader{::open((scratch / "events").c_str(), O_RDONLY)};
+  std::string lines;
+  for (int i = 0; i < 1'000; ++i, events.flush()) read_available(reader, lines);
+  EXPECT_LT(lines.size(), 5U << 20);
+  events.add(Skipped{0, 0});
+  events.flush();
+  read_available(reader, lines);
+  EXPECT_NE(lines.find(R"({"event":"lost")"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace mixcast::testing

@@ -1,0 +1,67 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+Scenario scenario_of(const MeshSetup& setup) {
+  auto scenario =
+      parse_scenario(fmt::format("duration_s = {}\naudience.viewers = {}\naudience.ramp_s = 2\n{}",
+                                 to_seconds(setup.duration), setup.viewers, setup.toml));
+  if (!scenario) throw std::invalid_argument(scenario.error());
+  scenario->seed = setup.seed;
+  const double scale = setup.bitrate_kbps / scenario->stream.bitrate.to_kbps();
+  const auto rescale = [scale](auto&... rates) { ((rates = rates * scale), ...); };
+  rescale(scenario->stream.bitrate, scenario->origin.min_upload);
+  for (ViewerClass& kind : scenario->audience.classes) {
+    rescale(kind.upload.low, kind.upload.high, kind.download.low, kind.download.high);
+  }
+  return *scenario;
+}
+
+}  // namespace
+
+Mesh::Mesh(const MeshSetup& setup)
+    : simulation_(scenario_of(setup), setup.options, setup.threads, setup.launcher) {
+  run_for(kWarmUp);
+}
+
+void Mesh::run_for(Duration span) {
+  if (const auto ran = simulation_.run_until(simulation_.now() + span); !ran)
+    throw std::runtime_error(ran.error());
+}
+
+void Mesh::apply(Step::Kind kind, int viewer) {
+  simulation_.inject({.kind = kind, .host = host_of(viewer), .side = 1});
+}
+
+void Mesh::throttle(int viewer, double factor) {
+  simulation_.inject({.kind = Step::kThrottle, .host = host_of(viewer), .factor = factor});
+}
+
+ViewerStats Mesh::stats(int viewer) { return simulation_.viewer_stats(host_of(viewer)).value(); }
+
+int Mesh::top_uploader() {
+  std::pair<std::uint64_t, int> top;
+  for (int viewer = 0; host_of(viewer) < std::ssize(simulation_.world().hosts); ++viewer) {
+    if (const auto stats = simulation_.viewer_stats(host_of(viewer)))
+      top = std::max(top, {stats->coded_sent, viewer});
+  }
+  return top.second;
+}
+
+testing::AssertionResult Mesh::kept_promises() {
+  return testing::AssertionResult(report().at("promises_held").get<bool>()) << '\n' << make_verdict(report());
+}
+
+double Mesh::figure(const char* key_in_report) { return report().at(key_in_report); }
+
+const Json& Mesh::report() {
+  if (report_.is_null()) {
+    run_for(simulation_.world().scenario.duration);
+    const Record& record = simulation_.finish();
+    report_ = make_report(record, sum_up(record));
+  }
+  return report_;
+}
+
+}  // namespace mixcast::lab

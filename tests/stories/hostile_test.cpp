@@ -1,0 +1,77 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Once the mesh stands, hostile viewers with strong uplinks arrive at once.
+std::string invasion(std::string_view behavior, double share) {
+  return fmt::format(R"(
+    audience.class = [{{}}, {{name = 'bad', share = 0, behavior = '{}', upload_kbps = [8000, 8000]}}]
+    event = [{{at_s = 6, action = 'join', share = {}, pick = 'class:bad'}}])",
+                     behavior, share);
+}
+
+std::string name_of(const testing::TestParamInfo<const char*>& info) { return info.param; }
+
+class Poison : public testing::TestWithParam<const char*> {};
+
+TEST_P(Poison, IsFoundOutAndNobodyHonestIsBlamed) {
+  const std::string toml = invasion(GetParam(), 0.1);
+  Mesh mesh({.viewers = 40, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_GT(mesh.figure("poisoned"), 0);
+  EXPECT_EQ(mesh.figure("honest_banned"), 0);
+  if (GetParam() != std::string_view{"early_polluter"}) {
+    EXPECT_GT(mesh.figure("banned"), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Hostile, Poison,
+                         testing::Values("steady_polluter", "fitful_polluter", "early_polluter",
+                                         "returning_polluter", "header_forger"),
+                         name_of);
+
+class Deceit : public testing::TestWithParam<const char*> {};
+
+TEST_P(Deceit, LeavesHonestViewersPlaying) {
+  const std::string toml = invasion(GetParam(), 0.05);
+  Mesh mesh({.viewers = 40, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("banned"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hostile, Deceit,
+                         testing::Values("free_rider", "liar", "boaster", "advert_forger", "glutton",
+                                         "false_witness"),
+                         name_of);
+
+TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
+  const std::string toml = invasion("early_polluter", 0.1);
+  Mesh mesh({.viewers = 40, .toml = toml});
+  const auto poisoned = [&] {
+    std::uint64_t sum = 0;
+    for (int viewer = 0; viewer < 40; ++viewer) sum += mesh.stats(viewer).poisoned;
+    return sum;
+  };
+  mesh.run_for(15s);
+  const std::uint64_t at_first = poisoned();
+
+  mesh.run_for(20s);
+
+  EXPECT_GT(at_first, 0U);
+  EXPECT_EQ(poisoned(), at_first);
+}
+
+TEST(Hostile, TheOriginReplacesReceiversThatPassNothingOn) {
+  // The liars come first and take all of the origin's places, with bids that no newcomer can beat.
+  Mesh mesh({.viewers = 24, .duration = 55s, .toml = R"(
+    audience.class = [{behavior = 'liar', upload_kbps = [9000, 9000]}, {name = 'good', share = 0, upload_kbps = [5000, 8000]}]
+    event = [{at_s = 8, action = 'join', share = 2, over_s = 4, pick = 'class:good'}])"});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+}  // namespace
+}  // namespace mixcast::lab

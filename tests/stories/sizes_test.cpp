@@ -1,0 +1,23 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Viewers, and the stream's kbit/s.
+class AnySize : public testing::TestWithParam<std::tuple<int, int>> {};
+
+TEST_P(AnySize, PlaysWithoutTuning) {
+  const auto [viewers, kbps] = GetParam();
+  Mesh mesh({.viewers = viewers, .bitrate_kbps = static_cast<double>(kbps)});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("decode_p99_ms"), 1000);
+  EXPECT_LE(mesh.figure("start_p99_ms"), 4000);
+  EXPECT_LE(mesh.figure("neighbors_max"), 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Mesh, AnySize,
+                         testing::Combine(testing::Values(1, 3, 20), testing::Values(500, 2500, 8000)));
+
+}  // namespace
+}  // namespace mixcast::lab

@@ -1,0 +1,94 @@
+#include "tests/system/stage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class BadInput : public Stage {
+ protected:
+  static void expect_refusal(Program& program, const std::string& clue) {
+    EXPECT_THAT(program.wait(), ::testing::AnyOf(1, 2)) << clue;
+    EXPECT_THAT(program.errors(), HasSubstr(clue));
+    EXPECT_EQ(std::ranges::count(program.errors(), '\n'), 1) << program.errors();
+    EXPECT_EQ(program.text(), "");
+  }
+  static void expect_refusal(const lab::Command& command, const std::string& clue) {
+    Program program{command};
+    expect_refusal(program, clue);
+  }
+  static lab::Command with(lab::Command command, const std::string& flag, const std::string& value) {
+    if (const auto found = std::ranges::find(command, flag); found != command.end())
+      command.erase(found, found + 2);
+    command.insert(command.end(), {flag, value});
+    return command;
+  }
+  Program origin_reading(ByteView bytes) {
+    put(scratch / "input", bytes);
+    return Program{origin_command(origin_address),
+                   {.input = Fd{::open((scratch / "input").c_str(), O_RDONLY)}}};
+  }
+};
+
+TEST_F(BadInput, AWrongFlagKeyOrAddressGivesOneLine) {
+  const lab::Command origin = origin_command(origin_address);
+  const lab::Command view = view_command(free_address());
+  put(scratch / "channel", Bytes{channel.begin(), channel.end()});
+
+  expect_refusal(lab::Command{}, "command");
+  expect_refusal({"frobnicate"}, "frobnicate");
+  expect_refusal({"view", "--chanel", channel}, "--chanel");
+  expect_refusal({"archive", "list", "--data", scratch / "nowhere"}, "nowhere");
+  expect_refusal({"keygen", "--out", scratch / "key"}, "exists");
+  expect_refusal(with(origin, "--key", scratch / "nothing"), "nothing");
+  expect_refusal(with(origin, "--key", scratch / "channel"), "not a key");
+  expect_refusal(with(origin, "--delay-ms", "5501"), "--delay-ms");
+  expect_refusal(with(origin, "--upload-kbps", "0"), "--upload-kbps");
+  expect_refusal(with(origin, "--data", scratch / "key"), "Not a directory");
+  expect_refusal(with(view, "--channel", "beef"), "--channel");
+  expect_refusal(with(view, "--listen", "localhost"), "--listen");
+  expect_refusal(with(view, "--listen", "192.0.2.1:7000"), "cannot listen");
+  expect_refusal(with(view, "--tracker", "[::1]:7000"), "cannot be reached");
+  expect_refusal(with(view, "--events", scratch / "no" / "such"), "--events");
+}
+
+TEST_F(BadInput, HelpShowsTheDefaultDelay) {
+  for (const auto& command : {lab::Command{"--help"}, lab::Command{"origin", "--help"}}) {
+    Program help{command};
+    EXPECT_EQ(help.wait(), 0);
+    EXPECT_THAT(help.text(), HasSubstr(std::to_string(kDefaultDelay / 1ms)));
+  }
+}
+
+TEST_F(BadInput, InputThatIsNotMpegTs) {
+  Program origin = origin_reading(noise(100'000, 1));
+  expect_refusal(origin, "not MPEG-TS");
+}
+
+TEST_F(BadInput, InputThatComesFasterThanLiveIsStillArchivedWhole) {
+  const Bytes input{stream.begin(), stream.begin() + 188 * 20'000};
+  Program origin = origin_reading(input);
+  EXPECT_EQ(origin.wait(), 0);
+
+  Program exported{{"archive", "export", "--data", data}};
+  EXPECT_EQ(exported.wait(), 0);
+  EXPECT_TRUE(exported.output() == input);
+}
+
+TEST_F(BadInput, ASecondOriginOnTheSameFolder) {
+  Program& first = start_origin();
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  expect_refusal(origin_command(free_address()), "another origin");
+  ASSERT_TRUE(run_until([&] { return published().size() > 30; }));
+  expect_archived(first);
+}
+
+TEST_F(BadInput, AFullDiskLosesNothingThatWasPublished) {
+  Program& origin = start_origin({"prlimit", "--fsize=600000"});
+  ASSERT_TRUE(run_until([&] { return origin.status().has_value(); }));
+  expect_refusal(origin, "cannot store segment");
+  expect_archived(origin);
+}
+
+}  // namespace
+}  // namespace mixcast::testing

@@ -1,0 +1,159 @@
+#include <csignal>
+#include <thread>
+
+#include "net/udp_socket.h"
+#include "tests/system/stage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using Playing = Stage;
+
+struct PlayingOverIpv6 : Stage {
+  PlayingOverIpv6() : Stage("[::1]") {}
+};
+
+TEST_F(Playing, ViewersPlayTheInputToItsEndAndEverybodyExits) {
+  Program& origin = start_origin();
+  const std::array viewers{&start_viewer(), &start_viewer(), &start_viewer()};
+  for (Program* viewer : viewers) ASSERT_TRUE(plays(*viewer, 20));
+  expect_archived(origin);
+  end_input();
+
+  EXPECT_EQ(origin.wait(), 0);
+  for (Program* viewer : viewers) {
+    EXPECT_EQ(viewer->wait(), 0);
+    expect_exact(*viewer, viewer->output());
+    EXPECT_EQ(viewer->events("played").back()["segment"], published().back()["segment"]);
+    EXPECT_EQ(viewer->events().back()["event"], "stats");
+  }
+  Program exported{{"archive", "export", "--data", data}};
+  EXPECT_EQ(exported.wait(), 0);
+  EXPECT_TRUE(exported.output() == fed);
+}
+
+TEST_F(PlayingOverIpv6, Works) {
+  start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 20));
+  end_input();
+
+  EXPECT_EQ(viewer.wait(), 0);
+  expect_exact(viewer, viewer.output());
+}
+
+TEST_F(Playing, AStuckPlayerGetsASkipAndThenLiveVideo) {
+  start_origin();
+  Pipe player = Pipe::open();
+  Program& viewer = start_viewer(std::move(player.writing));
+  ASSERT_TRUE(
+      run_until([&] { return !viewer.events("played").empty() && viewer.events("skipped").size() > 30; }));
+
+  Bytes output;
+  const std::size_t before = viewer.events("played").size();
+  ASSERT_TRUE(run_until([&] {
+    read_available(player.reading, output);
+    return viewer.events("played").size() > before + 60;
+  }));
+  viewer.signal(SIGTERM);
+  EXPECT_EQ(viewer.wait(), 0);
+  read_available(player.reading, output);
+  expect_exact(viewer, output);
+}
+
+TEST_F(Playing, APausedViewerPlaysNothingOld) {
+  start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 10));
+  viewer.signal(SIGSTOP);
+  run_for(1s);
+  const Json too_old = published().back()["segment"];
+  const std::size_t before = viewer.events("played").size();
+  run_for(6s);
+  viewer.signal(SIGCONT);
+  ASSERT_TRUE(plays(viewer, 10));
+  end_input();
+
+  EXPECT_EQ(viewer.wait(), 0);
+  expect_exact(viewer, viewer.output());
+  EXPECT_GT(viewer.events("played").at(before)["segment"], too_old);
+}
+
+TEST_F(Playing, InputThatWaitedForAPausedOriginIsNotPlayedAsLive) {
+  Program& origin = start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 10));
+  origin.signal(SIGSTOP);
+  run_for(300ms);
+  const std::size_t too_old_at = fed.size();
+  run_for(300ms);
+  const Bytes too_old{fed.begin() + std::ptrdiff_t(too_old_at),
+                      fed.begin() + std::ptrdiff_t(too_old_at) + 1'000};
+  const Instant born = host_now();
+  run_for(2s);  // Most of what the pipe holds.
+  std::this_thread::sleep_for(born + 6s - host_now());
+  origin.signal(SIGCONT);
+  ASSERT_TRUE(plays(viewer, 30));
+  end_input();
+
+  EXPECT_EQ(viewer.wait(), 0);
+  expect_exact(viewer, viewer.output());
+  const Bytes output = viewer.output();
+  EXPECT_TRUE(std::ranges::search(output, too_old).empty());
+}
+
+TEST_F(Playing, GoesOnUnderAFloodOfJunkAtEveryRole) {
+  Program& origin = start_origin();
+  const std::string viewer_address = free_address();
+  Program viewer{view_command(viewer_address)};
+  UdpSocket attacker = UdpSocket::bind(Address::parse(free_address()).value()).value();
+  Random random{1};
+  ASSERT_TRUE(run_until([&] {
+    for (const std::string& victim : {tracker_address, origin_address, viewer_address}) {
+      for (int i = 0; i < 100; ++i) {
+        const Bytes junk = noise(random.below(kMaxDatagram + 1) >> random.below(8), random.next());
+        std::ranges::copy(junk, attacker.send_buffer().begin());
+        attacker.queue(Address::parse(victim).value(), junk.size());
+      }
+    }
+    return viewer.events("played").size() > 90;
+  }));
+  end_input();
+
+  EXPECT_EQ(viewer.wait(), 0);
+  EXPECT_EQ(origin.wait(), 0);
+  EXPECT_FALSE(tracker->status());
+  expect_exact(viewer, viewer.output());
+  EXPECT_GT(viewer.events("stats").back()["dropped"], 1'000);
+  EXPECT_GT(origin.events("stats").back()["dropped"], 1'000);
+}
+
+TEST_F(Playing, AViewerWithNoEventToJoinSaysSo) {
+  tracker.reset();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(run_until([&] { return !viewer.events("retry_later").empty(); }));
+  EXPECT_LE(viewer.events("retry_later")[0]["after_ms"], 5'000);
+}
+
+TEST_F(Playing, SigtermStopsEveryRoleEvenWithAStuckPlayer) {
+  Program& origin = start_origin();
+  Pipe player = Pipe::open();
+  Program& viewer = start_viewer(std::move(player.writing));
+  ASSERT_TRUE(
+      run_until([&] { return !viewer.events("played").empty() && !viewer.events("skipped").empty(); }));
+
+  for (Program* program : {&viewer, &origin, &*tracker}) {
+    program->signal(SIGTERM);
+    EXPECT_EQ(program->wait(2s), 0);
+  }
+}
+
+TEST_F(Playing, AViewerStopsWhenItsPlayerHasGone) {
+  start_origin();
+  Program& viewer = start_viewer(Pipe::open().writing);
+  ASSERT_TRUE(run_until([&] { return viewer.status().has_value(); }));
+  EXPECT_THAT(viewer.errors(), ::testing::HasSubstr("Broken pipe"));
+}
+
+}  // namespace
+}  // namespace mixcast::testing

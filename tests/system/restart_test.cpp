@@ -1,0 +1,160 @@
+#include <csignal>
+
+#include "tests/system/fake_clock.h"
+#include "tests/system/stage.h"
+
+namespace mixcast::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool says(const Program& program, std::string_view words) {
+  return program.errors().find(words) != std::string::npos;
+}
+
+class OriginRestart : public Stage {
+ protected:
+  // `meanwhile` happens while the origin is down.
+  void restart(const std::function<void()>& meanwhile, const lab::Command& wrapper = {}) {
+    Program& viewer = start_viewer();
+    ASSERT_TRUE(plays(viewer, 10));
+    first.signal(SIGKILL);
+    ASSERT_TRUE(first.wait());
+    meanwhile();
+
+    Program& second = start_origin(wrapper);
+    ASSERT_TRUE(run_until([&] {
+      const auto lines = second.events("published");
+      return !lines.empty() && viewer.events("played").back()["segment"] >= lines[0]["segment"];
+    })) << second.errors();
+    end_input();
+
+    EXPECT_EQ(viewer.wait(), 0);
+    EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
+    expect_exact(viewer, viewer.output());
+    expect_archived(second);
+  }
+
+  Program& first = start_origin();
+};
+
+TEST_F(OriginRestart, WithItsDisk) {
+  restart([] {});
+  expect_archived(first);
+}
+
+TEST_F(OriginRestart, WithAnOldDisk) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  fs::copy(data, scratch / "old");
+  restart([&] {
+    fs::remove_all(data);
+    fs::rename(scratch / "old", data);
+  });
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskAndAFreshTracker) {
+  restart([&] {
+    fs::remove_all(data);
+    tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+  });
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskNoMarkAFreshTrackerAndItsClockSetBack) {
+  const FakeClock clock;
+  clock.set("-1h");
+  restart(
+      [&] {
+        fs::remove_all(data);
+        fs::remove(scratch / "key.used");
+        tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+      },
+      clock.wrapper());
+}
+
+TEST_F(OriginRestart, WithATornLastRecord) {
+  restart([&] {
+    std::ofstream{fs::directory_iterator{data} -> path(), std::ios::app} << "MXSG and no more";
+  });
+  expect_archived(first);
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAndSaysWhy) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  fs::remove_all(data);
+  const FakeClock clock;
+  clock.set("-1h");
+  const lab::Command track{"tracker", "--channel", channel, "--listen", tracker_address};
+  tracker.emplace(track, lab::Streams{}, clock.wrapper());
+
+  Program& second = start_origin(clock.wrapper());
+  const auto has_published = [&] { return !second.events("published").empty(); };
+  ASSERT_TRUE(
+      run_until([&] { return has_published() || says(second, "behind what this event has already"); }));
+  EXPECT_FALSE(has_published());
+
+  second.signal(SIGKILL);
+  ASSERT_TRUE(second.wait());
+  tracker.emplace(track);
+  Program& third = start_origin();
+  ASSERT_TRUE(run_until([&] { return !third.events("published").empty(); }));
+  EXPECT_GT(third.events("published")[0]["segment"], first.events("published").back()["segment"]);
+}
+
+TEST_F(OriginRestart, WithAnEmptyDiskAndNoTrackerItAsksItsViewers) {
+  restart([&] {
+    fs::remove_all(data);
+    tracker.reset();
+  });
+}
+
+TEST_F(OriginRestart, WithNobodyToAskItKeepsItsInputUntilATrackerIsUp) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  tracker.reset();
+  fs::remove_all(data);
+
+  Program& second = start_origin();
+  run_for(7s);
+  EXPECT_TRUE(says(second, "no tracker answers"));
+  EXPECT_TRUE(second.events("published").empty());
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 30));
+  end_input();
+  ASSERT_EQ(second.wait(), 0);
+  ASSERT_EQ(viewer.wait(), 0);
+
+  Program stored{{"archive", "export", "--data", data}};
+  ASSERT_EQ(stored.wait(), 0);
+  const Bytes archived = stored.output();
+  EXPECT_TRUE(archived.size() <= fed.size() && std::equal(archived.rbegin(), archived.rend(), fed.rbegin()));
+  // It may wait for a keyframe, which comes each second.
+  EXPECT_LT(std::ssize(fed) - std::ssize(archived), Rate::kbps(2'500).bytes_in(1500ms));
+  EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
+  expect_exact(viewer, viewer.output());
+}
+
+TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  lab::Command command = origin_command(free_address());
+  std::ranges::replace(command, data.string(), (scratch / "other").string());
+  Pipe silence = Pipe::open();
+  const Program second{command, {.input = std::move(silence.reading)}};
+
+  EXPECT_TRUE(run_until([&] { return says(first, "another origin") && says(second, "another origin"); }));
+}
+
+using FirstStart = Stage;
+
+TEST_F(FirstStart, ANewKeyNeedsNoTwoClocksThatAgree) {
+  const FakeClock clock;
+  clock.set("+1h");
+  start_origin(clock.wrapper());
+  EXPECT_TRUE(plays(start_viewer(), 10));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
