@@ -134,6 +134,7 @@ void Viewer::handle_tracker_news(Instant now) {
     }
   }
   const auto& beacon = trackers_.beacon();
+  if (beacon) playback_.set_run(beacon->first_segment);
   if (beacon && beacon->end) playback_.expect_end(*beacon->end, now + delay() + 500ms);
 }
 
@@ -231,8 +232,7 @@ void Viewer::tick(Instant now) {
   if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
     playback_.advance(now, *clock, delay());
   if (!playback_.playing() && !exchange_.stream_in_reach(now)) playback_.excuse_wait(now);
-  playback_.break_silence(now,
-                          exchange_.neighbors.size() == 0 ? "no neighbor answers" : "waiting for the stream");
+  playback_.break_silence(now, hindrance(now));
 
   exchange_.tick(now, delay());
   assembler_.tick();
@@ -264,6 +264,13 @@ void Viewer::schedule(Instant now, const Situation& situation) {
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
+}
+
+// Why nothing plays.
+std::string_view Viewer::hindrance(Instant now) const {
+  if (exchange_.neighbors.size() == 0) return "no neighbor answers";
+  if (!exchange_.stream_in_reach(now)) return "waiting for the stream";
+  return lanes_.any_urgent(now) ? "the neighbors have no upload to spare" : "waiting for a keyframe";
 }
 
 SegmentId Viewer::first_wanted() const {

@@ -40,6 +40,7 @@ class Viewer final : public Node {
   void hand_over(Instant now);
   void schedule(Instant now, const Situation& situation);
 
+  [[nodiscard]] std::string_view hindrance(Instant now) const;
   [[nodiscard]] SegmentId first_wanted() const;
   [[nodiscard]] Duration delay() const;
   [[nodiscard]] Situation situation(Instant now) const;

@@ -30,16 +30,7 @@ void Playback::advance(Instant now, EventTime clock, Duration delay) {
 }
 
 void Playback::break_silence(Instant now, std::string_view reason) {
-  if (now < speak_by_ || ended_) return;
-  const HeldSegment* waiting = playing_ || waited(now) > kChoosy ? nullptr : next_verified();
-  if (waiting != nullptr && waiting->header().id > cursor_) {
-    passed_from_ = passed_from_.value_or(waiting->header().id - 1);
-    cursor_ = waiting->header().id;
-  }
-  if (playing_ || !passed_from_) return announce_retry(now, {1s, std::string{reason}});
-  // All is well, but the first picture is still to come.
-  events_.emplace_back(Skipped{*std::exchange(passed_from_, std::nullopt), cursor_ - 1});
-  speak_by_ = now + kLongestSilence;
+  if (now >= speak_by_ && !ended_) announce_retry(now, {1s, std::string{reason}});
 }
 
 void Playback::announce_retry(Instant now, const RetryLater& retry) {
@@ -82,7 +73,6 @@ bool Playback::step(Instant now, EventTime clock, Duration delay) {
   const SegmentId id = segment->header().id;
   const Duration late = clock - segment->body()->born() - delay;
   const bool follows = !playing_ || id == cursor_;
-  // A joiner passes over segments as soon as they are well in the past, so that it has something to report.
   const bool pointless = !playing_ && !segment->header().keyframe && segment->header().size != 0;
   // After a fault or a long wait, it gives a late keyframe before them more time. But not all: a keyframe
   // that is next in line must still be playable when its turn comes.
@@ -94,7 +84,6 @@ bool Playback::step(Instant now, EventTime clock, Duration delay) {
     skip_to(now, id);
     end();
   } else if (!playing_ && (pointless || late > kGrace || !can_start_with(now, *segment, delay))) {
-    passed_from_ = passed_from_.value_or(id);
     cursor_ = id + 1;
   } else if (late > kLatest) {
     skip_to(now, id + 1);
@@ -113,6 +102,7 @@ void Playback::play(Instant now, const HeldSegment& segment, Instant latest) {
       latest});
   playing_ = true;
   cursor_ = header.id + 1;
+  moved_ = now;
   speak_by_ = now + kLongestSilence;
   ++played_;
   on_time_share_ += (1 - on_time_share_) / 256;
@@ -121,11 +111,13 @@ void Playback::play(Instant now, const HeldSegment& segment, Instant latest) {
 void Playback::skip_to(Instant now, SegmentId next) {
   if (!playing_ || next <= cursor_) return;
   events_.emplace_back(Skipped{cursor_, next - 1});
-  // A long jump is an origin's restart, and its numbers were never segments.
-  const SegmentId count = next - cursor_ < 1000 ? next - cursor_ : 0;
+  // Numbers jump when the origin restarts, and its segments may reach us before the news does.
+  const SegmentId numbers = next - (run_ <= next ? std::max(cursor_, run_) : cursor_);
+  const SegmentId count = std::min<SegmentId>(numbers, 2 * store_.segments_in(now - moved_) + 1);
   skipped_ += count;
   on_time_share_ *= std::pow(255.0 / 256, count);
   cursor_ = next;
+  moved_ = now;
   speak_by_ = now + kLongestSilence;
 }
 

@@ -16,6 +16,8 @@ class Playback {
 
   void advance(Instant now, EventTime clock, Duration delay);
   void set_wary(bool wary) { wary_ = wary; }
+  // Where the origin's present run begins. The numbers just before it may never have been segments.
+  void set_run(SegmentId first) { run_ = first; }
   // Says something if nothing has been said for too long.
   void break_silence(Instant now, std::string_view reason);
   void announce_retry(Instant now, const RetryLater& retry);
@@ -59,7 +61,8 @@ class Playback {
   bool wary_ = false;
   bool ended_ = false;
   SegmentId cursor_ = 0;
-  std::optional<SegmentId> passed_from_;  // Before playing: the first segment passed over and not reported.
+  SegmentId run_ = 0;
+  Instant moved_;  // When the cursor last did.
   std::optional<std::pair<SegmentId, Instant>> end_;
   std::uint64_t played_ = 0;
   std::uint64_t skipped_ = 0;
