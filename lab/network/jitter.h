@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "lab/scenario/hosts.h"
 
@@ -23,6 +24,27 @@ class Jitter {
  private:
   Duration limit_;
   std::array<Duration, 16> latest_;
+};
+
+// Keeps each of one sender's paths in order under delays that have no limit, where Jitter's slots will not
+// do.
+class PathOrder {
+ public:
+  // `delayed`, or later if an earlier packet to `to` is still held.
+  [[nodiscard]] Duration keep(Duration leaves, HostId to, Duration delayed) {
+    std::erase_if(held_, [&](const Held& held) { return held.until <= leaves; });
+    const auto found = std::ranges::find(held_, to, &Held::to);
+    Held& held = found == held_.end() ? held_.emplace_back(Held{to, delayed}) : *found;
+    return held.until = std::max(held.until, delayed);
+  }
+
+ private:
+  struct Held {
+    HostId to;
+    Duration until;
+  };
+
+  std::vector<Held> held_;
 };
 
 }  // namespace mixcast::lab

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace mixcast::lab {
-namespace {
-
-constexpr int kFirstMappedPort = 20'000;
-constexpr int kMappedPorts = 1 << 15;
-
-}  // namespace
 
 std::uint16_t Nat::map(Duration now, Endpoint remote) {
   if (Mapping* mapping = find(now, remote)) {
@@ -16,8 +10,9 @@ std::uint16_t Nat::map(Duration now, Endpoint remote) {
     return mapping->port;
   }
   std::erase_if(mappings_, [&](const Mapping& mapping) { return now - mapping.used >= kNatIdleLimit; });
-  const std::uint16_t port =
-      kind_ == NatKind::kSymmetric ? kFirstMappedPort + ports_used_++ % kMappedPorts : kListenPort;
+  const std::uint16_t port = kind_ == NatKind::kSymmetric
+                                 ? ports_.first_mapped + ports_used_++ % ports_.mapped * ports_.stride
+                                 : ports_.fixed;
   mappings_.push_back({.remote = remote, .port = port, .used = now});
   return port;
 }

@@ -2,25 +2,37 @@
 
 #include <algorithm>
 
+#include "lab/source/distributions.h"
+
 namespace mixcast::lab {
+namespace {
+
+constexpr Duration kReorderHold = 10ms;
+
+}  // namespace
 
 Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
-    : region_rtt_(scenario.network.region_rtt),
+    : addresses_(hosts),
+      region_rtt_(scenario.network.region_rtt),
       hiccup_(scenario.network.hiccup),
       hiccup_every_(std::max<Duration>(scenario.network.hiccup_every, 1ms)) {
   lines_.reserve(hosts.size());
   for (const Host& host : hosts) {
     places_.push_back({.region = static_cast<std::uint8_t>(host.region),
-                       .access_us = static_cast<std::uint32_t>(host.access.count())});
+                       .access_us = static_cast<std::uint32_t>(host.access.count()),
+                       .jitter_ms = static_cast<float>(to_ms(host.jitter)),
+                       .reorder = static_cast<float>(host.reorder)});
     lines_.push_back(
         {.upload = host.upload,
          .uplink{host.upload, host.queue},
          .loss{host.loss, host.loss_burst},
          .random = random_for(scenario, "line", lines_.size()),
-         .nat = Nat{host.nat},
-         .hiccups = hiccup_ > 0ms &&
-                    random_for(scenario, "hiccups", lines_.size()).chance(scenario.network.hiccup_share),
-         .jitter = Jitter{scenario.network.jitter}});
+         .nat = Nat{host.nat, addresses_.ports_of(static_cast<HostId>(lines_.size()))},
+         .hiccups_in_step =
+             hiccup_ > 0ms &&
+             random_for(scenario, "hiccups", lines_.size()).chance(scenario.network.hiccup_share),
+         .jitter = Jitter{scenario.network.jitter},
+         .hiccups = Hiccups{host, scenario.duration, random_for(scenario, "link hiccups", lines_.size())}});
     if (host.download) lines_.back().downlink.emplace(*host.download, host.queue);
   }
 }
@@ -29,14 +41,15 @@ Sent Network::send(Duration now, HostId from, Endpoint to, int ip_bytes) {
   Line& line = lines_[from];
   line.sent.add(now, ip_bytes);
   if (line.cut) return {};
-  if (line.hiccups && now > hiccup_) now += std::max<Duration>(hiccup_ - now % hiccup_every_, 0ms);
+  if (line.hiccups_in_step && now > hiccup_) now += std::max<Duration>(hiccup_ - now % hiccup_every_, 0ms);
   const std::uint16_t port = line.nat.send(now, to);
-  const auto passage = line.uplink.push(now, ip_bytes);
+  const auto passage = line.hiccups.push(line.uplink, now, ip_bytes);
   if (!passage) return {};
   if (line.loss.drops(line.random) || to.host < 0 || to.host >= host_count())
     return {.waited = passage->waited};
-  const Duration arrives =
-      line.jitter.delay(passage->leaves, to.host, line.random) + path_delay(from, to.host);
+  const bool hairpin = to.host != from && addresses_.outside({from}).host == addresses_.outside(to).host;
+  if (hairpin) return {.waited = passage->waited};
+  const Duration arrives = disturb(passage->leaves, from, to.host) + path_delay(from, to.host);
   return {.waited = passage->waited,
           .flight = Flight{
               .arrives = arrives, .from{from, port}, .to = to, .ip_bytes = ip_bytes, .side = line.side}};
@@ -47,7 +60,7 @@ std::optional<Duration> Network::receive(const Flight& flight) {
   if (line.cut || line.side != flight.side) return std::nullopt;
   Duration delivered = flight.arrives;
   if (line.downlink) {
-    const auto passage = line.downlink->push(flight.arrives, flight.ip_bytes);
+    const auto passage = line.hiccups.push(*line.downlink, flight.arrives, flight.ip_bytes);
     if (!passage) return std::nullopt;
     delivered = passage->leaves;
   }
@@ -90,6 +103,18 @@ std::int64_t Network::recently_sent(Duration now, HostId host) const { return li
 
 std::int64_t Network::recently_from_origin(Duration now, HostId host) const {
   return lines_[host].from_origin.sum(now);
+}
+
+// The sender draws for both ends of the path, which lets it keep the path's order by itself.
+Duration Network::disturb(Duration leaves, HostId from, HostId to) {
+  Line& line = lines_[from];
+  Duration delayed = line.jitter.delay(leaves, to, line.random);
+  for (const float mean_ms : {places_[from].jitter_ms, places_[to].jitter_ms}) {
+    if (mean_ms > 0) delayed += from_ms(mean_ms * exponential(line.random));
+  }
+  if (places_[from].jitter_ms + places_[to].jitter_ms > 0) delayed = line.order.keep(leaves, to, delayed);
+  const bool held = places_[to].reorder > 0 && line.random.chance(places_[to].reorder);
+  return held ? delayed + kReorderHold : delayed;
 }
 
 Duration Network::path_delay(HostId from, HostId to) const {

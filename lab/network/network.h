@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "base/hot_memory.h"
+#include "lab/network/address_plan.h"
 #include "lab/network/drop_tail_queue.h"
+#include "lab/network/hiccups.h"
 #include "lab/network/jitter.h"
 #include "lab/network/loss.h"
 #include "lab/network/nat.h"
@@ -14,7 +16,8 @@
 
 namespace mixcast::lab {
 
-// A packet between its sender's uplink and its receiver's downlink.
+// A packet between its sender's uplink and its receiver's downlink. Its ends are hosts and their public
+// ports: see AddressPlan.
 struct Flight {
   Duration arrives{};  // At the downlink's buffer.
   Endpoint from;
@@ -37,6 +40,7 @@ class Network final : public RecentTraffic {
  public:
   Network(const Scenario& scenario, const std::vector<Host>& hosts);
 
+  // `to` is as AddressPlan::inside() gives it.
   [[nodiscard]] Sent send(Duration now, HostId from, Endpoint to, int ip_bytes);
   // Call in the order of Flight::arrives. Tells when the packet reaches the socket, if it does.
   [[nodiscard]] std::optional<Duration> receive(const Flight& flight);
@@ -46,6 +50,7 @@ class Network final : public RecentTraffic {
   // No flight arrives sooner than this after it is sent.
   [[nodiscard]] Duration least_delay() const;
   void list_hot(HostId host, HotMemory& hot) const { hot.add(lines_[host]); }
+  [[nodiscard]] const AddressPlan& addresses() const { return addresses_; }
   [[nodiscard]] int host_count() const { return static_cast<int>(places_.size()); }
 
   [[nodiscard]] std::int64_t recently_sent(Duration now, HostId host) const override;
@@ -56,6 +61,8 @@ class Network final : public RecentTraffic {
   struct Place {
     std::uint32_t region : 8;
     std::uint32_t access_us : 24;
+    float jitter_ms;
+    float reorder;
   };
   struct alignas(64) Line {
     Rate upload;
@@ -65,15 +72,19 @@ class Network final : public RecentTraffic {
     Random random;
     Nat nat;
     bool cut = false;
-    bool hiccups = false;
+    bool hiccups_in_step = false;
     int side = 0;
     RecentBytes sent;
     RecentBytes from_origin;
     Jitter jitter;
+    PathOrder order;
+    Hiccups hiccups;
   };
 
+  [[nodiscard]] Duration disturb(Duration leaves, HostId from, HostId to);
   [[nodiscard]] Duration path_delay(HostId from, HostId to) const;
 
+  AddressPlan addresses_;
   std::vector<std::vector<Duration>> region_rtt_;
   Duration hiccup_;
   Duration hiccup_every_;

@@ -84,10 +84,11 @@ void Forwarder::read_packets(Worker& worker) {
 void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   const auto known = [&](std::int64_t host) { return host >= 0 && host < network_.host_count() ? host : -1; };
   const HostId from = known(host_of_private(ntohl(packet.ip.saddr)));
-  const HostId to = known(host_of_public(ntohl(packet.ip.daddr)));
+  const HostId address = known(host_of_public(ntohl(packet.ip.daddr)));
+  const auto [to, port] = network_.addresses().inside({address, ntohs(packet.udp.dest)});
   if (from < 0) return;
   std::unique_lock lines(worker.lines_mutex);
-  const Sent sent = network_.send(now, from, {to, ntohs(packet.udp.dest)}, packet.size());
+  const Sent sent = network_.send(now, from, {to, port}, packet.size());
   lines.unlock();
 
   Traffic& traffic = worker.outcome.traffic;
@@ -100,7 +101,8 @@ void Forwarder::send(Worker& worker, Duration now, IpPacket& packet) {
   count_coded(worker, now, from, to, packet.size());
   if (!sent.flight) return;
 
-  packet.readdress(public_ip(from), sent.flight->from.port, private_ip(to), kListenPort);
+  const Endpoint seen = network_.addresses().outside(sent.flight->from);
+  packet.readdress(public_ip(seen.host), seen.port, private_ip(to), kListenPort);
   Worker& receiver = worker_of(to);
   const std::lock_guard inbox(receiver.inbox_mutex);
   receiver.inbox.push_back({*sent.flight, packet});

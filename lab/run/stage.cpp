@@ -1,5 +1,6 @@
 #include "lab/run/stage.h"
 
+#include "lab/network/address_plan.h"
 #include "lab/run/addresses.h"
 #include "lab/scenario/facts_of.h"
 
@@ -7,8 +8,6 @@ namespace mixcast::lab {
 namespace {
 
 constexpr int kMaxComplaints = 5;
-
-int host_behind(const Address& address) { return static_cast<int>(host_of_public(address.v4_ip())); }
 
 }  // namespace
 
@@ -82,6 +81,9 @@ void Stage::close(Timeline& timeline) {
     record_.warnings.push_back(fmt::format("and {} more", complaints_ - kMaxComplaints));
 
   for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
+  const auto host_behind = [addresses = AddressPlan{hosts_}](const Address& address) {
+    return addresses.inside({static_cast<HostId>(host_of_public(address.v4_ip())), address.port}).host;
+  };
   for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]), host_behind);
   record_.archives = disks_.list(commands_);
   record_.usage = processes_.viewer_usage();

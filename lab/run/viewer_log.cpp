@@ -47,7 +47,8 @@ void ViewerLog::add_change(Duration at, Change change) {
   observations_.emplace_back(at, change);
 }
 
-void ViewerLog::judge(Record& record, const ViewerFacts& viewer, int (*host_at)(const Address&)) {
+void ViewerLog::judge(Record& record, const ViewerFacts& viewer,
+                      const std::function<int(const Address&)>& host_at) {
   ViewerJudge judge(record, viewer, started_);
   Tally& tally = record.tallies.front();
   Duration now = started_;  // Threads read the clock a moment before they get the lock.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <mutex>
 
 #include "lab/record/observation.h"
@@ -19,7 +20,7 @@ class ViewerLog {
   void add_change(Duration at, Change change);
 
   // Once nothing is added any more. `host_at` tells whom a ban hit.
-  void judge(Record& record, const ViewerFacts& viewer, int (*host_at)(const Address&));
+  void judge(Record& record, const ViewerFacts& viewer, const std::function<int(const Address&)>& host_at);
 
  private:
   Duration started_;

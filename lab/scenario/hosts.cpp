@@ -64,6 +64,30 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .behavior = particular(kind.behavior, random)};
 }
 
+void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {
+  host.jitter = random.between(kind.jitter.low, kind.jitter.high);
+  host.reorder = random.between(kind.reorder.low, kind.reorder.high);
+  host.hiccups_per_min = random.between(kind.hiccups_per_min.low, kind.hiccups_per_min.high);
+  host.hiccup = kind.hiccup;
+}
+
+// Each class fills one address after the other, in the order of arrival.
+void share_addresses(const Scenario& scenario, std::vector<Host>& hosts) {
+  struct Filling {
+    HostId address = 0;
+    int viewers = 0;
+  };
+  std::vector<Filling> classes(scenario.audience.classes.size());
+  for (HostId id = first_viewer(scenario); id < std::ssize(hosts); ++id) {
+    Filling& filling = classes[hosts[id].viewer_class];
+    if (filling.viewers++ % scenario.audience.classes[hosts[id].viewer_class].per_address == 0) {
+      filling.address = id;
+    } else {
+      hosts[id].shares_address_of = filling.address;
+    }
+  }
+}
+
 Host server(Role role, Rate upload) {
   return {.role = role, .arrives = -kWarmUp, .upload = upload, .queue = kServerQueue};
 }
@@ -74,7 +98,12 @@ std::vector<Host> draw_hosts(const Scenario& scenario) {
   std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
   hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
   Random random = random_for(scenario, "hosts");
-  for (const Arrival& arrival : arrivals(scenario)) hosts.push_back(draw_viewer(scenario, arrival, random));
+  for (const Arrival& arrival : arrivals(scenario)) {
+    Host& host = hosts.emplace_back(draw_viewer(scenario, arrival, random));
+    draw_unsteadiness(scenario.audience.classes[host.viewer_class],
+                      random_for(scenario, "link", hosts.size()), host);
+  }
+  share_addresses(scenario, hosts);
   return hosts;
 }
 

@@ -27,8 +27,13 @@ struct Host {
   Duration queue{};
   double loss = 0;
   double loss_burst = 1;
+  Duration jitter{};  // The mean.
+  double reorder = 0;
+  double hiccups_per_min = 0;
+  Range<Duration> hiccup;
   Duration clock_skew{};
   NatKind nat = NatKind::kNone;
+  std::optional<HostId> shares_address_of;  // An earlier host.
   Behavior behavior = Behavior::kHonest;
 };
 

@@ -26,6 +26,7 @@ void read_stream(Section section, StreamShape& stream) {
   section.read("keyframe_interval_s", stream.keyframe_interval, {0.001, 60});
   section.read("keyframe_weight", stream.keyframe_weight, {1, 1000});
   section.read("swing", stream.swing, {0, 0.99});
+  section.read("frame_spread", stream.frame_spread, {0, 3});
   section.reject_unknown_keys();
 }
 
@@ -64,6 +65,11 @@ ViewerClass read_class(Section& section) {
   section.read("queue_ms", kind.queue, kMilliseconds);
   section.read("loss", kind.loss, kShare);
   section.read("loss_burst", kind.loss_burst, {1, 10'000});
+  section.read_one_or_range("jitter_ms", kind.jitter, {0, 1000});
+  section.read_one_or_range("reorder", kind.reorder, kShare);
+  section.read_one_or_range("hiccups_per_min", kind.hiccups_per_min, {0, 600});
+  section.read_one_or_range("hiccup_ms", kind.hiccup, {1, 10'000});
+  section.read("per_address", kind.per_address, {1, 10'000});
   section.read("clock_skew_s", kind.clock_skew, {-1e9, 1e9});
   section.choose("nat", kind.nat, kNatNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);

@@ -51,8 +51,13 @@ struct ViewerClass {
   Duration queue = 200ms;
   double loss = 0.005;
   double loss_burst = 1;
+  Range<Duration> jitter;
+  Range<double> reorder;
+  Range<double> hiccups_per_min;
+  Range<Duration> hiccup{50ms, 500ms};
   Range<Duration> clock_skew;
   NatKind nat = NatKind::kNone;
+  int per_address = 1;
   Behavior behavior = Behavior::kHonest;
 };
 

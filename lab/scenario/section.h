@@ -28,6 +28,13 @@ class Section {
   void read(std::string_view key, T& value, Bounds bounds) {
     if (const toml::node* node = find(key)) convert(key, *node, value, bounds);
   }
+  // One number stands for a range with that at both ends.
+  template <typename T>
+  void read_one_or_range(std::string_view key, Range<T>& value, Bounds bounds) {
+    if (!has(key) || table_[key].is_array()) return read(key, value, bounds);
+    read(key, value.low, bounds);
+    value.high = value.low;
+  }
   void read(std::string_view key, std::string& value);
   // `names` are in the order of the enumerators.
   template <typename Enum>

@@ -115,9 +115,10 @@ void Machine::hold(Parcel& parcel) {
 }
 
 void Machine::read(Desk& desk, Parcel& parcel) {
-  node_->handle_datagram(
-      zero_ + now_,
-      {.from = address_of(parcel.flight.from), .bytes = parcel.bytes(), .arrived = zero_ + parcel.due()});
+  node_->handle_datagram(zero_ + now_,
+                         {.from = address_of(desk.world.network.addresses().outside(parcel.flight.from)),
+                          .bytes = parcel.bytes(),
+                          .arrived = zero_ + parcel.due()});
   settle(desk);
 }
 
@@ -140,7 +141,7 @@ void Machine::settle(Desk& desk) {
 void Machine::send(Desk& desk, const Transmit& transmit) {
   MIXCAST_CHECK(transmit.size + transmit.omitted <= kMaxDatagram);
   const int ip_bytes = static_cast<int>(transmit.size + transmit.omitted) + transmit.to.header_bytes();
-  const Endpoint to = endpoint_of(transmit.to);
+  const Endpoint to = desk.world.network.addresses().inside(endpoint_of(transmit.to));
   const Sent sent = desk.world.network.send(now_, id_, to, ip_bytes);
   ++desk.packets;
   Traffic& traffic = desk.tally.traffic;

@@ -49,7 +49,7 @@ class ViewerProcess final : public Process {
     const ViewerStats stats = viewer_->take_stats();
     judge_.observe(now.tally, now.at, stats);
     for (const Address& convict : stats.convicts)
-      judge_.observe_ban(now.tally, now.at, endpoint_of(convict).host);
+      judge_.observe_ban(now.tally, now.at, world_.network.addresses().inside(endpoint_of(convict)).host);
     next_stats_ = now.at + kStatsInterval;
     if (now.at >= restart_at_) start(now);
   }

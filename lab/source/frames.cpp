@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
-#include "base/random.h"
+#include "lab/source/distributions.h"
 
 namespace mixcast::lab {
 namespace {
@@ -16,12 +17,26 @@ double swing_at(Duration due, double swing, std::uint64_t seed) {
   return random.between(1 - swing, 1 + swing);
 }
 
+// The mean size of each frame of one keyframe interval, in TS packets.
+std::vector<double> share_out(const StreamShape& shape, long frames, Random& random) {
+  std::vector<double> sizes(frames, 1);
+  sizes[0] = shape.keyframe_weight;
+  double total = frames - 1 + shape.keyframe_weight;
+  for (long index = 0; index < frames; ++index) {
+    const double weight = sizes[index] * log_normal(random, shape.frame_spread / (index == 0 ? 4 : 1));
+    total += weight - std::exchange(sizes[index], weight);
+  }
+  const double packets = shape.bitrate.to_kbps() * 125 / kTsPacketBytes * frames / shape.fps;
+  for (double& size : sizes) size *= packets / total;
+  return sizes;
+}
+
 }  // namespace
 
 std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std::uint64_t seed) {
   const long group = std::max(1L, std::lround(to_seconds(shape.keyframe_interval) * shape.fps));
-  const double group_packets = shape.bitrate.to_kbps() * 125 / kTsPacketBytes * group / shape.fps;
-  const double plain_packets = group_packets / (group - 1 + shape.keyframe_weight);
+  Random random(Random(~seed).next());
+  std::vector<double> sizes;
 
   std::vector<Frame> frames;
   std::size_t offset = 0;
@@ -30,7 +45,8 @@ std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std:
     const Duration due{std::llround(index * 1e6 / shape.fps)};
     if (due >= duration) return frames;
     const bool keyframe = index % group == 0;
-    owed += plain_packets * (keyframe ? shape.keyframe_weight : 1) * swing_at(due, shape.swing, seed);
+    if (keyframe) sizes = share_out(shape, group, random);
+    owed += sizes[index % group] * swing_at(due, shape.swing, seed);
     const long packets = std::max(std::lround(owed), keyframe ? kTablePackets + 1 : 1);
     owed -= packets;
     frames.push_back({due, offset, packets * kTsPacketBytes, keyframe});

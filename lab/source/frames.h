@@ -16,6 +16,7 @@ struct StreamShape {
   Duration keyframe_interval = 1s;
   double keyframe_weight = 5;
   double swing = 0;
+  double frame_spread = 0;
 };
 
 struct Frame {

@@ -113,6 +113,105 @@ TEST(Nat, AMappingLivesOnTrafficEitherWayAndExpiresWithout) {
   EXPECT_NE(wire.send(90s, 1, {3}), seen);
 }
 
+// Host 1 is unsteady, and hosts 0 and 2 are not.
+Network with_unsteady(Host host) {
+  const Host steady{.upload = Rate::kbps(80'000), .download = Rate::kbps(80'000), .queue = 100ms};
+  host.upload = steady.upload;
+  host.download = steady.download;
+  host.queue = steady.queue;
+  return {{.duration = 1000s, .network{.jitter = 0ms}}, {steady, host, steady}};
+}
+
+// Of a packet of 1,000 bytes, beyond the 10.2 ms that it takes between steady hosts.
+std::optional<Duration> extra_delay(Network& network, Duration now, HostId from, HostId to) {
+  const auto flight = network.send(now, from, {to}, 1000).flight;
+  const auto delivered = flight ? network.receive(*flight) : std::nullopt;
+  return delivered ? std::optional{*delivered - now - 10'200us} : std::nullopt;
+}
+
+TEST(Network, ALinksJitterIsExponentialBothWays) {
+  for (const auto& [from, to] : {std::pair{1, 2}, std::pair{2, 1}}) {
+    Network network = with_unsteady({.jitter = 20ms});
+    Duration sum{};
+    int over_thrice = 0;
+    for (int second = 0; second < 10'000; ++second) {
+      const Duration extra = extra_delay(network, second * 1s, from, to).value();
+      sum += extra;
+      over_thrice += extra > 60ms;
+    }
+    EXPECT_NEAR(to_ms(sum) / 10'000, 20, 1);
+    EXPECT_NEAR(over_thrice, 498, 70);
+  }
+}
+
+TEST(Network, ALinksJitterKeepsEachPathsOrderButNotThatBetweenPaths) {
+  Network network = with_unsteady({.jitter = 20ms});
+  std::array<Duration, 3> latest{};
+  int passed = 0;
+  for (int i = 0; i < 1000; ++i) {
+    const HostId to = i % 2 * 2;
+    const Duration arrives = network.send(i * 1ms, 1, {to}, 1000).flight->arrives;
+    ASSERT_GE(arrives, std::exchange(latest[to], arrives));
+    passed += arrives < latest[2 - to];
+  }
+  EXPECT_GT(passed, 100);
+}
+
+TEST(Network, HoldsAShareOfThePacketsToAHostForTenMilliseconds) {
+  Network network = with_unsteady({.reorder = 0.1});
+  int held = 0;
+  for (int second = 0; second < 5000; ++second) {
+    held += extra_delay(network, second * 1s, 2, 1) == 10ms;
+    ASSERT_EQ(extra_delay(network, second * 1s, 1, 0), 0ms);
+  }
+  EXPECT_NEAR(held, 500, 70);
+}
+
+TEST(Network, AHiccupHoldsBothWaysAndLosesOnlyWhatOverflows) {
+  Network network = with_unsteady({.hiccups_per_min = 6, .hiccup{500ms, 500ms}});
+  int held = 0;
+  int held_both_ways = 0;
+  for (Duration now{}; now < 1000s; now += 50ms) {
+    const bool up = extra_delay(network, now, 1, 0).value() > 20ms;
+    const bool down = extra_delay(network, now, 2, 1).value() > 1ms;
+    held += up;
+    held_both_ways += up && down;
+  }
+  EXPECT_NEAR(held, 950, 250);
+  EXPECT_GT(held_both_ways, held * 0.95);
+}
+
+TEST(Hiccups, ABufferFillsMeanwhileAndDrainsAfterwards) {
+  const Hiccups hiccups({.hiccups_per_min = 1, .hiccup{1s, 1s}}, 1000s, Random{1});
+  DropTailQueue queue(Rate::kbps(8000), 10ms);
+  Duration now{};
+  while (hiccups.push(queue, now, 1000)->waited == 0ms) now += 10ms;
+  std::vector<Duration> leaves;
+  while (const auto passage = hiccups.push(queue, now += 10ms, 1000)) leaves.push_back(passage->leaves);
+  ASSERT_GE(leaves.size(), 8);
+  EXPECT_LE(leaves.size(), 9);
+  EXPECT_GT(leaves[0], now + 800ms);
+  EXPECT_EQ(leaves[7] - leaves[0], 7ms);
+}
+
+TEST(AddressPlan, HostsBehindOneAddressAreToldApartByPortAndCannotReachEachOther) {
+  for (const NatKind nat : {NatKind::kNone, NatKind::kPortRestricted, NatKind::kSymmetric}) {
+    std::vector<Host> hosts(4, {.upload = Rate::kbps(8000), .queue = 10ms, .nat = nat});
+    hosts[0].nat = NatKind::kNone;
+    hosts[2].shares_address_of = hosts[3].shares_address_of = 1;
+    Network network({}, hosts);
+    const AddressPlan& plan = network.addresses();
+    for (const HostId host : {1, 2, 3}) {
+      const Endpoint seen = plan.outside(network.send(host * 1s, host, {0}, 100).flight->from);
+      EXPECT_EQ(seen.host, 1);
+      EXPECT_EQ(plan.inside(seen).host, host);
+      EXPECT_TRUE(network.receive(network.send(host * 1s, 0, plan.inside(seen), 100).flight.value()));
+      EXPECT_FALSE(network.send(host * 1s, host % 3 + 1, plan.inside(seen), 100).flight);
+    }
+    EXPECT_EQ(plan.inside({2}).host, -1);
+  }
+}
+
 TEST(Network, ACutDropsBothWaysUntilItEnds) {
   Wire wire;
   wire.network.apply({.kind = Step::kCut, .host = 1});

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "lab/source/transport_stream.h"
 
 namespace mixcast::lab {
@@ -23,6 +25,20 @@ TEST(Source, SwingsWithinItsBounds) {
   const auto [lowest, highest] = std::ranges::minmax(rates);
   EXPECT_TRUE(lowest > 0.6 && lowest < 0.8) << lowest;
   EXPECT_TRUE(highest > 1.2 && highest < 1.4) << highest;
+}
+
+TEST(Source, SpreadsFrameSizesWithinAConstantRate) {
+  const auto frames =
+      plan_frames({.keyframe_interval = 2s, .keyframe_weight = 18, .frame_spread = 1}, 201s, 1);
+  std::vector<double> plain;
+  for (std::size_t i = 60; i < frames.size(); ++i) {
+    if (!frames[i].keyframe) plain.push_back(static_cast<double>(frames[i].size));
+    if (i % 60 == 0) {
+      ASSERT_NEAR(frames[i].offset - frames[i - 60].offset, 625'000, 3 * kTsPacketBytes);
+    }
+  }
+  std::ranges::sort(plain);
+  EXPECT_NEAR(std::log(plain[plain.size() * 84 / 100] / plain[plain.size() / 2]), 1, 0.07);
 }
 
 TEST(Source, RendersWholePacketsWithTablesBeforeEachKeyframe) {
