@@ -33,7 +33,7 @@ simulate: all
 	echo $(HARD_SEEDS) | xargs -n 1 -P $(JOBS) \
 	  $(BUILD)/bin/mixcast-lab sweep --count 1 --max-viewers 300 --out out/sweep --seed
 	@if [ "$$(nproc)" -ge 16 ]; then \
-	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --out out/finals-10000; \
+	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
 
 sanitize:

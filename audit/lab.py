@@ -7,12 +7,13 @@ from pathlib import Path
 
 KEYS = """viewers duration_s delay_ms mode violations decode_p99_ms decode_p50_ms safe_delay_ms on_time worst_on_time
     play_age_max_ms start_p50_ms start_p99_ms retry_later_share redundant_share overhead origin_share neighbors_max
-    uplink_queue_p95_ms schedule_p99_us""".split()
+    uplink_queue_p95_ms schedule_p99_us decode_p999_ms decode_all_p99_ms backlog_p99_ms play_p50_ms play_p99_ms
+    clean_share frozen_share whole_share patchy_share""".split()
 
 program, folder, name = sys.argv[1:]
 mode = name.split("_")[0]
 scenario = Path(__file__).parent / "scenarios" / f"{name}.toml"
-options = ["--threads", "2"] * (mode == "sim") + ["--delay-ms", "4000"] * ("hostile" in name)
+options = ["--threads", "2"] * (mode == "sim") + ["--delay-ms", "4000" if "hostile" in name else "1800"]
 with open(Path(folder, "lab.log"), "w") as log:
     code = subprocess.run([program + "-lab", mode, scenario, "--out", folder, *options], stdout=log, stderr=log).returncode
 if code == 2:

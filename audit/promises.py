@@ -193,7 +193,11 @@ class Judge:
     def speaks(self, life):
         last, allowed = life.started, 4
         end = min(life.stopped, life.exited)
+        has_played = False
         for time, line in life.lines("played", "skipped", "retry_later") + [(end, {})]:
+            has_played |= line.get("event") == "played"
+            if line.get("event") == "skipped" and not has_played:
+                continue
             still = sum(max(0, min(time, to) - max(last, since)) for kind, since, to in life.faults if kind in ("pause", "stuck"))
             if time - last - still > allowed:
                 yield "speaks", f"said nothing from {self.clock(last)} to {self.clock(time)}"

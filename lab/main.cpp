@@ -31,9 +31,10 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
   mode.add_option("--viewers", arguments.viewers, "Replaces audience.viewers")
       ->check(CLI::Range(1, kMaxViewers));
   mode.add_option("--seed", arguments.seed, "Replaces the scenario's seed");
-  mode.add_option("--delay-ms", arguments.delay_ms,
-                  fmt::format("The playback delay: {} by default, {} for a rival strategy",
-                              kDefaultDelay / 1ms, kMaxDelay / 1ms))
+  mode.add_option(
+          "--delay-ms", arguments.delay_ms,
+          fmt::format("One playback delay for all. By default each viewer chooses; a rival strategy takes {}",
+                      kMaxDelay / 1ms))
       ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   mode.add_option("--strategy", arguments.options.strategy, "How viewers get their packets")
       ->check(CLI::IsMember({"mixcast", "gates", "whole", "pull", "blind"}))
@@ -119,9 +120,8 @@ Result<Scenario> prepare(Arguments& arguments) {
   scenario->audience.viewers = arguments.viewers.value_or(scenario->audience.viewers);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   const bool rival = find_rival(arguments.options.strategy) != nullptr;
-  arguments.options.delay = arguments.delay_ms ? *arguments.delay_ms * 1ms
-                            : rival            ? kMaxDelay
-                                               : kDefaultDelay;
+  if (rival) arguments.options.delay = kMaxDelay;
+  if (arguments.delay_ms) arguments.options.delay = *arguments.delay_ms * 1ms;
   const auto honest = [](const ViewerClass& kind) { return kind.behavior == Behavior::kHonest; };
   if (rival && !std::ranges::all_of(scenario->audience.classes, honest))
     return fail("strategy {} runs only among honest viewers", arguments.options.strategy);

@@ -6,6 +6,7 @@ namespace mixcast::lab {
 namespace {
 
 constexpr Duration kOverloadGrace = 15s;
+constexpr Duration kFailoverGrace = 3s;
 
 bool overlap(Span a, Span b) { return a.from <= b.to && b.from <= a.to; }
 
@@ -27,17 +28,14 @@ std::vector<Span> trackerless(const RunFacts& facts) {
   return outages;
 }
 
-// The times without the origin or without any tracker, in order of their beginning.
-std::vector<Span> service_outages(const RunFacts& facts) {
-  std::vector<Span> outages = trackerless(facts);
-  outages.insert(outages.end(), facts.origin_outages.begin(), facts.origin_outages.end());
-  std::ranges::sort(outages, {}, &Span::from);
-  return outages;
-}
-
 }  // namespace
 
-bool is_excused(const RunFacts& facts, Duration born) {
+bool is_excused(const RunFacts& facts, const Publication& segment) {
+  const Duration born = segment.born;
+  const auto near_failover = [born](Duration at) {
+    return Span{at - kOriginGrace, at + kFailoverGrace}.contains(born);
+  };
+  if (segment.written_late || std::ranges::any_of(facts.failovers, near_failover)) return true;
   if (facts.overload) {
     const Span overload = with_aftermath(*facts.overload);
     if (overload.contains(born) || overload.contains(born + facts.delay)) return true;
@@ -54,13 +52,17 @@ Duration tracker_up_from(const RunFacts& facts, Duration at) {
   return at;
 }
 
-bool service_was_up(const RunFacts& facts, Span span, Duration length) {
-  if (span.to - span.from < length) return false;
-  for (const Span& outage : service_outages(facts)) {
-    if (outage.from - span.from >= length) break;
-    span.from = std::max(span.from, outage.to);
-  }
-  return span.to - span.from >= length;
+std::vector<Span> service_outages(const RunFacts& facts) {
+  std::vector<Span> outages = trackerless(facts);
+  outages.insert(outages.end(), facts.origin_outages.begin(), facts.origin_outages.end());
+  std::ranges::sort(outages, {}, &Span::from);
+  return outages;
+}
+
+Duration overloaded_time(const RunFacts& facts, Span span) {
+  if (!facts.overload) return 0s;
+  const auto common = intersect({span}, {with_aftermath(*facts.overload)});
+  return common.empty() ? 0s : common[0].to - common[0].from;
 }
 
 bool is_calm(const RunFacts& facts, Span span) {

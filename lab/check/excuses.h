@@ -1,20 +1,24 @@
 #pragma once
 
 #include "lab/record/facts.h"
+#include "lab/record/publications.h"
 
 namespace mixcast::lab {
 
 // Segments born this near to an outage of the origin are owed to nobody.
 inline constexpr Duration kOriginGrace = 2s;
 
-// Whether promise 3 excuses a segment born then.
-bool is_excused(const RunFacts& facts, Duration born);
+// Whether promise 3 excuses a segment.
+bool is_excused(const RunFacts& facts, const Publication& segment);
 
 // The first moment from then on at which any tracker is up.
 Duration tracker_up_from(const RunFacts& facts, Duration at);
 
-// Whether the origin and a tracker were up for `length` in a row somewhere in `span`.
-bool service_was_up(const RunFacts& facts, Span span, Duration length);
+// The times without the origin or without any tracker, in order of their beginning.
+std::vector<Span> service_outages(const RunFacts& facts);
+
+// How much of `span` lies in the overload and the 15 s after it.
+Duration overloaded_time(const RunFacts& facts, Span span);
 
 // Whether all of `span` lies outside overload, and outside outages and their aftermath.
 bool is_calm(const RunFacts& facts, Span span);

@@ -13,9 +13,21 @@ void StallChecker::advance(const Moment& now) {
             (kMaxSilence + retry_after_) / 1ms);
 }
 
+void StallChecker::played(const Moment& now) {
+  has_played_ = true;
+  gave_sign(now);
+}
+
+void StallChecker::skipped(const Moment& now) {
+  if (has_played_) gave_sign(now);
+}
+
+void StallChecker::told_to_retry(const Moment& now, Duration after) {
+  if (after > kMaxRetryAfter) now.broke(Promise::kStall, "put off its retry by {} ms", after / 1ms);
+  gave_sign(now, after);
+}
+
 void StallChecker::gave_sign(const Moment& now, Duration retry_after) {
-  if (retry_after > kMaxRetryAfter)
-    now.broke(Promise::kStall, "put off its retry by {} ms", retry_after / 1ms);
   last_sign_ = paused_at_.value_or(now.at);
   retry_after_ = retry_after;
   reported_ = false;

@@ -1,40 +1,52 @@
 #pragma once
 
 #include "lab/check/moment.h"
+#include "lab/check/picture.h"
 
 namespace mixcast::lab {
-
-// What became of one published segment at one viewer.
-struct Fate {
-  std::uint16_t decode_ms = kMaxAge / 1ms;
-  std::int16_t flight_ms = 0;
-  wire::Holdup holdup = wire::Holdup::kRepair;  // If it is never decoded, repair has failed.
-  bool played = false;
-  bool on_time = false;
-};
 
 // A time in which a viewer runs and is neither paused nor cut off.
 class Stretch {
  public:
-  // `first_played` is the place of the viewer's first segment, or nothing if a fault has just ended.
-  Stretch(Duration began, std::optional<std::size_t> first_played)
-      : began_(began), first_played_(first_played) {}
+  struct Join {
+    Duration process_started;
+    std::size_t first_played;  // Its place among the publications.
+  };
 
+  // Without `join`, a fault has just ended.
+  Stretch(Duration began, std::optional<Join> join) : began_(began), join_(join) {}
+
+  // For each segment as it is played, due or not.
+  void note_age(Duration age) { first_age_ = first_age_.value_or(age); }
   // For each segment in turn, once it is 6 s old. Those that are not due are ignored.
   void settle(const Moment& now, std::size_t index, const Fate& fate);
+  // For each that is still younger when the stretch ends.
+  void trail(const Moment& now, std::size_t index, const Fate& fate);
   void end(const Moment& now);
 
+  [[nodiscard]] Duration began() const { return began_; }
+
  private:
+  void count_ages(const Moment& now, const Publication& segment, const Fate& fate);
+  void count_timeliness(const Moment& now, const Publication& segment, const Fate& fate);
+  void judge(const Moment& now, Duration lost);
+  [[nodiscard]] Duration lost_after_fault(const RunFacts& facts) const;
+  [[nodiscard]] bool is_backlog(const Publication& segment) const;
   [[nodiscard]] Phase phase_of(const Publication& segment) const;
   void keep_if_slow(const Moment& now, std::uint16_t decode_ms);
   [[nodiscard]] int decode_p99_ms();
 
   Duration began_;
-  std::optional<std::size_t> first_played_;
+  std::optional<Join> join_;
   int due_ = 0;
+  int backlog_ = 0;  // Of those due.
   int missed_ = 0;
-  int late_ = 0;                        // Of those missed.
-  Span misses_;                         // The births of the first and the last.
+  int late_ = 0;  // Of those missed.
+  int glitches_ = 0;
+  Span misses_;  // The births of the first and the last.
+  Picture picture_;
+  std::optional<Duration> first_age_;
+  std::optional<Duration> first_due_age_;
   std::vector<std::uint16_t> slowest_;  // A heap of decode ages, the least on top.
 };
 

@@ -21,13 +21,13 @@ constexpr std::pair<Count, std::uint64_t ViewerStats::*> kSampled[] = {
 };
 
 void ViewerFigures::played(const Moment& now, const Output& output) {
-  if (!first_played_) first_played_ = now.at;
+  has_played_ = true;
   now.tally.second(now.at)[Count::kBytesPlayed] += static_cast<std::int64_t>(output.size);
 }
 
 void ViewerFigures::retried(const Moment& now) {
   ++now.tally.second(now.at)[Count::kRetries];
-  if (first_played_) return;
+  if (has_played_) return;
   retried_ = true;
   retried_in_calm_ = retried_in_calm_ || is_calm(now.record.facts, {started_, now.at});
 }
@@ -38,7 +38,6 @@ void ViewerFigures::changed(const Moment& now, Change change) {
   if (hindered != std::exchange(hindered_, hindered)) {
     ++now.tally.second(now.at)[hindered ? Count::kFaultsBegun : Count::kFaultsEnded];
   }
-  if (change == Change::kStopped || change == Change::kExited) count_life(now);
 }
 
 void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
@@ -51,18 +50,15 @@ void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
   for (const Duration time : stats.schedule_times) now.tally.schedule.add(time);
 }
 
-void ViewerFigures::count_life(const Moment& now) const {
+void ViewerFigures::count_life(const Moment& now, std::optional<Duration> first_picture_at) const {
   ++now.tally.second(started_)[Count::kJoined];
   ++now.tally.second(now.at)[Count::kGone];
-  if (now.viewer.honest) count_start(now);
-}
-
-void ViewerFigures::count_start(const Moment& now) const {
+  if (!now.viewer.honest) return;
   Counts& second = now.tally.second(started_);
   ++second[Count::kJoiners];
   second[Count::kJoinersRetried] += retried_ ? 1 : 0;
   second[Count::kJoinersRetriedInCalm] += retried_in_calm_ ? 1 : 0;
-  if (!hit_early_) now.tally.start.add(first_played_ ? *first_played_ - started_ : kNeverStarted);
+  if (!hit_early_) now.tally.start.add(first_picture_at ? *first_picture_at - started_ : kNeverStarted);
 }
 
 }  // namespace mixcast::lab

@@ -13,13 +13,12 @@ class ViewerFigures {
   void retried(const Moment& now);
   void changed(const Moment& now, Change change);
   void sampled(const Moment& now, const ViewerStats& stats);
+  // Once, when the viewer has gone.
+  void count_life(const Moment& now, std::optional<Duration> first_picture_at) const;
 
  private:
-  void count_life(const Moment& now) const;
-  void count_start(const Moment& now) const;
-
   Duration started_;
-  std::optional<Duration> first_played_;
+  bool has_played_ = false;
   bool hit_early_ = false;
   bool retried_ = false;
   bool retried_in_calm_ = false;

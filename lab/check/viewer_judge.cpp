@@ -3,7 +3,11 @@
 namespace mixcast::lab {
 
 ViewerJudge::ViewerJudge(const Record& record, const ViewerFacts& viewer, Duration started)
-    : record_(&record), viewer_(viewer), smooth_(started), stall_(started), figures_(started) {}
+    : record_(&record),
+      viewer_(viewer),
+      smooth_(record.facts, viewer, started),
+      stall_(started),
+      figures_(started) {}
 
 void ViewerJudge::observe(Tally& tally, Duration at, const Observation& observation) {
   if (running_ && at > record_->facts.duration) finish(tally, at);
@@ -37,7 +41,7 @@ void ViewerJudge::see(const Moment& now, const Output& output) {
   if (!viewer_.honest) return;
   const auto index = record_->publications.find(output.segment);
   exact_.played(now, output, index);
-  stall_.gave_sign(now);
+  stall_.played(now);
   if (!index) return;
   order_.played(now, record_->publications.all()[*index]);
   if (running_) smooth_.played(now, *index);
@@ -46,12 +50,14 @@ void ViewerJudge::see(const Moment& now, const Output& output) {
 void ViewerJudge::see(const Moment& now, const Skipped& skip) {
   ++now.tally.second(now.at)[Count::kSkips];
   exact_.skipped(skip);
-  stall_.gave_sign(now);
+  stall_.skipped(now);
 }
 
 void ViewerJudge::see(const Moment& now, const Retry& retry) {
   figures_.retried(now);
-  if (is_owed_service()) stall_.gave_sign(now, retry.after);
+  if (!is_owed_service()) return;
+  stall_.told_to_retry(now, retry.after);
+  smooth_.told_to_retry(now, retry.after);
 }
 
 void ViewerJudge::see(const Moment& now, Change change) {
@@ -61,6 +67,7 @@ void ViewerJudge::see(const Moment& now, Change change) {
   stall_.changed(now, change);
   if (viewer_.honest) smooth_.changed(now, change);
   running_ = change != Change::kStopped && change != Change::kExited;
+  if (!running_) figures_.count_life(now, smooth_.first_picture_at());
 }
 
 }  // namespace mixcast::lab

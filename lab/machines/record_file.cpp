@@ -7,7 +7,7 @@ Event terms_of(const Scenario& scenario, const Options& options) {
           {"seed", scenario.seed},
           {"viewers", scenario.audience.viewers},
           {"duration_ms", scenario.duration / 1ms},
-          {"delay_ms", options.delay / 1ms},
+          {"delay_ms", options.delay.value_or(0ms) / 1ms},
           {"strategy", options.strategy}};
 }
 

@@ -52,13 +52,15 @@ Result<> Recorder::start(HostId host) {
   note(host, {{"event", "started"}});
   const Host& what = share_.hosts[host];
   if (what.role == Role::kTracker) return processes_.start(host, share_.commands.tracker(host), {});
-  Streams streams = taps_.open([this, host](Duration at, const Event& event) { file_.add(at, host, event); });
+  const auto record = [this, host](Duration at, const Event& event) { file_.add(at, host, event); };
+  Streams streams = taps_.open(record);
   if (what.role == Role::kViewer)
     return processes_.start(host, share_.commands.viewer(host, what), std::move(streams));
 
   Pipe input = Pipe::open();
   streams.input = std::move(input.reading);
-  feeder_ = feed(share_.source, std::move(input.writing), clock_, clock_.now(), share_.scenario.duration);
+  feeder_ =
+      feed(share_.source, std::move(input.writing), clock_, clock_.now(), share_.scenario.duration, record);
   return processes_.start(host, share_.commands.origin(what, share_.data), std::move(streams));
 }
 

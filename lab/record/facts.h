@@ -33,12 +33,14 @@ struct RunFacts {
   int viewers = 0;  // The nominal size.
   Duration duration{};
   Duration delay{};
+  bool in_step = true;     // Otherwise each viewer chooses its own delay, and `delay` is the most allowed.
   Duration clock_error{};  // By how much an age may be off, when births and plays are timed on two machines.
   Duration keyframe_interval = 1s;
   std::optional<Span> overload;
   int regions = 1;
   std::vector<std::string> classes{"home"};
   std::vector<Span> origin_outages;                    // From its kill to its next start, in order.
+  std::vector<Duration> failovers;                     // When an acting origin with a standby failed.
   std::vector<std::vector<Span>> tracker_outages{{}};  // One list for each tracker.
   std::vector<Mark> marks;
   std::vector<bool> hostile;  // By host.

@@ -24,7 +24,8 @@ struct Publication {
   std::size_t size = 0;
   bool keyframe = false;
   Fingerprint fingerprint = 0;
-  bool is_input = true;  // Whether its bytes were the source's at `offset`.
+  bool is_input = true;       // Whether its bytes were the source's at `offset`.
+  bool written_late = false;  // By the source itself, by more than 250 ms.
 };
 
 // What the origin published, over all its runs. One thread may add while others read.

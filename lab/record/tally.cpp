@@ -15,11 +15,15 @@ void Tally::merge(const Tally& other) {
   violations.merge(other.violations);
   for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i].merge(other.seconds[i]);
   decode.merge(other.decode);
+  play.merge(other.play);
+  backlog_decode.merge(other.backlog_decode);
+  backlog_wait.merge(other.backlog_wait);
   start.merge(other.start);
   schedule.merge(other.schedule);
   play_age_max = std::max(play_age_max, other.play_age_max);
   most_missed = std::max(most_missed, other.most_missed);
   slowest_decode = std::max(slowest_decode, other.slowest_decode);
+  most_lost = std::max(most_lost, other.most_lost);
 }
 
 }  // namespace mixcast::lab

@@ -12,8 +12,16 @@ enum class Count {
   kGone,
   kFaultsBegun,  // Pauses and cuts.
   kFaultsEnded,
-  kDue,  // These two go by the segment's birth.
+  kDue,  // These three go by the segment's birth.
   kOnTime,
+  kGlitches,
+  kLostUs,  // These four go by the stretch's end.
+  kSpannedUs,
+  kLongStretches,
+  kCleanStretches,
+  kWindows,  // Of an overload.
+  kWholeWindows,
+  kPatchyWindows,
   kSkips,  // Reports, not segments.
   kRetries,
   kBytesPlayed,
@@ -67,12 +75,16 @@ struct alignas(64) Tally {
   Traffic traffic;
   Violations violations;
   std::vector<Counts> seconds;
-  DecodeAges decode;
+  DecodeAges decode;             // Of due segments, less the joiners' backlog.
+  Histogram play{1ms, kMaxAge};  // Of the same.
+  Histogram backlog_decode{1ms, kMaxAge};
+  Histogram backlog_wait{1ms, kMaxAge};  // From the joiner's first played segment to `decoded`.
   Histogram start{1ms, 60s};
   Histogram schedule{1us, 100ms};
   Duration play_age_max{};
   WorstStretch most_missed;     // The share not played on time.
   WorstStretch slowest_decode;  // The 99th percentile of decode age, in ms.
+  WorstStretch most_lost;       // Time, in ms.
 };
 
 }  // namespace mixcast::lab

@@ -90,6 +90,7 @@ Json series_of(const RunFacts& facts, const Tally& tally) {
     series["audience"].push_back(so_far[Count::kJoined] - so_far[Count::kGone]);
     series["hindered"].push_back(so_far[Count::kFaultsBegun] - so_far[Count::kFaultsEnded]);
     series["missed"].push_back(counts[Count::kDue] - counts[Count::kOnTime]);
+    series["glitches"].push_back(counts[Count::kGlitches]);
     series["skips"].push_back(counts[Count::kSkips]);
     series["retries"].push_back(counts[Count::kRetries]);
     add_decode_ages(series, tally.decode.by_second[i]);
@@ -115,6 +116,7 @@ Json details(const RunFacts& facts, const Tally& tally) {
   return {{"first_violations", first_violations(tally.violations)},
           {"worst_on_time_stretch", stretch(tally.most_missed)},
           {"safe_delay_stretch", stretch(tally.slowest_decode)},
+          {"most_lost_stretch", stretch(tally.most_lost)},
           {"decode", decode_groups(facts, tally.decode, all)},
           {"slowest_parts_ms", slowest_parts(tally.decode.parts_from(all.percentile(0.99)))},
           {"decode_cdf", decode_cdf(all)},

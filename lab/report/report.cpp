@@ -12,10 +12,10 @@ constexpr double kMaxRetryShare = 0.01;
 
 Json what_ran(const RunFacts& facts) {
   return {
-      {"scenario", facts.scenario},   {"mode", facts.mode == Mode::kProcesses ? "processes" : "simulation"},
-      {"strategy", facts.strategy},   {"seed", facts.seed},
-      {"viewers", facts.viewers},     {"duration_s", to_seconds(facts.duration)},
-      {"delay_ms", facts.delay / 1ms}};
+      {"scenario", facts.scenario},    {"mode", facts.mode == Mode::kProcesses ? "processes" : "simulation"},
+      {"strategy", facts.strategy},    {"seed", facts.seed},
+      {"viewers", facts.viewers},      {"duration_s", to_seconds(facts.duration)},
+      {"delay_ms", facts.delay / 1ms}, {"in_step", facts.in_step}};
 }
 
 Json promises(const Tally& tally, const Counts& total) {
@@ -32,14 +32,38 @@ Json promises(const Tally& tally, const Counts& total) {
           {"retry_later_share_calm", calm_retries}};
 }
 
+// What never came counts as 6 s, and so does a run in which nothing was due.
+std::int64_t age_ms(const Histogram& ages, double share) {
+  return (ages.count() > 0 ? ages.percentile(share) : kMaxAge) / 1ms;
+}
+
+Json ages(const Tally& tally) {
+  const Histogram decode = tally.decode.all();
+  Histogram with_backlog = decode;
+  with_backlog.merge(tally.backlog_decode);
+  return {{"decode_p99_ms", age_ms(decode, 0.99)},
+          {"decode_p50_ms", age_ms(decode, 0.5)},
+          {"decode_p999_ms", age_ms(decode, 0.999)},
+          {"decode_all_p99_ms", age_ms(with_backlog, 0.99)},
+          {"backlog_p99_ms", tally.backlog_wait.percentile(0.99) / 1ms},
+          {"play_p50_ms", age_ms(tally.play, 0.5)},
+          {"play_p99_ms", age_ms(tally.play, 0.99)},
+          {"safe_delay_ms", std::max(static_cast<int>(tally.slowest_decode.badness), 0)}};
+}
+
+Json glitches(const Tally& tally, const Counts& total) {
+  return {{"clean_share", ratio(total[Count::kCleanStretches], total[Count::kLongStretches])},
+          {"frozen_share", ratio(total[Count::kLostUs], total[Count::kSpannedUs])},
+          {"whole_share", ratio(total[Count::kWholeWindows], total[Count::kWindows])},
+          {"patchy_share", ratio(total[Count::kPatchyWindows], total[Count::kWindows])},
+          {"long_stretches", total[Count::kLongStretches]},
+          {"overload_windows", total[Count::kWindows]},
+          {"most_lost_ms", std::max(static_cast<int>(tally.most_lost.badness), 0)}};
+}
+
 Json playback(const Tally& tally, const Counts& total) {
-  const Histogram ages = tally.decode.all();
-  const bool any_due = total[Count::kDue] > 0;
   const bool any_long = tally.most_missed.badness >= 0;
-  return {{"decode_p99_ms", (any_due ? ages.percentile(0.99) : kMaxAge) / 1ms},
-          {"decode_p50_ms", (any_due ? ages.percentile(0.5) : kMaxAge) / 1ms},
-          {"safe_delay_ms", any_long ? static_cast<int>(tally.slowest_decode.badness) : 0},
-          {"on_time", ratio(total[Count::kOnTime], total[Count::kDue])},
+  return {{"on_time", ratio(total[Count::kOnTime], total[Count::kDue])},
           {"worst_on_time", any_long ? 1 - tally.most_missed.badness : 1},
           {"due", total[Count::kDue]},
           {"missed", total[Count::kDue] - total[Count::kOnTime]},
@@ -95,7 +119,9 @@ Json make_report(const Record& record, const Tally& tally) {
   const Counts total = tally.total();
   Json report = what_ran(record.facts);
   report.update(promises(tally, total));
+  report.update(ages(tally));
   report.update(playback(tally, total));
+  report.update(glitches(tally, total));
   report.update(costs(tally, total));
   report.update(from_driver(record));
   report.update(details(record.facts, tally));

@@ -16,9 +16,10 @@ std::string percent(const Json& share, int places = 1) {
 }
 
 std::string heading(const Json& r) {
-  return fmt::format("{}: {} viewers for {:g} s, {}, {}, seed {}, delay {} ms\n", text(r["scenario"]),
+  return fmt::format("{}: {} viewers for {:g} s, {}, {}, seed {}, {}\n", text(r["scenario"]),
                      text(r["viewers"]), r["duration_s"].get<double>(), text(r["mode"]), text(r["strategy"]),
-                     text(r["seed"]), text(r["delay_ms"]));
+                     text(r["seed"]),
+                     r["in_step"] ? fmt::format("delay {} ms", text(r["delay_ms"])) : "each its own delay");
 }
 
 std::string decode_lines(const Json& r) {
@@ -31,17 +32,28 @@ std::string decode_lines(const Json& r) {
     slowest += fmt::format("  {} {}", name, percent(group["slowest_share"], 0));
   }
   return fmt::format(
-      "  decode ms   p50 {}  p90 {}  p99 {}  p99.9 {}  safe delay {}\n  p99 of    {}\n  slowest 1%{}\n",
+      "  decode ms   p50 {}  p90 {}  p99 {}  p99.9 {}  safe delay {}  p99 with backlog {}\n  p99 of    {}\n  "
+      "slowest 1%{}\n",
       text(r["decode_p50_ms"]), text(all["p90_ms"]), text(r["decode_p99_ms"]), text(all["p999_ms"]),
-      text(r["safe_delay_ms"]), p99s, slowest);
+      text(r["safe_delay_ms"]), text(r["decode_all_p99_ms"]), p99s, slowest);
+}
+
+std::string picture_lines(const Json& r) {
+  const std::string lines =
+      fmt::format("  play ms     p50 {}  p99 {}  clean {} of {} stretches  frozen {}  most lost {} ms\n",
+                  text(r["play_p50_ms"]), text(r["play_p99_ms"]), percent(r["clean_share"]),
+                  text(r["long_stretches"]), percent(r["frozen_share"], 3), text(r["most_lost_ms"]));
+  if (r["overload_windows"] == 0) return lines;
+  return lines + fmt::format("  overload    whole {}  patchy {}\n", percent(r["whole_share"]),
+                             percent(r["patchy_share"]));
 }
 
 std::string playback_lines(const Json& r) {
   return fmt::format(
       "  on time     {} ({} missed)  worst stretch {}  oldest played {} ms\n"
-      "  start ms    p50 {}  p99 {}  max {}  told to retry {}\n",
+      "  start ms    p50 {}  p99 {}  max {}  backlog p99 {}  told to retry {}\n",
       percent(r["on_time"], 3), text(r["missed"]), percent(r["worst_on_time"], 2), text(r["play_age_max_ms"]),
-      text(r["start_p50_ms"]), text(r["start_p99_ms"]), text(r["start_max_ms"]),
+      text(r["start_p50_ms"]), text(r["start_p99_ms"]), text(r["start_max_ms"]), text(r["backlog_p99_ms"]),
       percent(r["retry_later_share"]));
 }
 
@@ -86,8 +98,8 @@ std::string outcome(const Json& r) {
 }  // namespace
 
 std::string make_verdict(const Json& report) {
-  return heading(report) + decode_lines(report) + playback_lines(report) + cost_lines(report) +
-         trouble_lines(report) + outcome(report);
+  return heading(report) + decode_lines(report) + picture_lines(report) + playback_lines(report) +
+         cost_lines(report) + trouble_lines(report) + outcome(report);
 }
 
 }  // namespace mixcast::lab

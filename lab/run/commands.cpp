@@ -59,7 +59,8 @@ Command Commands::origin(const Host& host, const std::filesystem::path& data) co
   command.insert(command.end(),
                  {"--key", venue_.key, "--data", data, "--listen", venue_.bound(kOriginHost).to_string(),
                   "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
-                  "--delay-ms", std::to_string(delay_ / 1ms), "--events", kEventsPath});
+                  "--events", kEventsPath});
+  if (delay_) command.insert(command.end(), {"--delay-ms", std::to_string(*delay_ / 1ms)});
   return with_trackers(command);
 }
 

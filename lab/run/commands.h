@@ -30,7 +30,7 @@ class Commands {
   [[nodiscard]] Command tracker(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;
-  [[nodiscard]] Duration delay() const { return delay_; }
+  [[nodiscard]] Duration delay() const { return delay_.value_or(kMaxDelay); }
 
  private:
   [[nodiscard]] Command with_trackers(Command command) const;
@@ -40,7 +40,7 @@ class Commands {
   std::string strategy_;
   Venue venue_;
   int trackers_ = 0;
-  Duration delay_{};
+  std::optional<Duration> delay_;
 };
 
 }  // namespace mixcast::lab

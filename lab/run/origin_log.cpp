@@ -23,6 +23,8 @@ void place(Publication& segment, std::size_t offset, const SourceStream& source)
 }  // namespace
 
 void OriginLog::add_event(Duration at, const Event& event) {
+  if (event.value("event", "") == "source_late")
+    late_frames_.emplace_back(event.value("due_us", std::int64_t{0}));
   if (event.value("event", "") != "published") return;
   lines_.push_back({.at = std::min(at, life_.to),
                     .segment = event.value("segment", SegmentId{-1}),
@@ -41,6 +43,7 @@ void OriginLog::publish_into(Publications& publications, const SourceStream& sou
                         .size = line.size,
                         .is_input = offset.has_value()};
     if (offset) place(segment, *offset, source);
+    segment.written_late = std::ranges::binary_search(late_frames_, segment.born);
     expected = offset.value_or(expected) + line.size;
     publications.add(segment);
   }

@@ -15,6 +15,7 @@ class OriginLog {
   // It was fed the frames due in `life`, which ends when it was killed, if it was.
   explicit OriginLog(Span life) : life_(life) {}
 
+  // Its own, and its feeder's. Each of the two may come from a thread of its own.
   void add_event(Duration at, const Event& event);
   // Finds each segment in the source by its SHA-256, which tells when it was born.
   void publish_into(Publications& publications, const SourceStream& source) const;
@@ -32,6 +33,7 @@ class OriginLog {
 
   Span life_;
   std::vector<Line> lines_;
+  std::vector<Duration> late_frames_;  // When they were due, in order.
 };
 
 }  // namespace mixcast::lab

@@ -43,7 +43,8 @@ Result<> Stage::start_origin(Duration at) {
   Pipe input = Pipe::open();
   Streams streams = taps_.open(std::bind_front(&OriginLog::add_event, &log));
   streams.input = std::move(input.reading);
-  feeders_.push_back(feed(source_, std::move(input.writing), clock_, at, record_.facts.duration));
+  feeders_.push_back(feed(source_, std::move(input.writing), clock_, at, record_.facts.duration,
+                          std::bind_front(&OriginLog::add_event, &log)));
   disks_.begin_run(at);
   return processes_.start(kOriginHost, commands_.origin(hosts_[kOriginHost], disks_.data()),
                           std::move(streams));
@@ -77,6 +78,7 @@ void Stage::close(Timeline& timeline) {
     processes_.kill_and_wait(host);
   }
   taps_.stop();
+  feeders_.clear();
   if (complaints_ > kMaxComplaints)
     record_.warnings.push_back(fmt::format("and {} more", complaints_ - kMaxComplaints));
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/segment.h"
@@ -10,7 +11,7 @@ namespace mixcast::lab {
 // What the command line adds to a scenario, in either mode. --viewers and --seed change the scenario itself.
 struct Options {
   std::filesystem::path out;
-  Duration delay = kDefaultDelay;
+  std::optional<Duration> delay;  // Without one, each viewer chooses its own.
   std::string strategy = "mixcast";
   // Only in the simulator: other keys and choices for the same audience and faults.
   std::uint32_t shuffle = 0;

@@ -23,7 +23,7 @@ std::vector<Address> relays_of(const World& world) {
 OriginConfig config_of(const World& world, Duration now) {
   return {.event{.key = world.key,
                  .trackers = world.trackers,
-                 .delay = world.record.facts.delay,
+                 .delay = world.record.facts.in_step ? world.record.facts.delay : kDefaultDelay,
                  .wall_clock = world.wall_clock(kOriginHost, now),
                  .last_stored = world.disk.last_stored()},
           .uplink = world.hosts[kOriginHost].upload,

@@ -57,7 +57,8 @@ int available_cores() {
 }
 
 Result<int> run_simulation(const Scenario& scenario, const Options& options, const SimOptions& sim) {
-  if (const auto fits = check_memory(scenario, options.delay); !fits) return fail("{}", fits.error());
+  if (const auto fits = check_memory(scenario, options.delay.value_or(kMaxDelay)); !fits)
+    return fail("{}", fits.error());
   const auto began = std::chrono::steady_clock::now();
   const int threads = sim.threads > 0 ? sim.threads : useful_threads(scenario);
   Simulation simulation(scenario, options, threads, launch_mixcast);

@@ -38,9 +38,9 @@ Result<int> run_self(std::vector<std::string> words, const fs::path& log) {
 }
 
 Result<> simulate(const fs::path& folder) {
-  const auto status =
-      run_self({"mixcast-lab", "sim", folder / "scenario.toml", "--out", folder, "--threads", "1"},
-               folder / "log.txt");
+  const auto status = run_self({"mixcast-lab", "sim", folder / "scenario.toml", "--out", folder, "--threads",
+                                "1", "--delay-ms", "1800"},
+                               folder / "log.txt");
   if (!status) return fail("{}", status.error());
   if (WIFSIGNALED(*status)) return fail("died of signal {}: see log.txt", WTERMSIG(*status));
   if (WEXITSTATUS(*status) == kPromisesHeld) return {};
@@ -58,7 +58,7 @@ bool passes(const SweepOptions& options, std::uint64_t seed) {
   if (outcome) {
     fs::remove_all(folder, shows_in_the_run);
   } else {
-    fmt::print("seed {0}: {1}\n  replay: mixcast-lab sim {2}/scenario.toml --out {2}\n", seed,
+    fmt::print("seed {0}: {1}\n  replay: mixcast-lab sim {2}/scenario.toml --out {2} --delay-ms 1800\n", seed,
                outcome.error(), folder.string());
     std::fflush(stdout);
   }

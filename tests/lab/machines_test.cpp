@@ -38,14 +38,14 @@ class Machines : public testing::Test {
     channel_.pop_back();
   }
   pid_t host(int machine, const std::string& record) {
-    return spawn({kLab, "host", scenario_, "--out", folder_ / record, "--me", ip(machine), "--origin", ip(1),
-                  "--trackers", ip(2), "--region", ip(3), "--channel", channel_, "--key", folder_ / "key",
-                  "--data", folder_ / "data"},
+    return spawn({kLab,       "host",  scenario_,       "--out",  folder_ / record, "--me",       ip(machine),
+                  "--origin", ip(1),   "--trackers",    ip(2),    "--region",       ip(3),        "--channel",
+                  channel_,   "--key", folder_ / "key", "--data", folder_ / "data", "--delay-ms", "1800"},
                  {})
         .value();
   }
   int judge(const std::vector<std::string>& records) {
-    Command command{kLab, "judge", scenario_, "--out", folder_};
+    Command command{kLab, "judge", scenario_, "--out", folder_, "--delay-ms", "1800"};
     for (const std::string& record : records) command.push_back(folder_ / record);
     return exit_code_of(spawn(command, {}).value());
   }

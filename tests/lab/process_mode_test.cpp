@@ -27,7 +27,9 @@ class ProcessMode : public testing::Test {
 
   pid_t start(const std::string& scenario) {
     std::ofstream(folder_ / "test.toml") << scenario;
-    return spawn({MIXCAST_BIN_DIR "/mixcast-lab", "run", folder_ / "test.toml", "--out", folder_}, {})
+    return spawn({MIXCAST_BIN_DIR "/mixcast-lab", "run", folder_ / "test.toml", "--out", folder_,
+                  "--delay-ms", "1800"},
+                 {})
         .value();
   }
   Json run(const std::string& scenario) {

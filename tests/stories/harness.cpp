@@ -18,10 +18,16 @@ Scenario scenario_of(const MeshSetup& setup) {
   return *scenario;
 }
 
+Options options_of(const MeshSetup& setup) {
+  Options options = setup.options;
+  if (!setup.own_delays) options.delay = options.delay.value_or(1800ms);
+  return options;
+}
+
 }  // namespace
 
 Mesh::Mesh(const MeshSetup& setup)
-    : simulation_(scenario_of(setup), setup.options, setup.threads, setup.launcher) {
+    : simulation_(scenario_of(setup), options_of(setup), setup.threads, setup.launcher) {
   run_for(kWarmUp);
 }
 

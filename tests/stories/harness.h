@@ -18,6 +18,8 @@ struct MeshSetup {
   std::string_view toml;  // Any other keys of a scenario, at that file's scale.
   int threads = 1;
   Options options;
+  // Otherwise all play in step: at `options.delay`, or at 1,800 ms.
+  bool own_delays = false;
   Launcher launcher = launch_mixcast;
 };
 
