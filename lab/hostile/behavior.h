@@ -21,10 +21,12 @@ enum class Behavior {
   kAdvertForger,
   kGlutton,
   kFalseWitness,
+  kSquatter,
+  kImpostor,
 };
-inline constexpr std::array<std::string_view, 14> kBehaviorNames{
+inline constexpr std::array<std::string_view, 16> kBehaviorNames{
     "honest",          "relay",          "free_rider",         "liar",          "polluter", "steady_polluter",
     "fitful_polluter", "early_polluter", "returning_polluter", "header_forger", "boaster",  "advert_forger",
-    "glutton",         "false_witness"};
+    "glutton",         "false_witness",  "squatter",           "impostor"};
 
 }  // namespace mixcast::lab

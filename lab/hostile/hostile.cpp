@@ -27,6 +27,10 @@ std::shared_ptr<Conduct> conduct_of(Behavior behavior, Random random) {
       return std::make_shared<Glutton>();
     case Behavior::kFalseWitness:
       return std::make_shared<FalseWitness>(random);
+    case Behavior::kSquatter:
+      return std::make_shared<Squatter>();
+    case Behavior::kImpostor:
+      return std::make_shared<Impostor>();
     default:
       return nullptr;
   }

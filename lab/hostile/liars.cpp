@@ -1,6 +1,7 @@
 #include "lab/hostile/liars.h"
 
 #include "base/node.h"
+#include "link/noise.h"
 #include "wire/codec.h"
 
 namespace mixcast::lab {
@@ -27,22 +28,38 @@ void rewrite(Bytes& notes, Change change) {
 
 }  // namespace
 
-void Boaster::amend(Instant /*now*/, wire::Status& status) {
+bool Boaster::amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) {
   for (wire::StandingOrder& order : status.orders) order.bid = UINT8_MAX;
   for (wire::Grant& grant : status.grants) grant.standing = wire::Standing::kGranted;
   status.offer.lanes.fill({.age = 8ms});
   status.offer.room = status.offer.urgent_room = wire::kLanes;
   status.offer.repair_room = UINT8_MAX;
   status.offer.packet_time = status.offer.decode_age = 0ms;
+  return true;
 }
 
-void AdvertForger::amend(Instant /*now*/, wire::Status& status) {
+bool Squatter::amend(Instant now, PeerId to, wire::Status& status) {
+  constexpr Duration kRepeating = 500ms;  // Its order may be lost.
+  if (status.orders.empty()) ordered_.erase(to);
+  Boaster::amend(now, to, status);
+  return status.orders.empty() || now - ordered_.try_emplace(to, now).first->second < kRepeating;
+}
+
+Seed Impostor::choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) {
+  Seed tried = seed;
+  while (static_cast<std::uint16_t>(linking::Noise{crypto, channel, tried}.self()) != 0)
+    tried = crypto.derive(tried, "another key");
+  return tried;
+}
+
+bool AdvertForger::amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) {
   constexpr std::array<SegmentId, 4> kLeads{3, 20, 5000, SegmentId{1} << 44};
   status.holdings.newest += kLeads[random_.below(kLeads.size())];
   status.holdings.bits = UINT64_MAX;
   status.holdings.since_keyframe = 0;
   status.offer.stream_rate = Rate::kbps(random_.chance(0.5) ? 1 : 60'000);
   status.offer.repair_room = UINT8_MAX;
+  return true;
 }
 
 void AdvertForger::amend(Instant /*now*/, Bytes& notes) {
@@ -52,7 +69,7 @@ void AdvertForger::amend(Instant /*now*/, Bytes& notes) {
   });
 }
 
-void Glutton::amend(Instant /*now*/, wire::Status& status) {
+bool Glutton::amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) {
   newest_ = status.holdings.newest;
   status.holdings.bits = 0;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -64,15 +81,17 @@ void Glutton::amend(Instant /*now*/, wire::Status& status) {
     order.bid = UINT8_MAX;
     order.urgent = true;
   }
+  return true;
 }
 
 void Glutton::amend(Instant /*now*/, Bytes& notes) {
   if (newest_ != 0) append(notes, wire::RepairOrder{newest_, 16});
 }
 
-void FalseWitness::amend(Instant now, wire::Status& status) {
+bool FalseWitness::amend(Instant now, PeerId /*to*/, wire::Status& status) {
   // A queue that fills for two seconds, again and again.
   if (status.echo) status.echo->received += (now.time_since_epoch() % 2s) / 4 / wire::kStampStep;
+  return true;
 }
 
 void FalseWitness::amend(Instant /*now*/, Bytes& notes) {

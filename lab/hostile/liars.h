@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/random.h"
 #include "mesh/supply/conduct.h"
 
@@ -12,17 +14,34 @@ class Liar : public Conduct {
 };
 
 // A liar that outbids everyone, so as to get next to the origin, and offers every lane sooner than anyone.
-class Boaster final : public Liar {
+class Boaster : public Liar {
  public:
   using Liar::amend;
-  void amend(Instant now, wire::Status& status) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
+};
+
+// A boaster that places its orders and then sends only empty datagrams, so that no later status can cost it a
+// place.
+class Squatter final : public Boaster {
+ public:
+  using Boaster::amend;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
+
+ private:
+  std::map<PeerId, Instant> ordered_;  // When each supplier was first asked.
+};
+
+// A liar that tries keys until its id ends in 16 zero bits, which is how a witness says "nobody".
+class Impostor final : public Liar {
+ public:
+  Seed choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) override;
 };
 
 // Advertises segments that do not exist, a wrong stream rate, and leads that are too good to be true.
 class AdvertForger final : public Conduct {
  public:
   explicit AdvertForger(Random random) : random_(random) {}
-  void amend(Instant now, wire::Status& status) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
   void amend(Instant now, Bytes& notes) override;
 
  private:
@@ -33,7 +52,7 @@ class AdvertForger final : public Conduct {
 class Glutton final : public Liar {
  public:
   using Liar::amend;
-  void amend(Instant now, wire::Status& status) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
   void amend(Instant now, Bytes& notes) override;
 
  private:
@@ -45,7 +64,7 @@ class Glutton final : public Liar {
 class FalseWitness final : public Conduct {
  public:
   explicit FalseWitness(Random random) : random_(random) {}
-  void amend(Instant now, wire::Status& status) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
   void amend(Instant now, Bytes& notes) override;
 
  private:

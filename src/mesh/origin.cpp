@@ -1,5 +1,6 @@
 #include "mesh/origin.h"
 
+#include "mesh/neighbors/poll.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -23,12 +24,13 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       exchange_(channel_,
                 {.max_links = server_links(config.uplink),
                  .kind = HostKind::kOrigin,
-                 .known_uplink = config.uplink},
+                 .known_uplink = config.uplink,
+                 .relays = std::move(config.relays)},
                 seed),
-      audit_(std::move(config.relays)),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
       next_tick_(now) {
+  exchange_.supplier.expect_rate({});
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
 }
 
@@ -84,7 +86,6 @@ void Origin::handle_wakeup(Instant now) {
   next_tick_ = now + tuning::kTick;
   if (published_ == 0) recall_rate();
   exchange_.tick(now, delay_);
-  audit_.tick(now, exchange_.neighbors, exchange_.store.flowing(now));
 
   exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
@@ -134,15 +135,9 @@ wire::SegmentHeader Origin::deal(const Segment& segment) {
 // After a restart, viewers know the stream's rate before we do. With it, all places are taken again by the
 // time of the first segment.
 void Origin::recall_rate() {
-  std::vector<Rate> rates;
-  for (const Neighbor* neighbor : exchange_.neighbors.all()) {
-    if (neighbor->offer.stream_rate > Rate{}) rates.push_back(neighbor->offer.stream_rate);
-  }
-  if (rates.empty()) return;
-  const auto median = rates.begin() + std::ssize(rates) / 2;
-  std::ranges::nth_element(rates, median);
-  exchange_.store.hear_pace(*median, exchange_.store.interval());
-  recalled_rate_ = true;
+  const Rate rate = polled_rate(exchange_.neighbors.all());
+  exchange_.supplier.expect_rate(rate);
+  recalled_rate_ = rate > Rate{};
 }
 
 Rate Origin::measure_rate(const Segment& segment) {
@@ -171,15 +166,12 @@ void Origin::spread(Instant now, const Segment& segment) {
   exchange_.pusher.release(now, *held);
 }
 
-// Whether none of our neighbors has been able to decode some segment that is still of use.
+// Whether few of our receivers have been able to decode some segment that is still of use.
 bool Origin::has_stuck_segment(Instant now) const {
   return std::ranges::any_of(exchange_.store.from(0), [&](const Store::Entry& entry) {
     const Duration age = now - entry.segment->born();
-    const auto holds = [&](const Neighbor* neighbor) {
-      return neighbor->holdings.has(entry.id) || neighbor->holdings.newest - entry.id >= 64;
-    };
     return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
-           std::ranges::none_of(exchange_.neighbors.all(), holds);
+           is_stuck(entry.id, exchange_.neighbors.all());
   });
 }
 

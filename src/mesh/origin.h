@@ -2,7 +2,6 @@
 
 #include "base/node.h"
 #include "base/segment.h"
-#include "mesh/supply/audit.h"
 #include "mesh/supply/exchange.h"
 #include "tracker/announcer.h"
 
@@ -64,7 +63,6 @@ class Origin final : public Node {
   Channel channel_;
   Duration delay_;
   Exchange exchange_;
-  Audit audit_;
   Announcer announcer_;
 
   SegmentId numbered_ = 0;

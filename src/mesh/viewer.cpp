@@ -135,6 +135,7 @@ void Viewer::handle_tracker_news(Instant now) {
   }
   const auto& beacon = trackers_.beacon();
   if (beacon) playback_.set_run(beacon->first_segment);
+  if (beacon) exchange_.neighbors.never_avoid(beacon->origin);
   if (beacon && beacon->end) playback_.expect_end(*beacon->end, now + delay() + 500ms);
 }
 
@@ -187,7 +188,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
   assembler_.hear_alarm(now, status.alarm);
   if (!trackers_.beacon()) return;
-  lanes_.handle_status(now, from, status);
+  lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
   if (!status.grants.empty()) exchange_.store.hear_pace(status.offer.stream_rate, status.offer.interval);
   absence_.note_holdings(from, exchange_.store);
   if (exchange_.store.from(0).empty()) resume_ = join_point(from, exchange_.store, situation(now));

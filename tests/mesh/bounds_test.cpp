@@ -28,12 +28,37 @@ TEST(Bounds, OnlyTheLatestPushesAreRememberedForReplacement) {
   for (const Push& push : lost) EXPECT_GE(push.segment, 190);
 }
 
-TEST(Bounds, NotesForOneNeighborFitInADatagram) {
-  Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 4}, 4, {}};
-  Neighbor neighbor;
-  for (int i = 0; i < 1'000; ++i) neighbors.post(neighbor, wire::RepairRefusal{i});
-  EXPECT_GT(neighbor.notes.size(), 0);
-  EXPECT_LT(neighbor.notes.size(), kMaxDatagram / 2);
+TEST(Bounds, NotesForOneNeighborFitInADatagramThatParses) {
+  for (const wire::Message& note : {wire::Message{wire::Missing{}}, wire::Message{wire::Lead{}}}) {
+    Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 4}, 4, {}};
+    Neighbor neighbor;
+    std::size_t accepted = 0;
+    for (int i = 0; i < 1'000; ++i) accepted += neighbors.post(neighbor, note);
+
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    Writer out = Neighborhood::begin(kNow, buffer);
+    wire::write(out, wire::Status{});
+    out.bytes(neighbor.notes);
+    wire::Packet packet;
+    EXPECT_TRUE(wire::parse(out.written(), packet));
+    EXPECT_GT(accepted, 0);
+    EXPECT_EQ(packet.messages.size(), accepted + 1);
+    EXPECT_LT(neighbor.notes.size(), kMaxDatagram / 2);
+  }
+}
+
+TEST(Avoiding, SparesTheOrigin) {
+  const Contact origin{*Address::parse("10.0.0.1:7700"), PeerId{1}};
+  const auto dials = [&](PeerId spared) {
+    Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 4}, 4, {}};
+    neighbors.never_avoid(spared);
+    neighbors.avoid(kNow, origin.id, 30s);
+    neighbors.dial(kNow, origin);
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    return neighbors.poll_transmit(kNow, buffer).has_value();
+  };
+  EXPECT_FALSE(dials(PeerId{2}));
+  EXPECT_TRUE(dials(origin.id));
 }
 
 }  // namespace

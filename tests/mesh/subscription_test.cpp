@@ -55,5 +55,13 @@ TEST_F(Vouching, GivesANewRootNoCreditForTheOldOnesPackets) {
   EXPECT_EQ(lane_.root(now_), 8);
 }
 
+TEST_F(Vouching, OnlyTheOriginIsBelievedToBeTheOrigin) {
+  const wire::Grant claim{0, 1, wire::Standing::kGranted, {}};
+  lane_.handle_grant(now_, supplier_, believed_grant(claim, supplier_.peer, PeerId{5}), neighbors_);
+  EXPECT_FALSE(lane_.from_origin());
+  lane_.handle_grant(now_, supplier_, believed_grant(claim, supplier_.peer, supplier_.peer), neighbors_);
+  EXPECT_TRUE(lane_.from_origin());
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -73,5 +73,31 @@ TEST(Hostile, TheOriginReplacesReceiversThatPassNothingOn) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
+class FirstAtTheOrigin : public testing::TestWithParam<const char*> {};
+
+TEST_P(FirstAtTheOrigin, KeepsNoPlaceThatItHasNotEarned) {
+  const std::string toml = fmt::format(R"(
+    audience.class = [{{behavior = '{}', upload_kbps = [9000, 9000]}},
+                      {{name = 'good', share = 0, upload_kbps = [5000, 8000]}}]
+    event = [{{at_s = 8, action = 'join', share = 8, over_s = 4, pick = 'class:good'}}])",
+                                       GetParam());
+  Mesh mesh({.viewers = 6, .duration = 25s, .toml = toml});
+  const auto places = [&] {
+    std::ptrdiff_t count = 0;
+    for (int viewer = 0; viewer < 6; ++viewer)
+      count += std::ranges::count(mesh.stats(viewer).lanes, 1, &LaneStats::hops);
+    return count;
+  };
+  mesh.run_for(7s);
+  const auto at_first = places();
+
+  mesh.run_for(15s);
+
+  EXPECT_GE(at_first, wire::kLanes);
+  EXPECT_EQ(places(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hostile, FirstAtTheOrigin, testing::Values("squatter", "impostor"), name_of);
+
 }  // namespace
 }  // namespace mixcast::lab

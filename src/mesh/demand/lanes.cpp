@@ -20,9 +20,9 @@ Lanes::Lanes(Exchange& exchange, Random& random)
   sealed_until_.fill(kLongAgo);
 }
 
-void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
+void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& status, PeerId origin) {
   for (const wire::Grant& grant : status.grants)
-    lanes_[grant.lane].handle_grant(now, from, grant, exchange_.neighbors);
+    lanes_[grant.lane].handle_grant(now, from, believed_grant(grant, from.peer, origin), exchange_.neighbors);
 }
 
 void Lanes::note_segment(const HeldSegment& segment) {

@@ -11,7 +11,7 @@ class Lanes {
  public:
   Lanes(Exchange& exchange, Random& random);
 
-  void handle_status(Instant now, Neighbor& from, const wire::Status& status);
+  void handle_status(Instant now, Neighbor& from, const wire::Status& status, PeerId origin);
   void set_fallback(wire::Lane lane, const Fallback& fallback) { lanes_[lane].set_fallback(fallback); }
   void note_segment(const HeldSegment& segment);
   void note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment);

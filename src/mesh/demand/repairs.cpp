@@ -257,6 +257,8 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
     if (now < oldest->expires) return;
     open.orders.erase(oldest);
   }
+  const wire::RepairOrder message{open.id, static_cast<std::uint8_t>(count), open.pressing};
+  if (!exchange_.neighbors.post(supplier, message)) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
   const Instant expires =
       now + wait - supplier.doubt + backlog + tuning::kRepairMargin + exchange_.neighbors.slack();
@@ -265,8 +267,6 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   supplier.repairs_asked += count;
   if (!supplier.delivered) supplier.doubt += kUntried;
   supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
-  exchange_.neighbors.post(supplier,
-                           wire::RepairOrder{open.id, static_cast<std::uint8_t>(count), open.pressing});
   HeldSegment* segment = exchange_.store.find(open.id);
   if (segment != nullptr && supplier.holdings.has(open.id)) segment->expect_repair(expires);
 }

@@ -31,6 +31,11 @@ std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.f
 
 }  // namespace
 
+wire::Grant believed_grant(wire::Grant grant, PeerId sender, PeerId origin) {
+  if (grant.path.empty() && sender != origin) grant.path.push_back(path_tag(sender));
+  return grant;
+}
+
 void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
                          Neighborhood& neighbors) {
   if (ending_ && ending_->supplier == supplier.id) ending_.reset();

@@ -16,6 +16,9 @@ struct Placed {
   wire::Path path;
 };
 
+// Only the origin's grants have an empty path. Anyone else who sends one is taken for a root.
+[[nodiscard]] wire::Grant believed_grant(wire::Grant grant, PeerId sender, PeerId origin);
+
 // Whom to order a lane from if its supplier fails. See Succession.
 struct Fallback {
   PeerId peer{};

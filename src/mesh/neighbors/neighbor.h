@@ -53,8 +53,9 @@ struct Neighbor {
 
   std::uint64_t next_counter = 0;
   std::optional<wire::Echo> echo;
-  bool queued = false;  // For a control datagram.
-  Bytes notes;          // Encoded messages that wait for one.
+  bool queued = false;          // For a control datagram.
+  Bytes notes;                  // Encoded messages that wait for one,
+  std::uint8_t note_count = 0;  // and how many they are.
   BaseDelay base_delay;
   Instant probed = kLongAgo;
   BaseDelay inbound_delay;
@@ -101,7 +102,9 @@ struct Neighbor {
   }
 };
 
-// How a host appears in a lane's path.
-constexpr std::uint16_t path_tag(PeerId peer) { return static_cast<std::uint16_t>(peer); }
+// How a host appears in a lane's path. Never 0, which stands for nobody.
+constexpr std::uint16_t path_tag(PeerId peer) {
+  return std::max<std::uint16_t>(static_cast<std::uint16_t>(peer), 1);
+}
 
 }  // namespace mixcast

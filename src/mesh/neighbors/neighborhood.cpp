@@ -5,7 +5,11 @@
 namespace mixcast {
 namespace {
 
-constexpr std::size_t kMaxNotesBytes = 160;
+// With a status, as many as a parser takes.
+constexpr std::size_t kMaxNotes = wire::kMaxMessages - 1;
+static_assert(kLinkHeaderBytes + wire::kStampBytes + wire::kMaxStatusBytes + kMaxNotes * wire::kMaxNoteBytes +
+                  kLinkTagBytes <=
+              kMaxDatagram);
 constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;
 // Keys cost nothing, so an address is refused too. Not for long: others may share it.
@@ -72,13 +76,15 @@ void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
   goodbyes_.push_back(goodbyes_.back());
 }
 
-void Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {
+bool Neighborhood::post(Neighbor& neighbor, const wire::Message& message) {
+  if (neighbor.note_count == kMaxNotes) return false;
+  ++neighbor.note_count;
   std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
   Writer out{buffer};
   wire::write(out, message);
-  if (neighbor.notes.size() + out.size() > kMaxNotesBytes) return;
   neighbor.notes.insert(neighbor.notes.end(), buffer.data(), buffer.data() + out.size());
   queue(neighbor);
+  return true;
 }
 
 void Neighborhood::send_status(Neighbor& neighbor) {
@@ -256,9 +262,10 @@ void Neighborhood::note_counter(Instant now, Neighbor& neighbor, std::uint64_t c
 
 bool Neighborhood::avoids(Instant now, const Contact& peer) const {
   const Address site = site_of(peer.address);
-  return std::ranges::any_of(avoided_, [&](const Avoided& entry) {
-    return (entry.peer == peer.id && now < entry.until) || (entry.site == site && now < entry.site_until);
-  });
+  return peer.id != origin_ && std::ranges::any_of(avoided_, [&](const Avoided& entry) {
+           return (entry.peer == peer.id && now < entry.until) ||
+                  (entry.site == site && now < entry.site_until);
+         });
 }
 
 }  // namespace mixcast

@@ -60,8 +60,11 @@ class Neighborhood {
   // Parts with the peer, and refuses it for that long. New links from its address are refused for a while
   // too.
   void avoid(Instant now, PeerId peer, Duration span);
+  // The origin may be slow or silent, but there is no other to turn to.
+  void never_avoid(PeerId origin) { origin_ = origin; }
 
-  void post(Neighbor& neighbor, const wire::Message& message);
+  // False if the neighbor's next datagram is full, and the message is not sent.
+  bool post(Neighbor& neighbor, const wire::Message& message);
   void send_status(Neighbor& neighbor);
   // Sends an empty datagram, if we have been quiet toward it for as long as a supplier may.
   void keep_alive(Instant now, Neighbor& neighbor);
@@ -108,6 +111,7 @@ class Neighborhood {
   std::vector<Instant> cooling_seats_;  // Of neighbors that are gone.
   std::vector<Contact> lost_;
   std::vector<Avoided> avoided_;
+  std::optional<PeerId> origin_;
   Instant heard_ = kLongAgo;
   Instant fresh_ = kLongAgo;
   Duration slack_{};

@@ -1,5 +1,6 @@
 #include "mesh/supply/auction.h"
 
+#include "mesh/supply/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -102,12 +103,14 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
   for (Place& place : places_) {
     Neighbor* neighbor = neighbors.find(place.neighbor);
     if (neighbor == nullptr) continue;
+    // Credit that runs out must not wait for the bidder's next status, which it could withhold.
+    place.order.bid = std::min(place.order.bid, credit(now, *neighbor, place.order.lane));
     const bool was_silent = std::exchange(place.silent, silent(*neighbor, neighbors));
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
-    if (evicted || now - neighbor->heard > tuning::kLease) {
+    if (evicted || now - neighbor->status_heard.value_or(kLongAgo) > tuning::kLease) {
       neighbor->served_lanes &= ~(1U << place.order.lane);
       neighbors.send_status(*neighbor);
     } else {

@@ -35,13 +35,14 @@ void Audit::handle_sources(Instant now, const Neighbor& witness, const wire::Sou
 void Audit::tick(Instant now, const Neighborhood& neighbors, bool flowing) {
   if (now < next_round_) return;
   next_round_ = now + kPeriod;
-  for (Neighbor* neighbor : neighbors.all()) {
-    neighbor->appointed =
-        std::ranges::count(relays_, neighbors.contact(*neighbor).address.ip, &Address::ip) > 0;
-    const bool believed = on_trial(now, *neighbor, site_of(neighbors.contact(*neighbor).address), flowing);
-    neighbor->credit = believed ? kTrialCredit : kLeaf;
-  }
+  for (Neighbor* neighbor : neighbors.all()) assess(now, *neighbor, neighbors, flowing);
   std::erase_if(trials_, [&](const auto& entry) { return now >= entry.second.forget_at; });
+}
+
+void Audit::assess(Instant now, Neighbor& neighbor, const Neighborhood& neighbors, bool flowing) {
+  const Address& address = neighbors.contact(neighbor).address;
+  neighbor.appointed = std::ranges::count(relays_, address.ip, &Address::ip) > 0;
+  neighbor.credit = on_trial(now, neighbor, site_of(address), flowing) ? kTrialCredit : kLeaf;
 }
 
 bool Audit::on_trial(Instant now, const Neighbor& neighbor, const Address& site, bool flowing) {

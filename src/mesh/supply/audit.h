@@ -21,6 +21,8 @@ class Audit {
                              const Neighborhood& neighbors);
   // Sets every neighbor's credit. Trials run only while there is a stream to pass on.
   void tick(Instant now, const Neighborhood& neighbors, bool flowing);
+  // Sets one neighbor's, which must be done before its first order is heard.
+  void assess(Instant now, Neighbor& neighbor, const Neighborhood& neighbors, bool flowing);
 
  private:
   struct Trial {

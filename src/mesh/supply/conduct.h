@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crypto/crypto.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -10,7 +11,12 @@ class Conduct {
  public:
   virtual ~Conduct() = default;
 
-  virtual void amend(Instant /*now*/, wire::Status& /*status*/) {}
+  // The seed of its link key, and so of its id.
+  virtual Seed choose_key(const Crypto& /*crypto*/, const ChannelId& /*channel*/, const Seed& seed) {
+    return seed;
+  }
+  // False withholds the status.
+  virtual bool amend(Instant /*now*/, PeerId /*to*/, wire::Status& /*status*/) { return true; }
   // `row` is the packet's row, writable. False withholds the packet.
   virtual bool amend(Instant /*now*/, wire::Coded& /*packet*/, ByteSpan /*row*/) { return true; }
   // The other messages of a control datagram, encoded.

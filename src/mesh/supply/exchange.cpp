@@ -1,6 +1,5 @@
 #include "mesh/supply/exchange.h"
 
-#include "mesh/supply/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -12,17 +11,24 @@ constexpr Duration kHurried = 30ms;
 // Timeouts follow the round trip, and the neighbor can stretch it at will.
 constexpr Duration kLongestRoundTrip = 800ms;
 
+Seed link_seed(const Channel& channel, const ExchangeConfig& config, const Seed& seed) {
+  const Seed derived = channel.crypto.derive(seed, "links");
+  return config.conduct != nullptr ? config.conduct->choose_key(channel.crypto, channel.id, derived)
+                                   : derived;
+}
+
 }  // namespace
 
 Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed)
     : neighbors(channel.crypto, {channel.id, config.max_links},
-                config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX,
-                channel.crypto.derive(seed, "links")),
+                config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX, link_seed(channel, config, seed)),
       uplink(config.known_uplink, config.max_upload),
       supplier(neighbors, store, config.kind),
       pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
       config_(std::move(config)),
-      random_(derive_random(channel.crypto, seed, "mixing")) {}
+      random_(derive_random(channel.crypto, seed, "mixing")) {
+  if (config_.kind == HostKind::kOrigin) audit_.emplace(config_.relays);
+}
 
 Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   Neighbor* from = neighbors.receive(now, datagram, packet);
@@ -44,6 +50,7 @@ void Exchange::tick(Instant now, Duration delay) {
   const Rate control = control_.rate(now, uplink.capacity());
   hushed_ = uplink.capacity() > Rate{} && control > std::max(store.stream_rate() * tuning::kHushOfStream,
                                                              uplink.capacity() * tuning::kHushOfUplink);
+  if (audit_) audit_->tick(now, neighbors, store.flowing(now));
   supplier.tick(now, uplink.capacity(), control);
   pusher.tick(now);
   prober_.tick(now, neighbors, uplink);
@@ -99,6 +106,7 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
 }
 
 void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status) {
+  if (audit_ && !from.status_heard) audit_->assess(now, from, neighbors, false);
   from.status_heard = arrived;
   from.holdings = status.holdings;
   from.offer = status.offer;
@@ -165,6 +173,7 @@ std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {
   if (config_.conduct != nullptr) config_.conduct->amend(now, to->notes);
   out.bytes(to->notes);
   to->notes.clear();
+  to->note_count = 0;
   return neighbors.finish(now, *to, buffer, out);
 }
 
@@ -234,13 +243,13 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   supplier.describe(now, to, status);
   pusher.describe(now, to, status.offer);
   if (config_.add_orders) config_.add_orders(now, to.id, status);
-  if (config_.conduct != nullptr) config_.conduct->amend(now, status);
+  const bool withheld = config_.conduct != nullptr && !config_.conduct->amend(now, to.peer, status);
 
   std::array<std::uint8_t, wire::kMaxStatusBytes> encoded;
   Writer draft{encoded};
   wire::write(draft, message);
   if (draft.size() > room) return;
-  out.bytes(draft.written());
+  if (!withheld) out.bytes(draft.written());
   const bool busy = !status.orders.empty() || !status.grants.empty();
   to.status_due = now + (to.missing_us ? tuning::kKeepalive
                          : busy        ? tuning::kStatusPeriod

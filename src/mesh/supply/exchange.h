@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "mesh/supply/audit.h"
 #include "mesh/supply/conduct.h"
 #include "mesh/supply/pusher.h"
 #include "mesh/uplink/control_load.h"
@@ -14,6 +15,7 @@ struct ExchangeConfig {
   HostKind kind = HostKind::kViewer;
   std::optional<Rate> known_uplink;  // A server is told its own.
   std::optional<Rate> max_upload;
+  std::vector<Address> relays;  // For the origin: those that the organizer has named.
   // Adds what the host wants from a neighbor to a status for it.
   std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
@@ -75,6 +77,7 @@ class Exchange {
 
   ExchangeConfig config_;
   Random random_;
+  std::optional<Audit> audit_;  // At the origin.
   Prober prober_;
   ControlLoad control_;
   bool hushed_ = false;

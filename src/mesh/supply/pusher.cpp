@@ -91,7 +91,8 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
   const bool affordable = repair_room(now) * 2 >= order.count && order.count <= coding::kMaxBlocks;
   if (hopeless || !affordable || !has_repair_seat(now, from) || waiting_.size() == kMaxWaiting ||
       !allow_extras(now, from, order.count)) {
-    return neighbors_.post(from, wire::RepairRefusal{order.segment});
+    neighbors_.post(from, wire::RepairRefusal{order.segment});
+    return;
   }
 
   from.hold_seat(now + kRepairSeatHold);

@@ -96,8 +96,7 @@ int Supplier::free_places() const {
 }
 
 double Supplier::lanes_in(double share) const {
-  // Before the first segment, the origin guesses, so that viewers can be in place for it.
-  const Rate stream = store_.stream_rate() > Rate{} || !is_origin_ ? store_.stream_rate() : Rate::kbps(2500);
+  const Rate stream = store_.stream_rate() > Rate{} ? store_.stream_rate() : expected_rate_;
   if (stream == Rate{}) return 0;
   const double usable = (capacity_.to_kbps() - control_.to_kbps()) * share / (sealing_ ? kSealCost : 1);
   return std::clamp(usable / lane_rate(std::max(stream, Rate::kbps(100)), store_.interval()).to_kbps(), 0.0,
@@ -217,13 +216,21 @@ bool Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     called_ = now;
     set_room(now);
   }
-  if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return true;
-  if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane)))
-    return true;
+  if (!has_namesake(from, lane)) {
+    if (is_origin_ && order->urgent && make_way_for(now, from, lane)) return true;
+    if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane)))
+      return true;
+  }
   std::erase_if(refusals_, [&](const auto& old) { return old.first == from.id && old.second.lane == lane; });
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
   neighbors_.send_status(from);
   return false;
+}
+
+// Witnesses name a root by its tag, and a key can be chosen for its tag. So no two roots of a lane share one.
+bool Supplier::has_namesake(const Neighbor& bidder, wire::Lane lane) const {
+  const auto holds_lane = [&](const Neighbor* other) { return (other->served_lanes >> lane & 1) != 0; };
+  return is_origin_ && std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), holds_lane);
 }
 
 // Whether a root has named this standby, and is leaving or silent to us too.

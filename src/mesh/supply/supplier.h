@@ -27,6 +27,10 @@ class Supplier {
   [[nodiscard]] bool is_relay() const { return is_relay_; }
   void set_home(wire::Lane lane) { home_ = lane; }
 
+  // Until the origin has measured the stream, it books its uplink by this, so that viewers can be in place.
+  // It is not offered to them, or they would repeat it. Zero stands for a usual stream.
+  void expect_rate(Rate rate) { expected_rate_ = rate > Rate{} ? rate : Rate::kbps(2500); }
+
   // A standby keeps its uplink free and offers nothing. So an order means that its root has failed.
   void set_standing_by(bool standing_by) { standing_by_ = standing_by; }
   [[nodiscard]] bool standing_by() const { return standing_by_; }
@@ -80,6 +84,7 @@ class Supplier {
   void set_room(Instant now);
   [[nodiscard]] bool handle_order(Instant now, Neighbor& from, wire::Lane lane,
                                   const wire::StandingOrder* order);
+  [[nodiscard]] bool has_namesake(const Neighbor& bidder, wire::Lane lane) const;
   [[nodiscard]] bool make_way_for(Instant now, Neighbor& standby, wire::Lane lane);
   void admit(Instant now, Neighbor& from, const wire::StandingOrder& order);
   void refer_displaced(const Neighbor& winner, const wire::StandingOrder& order);
@@ -100,6 +105,7 @@ class Supplier {
   Instant called_ = kLongAgo;  // When an order last came while we stood by.
   Rate capacity_;
   Rate control_;
+  Rate expected_rate_;
   Instant next_news_ = kLongAgo;
 
   std::vector<std::pair<NeighborId, wire::Grant>> refusals_;  // Until they have been sent.

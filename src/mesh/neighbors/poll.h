@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+
+#include "mesh/neighbors/neighbor.h"
+
+// What the origin concludes from its neighbors' statuses. Any of them may lie, so each has one vote, and
+// the majority decides.
+namespace mixcast {
+
+// The lower median of the stream rates that they offer. Those that know none vote for zero.
+[[nodiscard]] Rate polled_rate(std::span<Neighbor* const> neighbors);
+
+// Whether at most a quarter of our receivers have decoded the segment. Strangers have no vote.
+[[nodiscard]] bool is_stuck(SegmentId segment, std::span<Neighbor* const> neighbors);
+
+}  // namespace mixcast

@@ -1,0 +1,41 @@
+#include "mesh/neighbors/poll.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast {
+namespace {
+
+class Poll : public testing::Test {
+ protected:
+  Poll() {
+    for (Neighbor& neighbor : neighbors_) {
+      neighbor = {.status_heard = Instant{1h}, .holdings = {.newest = 99, .bits = 1}, .served_lanes = 1};
+      all_.push_back(&neighbor);
+    }
+  }
+
+  std::array<Neighbor, 6> neighbors_;
+  std::vector<Neighbor*> all_;
+};
+
+TEST_F(Poll, OneLiarDoesNotSetTheRateBeforeTheFirstSegment) {
+  neighbors_[0].offer.stream_rate = Rate::kbps(60'000);
+  EXPECT_EQ(polled_rate(all_), Rate{});
+  EXPECT_EQ(polled_rate(std::span{all_}.first(2)), Rate{});
+  for (int i = 1; i < 5; ++i) neighbors_[i].offer.stream_rate = Rate::kbps(2500);
+  EXPECT_EQ(polled_rate(all_), Rate::kbps(2500));
+}
+
+TEST_F(Poll, OneAdvertFarAheadDoesNotHideAStuckSegment) {
+  neighbors_[0].holdings.newest = 100 + 64;
+  EXPECT_TRUE(is_stuck(100, all_));
+  EXPECT_FALSE(is_stuck(99, all_));
+}
+
+TEST_F(Poll, StrangersHaveNoVote) {
+  for (int i = 0; i < 4; ++i) neighbors_[i] = {.holdings = {.newest = 100, .bits = 1}};
+  EXPECT_TRUE(is_stuck(100, all_));
+}
+
+}  // namespace
+}  // namespace mixcast
