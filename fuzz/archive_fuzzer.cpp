@@ -16,25 +16,28 @@ struct Written {
       {0, 0}};  // The bytes and segments so far, after each.
 };
 
-// It may look like a record in all but the CRC after the magic, which the fuzzer could learn and so forge.
-Bytes some_media(FuzzedDataProvider& input, Random& unforeseeable) {
+// Any bytes, or a true record for the very place that the media will have, under a salt that the fuzzer
+// picks.
+Bytes some_media(FuzzedDataProvider& input, std::size_t offset) {
   Bytes media = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange<std::size_t>(0, 64));
-  const std::string text{media.begin(), media.end()};
-  for (auto at = text.find("MXSG"); at != std::string::npos; at = text.find("MXSG", at + 1)) {
-    for (std::size_t i = at + 4; i < std::min(at + 8, media.size()); ++i) media[i] = unforeseeable.next();
-  }
-  return media;
+  if (!input.ConsumeBool()) return media;
+  return encode_commit(std::array{Segment{.media = media}}, Salt{input.ConsumeIntegral<std::uint64_t>()},
+                       offset);
 }
 
-Written write_chunk(FuzzedDataProvider& input, Random unforeseeable) {
+Written write_chunk(FuzzedDataProvider& input, Salt salt) {
+  const std::size_t header = encode_commit(std::array{Segment{}}, salt, 0).size();
   Written written;
   while (input.ConsumeBool()) {
     const std::size_t first = written.segments.size();
-    do
+    std::size_t offset = written.bytes.size();
+    do {
       written.segments.push_back(
-          {.id = std::ssize(written.segments), .media = some_media(input, unforeseeable)});
-    while (input.ConsumeBool());
-    const Bytes records = encode_commit(std::span{written.segments}.subspan(first), written.bytes.size());
+          {.id = std::ssize(written.segments), .media = some_media(input, offset + header)});
+      offset += header + written.segments.back().media.size();
+    } while (input.ConsumeBool());
+    const Bytes records =
+        encode_commit(std::span{written.segments}.subspan(first), salt, written.bytes.size());
     written.bytes.insert(written.bytes.end(), records.begin(), records.end());
     written.commits.emplace_back(written.bytes.size(), written.segments.size());
   }
@@ -44,19 +47,22 @@ Written write_chunk(FuzzedDataProvider& input, Random unforeseeable) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  MIXCAST_CHECK(parse_chunk({data, size}).end <= size);
+  // As on a disk, the salt is drawn anew for each chunk, so what one run learns is of no use in the next.
+  const Salt salt{std::hash<std::string>{}({data, data + size})};
+  MIXCAST_CHECK(parse_chunk({data, size}, salt).end <= size);
+  MIXCAST_CHECK(parse_chunk({data, size}, std::nullopt).end <= size);
 
   FuzzedDataProvider input{data, size};
-  Written written = write_chunk(input, Random{std::hash<std::string>{}({data, data + size})});
+  Written written = write_chunk(input, salt);
   const auto damage_at = input.ConsumeIntegralInRange<std::size_t>(0, written.bytes.size());
-  // Damage is noise, not forgery: a fuzzer that watches comparisons would learn a record's CRC.
+  // Damage is noise, not forgery: a fuzzer that watches comparisons would learn a record's tag.
   Random noise{input.ConsumeIntegral<std::uint8_t>()};
   const auto damage_end = input.ConsumeIntegralInRange(damage_at, written.bytes.size());
   const bool zeros = input.ConsumeBool();
   for (std::size_t i = damage_at; i < damage_end; ++i) written.bytes[i] = zeros ? 0 : noise.below(256);
   written.bytes.resize(input.ConsumeIntegralInRange(damage_at, written.bytes.size() + 64));
 
-  const Chunk chunk = parse_chunk(written.bytes);
+  const Chunk chunk = parse_chunk(written.bytes, salt);
   for (const Segment& segment : chunk.segments)
     MIXCAST_CHECK(segment.media == written.segments.at(segment.id).media);
   for (const auto& [bytes, segments] : written.commits)

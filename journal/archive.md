@@ -37,8 +37,28 @@ damage" cries wolf after a power cut, since the pages of one commit reach the di
 each commit is marked. A marked record proves that all before it had been synced, and a hole before it is damage: the
 origin warns and leaves it, and `archive list` and `export` give all that can be read, then fail. Any other hole is cut off, with a warning.
 
-**Known limit.** Damage inside the very last commit looks like a torn write, and is cut off as one. And the CRC, though salted with the
-record's offset, is no defence against the encoder: media forged as a record for its very place would be read as one, if the true header before it were torn.
+**Known limit.** Damage inside the very last commit looks like a torn write, and is cut off as one.
 
-`tests/host/archive_test.cpp` fails each write and sync of two runs in turn, lets a random part of the unsynced pages
+## Media that looks like a record
+
+Past a hole the reader searches for the next record, and so through media. The first format guarded a record by a CRC that began from its offset.
+The fuzzer learned that CRC in 19 minutes, put a record into a segment's media, damaged the header before it, and had the forgery read back.
+
+| Option | |
+| --- | --- |
+| Escape the magic in media, as H.264 does | A forgery is then one damaged byte away from a record. |
+| LevelDB's log: fixed blocks, and search only at their starts | Needs no secret, but fragments every record, and damage takes the rest of a block with it. |
+| **A keyed tag: SipHash under a random salt for each chunk** | Four more bytes a record. A forger has one chance in 2^64. |
+
+The salt is in the file's name, where no damage to the file reaches it. New chunks have a new extension, since an older program would take them for
+torn writes and cut them off. Old chunks are read as before, and keep the old weakness.
+
+## What may be deleted
+
+`--keep-mb 10` held between 2.2 and 18.9 MB: it removed files of 16 MiB, every 10 s. Now a chunk is a 32nd of the allowance, pruning happens as each
+fills, and the error is always on the side of keeping. `--oldest-gives-way` uses the same chunks, with the disk's size as the allowance.
+
+## How it is tested
+
+`tests/archive/archive_test.cpp` fails each write and sync of two runs in turn, lets a random part of the unsynced pages
 survive, and restarts. That disk is a model: only cutting a real machine's power tests the real one.

@@ -57,7 +57,7 @@ Result<> run_rival_viewer(const Strategy& strategy, const ViewerOptions& options
 
 Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options, OriginConfig config) {
   Disk disk;
-  auto opened = Archive::open(options.data, disk);
+  auto opened = Archive::open(options.data, disk, options.retention);
   auto socket = UdpSocket::bind(options.listen);
   auto events = EventLog::open(options.events);
   if (!socket || !events || !opened)
@@ -68,8 +68,7 @@ Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options
   RivalOrigin origin{host_now(), real_crypto(), config, fresh_seed(), strategy};
   Loop loop{*socket, origin};
   Ingest ingest{host_now(), options.input};
-  ArchiveThread archive{std::move(*opened), KeyMark{options.key_file, config.event.key.channel},
-                        std::nullopt};
+  ArchiveThread archive{std::move(*opened), KeyMark{options.key_file, config.event.key.channel}};
   for (Cut open; !origin.finished(); loop.transmit()) {
     std::array others{ingest.interest(), archive.interest(), events->interest()};
     loop.turn(ingest.next_wakeup(), others);

@@ -6,8 +6,6 @@
 
 #include <thread>
 
-#include "archive/archive_chunk.h"
-
 namespace mixcast {
 namespace {
 
@@ -37,10 +35,10 @@ Result<Fd> lock_folder(const Path& folder) {
 
 }  // namespace
 
-Result<Archive> Archive::open(const Path& folder, Disk& disk) {
+Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention) {
   if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
   return lock_folder(folder).and_then([&](Fd lock) {
-    Archive archive{folder, std::move(lock), disk};
+    Archive archive{folder, std::move(lock), disk, retention};
     return archive.recover().map([&] { return std::move(archive); });
   });
 }
@@ -49,11 +47,11 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   const SegmentId first = segments.front().id;
   if (first <= last_segment_)
     return fail("segment {} is not newer than those in {}", first, folder_.string());
-  if ((!chunk_ || end_ >= kChunkBytes) && !open_chunk(first)) {
+  if (end_ >= full_at_ && !open_chunk(first)) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
-  const Bytes records = encode_commit(segments, end_);
-  if (!write(records) || !disk_.sync(chunk_)) {
+  const Bytes records = encode_commit(segments, salt_, end_);
+  if (!with_room([&] { return write(records); }) || !disk_.sync(chunk_)) {
     auto failure = fail_errno("cannot store segment {} in {}", first, folder_.string());
     // Or the next run would read back, from memory, records that the disk may never have got.
     cut_tail();
@@ -68,14 +66,25 @@ Result<> Archive::commit(std::span<const Segment> segments) {
 // time. The zeros stop where the chunk is full, so that none is left in it.
 bool Archive::write(const Bytes& records) {
   const std::size_t end = end_ + records.size();
-  if (end > zeros_end_ && end < kChunkBytes) {
-    zeros_end_ = std::min(end + kZerosAhead, kChunkBytes);
+  if (end > zeros_end_ && end < full_at_) {
+    zeros_end_ = std::min(end + kZerosAhead, full_at_);
     Bytes padded = records;
     padded.resize(zeros_end_ - end_);
     // A disk that has no room for the zeros may still have room for the records.
     if (disk_.write(chunk_, end_, padded)) return true;
   }
   return disk_.write(chunk_, end_, records);
+}
+
+// Another program may take the room that make_room() had left.
+bool Archive::with_room(const std::function<bool()>& attempt) {
+  while (!attempt()) {
+    const int cause = errno;
+    const bool retry = (cause == ENOSPC || cause == EDQUOT) && retention_.give_way(folder_);
+    errno = cause;
+    if (!retry) return false;
+  }
+  return true;
 }
 
 void Archive::cut_tail() {
@@ -112,10 +121,15 @@ Result<> Archive::recover_chunk(const Path& path) {
 }
 
 bool Archive::open_chunk(SegmentId first) {
-  const Path path = chunk_path(folder_, first);
-  chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
+  full_at_ = retention_.make_room(folder_, disk_);
   end_ = zeros_end_ = 0;
-  return chunk_ && disk_.sync_entry(path);
+  salt_ = Salt{Reader{fresh_seed()}.u64()};
+  const Path path = chunk_path(folder_, first, salt_);
+  const auto create = [&] {
+    chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
+    return static_cast<bool>(chunk_);
+  };
+  return with_room(create) && disk_.sync_entry(path);
 }
 
 void Archive::note_stored(const Segment& segment) {

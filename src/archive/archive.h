@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
-#include "archive/disk.h"
+#include "archive/archive_chunk.h"
+#include "archive/retention.h"
 #include "base/segment.h"
 
 namespace mixcast {
@@ -13,7 +15,7 @@ namespace mixcast {
 class Archive {
  public:
   // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
-  static Result<Archive> open(const Path& folder, Disk& disk);
+  static Result<Archive> open(const Path& folder, Disk& disk, Retention retention = {});
   Archive(Archive&&) = default;
   ~Archive() { cut_tail(); }
 
@@ -25,20 +27,24 @@ class Archive {
   [[nodiscard]] std::optional<EventTime> last_stored() const { return last_stored_; }
 
  private:
-  Archive(Path folder, Fd lock, Disk& disk)
-      : folder_(std::move(folder)), lock_(std::move(lock)), disk_(disk) {}
+  Archive(Path folder, Fd lock, Disk& disk, Retention retention)
+      : folder_(std::move(folder)), lock_(std::move(lock)), disk_(disk), retention_(retention) {}
 
   Result<> recover();
   Result<> recover_chunk(const Path& path);
   bool open_chunk(SegmentId first);
   [[nodiscard]] bool write(const Bytes& records);
+  [[nodiscard]] bool with_room(const std::function<bool()>& attempt);
   void cut_tail();
   void note_stored(const Segment& segment);
 
   Path folder_;
   Fd lock_;
   Disk& disk_;
+  Retention retention_;
   Fd chunk_;
+  Salt salt_{};
+  std::size_t full_at_ = 0;  // A commit that would begin beyond this goes to a new chunk.
   std::size_t end_ = 0;
   std::size_t zeros_end_ = 0;
   SegmentId last_segment_ = -1;

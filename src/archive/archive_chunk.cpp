@@ -1,32 +1,42 @@
 #include "archive/archive_chunk.h"
 
 #include <isa-l/crc.h>
+#include <sodium.h>
 
 #include <algorithm>
-#include <optional>
+#include <charconv>
 
 namespace mixcast {
 namespace {
 
 constexpr std::array<std::uint8_t, 4> kMagic = {'M', 'X', 'S', 'G'};
-constexpr std::size_t kUncheckedBytes = 8;  // The magic and the CRC.
-constexpr std::size_t kHeaderBytes = kUncheckedBytes + 19;
+constexpr std::size_t kTagBytes = crypto_shorthash_siphash24_BYTES;
+constexpr std::size_t kFieldBytes = 19;  // From the media size to the flags.
 constexpr int kKeyframe = 1;
 constexpr int kOpensCommit = 2;
-constexpr std::string_view kExtension = ".segments";
+constexpr std::string_view kExtension = ".chunk";
+constexpr std::string_view kUnsaltedExtension = ".segments";
 
 struct Record {
   Segment segment;
   bool opens_commit = false;
+  std::size_t end = 0;
 };
 
-std::uint32_t checksum(ByteView record, std::size_t offset) {
-  const ByteView checked = record.subspan(kUncheckedBytes);
-  return crc32_iscsi(const_cast<std::uint8_t*>(checked.data()), static_cast<int>(checked.size()), ~offset);
+std::uint64_t tag_of(ByteView body, std::optional<Salt> salt, std::size_t offset) {
+  if (!salt)
+    return crc32_iscsi(const_cast<std::uint8_t*>(body.data()), static_cast<int>(body.size()), ~offset);
+  std::array<std::uint8_t, crypto_shorthash_siphash24_KEYBYTES> key;
+  Writer parts{key};
+  parts.u64(static_cast<std::uint64_t>(*salt));
+  parts.u64(offset);
+  std::array<std::uint8_t, kTagBytes> tag;
+  crypto_shorthash_siphash24(tag.data(), body.data(), body.size(), key.data());
+  return Reader{tag}.u64();
 }
 
-void write_record(ByteSpan record, std::size_t offset, const Segment& segment, bool opens_commit) {
-  Writer body{record.subspan(kUncheckedBytes)};
+void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment& segment, bool opens_commit) {
+  Writer body{record.subspan(kMagic.size() + kTagBytes)};
   body.u32(segment.media.size());
   body.u48(segment.id);
   body.u64(segment.born.time_since_epoch().count());
@@ -34,22 +44,35 @@ void write_record(ByteSpan record, std::size_t offset, const Segment& segment, b
   body.bytes(segment.media);
   Writer head{record};
   head.bytes(kMagic);
-  head.u32(checksum(record, offset));
+  head.u64(tag_of(body.written(), salt, offset));
 }
 
-std::optional<Record> read_record(ByteView chunk, std::size_t offset) {
+std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std::size_t offset) {
   Reader reader{chunk.subspan(offset)};
   if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
-  const std::uint32_t crc = reader.u32();
+  const std::uint64_t tag = salt ? reader.u64() : reader.u32();
+  const ByteView body = chunk.last(reader.remaining());
   const std::size_t size = reader.u32();
   const SegmentId id = reader.u48();
   const EventTime born{Duration{static_cast<std::int64_t>(reader.u64())}};
   const int flags = reader.u8();
   const ByteView media = reader.bytes(size);
-  if (!reader.ok() || crc != checksum(chunk.subspan(offset, kHeaderBytes + size), offset))
-    return std::nullopt;
+  if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, offset)) return std::nullopt;
   return Record{{id, born, (flags & kKeyframe) != 0, size, {media.begin(), media.end()}},
-                (flags & kOpensCommit) != 0};
+                (flags & kOpensCommit) != 0,
+                chunk.size() - reader.remaining()};
+}
+
+// Without its salt a chunk would read as one torn write, which a restart cuts off.
+Result<std::optional<Salt>> salt_in_name(const Path& path) {
+  if (path.extension() == kUnsaltedExtension) return std::nullopt;
+  const std::string name = path.stem();
+  const std::string digits = name.substr(name.find('-') + 1);
+  std::uint64_t salt = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);
+  if (fmt::format("{:016x}", salt) != digits)
+    return fail("{} has been renamed, and cannot be read", path.string());
+  return Salt{salt};
 }
 
 Tail kind_of(ByteView tail) {
@@ -59,27 +82,27 @@ Tail kind_of(ByteView tail) {
 
 }  // namespace
 
-Bytes encode_commit(std::span<const Segment> segments, std::size_t offset) {
+Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset) {
   Bytes bytes;
   for (const Segment& segment : segments) {
     const std::size_t start = bytes.size();
-    bytes.resize(start + kHeaderBytes + segment.media.size());
-    write_record(ByteSpan{bytes}.subspan(start), offset + start, segment, start == 0);
+    bytes.resize(start + kMagic.size() + kTagBytes + kFieldBytes + segment.media.size());
+    write_record(ByteSpan{bytes}.subspan(start), salt, offset + start, segment, start == 0);
   }
   return bytes;
 }
 
-Chunk parse_chunk(ByteView bytes) {
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt) {
   Chunk chunk;
   std::vector<Segment> doubtful;  // Readable, but behind a hole that may be a torn write.
   for (std::size_t offset = 0; offset < bytes.size();) {
-    auto record = read_record(bytes, offset);
+    auto record = read_record(bytes, salt, offset);
     if (!record) {
       offset = std::ranges::search(bytes.subspan(offset + 1), kMagic).begin() - bytes.begin();
       continue;
     }
     const bool behind_hole = offset != chunk.end;
-    offset += kHeaderBytes + record->segment.size;
+    offset = record->end;
     doubtful.push_back(std::move(record->segment));
     if (behind_hole && !record->opens_commit) continue;
     if (behind_hole) chunk.damage.push_back(chunk.end);
@@ -91,17 +114,22 @@ Chunk parse_chunk(ByteView bytes) {
   return chunk;
 }
 
-Result<Chunk> read_chunk(const Path& path) { return read_file(path, 4 * kChunkBytes).map(parse_chunk); }
+Result<Chunk> read_chunk(const Path& path) {
+  return salt_in_name(path).and_then([&](std::optional<Salt> salt) {
+    return read_file(path, 4 * kChunkBytes).map([&](const Bytes& bytes) { return parse_chunk(bytes, salt); });
+  });
+}
 
-Path chunk_path(const Path& folder, SegmentId first) {
-  return folder / fmt::format("{:015}{}", first, kExtension);
+Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
+  return folder / fmt::format("{:015}-{:016x}{}", first, static_cast<std::uint64_t>(salt), kExtension);
 }
 
 Result<std::vector<Path>> list_chunks(const Path& folder) {
   std::vector<Path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
-    if (entry->path().extension() == kExtension) paths.push_back(entry->path());
+    const Path extension = entry->path().extension();
+    if (extension == kExtension || extension == kUnsaltedExtension) paths.push_back(entry->path());
   }
   if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   std::ranges::sort(paths);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/segment.h"
@@ -7,16 +8,22 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named for its first segment. A chunk is a run of records.
-// A record, little-endian:
+// An archive is a folder of chunks, each named FIRST-SALT.chunk for its first segment and a random salt.
+// A chunk is a run of records. A record, little-endian:
 //
-//   "MXSG" | CRC-32C of the rest (4) | media size (4) | segment (6) | birth in µs (8) | flags (1) | media
+//   "MXSG" | tag (8) | media size (4) | segment (6) | birth in µs (8) | flags (1) | media
 //
-// The CRC starts from the record's offset, so media that looks like a record cannot pass for one.
+// The tag is SipHash-2-4 of what follows it, keyed by the salt and the record's offset. A reader that has
+// lost its place searches through media for the next record, and an encoder, which never sees the salt,
+// cannot make media pass for one. The salt is in the name so that no damage to the file can take it.
+// FIRST.segments is the earlier format, with a CRC-32C (4) for a tag. It is read, but no longer written.
+//
 // The flags mark a keyframe, and the first record of each commit: all that lies before such a record had been
 // synced. That tells damage from a write that was torn, whose pages may have reached the disk in any order.
 
-inline constexpr std::size_t kChunkBytes = 16 << 20;  // A commit that begins beyond this goes to a new chunk.
+inline constexpr std::size_t kChunkBytes = 16 << 20;  // At most; only its last commit ends beyond that.
+
+enum class Salt : std::uint64_t {};
 
 // Only the newest chunk may have one.
 enum class Tail { kNone, kZeros, kTorn };
@@ -29,11 +36,12 @@ struct Chunk {
 };
 
 // The records of one commit, to be written at `offset`.
-Bytes encode_commit(std::span<const Segment> segments, std::size_t offset);
-Chunk parse_chunk(ByteView bytes);
+Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset);
+// Without a salt, in the earlier format.
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt);
 Result<Chunk> read_chunk(const Path& path);
 
-Path chunk_path(const Path& folder, SegmentId first);
+Path chunk_path(const Path& folder, SegmentId first, Salt salt);
 // Oldest first.
 Result<std::vector<Path>> list_chunks(const Path& folder);
 

@@ -27,8 +27,11 @@ Result<> read_archive(const Path& folder, const std::function<Result<>(const Seg
   const auto paths = list_chunks(folder);
   if (!paths) return fail("{}", paths.error());
   Result<> outcome;
+  bool begun = false;
   for (const Path& path : *paths) {
     const auto chunk = read_live_chunk(path);
+    if (!begun && !chunk && ::access(path.c_str(), F_OK) != 0) continue;  // Pruned since it was listed.
+    begun = true;
     if (outcome)
       outcome =
           chunk.and_then([&](const Chunk& read) { return check_intact(path, read, path == paths->back()); });
@@ -38,22 +41,6 @@ Result<> read_archive(const Path& folder, const std::function<Result<>(const Seg
     }
   }
   return outcome;
-}
-
-Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes) {
-  const auto paths = list_chunks(folder);
-  if (!paths) return fail("{}", paths.error());
-  std::size_t doomed = paths->size();
-  std::error_code error;
-  for (std::uint64_t kept = 0; doomed > 0; --doomed) {
-    kept += std::filesystem::file_size((*paths)[doomed - 1], error);
-    if (error) return fail("cannot read {}: {}", (*paths)[doomed - 1].string(), error.message());
-    if (kept > keep_bytes && doomed < paths->size()) break;
-  }
-  for (const Path& path : std::span{*paths}.first(doomed)) {
-    if (::unlink(path.c_str()) != 0) return fail_errno("cannot remove {}", path.string());
-  }
-  return {};
 }
 
 }  // namespace mixcast

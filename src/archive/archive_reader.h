@@ -11,7 +11,4 @@ namespace mixcast {
 // all that can be read, and then fails.
 Result<> read_archive(const Path& folder, const std::function<Result<>(const Segment&)>& visit);
 
-// Removes the oldest chunks until the rest fit in `keep_bytes`. The newest always stays.
-Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes);
-
 }  // namespace mixcast

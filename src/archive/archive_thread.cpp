@@ -2,21 +2,18 @@
 
 #include <sys/eventfd.h>
 
-#include "archive/archive_reader.h"
 #include "crypto/hex.h"
 
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kMaxBatch = 128;
-constexpr Duration kPruneInterval = 10s;
 
 }  // namespace
 
-ArchiveThread::ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes)
+ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
     : archive_(std::move(archive)),
       mark_(std::move(mark)),
-      keep_bytes_(keep_bytes),
       news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -44,7 +41,6 @@ void ArchiveThread::run(const std::stop_token& stop) {
     auto batch = wait_for_batch(stop);
     if (stop.stop_requested()) return;
     outcome = commit(std::move(batch));
-    prune();
   }
   const std::lock_guard lock{mutex_};
   health_ = outcome;
@@ -70,12 +66,6 @@ Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   }
   eventfd_write(news_.get(), 1);
   return {};
-}
-
-void ArchiveThread::prune() {
-  if (!keep_bytes_ || host_now() < next_prune_) return;
-  next_prune_ = host_now() + kPruneInterval;
-  prune_archive(archive_.folder(), *keep_bytes_).or_else(warn);
 }
 
 }  // namespace mixcast

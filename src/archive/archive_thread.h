@@ -21,8 +21,7 @@ class ArchiveThread {
     std::string sha256;
   };
 
-  // With `keep_bytes`, it prunes the archive to that size as it goes.
-  ArchiveThread(Archive archive, KeyMark mark, std::optional<std::uint64_t> keep_bytes);
+  ArchiveThread(Archive archive, KeyMark mark);
 
   void store(Segment segment);
   // Those that have become durable, in order. After a failure no more come.
@@ -37,13 +36,10 @@ class ArchiveThread {
   void run(const std::stop_token& stop);
   std::vector<Segment> wait_for_batch(const std::stop_token& stop);
   Result<> commit(std::vector<Segment> batch);
-  void prune();
 
   // The thread's own.
   Archive archive_;
   KeyMark mark_;
-  std::optional<std::uint64_t> keep_bytes_;
-  Instant next_prune_ = kLongAgo;
   // The caller's own.
   std::size_t pending_bytes_ = 0;
   // Shared.

@@ -22,4 +22,10 @@ bool Disk::sync_entry(const Path& path) {
   return folder && fsync(folder.get()) == 0;
 }
 
+std::optional<std::uint64_t> Disk::free_bytes(const Path& folder) {
+  std::error_code error;
+  const std::uint64_t available = std::filesystem::space(folder, error).available;
+  return error ? std::nullopt : std::optional{available};
+}
+
 }  // namespace mixcast

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
+
 #include "os/system.h"
 
 namespace mixcast {
 
 // The calls that durability rests on, where a test can fail them or cut the power between them.
-// Each returns false and sets errno when it fails.
+// Each sets errno when it fails.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -14,6 +16,8 @@ class Disk {
   [[nodiscard]] virtual bool sync(const Fd& file);
   // Makes the name of a new file or folder durable.
   [[nodiscard]] virtual bool sync_entry(const Path& path);
+  // On the file system that holds `folder`, for a user without privileges.
+  [[nodiscard]] virtual std::optional<std::uint64_t> free_bytes(const Path& folder);
 };
 
 }  // namespace mixcast

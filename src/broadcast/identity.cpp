@@ -105,8 +105,7 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::vector<So
 void print_handouts(const std::vector<Handout>& handouts, const std::string& control_room) {
   std::string text = "\n";
   for (const Handout& handout : handouts) text += fmt::format("  {:16}{}\n", handout.label, handout.text);
-  fmt::print("{}  {:16}{}\n\nViewers run: mixcast watch LINK\n", text, "Control room", control_room);
-  std::fflush(stdout);
+  show(fmt::format("{}  {:16}{}\n\nViewers run: mixcast watch LINK\n", text, "Control room", control_room));
 }
 
 }  // namespace mixcast

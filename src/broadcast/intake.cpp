@@ -33,7 +33,8 @@ Result<Intake> Intake::start(const std::vector<Source>& sources, const std::stri
   }
   intake.video_ = Pipe::open();
   intake.news_ = Pipe::open();
-  fcntl(intake.news_.reading.get(), F_SETFL, O_NONBLOCK);
+  // What does not fit is lost: news must never hold up the video.
+  for (const Fd* end : {&intake.news_.reading, &intake.news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
   intake.command_ = {.words = ingest_words(sources),
                      .secrets = {"MIXCAST_STREAM_KEY=" + stream_key},
                      .output = intake.video_.writing.get(),

@@ -70,9 +70,8 @@ Result<PlayerSite> open_player(const WatchFlags& flags) {
 Result<> watch(WatchFlags& flags, const Report& report) {
   auto site = open_player(flags);
   if (!site) return fail("{}", site.error());
-  fmt::print("\n  Watch here      {}\n  or in VLC, mpv  {}\n\n{}\n", site->page_url(), site->stream_url(),
-             kPrivacyNote);
-  std::fflush(stdout);
+  show(fmt::format("\n  Watch here      {}\n  or in VLC, mpv  {}\n\n{}\n", site->page_url(),
+                   site->stream_url(), kPrivacyNote));
 
   bool ended = false;
   flags.options.on_event = [&](const ViewerEvent& event) {

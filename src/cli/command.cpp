@@ -69,10 +69,12 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
       ->default_str(std::to_string(kDefaultDelay / 1ms));
   command
       .add_option_function<std::uint64_t>(
-          "--keep-mb", [&](std::uint64_t mb) { options.keep_bytes = mb * 1'000'000; },
-          "Prune the archive to about this size; by default all is kept")
+          "--keep-mb", [&](std::uint64_t mb) { options.retention.keep_bytes = mb * 1'000'000; },
+          "Keep the newest N MB of the recording, and delete what is older; by default all is kept")
       ->type_name("N")
       ->check(CLI::Range(1, 1'000'000'000).description(""));
+  command.add_flag("--oldest-gives-way", options.retention.oldest_gives_way,
+                   "When the disk fills, delete the oldest recording instead of stopping");
   add_relays(command, config.relays);
   return uplink;
 }

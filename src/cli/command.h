@@ -22,7 +22,7 @@ CLI::Option* add_listen(CLI::App& command, Address& listen);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);
-// --upload-kbps, --delay-ms, --keep-mb and --relay. Returns the first.
+// --upload-kbps, --delay-ms, --keep-mb, --oldest-gives-way and --relay. Returns the first.
 CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config);
 CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,
                       const std::string& purpose);

@@ -67,7 +67,7 @@ void add_archive_command(CLI::App& app) {
                               : export_recording(flags->data, flags->out);
   });
   CLI::App& prune = add("prune", "Remove the oldest segments");
-  prune.add_option("--keep-mb", flags->keep_mb, "How much may stay")
+  prune.add_option("--keep-mb", flags->keep_mb, "How much of the newest stays, rounded up to whole files")
       ->type_name("N")
       ->check(CLI::Range(0, 1'000'000'000).description(""))
       ->required();

@@ -31,7 +31,10 @@ Result<> run(const Role& role, std::optional<Monitor> monitor) {
 
 Result<> start(const std::string& name, const Role& role, const RoleFlags& flags) {
   if (flags.log_json) log_as_json(name);
-  if (!flags.check_only) handle_signals();
+  if (!flags.check_only) {
+    handle_signals();
+    log_in_background();
+  }
   if (auto checked = role.check ? role.check() : Result<>{}; !checked) return checked;
   if (flags.check_only) {
     inform(fmt::format("the settings for {} are good", name));

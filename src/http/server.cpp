@@ -33,6 +33,7 @@ constexpr auto kExchangeLimit = 5s;
 constexpr auto kChunkLimit = 2s;
 constexpr int kSendBufferBytes = 128 * 1024;
 constexpr std::size_t kMaxQueuedChunks = 1024;
+constexpr auto kPauseAfterError = 100ms;
 constexpr auto kFarewell = 200ms;
 
 constexpr std::pair<const char*, const char*> kHeaders[] = {
@@ -151,11 +152,18 @@ class Server::Worker {
     while (acceptor_.is_open()) {
       boost::system::error_code error;
       tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+      if (error && acceptor_.is_open()) co_await pause();
       if (error || connections_ == kMaxConnections) continue;
       ++connections_;
       asio::co_spawn(context, converse(beast::tcp_stream{std::move(socket)}),
                      [this](const std::exception_ptr&) { --connections_; });
     }
+  }
+
+  // An error such as "too many open files" lasts, and the client that it keeps out is still waiting.
+  Task pause() {
+    asio::steady_timer timer{context, kPauseAfterError};
+    co_await timer.async_wait(use_awaitable);
   }
 
   // Any error is thrown, and closes the connection.

@@ -27,7 +27,7 @@ Bytes take_whole_packets(Bytes& bytes) {
 
 }  // namespace
 
-void tell(std::string_view line) { fmt::print(stderr, "{}\n", line); }
+void tell(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
 
 void tell_refusal(std::string_view who, std::string_view why) {
   tell(fmt::format("refused {}: {}", who, why));

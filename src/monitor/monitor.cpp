@@ -1,5 +1,7 @@
 #include "monitor/monitor.h"
 
+#include "net/udp_socket.h"
+
 namespace mixcast {
 namespace {
 
@@ -15,6 +17,10 @@ Result<Monitor> Monitor::start(const Address& address, std::string role) {
 }
 
 void Monitor::update(Vitals vitals) {
+  vitals.metrics.emplace_back("failed_sends_total", "Datagrams that the kernel refused to send.",
+                              UdpSocket::failed_sends());
+  vitals.metrics.emplace_back("lost_log_lines_total", "Lines that the log's reader was too slow for.",
+                              lost_log_lines());
   server_.post([site = site_, vitals = std::move(vitals)] {
     site->vitals = vitals;
     site->updated = host_now();

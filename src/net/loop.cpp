@@ -46,7 +46,9 @@ void Loop::transmit() {
   for (; count < kMaxSendsPerTurn; ++count) {
     const auto transmit = node_.poll_transmit(now, socket_.send_buffer());
     if (!transmit) break;
-    sender_ ? sender_->queue(*transmit, socket_.send_buffer()) : socket_.queue(transmit->to, transmit->size);
+    const auto source = socket_.source_for(transmit->to);
+    sender_ ? sender_->queue(*transmit, socket_.send_buffer(), source)
+            : socket_.queue(transmit->to, transmit->size, source);
   }
   sender_ ? sender_->flush() : socket_.flush();
   more_to_send_ = count == kMaxSendsPerTurn;

@@ -16,8 +16,8 @@ ParallelSender::ParallelSender(const UdpSocket& socket, int threads) : socket_(s
   }
 }
 
-void ParallelSender::queue(const Transmit& transmit, ByteView buffer) {
-  open_.transmits.push_back(transmit);
+void ParallelSender::queue(const Transmit& transmit, ByteView buffer, const std::optional<Address>& source) {
+  open_.transmits.emplace_back(transmit, source);
   open_.bytes.insert(open_.bytes.end(), buffer.data(), buffer.data() + transmit.size);
   if (open_.transmits.size() == kParcelDatagrams) flush();
 }
@@ -52,9 +52,9 @@ void ParallelSender::send_parcels(const std::stop_token& stop, UdpSocket socket)
 
 void ParallelSender::send(const Parcel& parcel, UdpSocket& socket) {
   Reader bytes{parcel.bytes};
-  for (const Transmit& transmit : parcel.transmits) {
+  for (const auto& [transmit, source] : parcel.transmits) {
     bytes.copy_to(socket.send_buffer().first(transmit.size));
-    socket.queue(transmit.to, transmit.size);
+    socket.queue(transmit.to, transmit.size, source);
   }
   socket.flush();
 }

@@ -17,15 +17,15 @@ class ParallelSender {
  public:
   ParallelSender(const UdpSocket& socket, int threads);
 
-  void queue(const Transmit& transmit, ByteView buffer);
+  void queue(const Transmit& transmit, ByteView buffer, const std::optional<Address>& source = {});
   // When the threads are some milliseconds behind, the caller helps them, or waits if there is an order to
   // keep. Either way, a backlog stays where the node can see it.
   void flush();
 
  private:
   struct Parcel {
-    std::vector<Transmit> transmits;
-    Bytes bytes;  // Theirs, end to end.
+    std::vector<std::pair<Transmit, std::optional<Address>>> transmits;  // Each with its source.
+    Bytes bytes;                                                         // Theirs, end to end.
   };
 
   [[nodiscard]] std::optional<Parcel> wait_for_parcel(const std::stop_token& stop);

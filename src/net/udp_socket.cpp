@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <cstring>
 
 #include "net/socket_address.h"
@@ -14,6 +15,8 @@ namespace {
 
 // A limit, not an allocation. It holds 30 ms of a full gigabit.
 constexpr int kKernelBufferBytes = 4 << 20;
+
+std::atomic<std::uint64_t> failed_send_count = 0;
 
 bool set_option(const Fd& fd, int level, int option, int value) {
   return setsockopt(fd.get(), level, option, &value, sizeof value) == 0;
@@ -30,12 +33,44 @@ Duration kernel_wall_clock() {
   return to_duration(time);
 }
 
-std::optional<Duration> stamp_of(const msghdr& header) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(control), sizeof time);
-  return to_duration(time);
+template <typename Value>
+std::optional<Value> read_control(msghdr& header, int level, int type) {
+  for (cmsghdr* each = CMSG_FIRSTHDR(&header); each != nullptr; each = CMSG_NXTHDR(&header, each)) {
+    if (each->cmsg_level != level || each->cmsg_type != type) continue;
+    Value value;
+    std::memcpy(&value, CMSG_DATA(each), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+template <typename Value>
+void write_control(msghdr& header, int level, int type, const Value& value) {
+  header.msg_controllen = CMSG_SPACE(sizeof value);
+  auto* control = static_cast<cmsghdr*>(header.msg_control);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+}
+
+std::optional<Duration> stamp_of(msghdr& header) {
+  const auto time = read_control<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+  return time ? std::optional{to_duration(*time)} : std::nullopt;
+}
+
+// An IPv6 socket tells of IPv4 addresses, and takes them, in their mapped form.
+std::optional<Address> destination_of(msghdr& header) {
+  if (const auto v4 = read_control<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO))
+    return to_address({.v4 = {AF_INET, 0, v4->ipi_spec_dst}});
+  if (const auto v6 = read_control<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO))
+    return to_address({.v6 = {AF_INET6, 0, 0, v6->ipi6_addr}});
+  return std::nullopt;
+}
+
+void set_source(msghdr& header, const Address& source, bool v4) {
+  const SocketAddress address = to_socket_address(source, v4);
+  if (v4)
+    return write_control(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = address.v4.sin_addr});
+  write_control(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = address.v6.sin6_addr});
 }
 
 }  // namespace
@@ -44,7 +79,7 @@ struct UdpSocket::Batch {
   struct Slot {
     iovec vector;
     SocketAddress address;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
     std::array<std::uint8_t, kMaxDatagram> bytes;
   };
 
@@ -94,6 +129,12 @@ UdpSocket::UdpSocket(Fd fd, bool v4)
 UdpSocket::UdpSocket(UdpSocket&&) noexcept = default;
 UdpSocket::~UdpSocket() = default;
 
+void UdpSocket::answer_from_address_asked() {
+  if (!local_address().is_wildcard()) return;
+  set_option(fd_, v4_ ? IPPROTO_IP : IPPROTO_IPV6, v4_ ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  sources_.emplace(Reader{fresh_seed()}.u64());
+}
+
 UdpSocket UdpSocket::twin() const {
   Fd copy{fcntl(fd(), F_DUPFD_CLOEXEC, 0)};
   MIXCAST_CHECK(copy);
@@ -114,11 +155,13 @@ std::span<const Datagram> UdpSocket::receive() {
   const Duration wall = kernel_wall_clock();
   clock_.set_time(host_now(), wall);
   for (std::size_t i = 0; i < count; ++i) {
-    const auto& [header, size] = in_->headers[i];
+    auto& [header, size] = in_->headers[i];
     received_[i] = {
         .from = to_address(in_->slots[i].address),
         .bytes = ByteSpan{in_->slots[i].bytes}.first((header.msg_flags & MSG_TRUNC) != 0 ? 0 : size),
         .arrived = clock_.arrival(stamp_of(header).value_or(wall))};
+    if (const auto asked = sources_ ? destination_of(header) : std::nullopt)
+      sources_->note(received_[i].from, received_[i].bytes, *asked);
     in_->prepare(i, kMaxDatagram, true);
   }
   if (count < kBatch) clock_.note_socket_empty();
@@ -127,19 +170,30 @@ std::span<const Datagram> UdpSocket::receive() {
 
 ByteSpan UdpSocket::send_buffer() { return out_->slots[queued_].bytes; }
 
-void UdpSocket::queue(const Address& to, std::size_t size) {
+std::optional<Address> UdpSocket::source_for(const Address& to) const {
+  return sources_ ? sources_->source_for(to, out_->slots[queued_].bytes) : std::nullopt;
+}
+
+void UdpSocket::queue(const Address& to, std::size_t size, const std::optional<Address>& source) {
   if (v4_ && !to.is_v4()) return;
   out_->slots[queued_].address = to_socket_address(to, v4_);
   out_->prepare(queued_, size, false);
+  if (source) set_source(out_->headers[queued_].msg_hdr, *source, v4_);
   if (++queued_ == kBatch) flush();
 }
 
+// sendmmsg() stops at a datagram that it cannot send. Those behind it still have to go.
 void UdpSocket::flush() {
-  // sendmmsg() stops at a datagram that it cannot send. Those behind it still have to go.
-  for (std::size_t sent = 0; sent < queued_;) {
-    sent += std::max(1, sendmmsg(fd(), &out_->headers[sent], queued_ - sent, 0));
+  for (std::size_t done = 0; done < queued_;) {
+    const int sent = sendmmsg(fd(), &out_->headers[done], queued_ - done, 0);
+    // Its source may be an address that this host no longer has. It gets a second try without.
+    if (sent <= 0 && std::exchange(out_->headers[done].msg_hdr.msg_controllen, 0) > 0) continue;
+    if (sent <= 0) ++failed_send_count;
+    done += std::max(1, sent);
   }
   queued_ = 0;
 }
+
+std::uint64_t UdpSocket::failed_sends() { return failed_send_count; }
 
 }  // namespace mixcast

@@ -5,6 +5,7 @@
 
 #include "base/node.h"
 #include "net/arrival_clock.h"
+#include "net/source_table.h"
 #include "os/system.h"
 
 namespace mixcast {
@@ -19,6 +20,10 @@ class UdpSocket {
   UdpSocket(UdpSocket&&) noexcept;
   ~UdpSocket();
 
+  // For a server, which peers may know by any of its addresses. A viewer is known by the one that it sends
+  // from.
+  void answer_from_address_asked();
+
   // The same socket, with buffers of its own, for another thread to send on.
   [[nodiscard]] UdpSocket twin() const;
 
@@ -31,9 +36,13 @@ class UdpSocket {
 
   // Room for the next datagram: fill it, then queue() it.
   [[nodiscard]] ByteSpan send_buffer();
-  void queue(const Address& to, std::size_t size);
+  // Which of our addresses the datagram in send_buffer() should leave from. Nothing leaves it to the kernel.
+  [[nodiscard]] std::optional<Address> source_for(const Address& to) const;
+  void queue(const Address& to, std::size_t size, const std::optional<Address>& source = {});
   // What the kernel refuses is lost, as it might have been on the way.
   void flush();
+  // How many those were, on all of this process's sockets.
+  [[nodiscard]] static std::uint64_t failed_sends();
 
  private:
   struct Batch;
@@ -42,6 +51,7 @@ class UdpSocket {
   Fd fd_;
   bool v4_;
   ArrivalClock clock_;
+  std::optional<SourceTable> sources_;
   std::unique_ptr<Batch> in_;
   std::unique_ptr<Batch> out_;
   std::array<Datagram, kBatch> received_;

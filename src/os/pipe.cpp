@@ -1,6 +1,7 @@
 #include "os/pipe.h"
 
 #include <fcntl.h>
+#include <poll.h>
 
 namespace mixcast {
 
@@ -13,8 +14,9 @@ Pipe Pipe::open() {
 bool write_all(int fd, ByteView bytes) {
   while (!bytes.empty()) {
     const ssize_t written = TEMP_FAILURE_RETRY(::write(fd, bytes.data(), bytes.size()));
-    if (written < 0) return false;
-    bytes = bytes.subspan(static_cast<std::size_t>(written));
+    if (written < 0 && errno != EAGAIN) return false;
+    if (pollfd writable{fd, POLLOUT}; written < 0) poll(&writable, 1, -1);
+    bytes = bytes.subspan(std::max<ssize_t>(written, 0));
   }
   return true;
 }

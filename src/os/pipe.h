@@ -12,7 +12,7 @@ struct Pipe {
   static Pipe open();
 };
 
-// False once the reader is gone.
+// Waits for room, even if someone has made `fd` non-blocking. False once the reader is gone.
 bool write_all(int fd, ByteView bytes);
 
 }  // namespace mixcast

@@ -35,6 +35,12 @@ void handle_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
+void leave_signals_to_others() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
 void request_stop() {
   requested = true;
   eventfd_write(stop_fd(), 1);

@@ -6,6 +6,9 @@ namespace mixcast {
 // A closed pipe and a file size limit become errors instead of signals.
 void handle_signals();
 
+// For a helper thread: signals are for the main loop.
+void leave_signals_to_others();
+
 // Asks every loop in the process to stop. Safe from any thread.
 void request_stop();
 [[nodiscard]] bool stop_requested();

@@ -32,6 +32,12 @@ inline void warn(std::string_view message) { log("warning", message); }
 // From now on each is a JSON object. Call it before any thread starts.
 void log_as_json(std::string role);
 bool logging_json();
+// What a role has to show on stdout. Only after log_in_background().
+void show(std::string text);
+// From now on neither log() nor show() can block: what a reader is too slow for is dropped, and counted.
+// Call it before any thread starts.
+void log_in_background();
+std::uint64_t lost_log_lines();
 
 // A failure that ends with what errno says.
 template <typename... Args>

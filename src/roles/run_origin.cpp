@@ -37,7 +37,7 @@ class OriginHost {
         loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
               {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         ingest_(host_now(), options.input),
-        archive_(std::move(archive), std::move(mark), options.keep_bytes) {}
+        archive_(std::move(archive), std::move(mark)) {}
 
   Result<> run() {
     if (options_.on_started) options_.on_started();
@@ -146,10 +146,11 @@ class OriginHost {
 Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   claim_priority();
   Disk disk;
-  auto archive = Archive::open(options.data, disk);
+  auto archive = Archive::open(options.data, disk, options.retention);
   if (!archive) return fail("{}", archive.error());
   auto socket = UdpSocket::bind(options.listen);
   if (!socket) return fail("{}", socket.error());
+  socket->answer_from_address_asked();
   auto events = EventLog::open(options.events);
   if (!events) return fail("{}", events.error());
   KeyMark mark{options.key_file, config.event.key.channel};

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "archive/retention.h"
 #include "mesh/origin.h"
 #include "os/system.h"
 #include "tracker/tracker.h"
@@ -12,9 +13,9 @@ struct OriginOptions {
   Address listen;
   Path data;
   Path key_file;
-  std::optional<std::uint64_t> keep_bytes;  // The archive's retention limit.
-  int input = STDIN_FILENO;                 // MPEG-TS. Its end is the end of the event.
-  Path events;                              // Empty is nowhere.
+  Retention retention;
+  int input = STDIN_FILENO;  // MPEG-TS. Its end is the end of the event.
+  Path events;               // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
   // Optional. They are called on the loop's thread, and must not block.

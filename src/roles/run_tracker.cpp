@@ -10,6 +10,7 @@ constexpr int kSendThreads = 3;
 Result<> run_tracker(const TrackerOptions& options) {
   claim_priority();
   return UdpSocket::bind(options.listen).map([&](UdpSocket socket) {
+    socket.answer_from_address_asked();
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
     Loop loop{socket, tracker, {.send_threads = kSendThreads}};

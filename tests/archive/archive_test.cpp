@@ -217,11 +217,44 @@ TEST_F(Archiving, DamageInTheMiddleIsReportedAndWhatFollowsIsKept) {
   EXPECT_THAT(list(folder).outcome.error(), HasSubstr("damaged"));
 }
 
-TEST_F(Archiving, MediaThatLooksLikeARecordIsNotOne) {
-  Segment carrier{.id = 1, .media = encode_commit(std::array{segment(7)}, 0)};
-  Bytes bytes = encode_commit(std::array{carrier}, 0);
+// The encoder knows all that an earlier chunk could teach it, and where its media will lie.
+TEST_F(Archiving, MediaForgedAsARecordForItsVeryPlaceIsNotOne) {
+  const auto store = [&](SegmentId id, const Bytes& media) {
+    EXPECT_TRUE(open().commit(std::array{Segment{.id = id, .size = media.size(), .media = media}}));
+    return contents(newest());
+  };
+  const std::size_t header = store(1, {}).size();
+  const Salt known{std::stoull(newest().stem().string().substr(16), nullptr, 16)};
+  Bytes bytes = store(2, encode_commit(std::array{segment(7)}, known, header));
   bytes[0] = 0;
-  EXPECT_TRUE(parse_chunk(bytes).segments.empty());
+  put(newest(), bytes);
+
+  EXPECT_THAT(parse_chunk(bytes, known).segments, ::testing::SizeIs(1)) << "the forgery is a poor one";
+  EXPECT_TRUE(read_chunk(newest())->segments.empty());
+}
+
+TEST_F(Archiving, AnArchiveInTheEarlierFormatIsReadAndContinued) {
+  fs::create_directories(folder);
+  const std::uint8_t records[] =
+      "\x4d\x58\x53\x47\x59\xab\xce\x7b\x02\x00\x00\x00\x03\x00\x00\x00\x00\x00\xc0\xc6"
+      "\x2d\x00\x00\x00\x00\x00\x03\xed\x89\x4d\x58\x53\x47\x9a\x0e\x2c\x7b\x02\x00\x00"
+      "\x00\x04\x00\x00\x00\x00\x00\x00\x09\x3d\x00\x00\x00\x00\x00\x01\xca\x30";
+  put(folder / "000000000000003.segments", ByteView{records}.first(sizeof records - 1));
+  Archive archive = open();
+
+  EXPECT_FALSE(commit(archive, {4}));
+  EXPECT_TRUE(commit(archive, {5}));
+  EXPECT_THAT(list(folder).ids, ElementsAre(3, 4, 5));
+  EXPECT_TRUE(list(folder).outcome);
+}
+
+TEST_F(Archiving, ARenamedChunkIsNotTakenForATornOne) {
+  ASSERT_TRUE(open().commit(std::array{segment(1)}));
+  const Bytes bytes = contents(newest());
+  fs::rename(newest(), folder / "final.chunk");
+
+  EXPECT_THAT(Archive::open(folder, disk).error(), HasSubstr("renamed"));
+  EXPECT_EQ(contents(newest()), bytes);
 }
 
 TEST_F(Archiving, ASecondOriginIsRefused) {
@@ -244,13 +277,70 @@ TEST_F(Archiving, PruningRemovesOldChunksButNeverTheNewest) {
     ASSERT_TRUE(commit(archive, {id}));
   }
   ASSERT_TRUE(prune_archive(folder, 20'000));
+  EXPECT_THAT(list(folder).ids, ElementsAre(1, 2, 3));
+  ASSERT_TRUE(prune_archive(folder, 10'000));
   EXPECT_THAT(list(folder).ids, ElementsAre(2, 3));
   ASSERT_TRUE(prune_archive(folder, 0));
   EXPECT_THAT(list(folder).ids, ElementsAre(3));
 }
 
+TEST_F(Archiving, ALimitKeepsWhatItSaysAndLittleMore) {
+  constexpr std::size_t kLimit = 2'000'000;
+  Archive archive = Archive::open(folder, disk, {.keep_bytes = kLimit}).value();
+  for (SegmentId id = 1; id <= 600; ++id) {
+    ASSERT_TRUE(commit(archive, {id}));
+    if (id < 220 || id % 11 != 0) continue;
+    EXPECT_GE(list(folder).ids.size() * segment(1).size, kLimit * 0.99) << id;
+    EXPECT_LE(archive_bytes(folder), kLimit * 1.08) << id;
+  }
+}
+
+class FillingDisk : public Disk {
+ public:
+  explicit FillingDisk(Path folder) : folder_(std::move(folder)) {}
+
+  bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+    const std::size_t size = lseek(file.get(), 0, SEEK_END);
+    errno = ENOSPC;
+    return offset + bytes.size() <= size + *free_bytes(folder_) && Disk::write(file, offset, bytes);
+  }
+  std::optional<std::uint64_t> free_bytes(const Path& folder) override {
+    return capacity - std::min(capacity, archive_bytes(folder));
+  }
+
+  std::uint64_t capacity = 2'000'000;
+
+ private:
+  Path folder_;
+};
+
+TEST_F(Archiving, OnAFullDiskTheOldestGivesWayIfThatWasChosen) {
+  FillingDisk filling{folder};
+  Archive archive = Archive::open(folder, filling, {.oldest_gives_way = true}).value();
+  for (SegmentId id = 1; id <= 400; ++id) ASSERT_TRUE(commit(archive, {id})) << id;
+  EXPECT_GT(list(folder).ids.size(), 170);
+  EXPECT_GT(filling.free_bytes(folder), 100'000);
+
+  for (SegmentId id = 401; id <= 420; ++id) {
+    filling.capacity -= 60'000;  // Another program fills it too.
+    ASSERT_TRUE(commit(archive, {id})) << id;
+  }
+  EXPECT_EQ(list(folder).ids.back(), 420);
+  EXPECT_TRUE(list(folder).outcome);
+}
+
+TEST_F(Archiving, OnAFullDiskNothingIsDeletedUnasked) {
+  for (const SegmentId id : {1, 2, 3}) ASSERT_TRUE(open().commit(std::array{segment(id)}));
+  FillingDisk filling{folder};
+  filling.capacity = archive_bytes(folder);
+  Archive archive = Archive::open(folder, filling).value();
+
+  EXPECT_FALSE(commit(archive, {4}));
+  EXPECT_THAT(list(folder).ids, ElementsAre(1, 2, 3));
+}
+
 TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
-  ArchiveThread thread{open(), KeyMark{scratch / "key", {}}, std::nullopt};
+  ArchiveThread thread{open(), KeyMark{scratch / "key", {}}};
   std::size_t stored = 0;
   for (SegmentId id = 0; id < 600 || stored < 600;) {
     for (int i = 0; i < 150 && id < 600; ++i) thread.store(noise_segment(id++, kMaxSegmentBytes));
@@ -265,7 +355,7 @@ TEST_F(Archiving, AReaderSeesAWholePrefixWhileTheThreadFillsSeveralChunks) {
 
 TEST_F(Archiving, TheThreadHandsBackWhatIsDurableAndThenTheFailure) {
   DyingDisk dying{5};  // Two folders, a file, a write and its sync.
-  ArchiveThread thread{Archive::open(folder, dying).value(), KeyMark{scratch / "key", {}}, std::nullopt};
+  ArchiveThread thread{Archive::open(folder, dying).value(), KeyMark{scratch / "key", {}}};
   const auto wait = [&] {
     pollfd news = thread.interest();
     poll(&news, 1, 60'000);

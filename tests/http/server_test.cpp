@@ -1,6 +1,7 @@
 #include "http/server.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <future>
@@ -71,6 +72,25 @@ TEST_F(ServerTest, APlayerThatStopsReadingIsDroppedInsteadOfGettingOldVideo) {
   EXPECT_LT(sent, 1000);
   shutdown(client.get(), SHUT_WR);
   EXPECT_LT(read_to_end(client).size(), 1'000'000);
+}
+
+TEST_F(ServerTest, OutOfFileDescriptorsItRestsAndThenServesAgain) {
+  read_to_end(ask(server, "\x16\r\n\r\n"));
+  const Fd client{socket(AF_INET, SOCK_STREAM, 0)};
+  const SocketAddress address = to_socket_address(server.address(), true);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  const std::clock_t began = std::clock();
+  setrlimit(RLIMIT_NOFILE, &none);
+  const int connected = connect(client.get(), &address.any, sizeof address);
+  usleep(500'000);
+  setrlimit(RLIMIT_NOFILE, &usual);
+
+  EXPECT_LT(std::clock() - began, CLOCKS_PER_SEC / 10);
+  ASSERT_EQ(connected, 0);
+  send(client.get(), kRequest.data(), kRequest.size(), 0);
+  EXPECT_TRUE(with_stream([](Stream&) {}));
 }
 
 }  // namespace

@@ -85,6 +85,35 @@ TEST_F(Looping, ADatagramThatCannotBeSentHoldsUpNoOther) {
   EXPECT_EQ(node.received, 3);
 }
 
+TEST_F(Looping, ADatagramThatCannotBeSentIsCounted) {
+  const std::uint64_t before = UdpSocket::failed_sends();
+  send(peer, Address::loopback(0), 2);
+  send(peer, socket.local_address(), 3);
+  EXPECT_EQ(UdpSocket::failed_sends() - before, 2);
+}
+
+TEST_F(Looping, ADatagramLeavesEvenIfItsSourceAddressIsGone) {
+  peer.queue(socket.local_address(), 100, Address::parse("192.0.2.99:0").value());
+  peer.flush();
+  run_until_received(1);
+  EXPECT_EQ(node.received, 1);
+}
+
+TEST(SourceTable, KeepsAPeersTwoProtocolsApartAndOutlastsAFlood) {
+  const Bytes link{1}, tracking{0x80};
+  const Address peer = Address::v4(9, 9), first = Address::v4(1, 0), second = Address::v4(2, 0);
+  SourceTable table{7};
+  EXPECT_EQ(table.source_for(peer, link), std::nullopt);
+  table.note(peer, link, first);
+  table.note(peer, link, second);
+  table.note(peer, tracking, first);
+  for (std::uint32_t forged = 100; forged < 200'000; ++forged)
+    table.note(Address::v4(forged, 9), link, first);
+
+  EXPECT_EQ(table.source_for(peer, link), second);
+  EXPECT_EQ(table.source_for(peer, tracking), first);
+}
+
 TEST_F(Looping, OneSendingThreadKeepsTheOrderAndSendsAllBeforeItEnds) {
   {
     ParallelSender sender{peer, 1};

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "archive/disk.h"
+
+namespace mixcast {
+
+// What an origin may delete of its archive. By default, nothing.
+//
+// Only whole chunks go, oldest first, and never the newest. So that one is no great part of what is kept, a
+// small allowance makes small chunks.
+struct Retention {
+  // The newest this many bytes always stay, and at most a sixteenth more.
+  std::optional<std::uint64_t> keep_bytes;
+  // When the disk is nearly full, the oldest recording makes room, whatever `keep_bytes` says.
+  bool oldest_gives_way = false;
+
+  // Between chunks: removes what may go, and returns the size for the next one.
+  [[nodiscard]] std::size_t make_room(const Path& folder, Disk& disk) const;
+  // After a write that found the disk full. False if nothing may go.
+  [[nodiscard]] bool give_way(const Path& folder) const;
+};
+
+// Removes the oldest chunks that are not needed to keep the newest `keep_bytes`. The newest always stays.
+Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes);
+
+// What the chunks take on the disk.
+[[nodiscard]] std::uint64_t archive_bytes(const Path& folder);
+
+}  // namespace mixcast
