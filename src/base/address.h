@@ -14,6 +14,9 @@ namespace mixcast {
 struct Address {
   std::array<std::uint8_t, 16> ip{};
   std::uint16_t port = 0;
+  // A browser is there, which takes datagrams only through a data channel. Each of its channels has a port of
+  // its own, so such an address means something only to the host that named it.
+  bool browser = false;
 
   static Address v4(std::uint32_t ip, std::uint16_t port);
   static Address loopback(std::uint16_t port) { return v4(0x7f000001, port); }
@@ -25,8 +28,8 @@ struct Address {
   [[nodiscard]] bool is_loopback() const;
   // 0.0.0.0 or [::].
   [[nodiscard]] bool is_wildcard() const;
-  // The IP and UDP headers of a datagram sent here.
-  [[nodiscard]] int header_bytes() const { return is_v4() ? 28 : 48; }
+  // The IP and UDP headers of a datagram sent here, and those of DTLS and SCTP.
+  [[nodiscard]] int header_bytes() const { return (is_v4() ? 28 : 48) + (browser ? 65 : 0); }
   [[nodiscard]] std::string to_string() const;
 
   auto operator<=>(const Address&) const = default;

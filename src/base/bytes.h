@@ -17,6 +17,9 @@ using ByteSpan = std::span<std::uint8_t>;
 // GCC 12's std::ranges::copy moves const bytes one at a time.
 inline void copy_bytes(ByteView from, ByteSpan to) { std::copy(from.begin(), from.end(), to.begin()); }
 
+// In an address's first byte, beside its family.
+inline constexpr int kBrowserBit = 0x80;
+
 // Writes little-endian fields. The caller has made sure that they fit.
 class Writer {
  public:
@@ -29,7 +32,7 @@ class Writer {
   void u64(std::uint64_t value) { integer<8>(value); }
   void bytes(ByteView data) { copy_bytes(data, reserve(data.size())); }
   void address(const Address& value) {
-    u8(value.is_v4() ? 4 : 6);
+    u8((value.is_v4() ? 4 : 6) | (value.browser ? kBrowserBit : 0));
     bytes(ByteView{value.ip}.last(value.is_v4() ? 4 : 16));
     u16(value.port);
   }
@@ -81,11 +84,13 @@ class Reader {
   }
   void copy_to(ByteSpan out) { copy_bytes(bytes(out.size()), out); }
   Address address() {
-    const int family = u8();
+    const int first = u8();
+    const int family = first & ~kBrowserBit;
     if (family != 4 && family != 6) reject();
     Address value = Address::v4(0, 0);
     copy_to(ByteSpan{value.ip}.last(family == 4 ? 4 : 16));
     value.port = u16();
+    value.browser = first != family;
     return value;
   }
   Contact contact() { return {.address = address(), .id = PeerId{u64()}}; }

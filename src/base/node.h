@@ -15,7 +15,10 @@ inline constexpr std::size_t kMaxDatagram = 1452;
 
 inline constexpr std::uint8_t kProtocolVersion = 1;
 
-// A datagram's first byte tells which protocol it belongs to.
+// A datagram's first byte tells which protocol it belongs to. STUN and DTLS have theirs from RFC 7983.
+//
+//   0x00-0x03 STUN    0x08-0x0f handshakes of links    0x10-0x13 signals of browsers    0x14-0x3f DTLS
+//   0x40-0x7f links   0x80-0xff trackers
 constexpr bool is_tracker_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >= 0x80; }
 
 struct Datagram {

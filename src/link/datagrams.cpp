@@ -53,14 +53,14 @@ std::optional<Handshake> read_body(Reader& reader, std::size_t kind) {
 }  // namespace
 
 void write_handshake(Writer& writer, const Handshake& handshake) {
-  writer.u8(handshake.index());
+  writer.u8(kFirstHandshake + handshake.index());
   writer.u8(kProtocolVersion);
   std::visit([&](const auto& body) { write_body(writer, body); }, handshake);
 }
 
 std::optional<Handshake> parse_handshake(ByteView datagram) {
   Reader reader{datagram};
-  const std::size_t kind = reader.u8();
+  const std::size_t kind = reader.u8() - kFirstHandshake;
   if (reader.u8() != kProtocolVersion) return std::nullopt;
   const auto handshake = read_body(reader, kind);
   return reader.ok() && reader.remaining() == 0 ? handshake : std::nullopt;

@@ -20,7 +20,7 @@ struct Route {
 };
 
 // The owner's messages and the link's own probes are counted apart.
-enum class Content : std::uint8_t { kProbe = 0x20, kMessage = 0x40 };
+enum class Content : std::uint8_t { kMessage = 0x40, kProbe = 0x60 };
 
 struct Header {
   static constexpr std::size_t kBytes = 5;
@@ -81,7 +81,8 @@ struct Punch {
   PeerId sender{};
 };
 
-// The first byte on the wire is the index of the alternative.
+// The first byte on the wire is this plus the index of the alternative.
+inline constexpr std::uint8_t kFirstHandshake = 0x08;
 using Handshake = std::variant<Knock, Challenge, Hello, Welcome, Punch>;
 inline constexpr std::size_t kMaxHandshakeBytes = 2 + sizeof(Token) + sizeof(Reply);
 

@@ -126,6 +126,7 @@ ViewerStats Viewer::take_stats() {
 void Viewer::handle_tracker_news(Instant now) {
   while (const auto news = trackers_.poll_news()) {
     if (const auto* candidates = std::get_if<Candidates>(&*news)) {
+      for (const Contact& contact : candidates->contacts) introducers_.note(contact, candidates->tracker);
       scout_.handle_candidates(now, *candidates);
     } else if (const auto* introduction = std::get_if<Introduction>(&*news)) {
       exchange_.neighbors.punch(now, introduction->caller);
@@ -148,8 +149,10 @@ void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& me
     repairs_.handle_refusal(from, *refusal);
     schedule_due_ = true;
   } else if (const auto* lead = std::get_if<wire::Lead>(&message)) {
+    introducers_.note(lead->contact, exchange_.neighbors.contact(from).address);
     scout_.handle_lead(now, from, *lead);
   } else if (const auto* standby = std::get_if<wire::Standby>(&message)) {
+    introducers_.note(standby->contact, exchange_.neighbors.contact(from).address);
     succession_.handle_standby(now, from, *standby);
   }
 }

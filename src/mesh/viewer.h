@@ -4,6 +4,7 @@
 #include "mesh/demand/repairs.h"
 #include "mesh/demand/scout.h"
 #include "mesh/demand/succession.h"
+#include "mesh/neighbors/introducers.h"
 #include "mesh/playback/absence.h"
 #include "mesh/reporter.h"
 #include "mesh/viewer_types.h"
@@ -25,6 +26,7 @@ class Viewer final : public Node {
 
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
+  [[nodiscard]] const Introducers& introducers() const { return introducers_; }
 
  private:
   void handle_tracker_news(Instant now);
@@ -58,6 +60,7 @@ class Viewer final : public Node {
   Succession succession_;
   Playback playback_;
   Reporter reporter_;
+  Introducers introducers_;
 
   ViewerStats stats_;
   Absence absence_;

@@ -15,8 +15,9 @@ struct Presence {
   double on_time_share = 1;
 };
 
-// What a viewer has found out about its NAT.
+// What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.
 enum class Reach : std::uint8_t {
+  kBrowser,    // It can talk to other browsers, and to open hosts. Its address tells the tracker so.
   kOpen,       // A stranger's datagram has reached it.
   kGuarded,    // It may need to punch.
   kSymmetric,  // Two trackers see it at different addresses, so it can talk only to open hosts.

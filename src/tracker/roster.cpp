@@ -49,12 +49,13 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   if (is_new) {
     entry.site = &sites_[site_of(from)];
     ++entry.site->members;
+    browsers_ += from.browser;
   }
   unlist(entry);
 
   entry.contact = {from, request.id};
   entry.token = request.token;
-  entry.reach = request.reach;
+  entry.reach = reach_of(from, request);
   entry.presence = request.presence;
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
@@ -149,6 +150,7 @@ void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
   if (--entry.site->members == 0) sites_.erase(site_of(entry.contact.address));
+  browsers_ -= entry.contact.address.browser;
   index_.erase(entry.contact.address);
   if (&entry != &entries_.back()) {
     entry = entries_.back();

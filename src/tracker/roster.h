@@ -20,6 +20,10 @@ struct Member {
   int offers_left = 0;            // Until it counts as full, or reports again.
 };
 
+inline Reach reach_of(const Address& from, const Request& request) {
+  return from.browser ? Reach::kBrowser : std::max(request.reach, Reach::kOpen);
+}
+
 // Who wants candidates.
 struct Asker {
   Address address;
@@ -51,11 +55,12 @@ class Roster {
   void note_offered(Member& member);
 
   [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
+  [[nodiscard]] int browsers() const { return browsers_; }
   [[nodiscard]] const Census& census() const { return census_; }
 
  private:
   static constexpr int kBands = 16;
-  static constexpr int kReaches = 3;
+  static constexpr int kReaches = 4;
   static constexpr int kNoPool = -1;
   using Index = std::uint32_t;
   enum class Supply { kWaiting, kFull, kSpare };
@@ -108,6 +113,7 @@ class Roster {
   std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
   int waiting_ = 0;  // Listed, and not in the census.
+  int browsers_ = 0;
   Index sweep_cursor_ = 0;
 };
 

@@ -15,6 +15,8 @@ constexpr Duration kLeastBatchGap = 100ms;
 // About, as an IPv4 packet.
 std::size_t reply_bytes(std::size_t candidates) { return 90 + 15 * candidates; }
 
+Reach lowest_reachable_from(Reach reach) { return reach <= Reach::kOpen ? Reach::kBrowser : Reach::kOpen; }
+
 Reach highest_reachable_from(Reach reach) {
   return reach == Reach::kOpen      ? Reach::kSymmetric
          : reach == Reach::kGuarded ? Reach::kGuarded
@@ -63,6 +65,7 @@ AudienceSummary Tracker::audience() const { return roster_.census().summary(rost
 
 TrackerStats Tracker::stats() const {
   TrackerStats stats = stats_;
+  stats.browsers = roster_.browsers();
   stats.knows_origin = origin_.run().has_value();
   return stats;
 }
@@ -120,7 +123,7 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (!roster_.find(from)) {
     if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
-    newest_member_ = from;
+    if (!from.browser) newest_member_ = from;
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
@@ -194,10 +197,11 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
 
 std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, const Request& request,
                                              std::size_t count) {
-  Asker asker{from, request.round_trip, Reach::kOpen, highest_reachable_from(request.reach)};
+  const Reach reach = reach_of(from, request);
+  Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
   std::vector<Member*> drawn = roster_.draw(now, asker, count);
   // Some hosts are open and do not know it yet.
-  if (request.reach == Reach::kSymmetric && drawn.size() < count) {
+  if (asker.highest == Reach::kOpen && drawn.size() < count) {
     asker.lowest = asker.highest = Reach::kGuarded;
     std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
   }

@@ -26,6 +26,7 @@ struct TrackerStats {
   std::uint64_t introductions = 0;
   std::uint64_t bytes_sent = 0;  // Whole IP packets.
   std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
+  int browsers = 0;              // Among the viewers, now.
   bool knows_origin = false;
 };
 

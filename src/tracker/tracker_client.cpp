@@ -167,7 +167,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
   }
   learn_event(*sent, arrived, reply);
   if (reply.proven && reply.edition < edition()) session.report_soon();
-  if (reply.batch && clock_.known()) take_batch(now, reply);
+  if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
   // The echo of a new cookie asks for the batch that comes with introductions.
   if (!reply.proven && wanting_ && !echo_asks_) {
     session.ask_for_candidates();
@@ -200,11 +200,11 @@ void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& repl
   clock_.observe(sent, *reply.time, arrived);
 }
 
-void TrackerClient::take_batch(Instant now, Reply& reply) {
+void TrackerClient::take_batch(Instant now, const Address& tracker, Reply& reply) {
   // Only a host that nobody has sent to yet can knock as a stranger.
   if (!reply.proven && now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
   if (!reply.batch->candidates.empty() && (reply.proven || !joined_)) {
-    push_news(Candidates{std::move(reply.batch->candidates)});
+    push_news(Candidates{std::move(reply.batch->candidates), tracker});
     joined_ = true;
   }
   if (!reply.proven) return;

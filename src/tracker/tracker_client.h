@@ -18,6 +18,7 @@ namespace mixcast {
 // Hosts to dial. Each has been told to punch toward us, if it needs to.
 struct Candidates {
   std::vector<Contact> contacts;
+  Address tracker;
 };
 // A host that is about to dial us.
 struct Introduction {
@@ -71,7 +72,7 @@ class TrackerClient {
                                   Reply& reply);
   [[nodiscard]] bool handle_origin_reply(const Datagram& datagram, Reply& reply);
   void learn_event(Instant sent, Instant arrived, const Reply& reply);
-  void take_batch(Instant now, Reply& reply);
+  void take_batch(Instant now, const Address& tracker, Reply& reply);
   void note_knock(PeerId caller);
   void ask(Instant now);
   [[nodiscard]] Instant next_ask() const;

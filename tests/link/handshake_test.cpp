@@ -129,6 +129,19 @@ TEST_F(Handshakes, ACrossingDialSucceedsWhenOnlyOneSideHasTheRightAddress) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+TEST(Handshake, LeavesTheFirstBytesOfStunAndDtlsFree) {
+  Net net;
+  Host& caller = net.add(Address::v4(1, 1));
+  Host& callee = net.add(Address::v4(2, 2));
+  callee.links.punch(net.now, caller.contact());
+  net.connect(caller, callee);
+  ASSERT_TRUE(net.can_talk(caller, callee));
+  for (const Packet& packet : net.sent) {
+    const int first = packet.bytes[0];
+    EXPECT_TRUE((first >= 0x08 && first < 0x10) || (first >= 0x40 && first < 0x80)) << first;
+  }
+}
+
 TEST(Loss, AnyOneLostDatagramCostsOneResendAndOpensOneLink) {
   for (int lost = 0; lost < 6; ++lost) {
     Net net;

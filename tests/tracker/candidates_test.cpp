@@ -145,6 +145,18 @@ TEST_F(MixedHomes, OnlyReachablePairsAreMade) {
   EXPECT_EQ(share_offered(world, *homes[NatKind::kPortRestricted][0], symmetric), 0);
 }
 
+TEST_F(MixedHomes, BrowsersMeetEachOtherAndOpenHostsOnly) {
+  Host& browser = *world.add_audience(40, {.browser = true})[0];
+  const auto is_browser = [](const Host& host) { return host.line.browser; };
+  const auto has_nat = [](const Host& host) { return host.line.nat != NatKind::kNone; };
+  EXPECT_EQ(world.tracker(0).tracker->stats().browsers, 40);
+  EXPECT_GT(share_offered(world, browser, is_browser), 0.2);
+  EXPECT_EQ(share_offered(world, browser, has_nat), 0);
+  EXPECT_EQ(share_offered(world, *homes[NatKind::kPortRestricted][0], is_browser), 0);
+  for (const Contact& contact : world.ask(browser))
+    EXPECT_EQ(contact.address.browser, is_browser(world.host_at(contact.address)));
+}
+
 TEST_F(MixedHomes, EveryCandidateBehindANatIsToldToPunch) {
   const Host& joiner = world.add_viewer({.nat = NatKind::kPortRestricted});
   world.run_for(61ms);

@@ -25,11 +25,12 @@ World::World(int trackers, TrackerConfig limits) : key_(real_crypto().event_key(
 
 Host& World::add_host(Line line) {
   const auto id = static_cast<lab::HostId>(hosts_.size());
-  return hosts_.emplace_back(
-      Host{.id = id,
-           .line = line,
-           .contact = {Address::v4(kFirstIp + id, lab::kListenPort), PeerId{random_.next()}},
-           .clock_zero = random_.between(0s, 100'000s)});
+  Address address = Address::v4(kFirstIp + id, lab::kListenPort);
+  address.browser = line.browser;
+  return hosts_.emplace_back(Host{.id = id,
+                                  .line = line,
+                                  .contact = {address, PeerId{random_.next()}},
+                                  .clock_zero = random_.between(0s, 100'000s)});
 }
 
 Host& World::add_viewer(Line line) {

@@ -23,6 +23,7 @@ struct Line {
   NatKind nat = NatKind::kNone;
   double drift = 0;  // Of the host's clock.
   bool cut = false;
+  bool browser = false;  // Its address is marked so, as if its datagrams came through data channels.
 };
 
 struct Packet {
