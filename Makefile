@@ -24,14 +24,10 @@ test: all
 	cmake --build $(BUILD) -j $(JOBS) --target tests
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
-# These once broke a promise: see journal/last-five.md and journal/unseen-seeds.md.
-HARD_SEEDS = 98 250 488 516 586 1238 1946 2764 3085
-
-# The same scenarios each time, so that a failure is the change's.
+# The same scenarios each time, so that a failure is the change's. Those in scenarios/hard once broke a promise
+# (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still do.
 simulate: all
-	$(BUILD)/bin/mixcast-lab sweep --seed 1 --count 12 --jobs $(JOBS) --out out/sweep
-	echo $(HARD_SEEDS) | xargs -n 1 -P $(JOBS) \
-	  $(BUILD)/bin/mixcast-lab sweep --count 1 --max-viewers 300 --out out/sweep --seed
+	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) 1800 scenarios/sweep/*.toml scenarios/hard/*.toml
 	@if [ "$$(nproc)" -ge 16 ]; then \
 	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi

@@ -85,6 +85,10 @@ CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
   sweep.add_option("--count", options.count, "How many")->check(CLI::PositiveNumber);
   sweep.add_option("--max-viewers", options.max_viewers, "The largest audience")
       ->check(CLI::Range(1, kMaxViewers));
+  sweep
+      .add_option("--delay-ms", options.delay_ms,
+                  "One playback delay for all. By default each viewer chooses")
+      ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   sweep.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
   return sweep;
 }

@@ -43,8 +43,9 @@ class Draft {
   void stream() {
     line("\n[stream]\nbitrate_kbps = {}", kbps_);
     line("fps = {}", one_of({24, 30, 30, 60}));
-    line("keyframe_interval_s = {}", one_of({0.5, 1.0, 1.0, 2.0}));
-    line("keyframe_weight = {}", whole(2, 10));
+    line("keyframe_interval_s = {}", one_of({0.5, 1.0, 1.0, 2.0, 2.0, 8.3}));
+    line("keyframe_weight = {}", whole(2, 18));
+    line("frame_spread = {}", one_of({0.0, 0.5, 1.0}));
     line("swing = {}", one_of({0.0, 0.0, 0.1, 0.2}));
   }
 
@@ -79,13 +80,28 @@ class Draft {
   void viewer_class(int index, int percent) {
     line("\n[[audience.class]]\nname = \"c{}\"\nshare = {}", index, percent / 100.0);
     range("upload_kbps", std::max(kbps_ * random_.between(0.4, 3), 500.0), 6);
-    range("download_kbps", kbps_ * random_.between(3, 20), 4);
+    range("download_kbps", kbps_ * one_of({1.4, 2.4, 3.0, 8.0, 20.0}), 4);
     range("access_ms", whole(1, 20), 3);
-    line("queue_ms = {}", one_of({50, 200, 200, 500}));
+    line("queue_ms = {}", one_of({50, 200, 200, 400, 500, 1000}));
     line("loss = {}", one_of({0.0, 0.001, 0.005, 0.01, 0.03}));
     line("loss_burst = {}", one_of({1, 1, 2, 4}));
     line("clock_skew_s = [-{0}, {0}]", one_of({0, 30, 4000}));
-    if (index > 0) line("nat = \"{}\"", one_of({"none", "port_restricted", "port_restricted", "symmetric"}));
+    if (random_.chance(0.6)) unsteadiness();
+    if (index > 0) nat();
+  }
+
+  // From the mildest class of scenarios/homes.toml to its worst, and scenarios/jitter.toml.
+  void unsteadiness() {
+    line("jitter_ms = {}", one_of({"0", "[1, 6]", "[5, 15]", "20"}));
+    line("reorder = {}", one_of({0.0, 0.001, 0.002, 0.01}));
+    line("hiccups_per_min = {}", one_of({"0", "[0.5, 2]", "[3, 4]", "[2, 6]"}));
+    line("hiccup_ms = {}", one_of({"[50, 500]", "[100, 1000]", "[100, 1500]"}));
+  }
+
+  void nat() {
+    const std::string_view kind = one_of({"none", "port_restricted", "port_restricted", "symmetric"});
+    line("nat = \"{}\"", kind);
+    if (kind != "none") line("per_address = {}", one_of({1, 1, 1, 50, 100}));
   }
 
   void event() {
@@ -126,8 +142,9 @@ std::string random_scenario(std::uint64_t seed, int max_viewers) {
   const int viewers = 1 + static_cast<int>(fraction * fraction * fraction * max_viewers);
   for (;;) {
     const Draft draft(random, seed, viewers);
-    const double supply = least_supply(parse_scenario(draft.text).value());
-    if (supply >= kSufficientSupply)
+    const Scenario scenario = parse_scenario(draft.text).value();
+    const double supply = least_supply(scenario);
+    if (supply >= kSufficientSupply && least_downlink(scenario) >= kSufficientDownlink)
       return fmt::format("# Upload is at least {:.2f} x the need.\n{}", supply, draft.text);
   }
 }

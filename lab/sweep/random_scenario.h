@@ -6,9 +6,11 @@
 namespace mixcast::lab {
 
 inline constexpr double kSufficientSupply = 1.5;
+// What the narrowest line of scenarios/corners.toml has.
+inline constexpr double kSufficientDownlink = 1.25;
 
-// The TOML of a scenario with a random size, stream, links, NATs and faults, in which least_supply() is
-// sufficient.
+// The TOML of a scenario with a random size, stream, links, NATs and faults, in which least_supply() and
+// least_downlink() are sufficient.
 std::string random_scenario(std::uint64_t seed, int max_viewers);
 
 }  // namespace mixcast::lab

@@ -1,6 +1,8 @@
 #include "lab/sweep/supply.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 
 #include "lab/scenario/timeline.h"
 
@@ -9,6 +11,11 @@ namespace {
 
 // A viewer has only so many neighbors, however fast its uplink.
 constexpr double kMostCopies = 10;
+// Round figures for any protocol of this kind: what a packet carries, what IP, UDP, encryption and coding add
+// to it, and a viewer's control traffic each way.
+constexpr double kPayloadBytes = 1350;
+constexpr double kHeaderBytes = 85;
+constexpr Rate kControl = Rate::kbps(70);
 
 class ByUplink final : public RecentTraffic {
  public:
@@ -27,10 +34,14 @@ class ByUplink final : public RecentTraffic {
   bool open_first_;
 };
 
-// The viewers behind one kind of NAT.
 struct Group {
   int viewers = 0;
   double copies = 0;  // Of the stream, that they can upload.
+
+  void add(const Group& other) {
+    viewers += other.viewers;
+    copies += other.copies;
+  }
 };
 
 // How much of its uplink a viewer has after `step`; nothing if it is out of the mesh.
@@ -41,30 +52,60 @@ std::optional<double> factor_after(const Step& step) {
   return healthy ? std::optional{1.0} : std::nullopt;
 }
 
-// Each set of viewers must be fed by those who can reach it: Hall's condition.
-double supply(double origin_copies, const std::array<Group, 3>& groups) {
-  const auto& [open, restricted, symmetric] = groups;
-  const auto ratio = [&](double copies, int viewers) {
-    return (origin_copies + copies) / std::max(viewers, 1);
-  };
-  const int behind_nat = restricted.viewers + symmetric.viewers;
-  return std::min({ratio(open.copies, symmetric.viewers), ratio(open.copies + restricted.copies, behind_nat),
-                   ratio(open.copies + restricted.copies + symmetric.copies, open.viewers + behind_nat)});
+// The share of the time in which a link carries anything. The mean of a log-uniform draw is the logarithmic
+// mean.
+double duty(const Host& host) {
+  const double low = to_seconds(host.hiccup.low);
+  const double high = to_seconds(host.hiccup.high);
+  const double mean_s = high > low ? (high - low) / std::log(high / low) : low;
+  return std::max(0.0, 1 - host.hiccups_per_min * mean_s / 60);
 }
 
+double copies_in(Rate link, const Host& host, Rate copy) {
+  return std::max(0.0, link.to_kbps() * duty(host) - kControl.to_kbps()) / copy.to_kbps();
+}
+
+// The running viewers, grouped by whom they can reach.
+class Audience {
+ public:
+  void count(HostId id, const Host& host, const Group& change) {
+    by_nat_[static_cast<std::size_t>(host.nat)].add(change);
+    if (host.nat == NatKind::kPortRestricted) by_address_[host.shares_address_of.value_or(id)].add(change);
+  }
+
+  // Each set of viewers must be fed by those who can reach it: Hall's condition.
+  [[nodiscard]] double supply(double origin_copies) const {
+    const auto& [open, restricted, symmetric] = by_nat_;
+    const auto ratio = [&](double copies, int viewers) {
+      return (origin_copies + copies) / std::max(viewers, 1);
+    };
+    const int behind_nat = restricted.viewers + symmetric.viewers;
+    double least =
+        std::min({ratio(open.copies, symmetric.viewers), ratio(open.copies + restricted.copies, behind_nat),
+                  ratio(open.copies + restricted.copies + symmetric.copies, open.viewers + behind_nat)});
+    for (const auto& [address, sharers] : by_address_)  // They cannot feed each other.
+      least = std::min(least, ratio(open.copies + restricted.copies - sharers.copies,
+                                    sharers.viewers + symmetric.viewers));
+    return least;
+  }
+
+ private:
+  std::array<Group, kNatNames.size()> by_nat_{};
+  std::map<HostId, Group> by_address_;  // Only the port-restricted.
+};
+
 double rehearse(const Scenario& scenario, bool open_first) {
-  const double stream_kbps = scenario.stream.bitrate.to_kbps() * (1 + scenario.stream.swing);
-  const double origin_copies = origin_uplink(scenario).to_kbps() / stream_kbps;
+  const Rate copy = wire_rate(scenario.stream);
+  const double origin_copies = origin_uplink(scenario).to_kbps() / copy.to_kbps();
   const std::vector<Host> hosts = draw_hosts(scenario);
   std::vector<std::optional<double>> factors(hosts.size());
-  std::array<Group, 3> groups{};
+  Audience audience;
   const auto count = [&](HostId id, int sign) {
     const Host& host = hosts[id];
     if (host.role != Role::kViewer || !factors[id]) return;
-    Group& group = groups[static_cast<std::size_t>(host.nat)];
-    const double copies = host.upload.to_kbps() * *factors[id] * (1 - host.loss) / stream_kbps;
-    group.viewers += sign;
-    if (host.behavior == Behavior::kHonest) group.copies += sign * std::min(copies, kMostCopies);
+    const double copies = copies_in(host.upload * *factors[id], host, copy) * (1 - host.loss);
+    audience.count(id, host,
+                   {sign, host.behavior == Behavior::kHonest ? sign * std::min(copies, kMostCopies) : 0});
   };
   double least = origin_copies;
   Timeline timeline(scenario, hosts);
@@ -72,12 +113,26 @@ double rehearse(const Scenario& scenario, bool open_first) {
     count(step->host, -1);
     factors[step->host] = factor_after(*step);
     count(step->host, 1);
-    least = std::min(least, supply(origin_copies, groups));
+    least = std::min(least, audience.supply(origin_copies));
   }
   return least;
 }
 
 }  // namespace
+
+// Each frame ends in an odd packet, and is signed, which takes about one more header.
+Rate wire_rate(const StreamShape& stream) {
+  const double media_kbps = stream.bitrate.to_kbps() * (1 + stream.swing);
+  return Rate::kbps(media_kbps * (1 + kHeaderBytes / kPayloadBytes) + 1.5 * stream.fps * kHeaderBytes / 125);
+}
+
+double least_downlink(const Scenario& scenario) {
+  double least = INFINITY;
+  for (const Host& host : draw_hosts(scenario)) {
+    if (host.download) least = std::min(least, copies_in(*host.download, host, wire_rate(scenario.stream)));
+  }
+  return least;
+}
 
 double least_supply(const Scenario& scenario) {
   return std::min(rehearse(scenario, false), rehearse(scenario, true));

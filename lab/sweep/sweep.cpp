@@ -1,6 +1,7 @@
 #include "lab/sweep/sweep.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -37,10 +38,15 @@ Result<int> run_self(std::vector<std::string> words, const fs::path& log) {
   return status;
 }
 
-Result<> simulate(const fs::path& folder) {
-  const auto status = run_self({"mixcast-lab", "sim", folder / "scenario.toml", "--out", folder, "--threads",
-                                "1", "--delay-ms", "1800"},
-                               folder / "log.txt");
+std::vector<std::string> command_for(const SweepOptions& options, const fs::path& folder) {
+  std::vector<std::string> words{"mixcast-lab", "sim", folder / "scenario.toml", "--out", folder,
+                                 "--threads",   "1"};
+  if (options.delay_ms) words.insert(words.end(), {"--delay-ms", std::to_string(*options.delay_ms)});
+  return words;
+}
+
+Result<> simulate(const SweepOptions& options, const fs::path& folder) {
+  const auto status = run_self(command_for(options, folder), folder / "log.txt");
   if (!status) return fail("{}", status.error());
   if (WIFSIGNALED(*status)) return fail("died of signal {}: see log.txt", WTERMSIG(*status));
   if (WEXITSTATUS(*status) == kPromisesHeld) return {};
@@ -54,12 +60,12 @@ bool passes(const SweepOptions& options, std::uint64_t seed) {
   std::error_code shows_in_the_run;
   fs::create_directory(folder, shows_in_the_run);
   std::ofstream(folder / "scenario.toml") << random_scenario(seed, options.max_viewers);
-  const Result<> outcome = simulate(folder);
+  const Result<> outcome = simulate(options, folder);
   if (outcome) {
     fs::remove_all(folder, shows_in_the_run);
   } else {
-    fmt::print("seed {0}: {1}\n  replay: mixcast-lab sim {2}/scenario.toml --out {2} --delay-ms 1800\n", seed,
-               outcome.error(), folder.string());
+    fmt::print("seed {}: {}\n  replay: {}\n", seed, outcome.error(),
+               fmt::join(command_for(options, folder), " "));
     std::fflush(stdout);
   }
   return outcome.has_value();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 namespace mixcast::lab {
 
@@ -10,6 +11,7 @@ struct SweepOptions {
   std::uint64_t seed = 1;  // Of the first scenario. The others count up from it.
   int count = 100;
   int max_viewers = 300;
+  std::optional<int> delay_ms;
   int jobs = 1;
 };
 

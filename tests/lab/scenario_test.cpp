@@ -45,7 +45,8 @@ struct Story {
 };
 
 TEST(Scenario, EveryShippedFileLoads) {
-  for (const auto& file : std::filesystem::directory_iterator(MIXCAST_SOURCE_DIR "/scenarios")) {
+  for (const auto& file : std::filesystem::recursive_directory_iterator(MIXCAST_SOURCE_DIR "/scenarios")) {
+    if (file.is_directory()) continue;
     const auto scenario = load_scenario(file);
     EXPECT_TRUE(scenario) << scenario.error();
   }

@@ -8,7 +8,10 @@
 namespace mixcast::lab {
 namespace {
 
-// 100 viewers who upload two copies each, and an origin that uploads four.
+// With its headers, a copy of the default stream takes 2,688 kbit/s.
+double copies(double kbps) { return kbps / 2688; }
+
+// 100 viewers who upload 5,000 kbit/s each, of which control traffic takes 70, and an origin with 10,000.
 double supply_with(std::string_view nat, std::string_view more) {
   const std::string toml = fmt::format(
       "duration_s = 60\naudience.viewers = 100\n"
@@ -17,13 +20,32 @@ double supply_with(std::string_view nat, std::string_view more) {
   return least_supply(parse_scenario(toml).value());
 }
 
-TEST(Supply, CountsTheOriginAndEveryUplink) { EXPECT_NEAR(supply_with("port_restricted", ""), 2.04, 1e-6); }
-
-TEST(Supply, IsThatOfTheWorstMoment) {
-  EXPECT_NEAR(supply_with("none", "event = [{action = 'throttle', share = 0.5, factor = 0.5}]"), 1.54, 1e-6);
+TEST(Supply, CountsTheOriginAndEveryUplink) {
+  EXPECT_NEAR(supply_with("port_restricted", ""), copies(4930 + 100), 1e-4);
 }
 
-TEST(Supply, LeavesOutUploadThatNobodyCanReach) { EXPECT_NEAR(supply_with("symmetric", ""), 0.04, 1e-6); }
+TEST(Supply, IsThatOfTheWorstMoment) {
+  EXPECT_NEAR(supply_with("none", "event = [{action = 'throttle', share = 0.5, factor = 0.5}]"),
+              copies((4930 + 2430) / 2 + 100), 1e-4);
+}
+
+TEST(Supply, LeavesOutUploadThatNobodyCanReach) {
+  EXPECT_NEAR(supply_with("symmetric", ""), copies(100), 1e-4);
+}
+
+TEST(Supply, KnowsThatViewersBehindOneAddressCannotFeedEachOther) {
+  const auto scenario = parse_scenario(
+      "duration_s = 60\naudience.viewers = 100\naudience.class = [{nat = 'port_restricted', per_address = "
+      "100}]");
+  EXPECT_NEAR(least_supply(scenario.value()), copies(100), 1e-4);
+}
+
+TEST(Supply, CountsTheNarrowestDownlinkLessItsHiccups) {
+  const auto scenario = parse_scenario(R"(duration_s = 60
+    audience.viewers = 100
+    audience.class = [{share = 0.8}, {name = 'narrow', share = 0.2, download_kbps = [4000, 4000], hiccups_per_min = 6, hiccup_ms = 1000}])");
+  EXPECT_NEAR(least_downlink(scenario.value()), copies(3600 - 70), 1e-4);
+}
 
 TEST(Supply, ExpectsTheTopUploadersToBeThoseWhomAllCanReach) {
   const auto scenario = parse_scenario(R"(duration_s = 60
@@ -38,14 +60,21 @@ TEST(Supply, ExpectsTheTopUploadersToBeThoseWhomAllCanReach) {
 TEST(RandomScenario, ReplaysSufficesAndCoversEveryActionAndNat) {
   std::set<Action> actions;
   std::set<NatKind> nats;
+  int unsteady = 0;
   for (int seed = 1; seed <= 100; ++seed) {
     const std::string toml = random_scenario(seed, 300);
     ASSERT_EQ(toml, random_scenario(seed, 300));
     const Scenario scenario = parse_scenario(toml).value();
     EXPECT_GE(least_supply(scenario), kSufficientSupply);
+    EXPECT_GE(least_downlink(scenario), kSufficientDownlink);
     for (const EventSpec& event : scenario.events) actions.insert(event.action);
-    for (const ViewerClass& kind : scenario.audience.classes) nats.insert(kind.nat);
+    for (const ViewerClass& kind : scenario.audience.classes) {
+      nats.insert(kind.nat);
+      unsteady += kind.jitter.high > 0ms && kind.reorder.high > 0 && kind.hiccups_per_min.high > 0 &&
+                  kind.per_address > 1;
+    }
   }
+  EXPECT_GT(unsteady, 0);
   EXPECT_EQ(actions.size(), kActionNames.size());
   EXPECT_EQ(nats.size(), kNatNames.size());
 }
