@@ -38,6 +38,14 @@ std::optional<std::string> bitrate_advice(const Conditions& now) {
 }  // namespace
 
 std::vector<Advice> advise(const Conditions& conditions) {
+  // While the audience is split, its figures mean nothing.
+  if (conditions.rival) {
+    return {{Advice::Topic::kRival,
+             fmt::format(
+                 "Another origin, at {}, is broadcasting with this event's key, and viewers follow the one "
+                 "that started last. Stop one of them.",
+                 conditions.rival->to_string())}};
+  }
   std::vector<Advice> advice;
   if (auto text = bitrate_advice(conditions)) advice.push_back({Advice::Topic::kBitrate, std::move(*text)});
   if (conditions.keyframe_interval > kLongestKeyframeInterval) {

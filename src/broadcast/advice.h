@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/units.h"
 
 namespace mixcast {
@@ -13,7 +15,8 @@ struct Conditions {
   Duration keyframe_interval{};
   Rate uplink;  // The origin's.
   std::int64_t viewers = 0;
-  Rate viewers_upload;  // All of theirs together.
+  Rate viewers_upload;           // All of theirs together.
+  std::optional<Address> rival;  // Of another origin with the same key.
 
   [[nodiscard]] Rate supply() const { return {uplink.bits_per_second + viewers_upload.bits_per_second}; }
   // With headers, repairs and slack. An empty room is judged by its first viewer.
@@ -23,7 +26,7 @@ struct Conditions {
 };
 
 struct Advice {
-  enum class Topic { kBitrate, kKeyframes };
+  enum class Topic { kBitrate, kKeyframes, kRival };
   Topic topic{};
   std::string text;  // What is wrong, and what to set.
 };

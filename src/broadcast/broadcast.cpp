@@ -31,6 +31,7 @@ class Director {
     origin.input = intake_.fd();
     origin.on_started = [&] { print_handouts(handouts, room_.url()); };
     origin.on_published = [&](const Segment& segment) { gauge_.note(host_now(), segment); };
+    origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_own_tracker = [&](const Tracker& tracker) { tracker_ = &tracker; };
     origin.on_stats = [&](const OriginStats& stats) {
       tend_input();
@@ -58,12 +59,14 @@ class Director {
 
   void take_stock(Instant now, const OriginStats& stats) {
     sent_.note(now, stats.bytes_sent);
-    const AudienceSummary audience = tracker_->audience();
+    // Viewers who joined under another machine's address know only the other trackers.
+    const AudienceSummary audience = stats.audience.value_or(tracker_->audience());
     const Conditions conditions{.stream = gauge_.input().rate(now),
                                 .keyframe_interval = gauge_.input().keyframe_interval(now),
                                 .uplink = options_.config.uplink,
                                 .viewers = audience.viewers,
-                                .viewers_upload = audience.upload_capacity};
+                                .viewers_upload = audience.upload_capacity,
+                                .rival = stats.rival};
     const bool live = gauge_.input().live(now);
     room_.update(room_.end_requested() ? "ended"
                  : live                ? "live"
@@ -98,7 +101,8 @@ class Director {
 
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats, const Conditions& conditions) const {
     Vitals all = gauge_.vitals(now, stats);
-    std::ranges::copy(tracker_vitals(*tracker_).metrics, std::back_inserter(all.metrics));
+    std::ranges::copy(tracker_vitals(*tracker_, stats.audience.value_or(tracker_->audience())).metrics,
+                      std::back_inserter(all.metrics));
     all.metrics.emplace_back("upload_supply_bytes_per_second", "What the origin and viewers could send.",
                              conditions.supply());
     all.metrics.emplace_back("upload_need_bytes_per_second", "What the audience needs, with slack.",

@@ -4,6 +4,7 @@
 
 #include "cli/role.h"
 #include "doctor/diagnosis.h"
+#include "os/stop.h"
 #include "roles/event_link.h"
 #include "roles/run_viewer.h"
 #include "watch/player_site.h"
@@ -26,6 +27,7 @@ struct JoinFlags {
 struct WatchFlags : JoinFlags {
   Address http = kDefaultPlayerAddress;
   bool no_upload = false;
+  int give_up_s = 600;
 };
 
 void add_link(CLI::App& command, EventLink& link) {
@@ -74,6 +76,7 @@ Result<> watch(WatchFlags& flags, const Report& report) {
                    site->stream_url(), kPrivacyNote));
 
   bool ended = false;
+  bool gave_up = false;
   flags.options.on_event = [&](const ViewerEvent& event) {
     ended = ended || std::holds_alternative<Ended>(event);
     site->show(host_now(), event);
@@ -81,11 +84,18 @@ Result<> watch(WatchFlags& flags, const Report& report) {
   flags.options.on_stats = [&, measure = report_viewer(report)](const ViewerStats& stats) {
     site->update(host_now(), stats);
     measure(stats);
+    gave_up = gave_up || (flags.give_up_s > 0 && stats.deserted_for > flags.give_up_s * 1s);
+    if (gave_up) request_stop();
   };
-  return run_viewer(flags.options, flags.config).map([&] {
-    if (!ended) return;
+  return run_viewer(flags.options, flags.config).and_then([&]() -> Result<> {
+    if (gave_up) {
+      return fail("gave up after {} s without video or an answer from a tracker; the event is probably over",
+                  flags.give_up_s);
+    }
+    if (!ended) return {};
     inform("the event has ended");
     std::this_thread::sleep_for(1200ms);  // A page in a background tab asks once a second.
+    return {};
   });
 }
 
@@ -113,6 +123,12 @@ void add_watch_command(CLI::App& app) {
       command, "--max-upload", [flags](Rate rate) { flags->config.max_upload = rate; },
       "Upload no more than this many kbit/s");
   command.add_flag("--no-upload", flags->no_upload, "Pass no video on, as on a metered line");
+  command
+      .add_option("--give-up-s", flags->give_up_s,
+                  "Exit when the event has not been heard of for this long; 0 is never")
+      ->type_name("SECONDS")
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->capture_default_str();
   make_role(command, {.check = [flags] { return check_watch(*flags); },
                       .run = [flags](const Report& report) { return watch(*flags, report); }});
 }

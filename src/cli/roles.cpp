@@ -43,7 +43,9 @@ Result<> start_viewer(ViewFlags& flags, const Report& report) {
 }
 
 Result<> start_tracker(TrackerOptions options, const Report& report) {
-  options.each_second = [&](Instant, Tracker& tracker) { report(tracker_vitals(tracker)); };
+  options.each_second = [&](Instant, Tracker& tracker) {
+    report(tracker_vitals(tracker, tracker.audience()));
+  };
   return run_tracker(options);
 }
 

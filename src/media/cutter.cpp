@@ -15,9 +15,10 @@ constexpr Duration kMeanSpacing = 25ms;
 constexpr Duration kSpacingCredit = 3 * kMeanSpacing;  // So that frames that come unevenly need not wait.
 constexpr Duration kMaxTablesWait = 250ms;
 constexpr std::size_t kMaxTablesBytes = 16 * kTsPacketBytes;
-// These keep a segment under the contract's 1 s when input comes faster than real time.
+// Keeps a segment under the contract's 1 s when input comes faster than real time.
 constexpr std::int64_t kMaxDtsSpan = kTsTicksPerSecond / 2;
-constexpr Duration kMaxBirthSpan = 500ms;
+// A segment is as old as its first byte, so a backlog's last old frame must not take live ones with it.
+constexpr Duration kMaxBirthSpan = 100ms;
 
 static_assert(kMaxSegmentBytes % kTsPacketBytes == 0 && kMaxTablesBytes < kMaxSegmentBytes);
 
@@ -61,6 +62,9 @@ Instant Cutter::next_wakeup() const {
 }
 
 void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
+  // Only a frame shows that input is late. What was read just before it is no younger.
+  open_.born = std::min(open_.born, born);
+  tables_.born = std::min(tables_.born, born);
   if (packet.random_access()) begin_keyframe();
   limit_media_time(born, packet);
   release_tables();

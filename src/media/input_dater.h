@@ -1,20 +1,21 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/units.h"
-#include "media/ts_packet.h"
+#include "media/stream_clock.h"
 #include "media/video_finder.h"
 
 namespace mixcast {
 
-// Input ages from when its source was due to write it, which its reader cannot see. While the reader keeps
-// looking, that is when it is read. After a time without a look, a pause for one, input has piled up in the
-// pipe and in the source behind it. It is then dated by the stream's own pace, a frame after a frame, until
-// the dates have caught up with the clock.
+// Input ages from when its source was due to write it, which its reader cannot see. While both keep going,
+// that is when it is read. After either has stalled, input has piled up between them. It is then dated by the
+// stream's own clock, a frame after a frame, until the dates have caught up with ours.
 //
-// They never do if the source dropped input meanwhile. So a backlog also ends when input has kept coming for
-// a while without gaining on the clock. Until then such input is dated too early: better skipped than old.
+// They never do if the source lost time or input meanwhile. Only its pace tells: a backlog gains on our
+// clock, and live input does not. So old dates are *in doubt* until the next gain confirms them. If none
+// comes for a while they are *retracted*, and that input was born when it was read.
 class InputDater {
  public:
   explicit InputDater(Instant now) : last_look_(now) {}
@@ -25,27 +26,36 @@ class InputDater {
   Instant date(Instant read, const TsPacket& packet);
 
   [[nodiscard]] Instant next_look() const;
+  [[nodiscard]] bool in_doubt() const { return backlog_ && backlog_->in_doubt; }
+  // Whether the doubt has just ended in a retraction.
+  [[nodiscard]] bool take_retraction() { return std::exchange(retracted_, false); }
+  // For how long the source had stalled, once it is seen to catch up.
+  [[nodiscard]] std::optional<Duration> take_stall() { return std::exchange(stall_, std::nullopt); }
 
  private:
   struct Backlog {
     Instant born;  // Of the latest frame.
-    Duration least_lag = Duration::max();
+    std::optional<Duration> least_lag;
     Duration without_gain{};
+    bool in_doubt = false;
+    std::optional<Duration> source_stall;
   };
 
   void handle_frame(std::optional<std::int64_t> dts);
-  void measure_pace(Duration gap);
-  [[nodiscard]] Duration frame_time(std::optional<std::int64_t> dts) const;
+  void date_backlog(Duration step);
+  void end_backlog();
+  [[nodiscard]] bool is_source_stall(Duration gap, const StreamClock::Step& step) const;
 
   VideoFinder video_;
+  StreamClock stream_clock_;
   Instant last_look_;
   Instant last_found_ = kLongAgo;
-  Instant last_frame_ = kLongAgo;
-  std::optional<std::int64_t> last_dts_;
-  // The recent pace, for frames without a usable timestamp.
-  Duration paced_time_{};
-  int paced_frames_ = 0;
+  Instant last_frame_ = kLongAgo;  // Its birth.
+  Instant last_frame_read_ = kLongAgo;
+  Duration usual_gap_ = 500ms;  // Between writes. Some sources write many frames at a time.
   std::optional<Backlog> backlog_;
+  bool retracted_ = false;
+  std::optional<Duration> stall_;
 };
 
 }  // namespace mixcast

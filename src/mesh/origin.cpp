@@ -15,6 +15,11 @@ constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
+// The age up to which a segment is pushed. Uplinks are booked nearly full, so a backlog holds up the live
+// segments behind it for almost as long as it is old. A third of the delay is left for their flight, and no
+// push queue keeps much more than a second. Below the floor, input is merely uneven.
+Duration oldest_pushed(Duration delay) { return std::clamp<Duration>(delay * 2 / 3, 350ms, 1s); }
+
 }  // namespace
 
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
@@ -36,21 +41,20 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
 
 Instant Origin::next_number_at() const {
   if (!ready()) return kNever;
-  const EventTime next{(*announcer_.first_segment() + numbered_ + 1) * 1ms};
+  const EventTime next{(next_number() + 1) * 1ms};
   return Instant{next - announcer_.event_time(Instant{})};
 }
 
 Segment Origin::number(Cut cut) {
   MIXCAST_CHECK(ready() && cut.size <= kMaxSegmentBytes);
-  return {*announcer_.first_segment() + numbered_++, announcer_.event_time(cut.born), cut.keyframe, cut.size,
-          std::move(cut.media)};
+  last_number_ = next_number();
+  return {last_number_, announcer_.event_time(cut.born), cut.keyframe, cut.size, std::move(cut.media)};
 }
 
 void Origin::publish(Instant now, const Segment& segment) {
   ++published_;
   stream_rate_ = measure_rate(segment);
-  // What waited too long for its number is only for the archive.
-  if (announcer_.event_time(now) - segment.born < kMaxDelay) spread(now, segment);
+  if (announcer_.event_time(now) - segment.born < oldest_pushed(delay_)) spread(now, segment);
 }
 
 void Origin::end_event(Instant now) {
@@ -117,8 +121,12 @@ OriginStats Origin::stats() const {
           .bytes_sent = exchange_.counters.bytes_sent,
           .dropped = exchange_.neighbors.dropped() + announcer_.dropped(),
           .neighbors = exchange_.neighbors.size(),
-          .stream_rate = stream_rate_};
+          .stream_rate = stream_rate_,
+          .audience = announcer_.audience(next_tick_),
+          .rival = announcer_.rival(next_tick_)};
 }
+
+SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }
 
 wire::SegmentHeader Origin::deal(const Segment& segment) {
   wire::SegmentHeader header{.id = segment.id,

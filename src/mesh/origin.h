@@ -21,6 +21,8 @@ struct OriginStats {
   std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
   int neighbors = 0;
   Rate stream_rate;
+  std::optional<AudienceSummary> audience;  // As the tracker that knows the most viewers sees it.
+  std::optional<Address> rival;             // Of another origin with this key.
 };
 
 // The driver takes each cut through number(), makes the segment durable, and only then calls publish().
@@ -35,7 +37,7 @@ class Origin final : public Node {
   [[nodiscard]] Instant next_number_at() const;
   // Only when ready().
   [[nodiscard]] Segment number(Cut cut);
-  // In the order of their numbers.
+  // In the order of their numbers. What is too old to play is only for the archive.
   void publish(Instant now, const Segment& segment);
   // After the last publish(). The origin serves what viewers still need, and is then finished().
   void end_event(Instant now);
@@ -52,6 +54,7 @@ class Origin final : public Node {
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:
+  [[nodiscard]] SegmentId next_number() const;
   [[nodiscard]] wire::SegmentHeader deal(const Segment& segment);
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
@@ -65,7 +68,7 @@ class Origin final : public Node {
   Exchange exchange_;
   Announcer announcer_;
 
-  SegmentId numbered_ = 0;
+  SegmentId last_number_ = 0;
   std::uint64_t published_ = 0;
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;

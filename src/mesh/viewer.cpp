@@ -110,6 +110,7 @@ ViewerStats Viewer::take_stats() {
   stats.stream_rate = exchange_.store.stream_rate();
   stats.decode_age = exchange_.store.decode_age();
   stats.delay = trackers_.beacon() ? delay() : 0ms;
+  stats.deserted_for = deserted_for(next_tick_);
   stats.home_lane = lanes_.home();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& current = lanes_[lane].current();
@@ -272,9 +273,16 @@ void Viewer::schedule(Instant now, const Situation& situation) {
 
 // Why nothing plays.
 std::string_view Viewer::hindrance(Instant now) const {
+  if (deserted_for(now) > tuning::kLinkTimeout)
+    return "no tracker answers: the event may be over, or this machine offline";
   if (exchange_.neighbors.size() == 0) return "no neighbor answers";
   if (!exchange_.stream_in_reach(now)) return "waiting for the stream";
   return lanes_.any_urgent(now) ? "the neighbors have no upload to spare" : "waiting for a keyframe";
+}
+
+// For how long there has been neither video nor a tracker's word, after there once was.
+Duration Viewer::deserted_for(Instant now) const {
+  return std::min(trackers_.silence(now), now - exchange_.store.last_verified());
 }
 
 SegmentId Viewer::first_wanted() const {

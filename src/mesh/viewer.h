@@ -43,6 +43,7 @@ class Viewer final : public Node {
   void schedule(Instant now, const Situation& situation);
 
   [[nodiscard]] std::string_view hindrance(Instant now) const;
+  [[nodiscard]] Duration deserted_for(Instant now) const;
   [[nodiscard]] SegmentId first_wanted() const;
   [[nodiscard]] Duration delay() const;
   [[nodiscard]] Situation situation(Instant now) const;

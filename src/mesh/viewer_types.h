@@ -66,8 +66,9 @@ struct ViewerStats {
   int neighbors = 0;
   Rate uplink;
   Rate stream_rate;
-  Duration decode_age{};  // Typical of recent segments.
-  Duration delay{};       // The event's playback delay; zero until known.
+  Duration decode_age{};    // Typical of recent segments.
+  Duration delay{};         // The event's playback delay; zero until known.
+  Duration deserted_for{};  // Without video and without a tracker.
   int home_lane = 0;
   std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.

@@ -36,9 +36,8 @@ std::vector<Metric> viewer_metrics(const ViewerStats& stats) {
 
 }  // namespace
 
-Vitals tracker_vitals(const Tracker& tracker) {
+Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
   const TrackerStats stats = tracker.stats();
-  const AudienceSummary all = tracker.audience();
   return {{{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
            {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
            {"tracker_requests_total", "Requests from viewers.", stats.requests},

@@ -15,7 +15,7 @@ namespace mixcast {
 using Report = std::function<void(Vitals)>;
 
 // A tracker is healthy once it has heard of an origin.
-Vitals tracker_vitals(const Tracker& tracker);
+Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all);
 
 // For ViewerOptions::on_stats. A viewer is healthy while it plays.
 std::function<void(const ViewerStats&)> report_viewer(Report report);
@@ -25,7 +25,7 @@ class OriginGauge {
  public:
   explicit OriginGauge(const OriginConfig& config) : uplink_(config.uplink), delay_(config.event.delay) {}
 
-  void note(Instant now, const Segment& published) { input_.add(now, published.size, published.keyframe); }
+  void note(Instant now, const Segment& published) { input_.add(now, published); }
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats) const;
   [[nodiscard]] const InputMeter& input() const { return input_; }
 

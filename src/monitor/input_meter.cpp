@@ -9,15 +9,16 @@ constexpr Duration kIntervalMemory = 20s;
 
 }  // namespace
 
-void InputMeter::add(Instant now, std::size_t bytes, bool keyframe) {
+void InputMeter::add(Instant now, const Segment& segment) {
   if (!live(now)) {
     *this = {};
     last_keyframe_ = now;
   }
-  rate_.note(now, bytes_);
-  bytes_ += bytes;
+  // By birth, or an encoder that catches up would pass for a fast one.
+  rate_.note(Instant{segment.born.time_since_epoch()}, bytes_);
+  bytes_ += segment.size;
   last_input_ = now;
-  if (!keyframe) return;
+  if (!segment.keyframe) return;
   if (now - last_keyframe_ > longest_interval_ || now - longest_ended_ > kIntervalMemory) {
     longest_interval_ = now - last_keyframe_;
     longest_ended_ = now;

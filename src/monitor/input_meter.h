@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/segment.h"
 #include "monitor/rate_meter.h"
 
 namespace mixcast {
@@ -7,7 +8,7 @@ namespace mixcast {
 // Measures what the encoder sends, since it last connected.
 class InputMeter {
  public:
-  void add(Instant now, std::size_t bytes, bool keyframe);
+  void add(Instant now, const Segment& segment);
 
   [[nodiscard]] bool live(Instant now) const;
   // Both are zero while there is no input, or too little to tell.

@@ -9,6 +9,9 @@ namespace {
 constexpr int kPipeBytes = 1 << 20;
 constexpr std::size_t kMaxHeldBytes = 32 << 20;  // Beyond this the source has to wait.
 constexpr Duration kWarningInterval = 10s;
+// A source that falls silent again leaves the doubt open, but its input is due on the disk.
+constexpr Duration kLongestDoubt = 1s;
+constexpr Duration kNoticeableStall = 500ms;
 
 constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
 constexpr std::string_view kNoKeyframe =
@@ -24,6 +27,8 @@ Ingest::Ingest(Instant now, int fd)
 Result<> Ingest::advance(Instant now, bool readable) {
   if (!reading()) return {};
   dater_.look(now, readable);
+  if (!dater_.in_doubt() || (!doubted_.empty() && now - doubted_.front().read > kLongestDoubt))
+    release_doubted(now);
   Result<> outcome = readable ? read(now) : Result<>{};
   cutter_.handle_wakeup(now);
   while (auto cut = cutter_.poll_cut()) {
@@ -42,6 +47,13 @@ std::optional<Cut> Ingest::poll_cut() {
   return cut;
 }
 
+std::optional<std::string> Ingest::poll_warning() {
+  if (warnings_.empty()) return std::nullopt;
+  std::string warning = std::move(warnings_.front());
+  warnings_.pop_front();
+  return warning;
+}
+
 Instant Ingest::next_wakeup() const {
   if (!reading()) return kNever;
   return std::min(cutter_.next_wakeup(), dater_.next_look());
@@ -53,30 +65,54 @@ Result<> Ingest::read(Instant now) {
   const ssize_t count = ::read(fd_, buffer_.data(), buffer_.size());
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
   if (count < 0) return fail_errno("cannot read the input");
-  if (count == 0) return end();
+  if (count == 0) return end(now);
 
   empty_ = false;
   framer_.feed(now, ByteView{buffer_}.first(count));
-  while (const auto framed = framer_.poll_packet()) {
-    cutter_.handle_packet(now, dater_.date(framed->born, framed->packet), framed->packet);
-  }
+  while (const auto framed = framer_.poll_packet()) take(now, framed->born, framed->packet);
   if (!framer_.lost()) return {};
-  return end().and_then([]() -> Result<> { return fail("{}", kNotTs); });
+  return end(now).and_then([]() -> Result<> { return fail("{}", kNotTs); });
 }
 
-Result<> Ingest::end() {
+void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
+  const Instant dated = dater_.date(read, packet);
+  if (dater_.in_doubt()) {
+    std::ranges::copy(packet.bytes(), doubted_.emplace_back(Doubted{read, dated}).bytes.begin());
+    return;
+  }
+  release_doubted(now);
+  cutter_.handle_packet(now, dated, packet);
+}
+
+void Ingest::release_doubted(Instant now) {
+  const bool live = dater_.take_retraction();
+  for (const Doubted& each : std::exchange(doubted_, {}))
+    cutter_.handle_packet(now, live ? each.read : each.dated, TsPacket{each.bytes});
+}
+
+Result<> Ingest::end(Instant now) {
   ended_ = true;
+  release_doubted(now);
   cutter_.handle_end();
   if (empty_ || cutter_.saw_keyframe()) return {};
   return fail("{}", framer_.packets() == 0 ? kNotTs : kNoKeyframe);
 }
 
 void Ingest::warn_of_oddities(Instant now) {
+  longest_stall_ = std::max(longest_stall_, dater_.take_stall().value_or(0s));
+  if (longest_stall_ >= kNoticeableStall && now >= next_stall_warning_) {
+    next_stall_warning_ = now + kWarningInterval;
+    warnings_.push_back(
+        fmt::format("the encoder stalled for {:.1f} s and then caught up; all is recorded, but viewers miss "
+                    "what came too "
+                    "late to play. Check the encoder's load and its network",
+                    to_seconds(std::exchange(longest_stall_, 0s))));
+  }
   if (now < next_warning_) return;
   next_warning_ = now + kWarningInterval;
-  if (!empty_ && !cutter_.saw_keyframe()) warn(kNoKeyframe);
+  if (!empty_ && !cutter_.saw_keyframe()) warnings_.emplace_back(kNoKeyframe);
   if (const auto junk = framer_.junk_bytes() - std::exchange(junk_reported_, framer_.junk_bytes())) {
-    warn(fmt::format("left out {} bytes of input that belonged to no TS packet", junk));
+    warnings_.push_back(fmt::format("left out {} bytes of input that belonged to no TS packet", junk));
   }
 }
 

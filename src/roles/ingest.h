@@ -20,6 +20,8 @@ class Ingest {
   // After every sleep, with whether interest() was ready. It fails on input that is not MPEG-TS.
   Result<> advance(Instant now, bool readable);
   [[nodiscard]] std::optional<Cut> poll_cut();
+  // What the organizer should know of the input.
+  [[nodiscard]] std::optional<std::string> poll_warning();
 
   [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
   [[nodiscard]] bool ended() const { return ended_; }
@@ -27,20 +29,33 @@ class Ingest {
   [[nodiscard]] Instant next_wakeup() const;
 
  private:
+  // A packet whose date is in doubt.
+  struct Doubted {
+    Instant read;
+    Instant dated;
+    std::array<std::uint8_t, kTsPacketBytes> bytes;
+  };
+
   [[nodiscard]] bool reading() const;
   Result<> read(Instant now);
-  Result<> end();
+  void take(Instant now, Instant read, const TsPacket& packet);
+  void release_doubted(Instant now);
+  Result<> end(Instant now);
   void warn_of_oddities(Instant now);
 
   int fd_;
   Bytes buffer_;
   InputDater dater_;
   TsFramer framer_;
+  std::vector<Doubted> doubted_;
   Cutter cutter_;
   std::deque<Cut> cuts_;
   std::size_t held_bytes_ = 0;
   bool ended_ = false;
   bool empty_ = true;
+  std::deque<std::string> warnings_;
+  Duration longest_stall_{};  // Not yet warned of.
+  Instant next_stall_warning_ = kLongAgo;
   Instant next_warning_;
   std::uint64_t junk_reported_ = 0;
 };

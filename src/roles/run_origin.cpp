@@ -48,7 +48,8 @@ class OriginHost {
       } else {
         broadcast();
       }
-      while (const auto warning = origin_.poll_warning()) warn(*warning);
+      while (const auto warning = origin_.poll_warning()) pass_on(*warning);
+      while (const auto warning = ingest_.poll_warning()) pass_on(*warning);
       if (ticker_.take(host_now())) report_stats();
       events_.flush();
     }
@@ -117,6 +118,11 @@ class OriginHost {
     } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
       loop_.stop();
     }
+  }
+
+  void pass_on(const std::string& warning) {
+    warn(warning);
+    if (options_.on_warning) options_.on_warning(warning);
   }
 
   void report_stats() {

@@ -21,6 +21,7 @@ struct OriginOptions {
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void()> on_started;
   std::function<void(const Segment&)> on_published;
+  std::function<void(const std::string&)> on_warning;  // It is logged in any case.
   std::function<void(const Tracker&)> on_own_tracker;  // Just before on_stats.
   std::function<void(const OriginStats&)> on_stats;    // Once a second.
 };

@@ -109,6 +109,10 @@ std::optional<AudienceSummary> Announcer::audience(Instant now) const {
   return largest;
 }
 
+std::optional<Address> Announcer::rival(Instant now) const {
+  return now - rival_heard_ < kTrackerSilence ? std::optional{rival_} : std::nullopt;
+}
+
 bool Announcer::handle_viewer(Instant now, const Address& from, const Request& request) {
   const auto answers = [&](const Session& session) { return now - session.heard < kTrackerSilence; };
   if (!request.retelling || std::ranges::any_of(sessions_, answers)) return false;
@@ -135,7 +139,7 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
     take_testimony(now, *sent, session, status);
     return true;
   }
-  watch_for_rival(now, session, status);
+  watch_for_rival(now, *sent, status);
   // A tracker that has restarted gets its new cookie back at once.
   if (!status.accepted && !session.echoing) session.due = now;
   session.echoing = !status.accepted;
@@ -170,20 +174,41 @@ void Announcer::try_to_start(Instant now) {
   const OwnKnowledge own{wall_clock, config_.last_stored, config_.key_is_new};
   const Result<EventTime> start = choose_run_start(now, testimonies, own);
   if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
-  clock_offset_ = start->time_since_epoch() - now.time_since_epoch();
-  may_warn_ = now;
-  publish_beacon(now, {.first_segment = first_number(*start, now - created_, testimonies, own),
-                       .delay = config_.delay,
-                       .origin = self_});
+  begin_run(now, *start, first_number(*start, now - created_, testimonies, own));
 }
 
-void Announcer::watch_for_rival(Instant now, const Session& session, const Status& status) {
+void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment) {
+  clock_offset_ = start.time_since_epoch() - now.time_since_epoch();
+  may_warn_ = now;
+  superseded_since_.reset();
+  publish_beacon(now, {.first_segment = first_segment, .delay = config_.delay, .origin = self_});
+}
+
+void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status) {
   const bool superseded = status.beacon && status.beacon->beacon.origin != self_ &&
                           status.beacon->beacon.first_segment >= beacon_->beacon.first_segment;
-  if (!superseded && !status.rival) return;
-  warn(now, fmt::format("another origin is using this key; tracker {} sends viewers to {}",
-                        session.address.to_string(),
-                        superseded ? "the other one (if that is gone, restart this one)" : "this one"));
+  if (superseded && !superseded_since_) superseded_since_ = now;
+  if (status.rival) {
+    rival_ = *status.rival;
+    rival_heard_ = now;
+    warn(now, fmt::format("another origin, at {}, is using this key; viewers are sent to {}",
+                          rival_.to_string(), superseded ? "that one until it stops" : "this one"));
+  }
+  // Every tracker gets time to say that it still hears the other.
+  if (superseded && !beacon_->beacon.end &&
+      now - std::max(*superseded_since_, rival_heard_) > kTrackerSilence)
+    take_audience_back(now, sent, status);
+}
+
+// The other run's clock may be ahead of ours. Its numbers are behind that clock.
+void Announcer::take_audience_back(Instant now, Instant sent, const Status& status) {
+  const Beacon& other = status.beacon->beacon;
+  const EventTime start =
+      1ms +
+      std::max({event_time(now), EventTime{other.end.value_or(other.first_segment) * 1ms},
+                status.running_clock.value_or(status.retold_clock.value_or(EventTime{})) + (now - sent)});
+  begin_run(now, start, start.time_since_epoch() / 1ms);
+  warning_ = "the other origin with this key has gone; this one takes the audience back";
 }
 
 void Announcer::publish_beacon(Instant now, const Beacon& beacon) {

@@ -24,7 +24,8 @@ struct AnnouncerConfig {
 };
 
 // The origin's dealings with the trackers: it establishes the event clock and a safe first number, then keeps
-// them supplied with its beacon.
+// them supplied with its beacon. Of two origins with one key the later run wins, so when that one has gone,
+// this one begins a later run still.
 class Announcer {
  public:
   Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, PeerId self, const Seed& seed);
@@ -50,6 +51,8 @@ class Announcer {
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   // From the tracker that knows the most viewers, among those that answer.
   [[nodiscard]] std::optional<AudienceSummary> audience(Instant now) const;
+  // Where another origin is using our key, if one is.
+  [[nodiscard]] std::optional<Address> rival(Instant now) const;
 
  private:
   struct Session {
@@ -68,7 +71,9 @@ class Announcer {
                                    const tracking::Status& status);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
   void try_to_start(Instant now);
-  void watch_for_rival(Instant now, const Session& session, const tracking::Status& status);
+  void watch_for_rival(Instant now, Instant sent, const tracking::Status& status);
+  void take_audience_back(Instant now, Instant sent, const tracking::Status& status);
+  void begin_run(Instant now, EventTime start, SegmentId first_segment);
   void publish_beacon(Instant now, const Beacon& beacon);
   [[nodiscard]] tracking::Announce announcement(Instant now, Session& session);
   void warn(Instant now, std::string warning);
@@ -85,6 +90,9 @@ class Announcer {
   Instant hearing_until_ = kNever;  // The same, for viewers.
   std::optional<SignedBeacon> beacon_;
   Duration clock_offset_{};
+  Address rival_;
+  Instant rival_heard_ = kLongAgo;
+  std::optional<Instant> superseded_since_;  // Some tracker sends viewers to a later run than ours.
   std::deque<Contact> introductions_;
   std::optional<std::string> warning_;
   Instant may_warn_;

@@ -230,6 +230,7 @@ void layout(Io& io, Field<Io, Status>& status) {
   io.flags(status.accepted, status.rival, status.beacon, status.running_clock, status.retold_clock,
            status.audience);
   io.time(status.wall_clock);
+  if (status.rival) io.address(*status.rival);
   if (status.beacon) layout(io, *status.beacon);
   if (status.running_clock) io.time(*status.running_clock);
   if (status.retold_clock) io.time(*status.retold_clock);

@@ -106,8 +106,8 @@ struct Status {
   std::uint32_t token = 0;
   std::uint32_t sent_us = 0;
   Cookie cookie;
-  bool accepted = false;  // The claim was.
-  bool rival = false;     // Another origin is announcing too.
+  bool accepted = false;         // The claim was.
+  std::optional<Address> rival;  // Of another origin that is announcing too.
   EventTime wall_clock;
   std::optional<SignedBeacon> beacon;
   // Upper bounds on the event clock: as learned from that beacon's origin, and as viewers tell it.

@@ -5,7 +5,8 @@ namespace {
 
 // A twentieth of a core, however many forgeries arrive.
 constexpr double kVerificationsPerSecond = 1000;
-constexpr Duration kRivalRemembered = 2s;
+// Eight announcements in a row are not lost by chance.
+constexpr Duration kGone = 2s;
 // A viewer's word can only move the next run forward, which is safe. This bounds how far a liar moves it.
 constexpr Duration kFurthestRetold = 24h;
 
@@ -24,13 +25,16 @@ bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Ins
   adopt(claim.beacon);
   if (claim.beacon.beacon.origin != beacon_->beacon.origin) {
     // An origin that died before its successor began cannot hold a later cookie.
-    if (run_ && issued > run_->adopted) rival_heard_ = datagram.arrived;
+    if (!run_ || issued <= run_->adopted) return false;
+    rival_ = datagram.from;
+    rival_heard_ = datagram.arrived;
     return false;
   }
   if (!run_) run_ = Run{.adopted = datagram.arrived};
   if (claim.time <= run_->last_claim) return false;
 
   run_->address = datagram.from;
+  run_->heard = datagram.arrived;
   run_->token = claim.token;
   run_->last_claim = claim.time;
   run_->clock.observe(issued + claim.cookie_held, claim.time, datagram.arrived);
@@ -54,20 +58,24 @@ void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
   retold_offset_ = std::max(offset, retold_offset_.value_or(offset));
 }
 
-Status OriginRecord::status(Instant now) const {
-  Status status{.rival = now - rival_heard_ < kRivalRemembered,
-                .wall_clock = EventTime{now.time_since_epoch() + wall_offset_},
-                .beacon = beacon_};
+Status OriginRecord::status(Instant now, const Address& asker) const {
+  Status status{.wall_clock = EventTime{now.time_since_epoch() + wall_offset_}, .beacon = beacon_};
+  if (now - rival_heard_ < kGone && rival_ != asker) status.rival = rival_;
+  if (run_ && now - run_->heard < kGone && run_->address != asker) status.rival = run_->address;
   if (run_) status.running_clock = run_->clock.latest(now);
   if (retold_offset_) status.retold_clock = EventTime{now.time_since_epoch() + *retold_offset_};
   return status;
+}
+
+bool OriginRecord::on_air(Instant now) const {
+  return run_ && (!beacon_->beacon.end || now - run_->heard < kGone);
 }
 
 bool OriginRecord::may_verify(Instant now) { return verifications_.take(now, 1, kVerificationsPerSecond); }
 
 void OriginRecord::adopt(const SignedBeacon& beacon) {
   if (edition_of(beacon.beacon) <= edition_of(beacon_)) return;
-  if (!beacon_ || beacon.beacon.origin != beacon_->beacon.origin) {
+  if (!beacon_ || beacon.beacon.first_segment != beacon_->beacon.first_segment) {
     run_.reset();
     retold_offset_.reset();
   }

@@ -16,6 +16,7 @@ class OriginRecord {
     ClockBounds clock;
     EventTime last_claim;
     Instant adopted;
+    Instant heard;
     int offers_left = 0;
   };
 
@@ -29,7 +30,9 @@ class OriginRecord {
   void note_offered() { run_->offers_left = std::max(run_->offers_left - 1, 0); }
 
   // All but the exchange's own fields and the audience.
-  [[nodiscard]] Status status(Instant now) const;
+  [[nodiscard]] Status status(Instant now, const Address& asker = {}) const;
+  // Whether an event is on, or has only just ended. Otherwise a newcomer has come for the next one.
+  [[nodiscard]] bool on_air(Instant now) const;
   [[nodiscard]] const std::optional<SignedBeacon>& beacon() const { return beacon_; }
   [[nodiscard]] const std::optional<Run>& run() const { return run_; }
   // Only if run() is known.
@@ -45,6 +48,7 @@ class OriginRecord {
   std::optional<SignedBeacon> beacon_;
   std::optional<Run> run_;
   std::optional<Duration> retold_offset_;
+  Address rival_;  // An origin of an earlier run that is still announcing.
   Instant rival_heard_ = kLongAgo;
   TokenBucket verifications_;
 };

@@ -77,7 +77,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
   }
-  Status status = origin_.status(now);
+  Status status = origin_.status(now, datagram.from);
   status.token = announce.token;
   status.sent_us = announce.sent_us;
   status.cookie = cookies_.issue(now, datagram.from);
@@ -101,7 +101,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
               .edition = edition_of(origin_.beacon()),
               .proven = proven,
               .heartbeat = Load::heartbeat(roster_.size())};
-  if (!origin_.run() && request.edition == 0) {
+  if (!origin_.on_air(now) && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
   } else if (proven) {
     serve_member(now, from, request, reply);

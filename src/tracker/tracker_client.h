@@ -63,6 +63,8 @@ class TrackerClient {
   [[nodiscard]] std::optional<Contact> origin() const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] Reach reach() const;
+  // Since a tracker or the origin last answered. Zero if none ever has.
+  [[nodiscard]] Duration silence(Instant now) const { return heard_ == kNever ? 0ms : now - heard_; }
 
  private:
   using Reply = tracking::Reply;
@@ -99,6 +101,7 @@ class TrackerClient {
   tracking::ClockBounds clock_;
   SegmentId clock_run_ = 0;
   Instant last_birth_ = kLongAgo;
+  Instant heard_ = kNever;
 
   // The present wish for candidates.
   bool wanting_ = true;

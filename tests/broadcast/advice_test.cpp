@@ -41,14 +41,26 @@ TEST_F(AdviceTest, NamesTheKeyframeSetting) {
   EXPECT_THAT(advise(now), one_that_says("8.3 s", "keyframe interval to 1 s"));
 }
 
+void add(InputMeter& meter, Instant now, std::size_t size, bool keyframe, Duration age = {}) {
+  meter.add(now, {.born = EventTime{now.time_since_epoch() - age}, .keyframe = keyframe, .size = size});
+}
+
+TEST(InputMeter, AnEncoderThatCatchesUpIsNoFaster) {
+  InputMeter meter;
+  const Instant caught_up{1h};
+  for (Duration age = 8s; age > 0s; age -= 100ms) add(meter, caught_up, 12'500, false, age);
+  for (Duration time = 0s; time <= 2s; time += 100ms) add(meter, caught_up + time, 12'500, false);
+  EXPECT_EQ(meter.rate(caught_up + 2s), Rate::kbps(1000));
+}
+
 TEST(InputMeter, MeasuresTheEncoderAndForgetsItWhenItDrops) {
   InputMeter meter;
-  for (int frame = 0; frame <= 200; ++frame) meter.add(Instant{frame * 40ms}, 10'000, frame % 100 == 0);
+  for (int frame = 0; frame <= 200; ++frame) add(meter, Instant{frame * 40ms}, 10'000, frame % 100 == 0);
   EXPECT_EQ(meter.rate(Instant{8s}), Rate::kbps(2000));
   EXPECT_EQ(meter.keyframe_interval(Instant{8s}), 4s);
   EXPECT_FALSE(meter.live(Instant{10s}));
 
-  meter.add(Instant{60s}, 10'000, true);
+  add(meter, Instant{60s}, 10'000, true);
   EXPECT_EQ(meter.keyframe_interval(Instant{60s}), 0s);
 }
 

@@ -109,6 +109,14 @@ TEST_P(DatingEitherWay, ASourceThatDroppedInputIsSoonLiveAgain) {
   EXPECT_EQ(most_early, 0s);
 }
 
+TEST_P(DatingEitherWay, WhatAStalledSourceHeldBackIsDatedWhenItWasDue) {
+  for (const Duration stall : {300ms, 2000ms, 10'000ms}) {
+    next_write = now + stall;
+    run_for(stall + 3s);
+  }
+  EXPECT_LE(most_early, 50ms);
+}
+
 TEST_F(Dating, TimestampsFollowAChangeOfFrameRate) {
   run_for(5s);
   frame_time = 10ms;

@@ -102,6 +102,27 @@ TEST_F(Playing, InputThatWaitedForAPausedOriginIsNotPlayedAsLive) {
   EXPECT_TRUE(std::ranges::search(output, too_old).empty());
 }
 
+TEST_F(Playing, WhatAStalledEncoderHeldBackIsArchivedButNotPlayedAsLive) {
+  Program& origin = start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 30));
+  const std::ptrdiff_t stalled_at = std::ssize(fed);
+  std::this_thread::sleep_for(3s);  // The source writes only while run_until() runs.
+  ASSERT_TRUE(run_until([&] { return origin.errors().find("the encoder stalled") != std::string::npos; }));
+  ASSERT_TRUE(plays(viewer, 60));
+  end_input();
+
+  EXPECT_EQ(viewer.wait(), 0);
+  expect_exact(viewer, viewer.output());
+  const Bytes too_old{fed.begin() + stalled_at + 50'000, fed.begin() + stalled_at + 51'000};
+  Program stored{{"archive", "export", "--data", data}};
+  ASSERT_EQ(stored.wait(), 0);
+  const Bytes output = viewer.output();
+  const Bytes archived = stored.output();
+  EXPECT_TRUE(std::ranges::search(output, too_old).empty());
+  EXPECT_FALSE(std::ranges::search(archived, too_old).empty());
+}
+
 TEST_F(Playing, GoesOnUnderAFloodOfJunkAtEveryRole) {
   Program& origin = start_origin();
   const std::string viewer_address = free_address();

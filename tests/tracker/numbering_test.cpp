@@ -291,6 +291,42 @@ TEST(Rivals, BothOriginsReportTheOther) {
   EXPECT_EQ(world.add_audience(1)[0]->viewer->origin(), second.contact);
 }
 
+TEST(Rivals, TheFirstNamesTheOtherAndTakesItsAudienceBackWhenThatHasGone) {
+  World world;
+  const Host& first = world.start_event();
+  const Host& viewer = *world.add_audience(1)[0];
+  Host& second = world.start_event();
+  world.run_for(30s);
+  EXPECT_EQ(first.origin->rival(world.clock_of(first)), second.contact.address);
+  EXPECT_EQ(viewer.viewer->origin(), second.contact);
+
+  const EventTime last_birth = world.event_time(second);
+  world.kill(second);
+  world.run_for(6s);
+  EXPECT_EQ(viewer.viewer->origin(), first.contact);
+  EXPECT_GT(first.origin->first_segment(), last_birth.time_since_epoch() / 1ms);
+  EXPECT_GE(world.event_time(first), last_birth + 6s);
+  EXPECT_FALSE(first.origin->rival(world.clock_of(first)));
+}
+
+TEST(End, AnEarlyViewerOfTheNextEventWaitsForIt) {
+  World world;
+  Host& origin = world.start_event();
+  world.call(origin,
+             [&](Instant now) { origin.origin->end_event(now, *origin.origin->first_segment() + 9); });
+  world.run_for(1s);
+  world.kill(origin);
+  world.run_for(3s);
+  const Host& early = world.add_viewer();
+  world.run_for(10s);
+  EXPECT_FALSE(early.viewer->beacon());
+  EXPECT_THAT(early.retries.at(0).reason, HasSubstr("has not begun"));
+
+  const Host& next = world.start_event();
+  world.run_for(1s);
+  EXPECT_EQ(early.viewer->origin(), next.contact);
+}
+
 TEST(End, ReachesViewersAndANewRunFollows) {
   World world;
   Host& origin = world.start_event();
