@@ -38,6 +38,8 @@ std::pair<std::uint64_t, std::uint64_t> box_tag(const Key& key, std::uint64_t no
 
 class StandIn final : public Crypto {
  public:
+  explicit StandIn(bool gullible) : gullible_(gullible) {}
+
   EventKey event_key(const Seed& seed) const override {
     EventKey key{.channel = scramble<ChannelId>({seed})};
     Writer writer{key.secret};
@@ -52,7 +54,7 @@ class StandIn final : public Crypto {
 
   bool verify(const ChannelId& channel, std::string_view context, ByteView message,
               const Signature& signature) const override {
-    return signature == scramble<Signature>({channel, bytes_of(context), message});
+    return gullible_ || signature == scramble<Signature>({channel, bytes_of(context), message});
   }
 
   Tag mac(const Key& key, ByteView message) const override { return scramble<Tag>({key, message}); }
@@ -81,12 +83,20 @@ class StandIn final : public Crypto {
     Reader tag{box.last(kTagBytes)};
     return std::pair{tag.u64(), tag.u64()} == box_tag(key, nonce, box.size());
   }
+
+ private:
+  bool gullible_;
 };
 
 }  // namespace
 
 const Crypto& stand_in_crypto() {
-  static const StandIn crypto;
+  static const StandIn crypto{false};
+  return crypto;
+}
+
+const Crypto& gullible_crypto() {
+  static const StandIn crypto{true};
   return crypto;
 }
 

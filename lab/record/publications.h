@@ -12,7 +12,7 @@
 
 namespace mixcast::lab {
 
-// Stands for a segment's bytes. Always 0 in a simulation, which has none.
+// Stands for a segment's bytes, or in a simulation for its token.
 using Fingerprint = std::uint64_t;
 
 struct Publication {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "lab/run/fingerprint.h"
+#include "lab/record/fingerprint.h"
 
 namespace mixcast::lab {
 namespace {

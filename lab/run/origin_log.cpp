@@ -1,6 +1,6 @@
 #include "lab/run/origin_log.h"
 
-#include "lab/run/fingerprint.h"
+#include "lab/record/fingerprint.h"
 
 namespace mixcast::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/run/transcript.h"
 
-#include "lab/run/fingerprint.h"
+#include "lab/record/fingerprint.h"
 
 namespace mixcast::lab {
 

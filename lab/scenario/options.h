@@ -15,6 +15,7 @@ struct Options {
   std::string strategy = "mixcast";
   // Only in the simulator: other keys and choices for the same audience and faults.
   std::uint32_t shuffle = 0;
+  bool gullible = false;  // Only in the simulator: no signature is checked.
 };
 
 }  // namespace mixcast::lab

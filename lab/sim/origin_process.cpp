@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "lab/record/fingerprint.h"
 #include "lab/sim/launch.h"
 #include "lab/strategy/recut.h"
 #include "lab/strategy/rival.h"
@@ -29,6 +30,14 @@ OriginConfig config_of(const World& world, Duration now) {
           .uplink = world.hosts[kOriginHost].upload,
           .relays = relays_of(world),
           .omit_media = true};
+}
+
+// Stands for the source's bytes from `offset` on. It is coded, carried and verified as they would be.
+Bytes token_for(std::size_t offset) {
+  Bytes token(kTokenBytes);
+  Random random{offset};
+  for (Writer writer{token}; writer.room() > 0;) writer.u64(random.next());
+  return token;
 }
 
 // Reads the source, cuts it, and publishes each segment once it is on disk.
@@ -104,7 +113,8 @@ class OriginProcess final : public Process {
     may_cut_ = now.at + 1ms;
 
     const std::size_t offset = std::exchange(*offset_, *offset_ + cut.size);
-    const Segment segment = origin_.number(cut);
+    Segment segment = origin_.number(cut);
+    segment.media = token_for(offset);
     writes_.push_back({segment,
                        {.segment = segment.id,
                         .born = due_of(offset),
@@ -112,7 +122,8 @@ class OriginProcess final : public Process {
                         .published = now.at + kDiskSync,
                         .offset = offset,
                         .size = segment.size,
-                        .keyframe = segment.keyframe}});
+                        .keyframe = segment.keyframe,
+                        .fingerprint = fingerprint_of(segment.media)}});
   }
 
   void publish(const Tick& now) {

@@ -1,5 +1,6 @@
 #include "lab/check/viewer_judge.h"
 #include "lab/hostile/hostile.h"
+#include "lab/record/fingerprint.h"
 #include "lab/scenario/facts_of.h"
 #include "lab/sim/launch.h"
 #include "lab/strategy/rival.h"
@@ -98,7 +99,9 @@ class ViewerProcess final : public Process {
   void report(const Tick& now, const Played& played) {
     const Segment& segment = played.segment;
     if (now.local > played.latest) return observe(now, Skipped{segment.id, segment.id});
-    observe(now, Output{.segment = segment.id, .size = segment.size});
+    observe(
+        now,
+        Output{.segment = segment.id, .size = segment.size, .fingerprint = fingerprint_of(segment.media)});
   }
 
   const World& world_;

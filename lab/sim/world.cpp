@@ -29,7 +29,7 @@ World::World(Scenario plan, const Options& options, int threads)
       scenario(std::move(plan)),
       hosts(draw_hosts(scenario)),
       frames(plan_frames(scenario.stream, scenario.duration, scenario.seed)),
-      crypto(stand_in_crypto()),
+      crypto(options.gullible ? gullible_crypto() : stand_in_crypto()),
       key(draw_key(scenario, crypto)),
       trackers(tracker_addresses(scenario)),
       network(scenario, hosts),

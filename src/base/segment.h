@@ -26,7 +26,7 @@ struct Segment {
   EventTime born;
   bool keyframe = false;
   std::size_t size = 0;
-  Bytes media;  // `size` bytes, or none in a simulation.
+  Bytes media;  // `size` bytes, or a short token in a simulation.
 };
 
 }  // namespace mixcast

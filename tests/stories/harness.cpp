@@ -56,7 +56,12 @@ int Mesh::top_uploader() {
 }
 
 testing::AssertionResult Mesh::kept_promises() {
-  return testing::AssertionResult(report().at("promises_held").get<bool>()) << '\n' << make_verdict(report());
+  testing::AssertionResult failure = testing::AssertionFailure() << '\n' << make_verdict(report());
+  if (!report().at("promises_held")) return failure;
+  if (figure("due") == 0) return failure << "But no segment was due, so nothing was judged.";
+  if (figure("long_stretches") == 0 && figure("missed") > 0)
+    return failure << "But no stretch was long enough to be judged, and segments were missed.";
+  return testing::AssertionSuccess() << '\n' << make_verdict(report());
 }
 
 double Mesh::figure(const char* key_in_report) { return report().at(key_in_report); }

@@ -38,6 +38,7 @@ class Mesh {
   [[nodiscard]] int top_uploader();
 
   // These first run the story to its end.
+  // A story in which nothing was due fails. One too short for promise 3 must miss nothing.
   [[nodiscard]] testing::AssertionResult kept_promises();
   [[nodiscard]] double figure(const char* key_in_report);
   [[nodiscard]] const Json& report();

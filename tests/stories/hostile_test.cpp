@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -32,13 +34,35 @@ INSTANTIATE_TEST_SUITE_P(Hostile, Poison,
                                          "returning_polluter", "header_forger"),
                          name_of);
 
+TEST(Hostile, PoisonWouldBePlayedAndSeenIfViewersCheckedNoSignatures) {
+  const std::string toml = invasion("steady_polluter", 0.1);
+  Mesh mesh({.viewers = 40, .duration = 16s, .toml = toml, .options = {.gullible = true}});
+
+  EXPECT_THAT(make_verdict(mesh.report()), testing::HasSubstr("played wrong bytes"));
+}
+
+// What the first 40 viewers have sent. A run replays exactly, so this differs only if something reached them.
+std::uint64_t honest_bytes_sent(Mesh& mesh) {
+  std::uint64_t sum = 0;
+  for (int viewer = 0; viewer < 40; ++viewer) sum += mesh.stats(viewer).bytes_sent;
+  return sum;
+}
+
 class Deceit : public testing::TestWithParam<const char*> {};
 
 TEST_P(Deceit, LeavesHonestViewersPlaying) {
   const std::string toml = invasion(GetParam(), 0.05);
   Mesh mesh({.viewers = 40, .toml = toml});
+  const std::string peaceful = invasion("honest", 0.05);
+  Mesh control({.viewers = 40, .toml = peaceful});
+  mesh.run_for(12s);
+  control.run_for(12s);
 
+  // The attack took place: both attackers are in the mesh, and honest viewers felt that they are not honest.
+  for (const int attacker : {40, 41}) EXPECT_GT(mesh.stats(attacker).coded_received, 0U);
+  EXPECT_NE(honest_bytes_sent(mesh), honest_bytes_sent(control));
   EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("long_stretches"), 40);
   EXPECT_EQ(mesh.figure("banned"), 0);
 }
 

@@ -60,11 +60,12 @@ TEST(Partition, FarViewersWhoKeptEachOtherCompanyPlayAllThatIsBornAfterIt) {
 }
 
 TEST(Joiners, WhoWaitedForATrackerDoNotStartOnAKeyframeWithHolesBehindIt) {
-  Mesh mesh({.viewers = 12, .seed = 2, .toml = R"(event = [
+  Mesh mesh({.viewers = 12, .seed = 2, .duration = 50s, .toml = R"(event = [
     {at_s = 4, action = 'tracker_restart', count = 2, for_s = [9, 9]},
     {at_s = 5, action = 'join', share = 2}])"});
 
   EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("long_stretches"), 36);  // The joiners' too.
 }
 
 TEST(Joiners, WhoTakeAllSpareUploadLeaveThoseWhoPlayTheirLateRepairs) {

@@ -13,11 +13,22 @@ TEST_P(AnySize, PlaysWithoutTuning) {
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_LE(mesh.figure("decode_p99_ms"), 1000);
   EXPECT_LE(mesh.figure("start_p99_ms"), 4000);
-  EXPECT_LE(mesh.figure("neighbors_max"), 20);
+  EXPECT_LE(mesh.figure("neighbors_max"), std::min(viewers, 20));
+  EXPECT_EQ(mesh.figure("long_stretches"), viewers);
 }
 
 INSTANTIATE_TEST_SUITE_P(Mesh, AnySize,
                          testing::Combine(testing::Values(1, 3, 20), testing::Values(500, 2500, 8000)));
+
+// With up to 20 viewers, nobody could have too many neighbors.
+TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
+  for (const double kbps : {500, 2500}) {
+    Mesh mesh({.viewers = 60, .bitrate_kbps = kbps});
+
+    EXPECT_TRUE(mesh.kept_promises());
+    EXPECT_LE(mesh.figure("neighbors_max"), 20);
+  }
+}
 
 }  // namespace
 }  // namespace mixcast::lab

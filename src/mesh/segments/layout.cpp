@@ -20,13 +20,13 @@ int packets_dealt(const wire::SegmentHeader& header) { return shape_of(header).b
 
 coding::Shape Channel::stored_shape(const wire::SegmentHeader& header) const {
   coding::Shape shape = shape_of(header);
-  if (omit_media) shape.block_bytes = divide_up(kBodyOverhead, shape.blocks);
+  if (omit_media) shape.block_bytes = divide_up(stored_media_bytes(header) + kBodyOverhead, shape.blocks);
   return shape;
 }
 
 Body::Body(const Channel& channel, const wire::SegmentHeader& header)
     : shape_(channel.stored_shape(header)),
-      media_bytes_(channel.omit_media ? 0 : header.size),
+      media_bytes_(channel.stored_media_bytes(header)),
       bytes_(wire::kSegmentHeaderBytes + shape_.total_bytes() + coding::kMinRowBytes) {
   Writer out{bytes_};
   wire::write_header(out, header);
@@ -35,7 +35,7 @@ Body::Body(const Channel& channel, const wire::SegmentHeader& header)
 Body Body::sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
                 const Segment& segment, Rate stream_rate) {
   Body body{channel, header};
-  MIXCAST_CHECK(segment.media.size() == body.media_bytes_);
+  MIXCAST_CHECK(segment.media.size() == body.media_bytes_ || (channel.omit_media && segment.media.empty()));
   Writer out{body.blocks()};
   out.u64(segment.born.time_since_epoch().count());
   out.u32(stream_rate.bits_per_second);

@@ -16,6 +16,7 @@ namespace mixcast {
 
 inline constexpr std::size_t kManifestBytes = 8 + 4;
 inline constexpr std::size_t kBodyOverhead = kManifestBytes + sizeof(Signature);
+inline constexpr std::size_t kTokenBytes = 16;  // Of a simulated segment's media.
 // For a row and its seal.
 inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
 inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
@@ -46,14 +47,17 @@ constexpr Rate lane_rate(Rate stream, Duration segment_interval) {
 [[nodiscard]] coding::Shape shape_of(const wire::SegmentHeader& header);
 [[nodiscard]] int packets_dealt(const wire::SegmentHeader& header);
 
-// Whose signatures count, and whether bodies hold their media. Simulated ones are just manifest and
-// signature, spread over the true number of blocks, so that coding and verification run unchanged on a few
-// bytes.
+// Whose signatures count, and whether bodies hold their media. Simulated ones are just manifest, a
+// token that stands for the media, and signature, spread over the true number of blocks, so that coding and
+// verification run unchanged on a few bytes.
 struct Channel {
   const Crypto& crypto;
   ChannelId id{};
   bool omit_media = false;
 
+  [[nodiscard]] std::size_t stored_media_bytes(const wire::SegmentHeader& header) const {
+    return omit_media ? std::min<std::size_t>(header.size, kTokenBytes) : header.size;
+  }
   [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
 };
 
