@@ -21,13 +21,13 @@ constexpr std::pair<Count, std::uint64_t ViewerStats::*> kSampled[] = {
 };
 
 void ViewerFigures::played(const Moment& now, const Output& output) {
-  has_played_ = true;
+  first_played_at_ = first_played_at_.value_or(now.at);
   now.tally.second(now.at)[Count::kBytesPlayed] += static_cast<std::int64_t>(output.size);
 }
 
 void ViewerFigures::retried(const Moment& now) {
   ++now.tally.second(now.at)[Count::kRetries];
-  if (has_played_) return;
+  if (first_played_at_) return;
   retried_ = true;
   retried_in_calm_ = retried_in_calm_ || is_calm(now.record.facts, {started_, now.at});
 }
@@ -58,7 +58,9 @@ void ViewerFigures::count_life(const Moment& now, std::optional<Duration> first_
   ++second[Count::kJoiners];
   second[Count::kJoinersRetried] += retried_ ? 1 : 0;
   second[Count::kJoinersRetriedInCalm] += retried_in_calm_ ? 1 : 0;
-  if (!hit_early_) now.tally.start.add(first_picture_at ? *first_picture_at - started_ : kNeverStarted);
+  if (hit_early_) return;
+  now.tally.first_play.add(first_played_at_ ? *first_played_at_ - started_ : kNeverStarted);
+  now.tally.start.add(first_picture_at ? *first_picture_at - started_ : kNeverStarted);
 }
 
 }  // namespace mixcast::lab

@@ -18,7 +18,7 @@ class ViewerFigures {
 
  private:
   Duration started_;
-  bool has_played_ = false;
+  std::optional<Duration> first_played_at_;
   bool hit_early_ = false;
   bool retried_ = false;
   bool retried_in_calm_ = false;

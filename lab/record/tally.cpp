@@ -19,6 +19,7 @@ void Tally::merge(const Tally& other) {
   backlog_decode.merge(other.backlog_decode);
   backlog_wait.merge(other.backlog_wait);
   start.merge(other.start);
+  first_play.merge(other.first_play);
   schedule.merge(other.schedule);
   play_age_max = std::max(play_age_max, other.play_age_max);
   most_missed = std::max(most_missed, other.most_missed);

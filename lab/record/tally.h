@@ -80,6 +80,7 @@ struct alignas(64) Tally {
   Histogram backlog_decode{1ms, kMaxAge};
   Histogram backlog_wait{1ms, kMaxAge};  // From the joiner's first played segment to `decoded`.
   Histogram start{1ms, 60s};
+  Histogram first_play{1ms, 60s};
   Histogram schedule{1us, 100ms};
   Duration play_age_max{};
   WorstStretch most_missed;     // The share not played on time.

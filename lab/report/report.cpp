@@ -70,6 +70,7 @@ Json playback(const Tally& tally, const Counts& total) {
           {"play_age_max_ms", std::chrono::ceil<std::chrono::milliseconds>(tally.play_age_max).count()},
           {"start_p50_ms", tally.start.percentile(0.5) / 1ms},
           {"start_p99_ms", tally.start.percentile(0.99) / 1ms},
+          {"first_play_p99_ms", tally.first_play.percentile(0.99) / 1ms},
           {"start_max_ms", tally.start.percentile(1) / 1ms}};
 }
 

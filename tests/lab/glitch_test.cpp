@@ -127,6 +127,7 @@ TEST_F(Start, EndsAtTheFirstKeyframeThatASecondFollowsWithoutAGlitch) {
 TEST_F(Start, IsNeverForOneKeyframeAlone) {
   skip(1, kLastSegment);
   EXPECT_EQ(report()["start_p50_ms"], 60'000);
+  EXPECT_EQ(report()["first_play_p99_ms"], 1000);
 }
 
 TEST_F(Start, HasItsFifteenSecondsStandStillInOverloadWhileItIsToldToRetry) {

@@ -10,7 +10,7 @@ TEST(Overload, JoinersGetTheirTurnWithSecondsToSpare) {
              {at_s = 12, over_s = 6, action = 'join', share = 0.1}])"});
 
   EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_LE(mesh.figure("start_p99_ms"), 9500);
+  EXPECT_LE(mesh.figure("first_play_p99_ms"), 9500);
 }
 
 }  // namespace
