@@ -124,6 +124,8 @@ Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
   return folder / fmt::format("{:015}-{:016x}{}", first, static_cast<std::uint64_t>(salt), kExtension);
 }
 
+SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }
+
 Result<std::vector<Path>> list_chunks(const Path& folder) {
   std::vector<Path> paths;
   std::error_code error;

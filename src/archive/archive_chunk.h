@@ -42,6 +42,7 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt);
 Result<Chunk> read_chunk(const Path& path);
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt);
+SegmentId first_in_chunk(const Path& path);
 // Oldest first.
 Result<std::vector<Path>> list_chunks(const Path& folder);
 

@@ -21,14 +21,21 @@ Result<> check_intact(const Path& path, const Chunk& chunk, bool newest) {
               chunk.damage.empty() ? chunk.end : chunk.damage.front());
 }
 
+std::span<const Path> chunks_with(std::span<const Path> paths, SegmentRange range) {
+  while (paths.size() > 1 && first_in_chunk(paths[1]) <= range.first) paths = paths.subspan(1);
+  while (!paths.empty() && first_in_chunk(paths.back()) > range.last) paths = paths.first(paths.size() - 1);
+  return paths;
+}
+
 }  // namespace
 
-Result<> read_archive(const Path& folder, const std::function<Result<>(const Segment&)>& visit) {
+Result<> read_archive(const Path& folder, const std::function<Result<>(const Segment&)>& visit,
+                      SegmentRange range) {
   const auto paths = list_chunks(folder);
   if (!paths) return fail("{}", paths.error());
   Result<> outcome;
   bool begun = false;
-  for (const Path& path : *paths) {
+  for (const Path& path : chunks_with(*paths, range)) {
     const auto chunk = read_live_chunk(path);
     if (!begun && !chunk && ::access(path.c_str(), F_OK) != 0) continue;  // Pruned since it was listed.
     begun = true;
@@ -37,6 +44,7 @@ Result<> read_archive(const Path& folder, const std::function<Result<>(const Seg
           chunk.and_then([&](const Chunk& read) { return check_intact(path, read, path == paths->back()); });
     if (!chunk) continue;
     for (const Segment& segment : chunk->segments) {
+      if (!range.contains(segment.id)) continue;
       if (auto visited = visit(segment); !visited) return visited;
     }
   }

@@ -17,12 +17,6 @@ struct BroadcastFlags {
   std::vector<std::string> inputs = kDefaultInputs;
 };
 
-Path default_data() {
-  if (const char* state = std::getenv("XDG_STATE_HOME")) return Path{state} / "mixcast";
-  const char* home = std::getenv("HOME");
-  return Path{home != nullptr ? home : "."} / ".local/state/mixcast";
-}
-
 // SRT sets the length. The rest is so that it can stand in a URL as it is.
 bool is_good_stream_key(const std::string& key) {
   const auto plain = [](unsigned char letter) {

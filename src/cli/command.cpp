@@ -111,6 +111,12 @@ CLI::Option* add_events(CLI::App& command, Path& events) {
       ->type_name("FILE");
 }
 
+Path default_data() {
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return Path{state} / "mixcast";
+  const char* home = std::getenv("HOME");
+  return Path{home != nullptr ? home : "."} / ".local/state/mixcast";
+}
+
 Result<> check_reachable(const Address& listen, const std::vector<Address>& trackers) {
   const bool both_families = listen.ip == Address{}.ip;
   for (const Address& tracker : trackers) {

@@ -27,6 +27,9 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
 CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,
                       const std::string& purpose);
 
+// Where `broadcast` keeps its key and its archive.
+Path default_data();
+
 // Fails if a socket at `listen` could never reach one of them.
 Result<> check_reachable(const Address& listen, const std::vector<Address>& trackers);
 

@@ -1,18 +1,21 @@
 // The commands that only touch files: keygen, archive and config.
 
 #include "archive/archive_reader.h"
+#include "archive/events.h"
 #include "archive/key_file.h"
-#include "broadcast/recording.h"
 #include "cli/command.h"
 #include "cli/settings.h"
 #include "crypto/hex.h"
+#include "recording/excerpt.h"
+#include "recording/export.h"
 
 namespace mixcast {
 namespace {
 
 struct ArchiveFlags {
-  Path data;
+  Path data = default_data();
   Path out;
+  Excerpt excerpt;
   std::uint64_t keep_mb = 0;
 };
 
@@ -32,6 +35,40 @@ Result<> print_entry(const Segment& segment) {
 }
 
 Result<> print_media(const Segment& segment) { return print(std::as_bytes(std::span{segment.media})); }
+
+Result<> print_events(const Path& folder) {
+  return list_events(folder).and_then([](const std::vector<Event>& events) {
+    std::string table = "event  began                length     MB";
+    for (int number = 0; const Event& event : events) {
+      table += fmt::format("\n{:5}  {}  {:>8} {:6}{}", ++number, to_local_time(event.began()),
+                           to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
+                           event.ended ? "" : "  not ended");
+    }
+    return print_line(table);
+  });
+}
+
+Result<> export_excerpt(const ArchiveFlags& flags) {
+  return flags.excerpt.find_in(flags.data).and_then([&](SegmentRange range) {
+    return flags.out.empty() ? read_archive(flags.data, print_media, range)
+                             : export_recording(flags.data, range, flags.out);
+  });
+}
+
+void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
+  command.add_option("--out", flags.out, "A new .mp4 or .mkv file, with breaks closed up; needs FFmpeg")
+      ->type_name("FILE");
+  command
+      .add_option("--event", flags.excerpt.event,
+                  "Only this event: its number in 'archive events', or 'last'")
+      ->type_name("N");
+  command
+      .add_option("--from", flags.excerpt.from,
+                  "Begin at the keyframe before this: [H:]MM:SS into the event, or local time as in "
+                  "'2030-05-17 19:30'")
+      ->type_name("TIME");
+  command.add_option("--to", flags.excerpt.to, "End at the keyframe after this")->type_name("TIME");
+}
 
 }  // namespace
 
@@ -54,18 +91,16 @@ void add_archive_command(CLI::App& app) {
   archive.require_subcommand(1);
   const auto add = [&](const char* name, const char* purpose) -> CLI::App& {
     CLI::App& command = *archive.add_subcommand(name, purpose);
-    command.add_option("--data", flags->data, "The archive's folder")->type_name("DIR")->required();
+    command.add_option("--data", flags->data, "The archive's folder; by default ~/.local/state/mixcast")
+        ->type_name("DIR");
     return command;
   };
   set_action(add("list", "Print one JSON line for each segment"),
              [flags] { return read_archive(flags->data, print_entry); });
+  set_action(add("events", "List the events that it holds"), [flags] { return print_events(flags->data); });
   CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
-  exporter.add_option("--out", flags->out, "A new .mp4 or .mkv file, with breaks closed up; needs FFmpeg")
-      ->type_name("FILE");
-  set_action(exporter, [flags] {
-    return flags->out.empty() ? read_archive(flags->data, print_media)
-                              : export_recording(flags->data, flags->out);
-  });
+  add_export_flags(exporter, *flags);
+  set_action(exporter, [flags] { return export_excerpt(*flags); });
   CLI::App& prune = add("prune", "Remove the oldest segments");
   prune.add_option("--keep-mb", flags->keep_mb, "How much of the newest stays, rounded up to whole files")
       ->type_name("N")

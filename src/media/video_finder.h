@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "media/ts_packet.h"
+#include "media/program.h"
 
 namespace mixcast {
 
@@ -12,12 +12,10 @@ class VideoFinder {
  public:
   void observe(const TsPacket& packet);
   [[nodiscard]] bool is_video(const TsPacket& packet) const { return packet.pid() == video_pid_; }
+  [[nodiscard]] const Program& program() const { return program_; }
 
  private:
-  void read_pat(ByteView entries);
-  void read_pmt(ByteView body);
-
-  std::optional<int> pmt_pid_;
+  Program program_;
   std::optional<int> video_pid_;
 };
 

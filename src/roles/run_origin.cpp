@@ -1,6 +1,7 @@
 #include "roles/run_origin.h"
 
 #include "archive/archive_thread.h"
+#include "archive/events.h"
 #include "media/gatherer.h"
 #include "net/loop.h"
 #include "roles/event_log.h"
@@ -103,6 +104,7 @@ class OriginHost {
     }
     for (const auto& [segment, sha256] : *stored) {
       events_.published(segment, sha256);
+      last_published_ = segment.id;
       origin_.publish(host_now(), segment);
       if (options_.on_published) options_.on_published(segment);
     }
@@ -113,6 +115,7 @@ class OriginHost {
   void end() {
     if (outcome_ && origin_.ready()) {
       over_ = true;
+      if (last_published_) mark_event_end(options_.data, *last_published_).or_else(warn);
       origin_.end_event(host_now());
       loop_.transmit();
     } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
@@ -143,6 +146,7 @@ class OriginHost {
   SecondTicker ticker_;
   const Instant started_ = host_now();
 
+  std::optional<SegmentId> last_published_;
   bool over_ = false;
   Result<> outcome_;
 };

@@ -26,6 +26,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"os", {"base"}},
     {"net", {"base", "os"}},
     {"archive", {"base", "crypto", "os"}},
+    {"recording", {"archive", "base", "media", "os"}},
     {"roles", {"archive", "base", "crypto", "media", "mesh", "net", "os", "tracker"}},
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
@@ -33,7 +34,9 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
     {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
     {"broadcast", {"archive", "base", "crypto", "http", "monitor", "net", "os", "roles"}},
-    {"cli", {"archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "roles", "watch"}},
+    {"cli",
+     {"archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "recording", "roles",
+      "watch"}},
 };
 const std::set<std::string> kProtocol = {"base", "coding", "crypto",  "media", "schedule",
                                          "wire", "link",   "tracker", "mesh"};

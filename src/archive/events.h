@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "archive/archive_reader.h"
+
+namespace mixcast {
+
+// One folder holds the rehearsal, the final and next week's too. An event runs to where the organizer ended
+// it, which an empty file LAST.end marks, or to a break so long that nobody has waited through it.
+struct Event {
+  struct Keyframe {
+    SegmentId segment = 0;
+    EventTime born;
+  };
+
+  std::vector<Keyframe> keyframes;  // At least one. It begins with the first.
+  SegmentId last = 0;
+  EventTime last_born;
+  std::uint64_t bytes = 0;
+  bool ended = false;
+
+  [[nodiscard]] EventTime began() const { return keyframes.front().born; }
+};
+
+inline constexpr Duration kLongestBreak = 30min;
+
+Result<> mark_event_end(const Path& folder, SegmentId last);
+// Oldest first. It reads the whole archive, and passes over damage.
+Result<std::vector<Event>> list_events(const Path& folder);
+
+}  // namespace mixcast

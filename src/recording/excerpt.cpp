@@ -1,0 +1,84 @@
+#include "recording/excerpt.h"
+
+#include <fmt/chrono.h>
+
+#include <ctime>
+#include <ranges>
+
+#include "archive/events.h"
+
+namespace mixcast {
+namespace {
+
+using Events = std::span<const Event>;
+
+Result<Events> choose(Events events, const std::string& name) {
+  if (events.empty()) return fail("the archive is empty");
+  if (name.empty()) return events;
+  if (name == "last") return events.last(1);
+  for (std::size_t i = 0; i < events.size(); ++i) {
+    if (name == std::to_string(i + 1)) return events.subspan(i, 1);
+  }
+  return fail("--event: the archive has events 1 to {}; 'mixcast archive events' lists them", events.size());
+}
+
+std::optional<std::tm> parse_as(const std::string& text, std::initializer_list<const char*> formats) {
+  for (const char* format : formats) {
+    std::tm time{.tm_isdst = -1};
+    const char* rest = strptime(text.c_str(), format, &time);
+    if (rest != nullptr && *rest == '\0') return time;
+  }
+  return std::nullopt;
+}
+
+Result<EventTime> parse_time(const std::string& text, Events events, EventTime if_empty) {
+  if (text.empty()) return if_empty;
+  if (auto local = parse_as(text, {"%F %T", "%F %R", "%FT%T", "%FT%R"}))
+    return EventTime{std::mktime(&*local) * 1s};
+  const auto offset = parse_as(text, {"%T", "%M:%S"});
+  if (!offset)
+    return fail("'{}' is not a time like 1:05:00, 12:30 (minutes and seconds) or '2030-05-17 19:30'", text);
+  if (events.size() > 1)
+    return fail("{} into which event? Give --event; 'mixcast archive events' lists the {}", text,
+                events.size());
+  return events.front().began() + offset->tm_hour * 1h + offset->tm_min * 1min + offset->tm_sec * 1s;
+}
+
+Result<SegmentRange> between(Events events, EventTime from, EventTime to) {
+  std::optional<SegmentRange> range;
+  for (const Event& event : events) {
+    if (event.last_born < from || event.began() > to || from >= to) continue;
+    const auto& keyframes = event.keyframes;
+    const auto first = std::ranges::lower_bound(keyframes, from, {}, &Event::Keyframe::born);
+    const auto beyond = std::ranges::upper_bound(keyframes, to, {}, &Event::Keyframe::born);
+    if (!range) range = {.first = (first == keyframes.begin() ? first : std::prev(first))->segment};
+    range->last = beyond == keyframes.end() ? event.last : beyond->segment - 1;
+  }
+  if (range) return *range;
+  return fail("nothing was recorded in that time; the recording runs from {} to {}",
+              to_local_time(events.front().began()), to_local_time(events.back().last_born));
+}
+
+}  // namespace
+
+Result<SegmentRange> Excerpt::find_in(const Path& folder) const {
+  if (event.empty() && from.empty() && to.empty()) return SegmentRange{};
+  const auto all = list_events(folder);
+  if (!all) return fail("{}", all.error());
+  return choose(*all, event).and_then([&](Events events) -> Result<SegmentRange> {
+    const auto begin = parse_time(from, events, EventTime::min());
+    const auto end = parse_time(to, events, EventTime::max());
+    if (!begin || !end) return fail("{}", !begin ? begin.error() : end.error());
+    return between(events, *begin, *end);
+  });
+}
+
+std::string to_local_time(EventTime time) {
+  return fmt::format("{:%F %T}", fmt::localtime(time.time_since_epoch() / 1s));
+}
+
+std::string to_offset(Duration span) {
+  return fmt::format("{}:{:02}:{:02}", span / 1h, span / 1min % 60, span / 1s % 60);
+}
+
+}  // namespace mixcast

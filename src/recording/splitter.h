@@ -1,0 +1,47 @@
+#pragma once
+
+#include <set>
+
+#include "base/segment.h"
+#include "media/program.h"
+#include "recording/timeline.h"
+
+namespace mixcast {
+
+// Splits archived MPEG-TS into tracks, each a transport stream of its own on one unbroken timeline.
+//
+// A track is "the first video" or "the second sound", whichever PID each encoder gave it. FFmpeg picks its
+// streams by PID in the first seconds of an input, so it needs this to see a backup encoder, or sound that
+// begins late.
+class Splitter {
+ public:
+  struct Track {
+    ElementaryStream stream;  // As it first came.
+    int ordinal = 0;          // Among those of its kind.
+    Bytes output;             // For the caller to take.
+    std::int64_t pes_packets = 0;
+    std::set<int> aac_formats;  // A file can describe only one.
+  };
+
+  // Fails where a track changes its codec, since no file can follow that.
+  Result<> add(const Segment& segment);
+
+  [[nodiscard]] std::vector<Track>& tracks() { return tracks_; }
+  // The PIDs that carried something other than picture and sound.
+  [[nodiscard]] const std::set<int>& left_out() const { return left_out_; }
+
+ private:
+  Result<> assign_tracks(EventTime when);
+  void route(const TsPacket& packet);
+
+  Program program_;
+  std::vector<ElementaryStream> assigned_;
+  std::map<int, int> track_of_pid_;
+  std::vector<Track> tracks_;
+  Timeline timeline_;
+  std::set<int> left_out_;
+  bool begun_ = false;
+  Bytes before_tables_;
+};
+
+}  // namespace mixcast

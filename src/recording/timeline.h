@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+namespace mixcast {
+
+// Lays the timestamps of several tracks end to end, across every restart of an encoder. All are in ticks of
+// 90 kHz.
+//
+// One shift applies to all tracks, which keeps picture and sound together. A track whose clock goes back, or
+// leaps ahead of all others, has met a break, and moves the shift so as to continue where the recording ends.
+// The other tracks follow that shift, and move it only as far as they must so as not to overlap themselves.
+class Timeline {
+ public:
+  // What to add to both stamps of a track's next PES packet, modulo 2^33.
+  [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts);
+
+ private:
+  struct Track {
+    std::int64_t dts = 0;   // Its latest, as it came.
+    std::int64_t step = 1;  // From the one before: about how long that packet lasts.
+    std::int64_t end = 0;
+    int part = -1;  // The latest in which it had a packet.
+  };
+
+  std::map<int, Track> tracks_;
+  std::int64_t shift_ = 0;
+  std::int64_t end_ = 90'000;  // Of all tracks. It leaves room for one that begins before the first.
+  int part_ = 0;
+};
+
+}  // namespace mixcast

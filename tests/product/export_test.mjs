@@ -1,0 +1,68 @@
+// A recording holds all that every encoder sent, or the export says why not.
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { MIXCAST, Show } from "./harness.mjs";
+
+const SOURCES = "-f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine=r=48000";
+
+// One event for each clip, which is made with these flags of FFmpeg's.
+async function record(show, ...clips) {
+  for (const [i, flags] of clips.entries()) {
+    assert.equal(await show.ffmpeg(`${SOURCES} -c:v libx264 -g 30 -pix_fmt yuv420p -c:a aac ${flags} ${i}.ts`).exited, 0);
+    const origin = await show.broadcast("--input", "-", "--delay-ms", 100);
+    origin.child.stdin.end(readFileSync(join(show.folder, `${i}.ts`)));
+    assert.equal(await origin.exited, 0, origin.err);
+  }
+}
+
+async function exportTo(show, file, ...flags) {
+  const program = show.mixcast("archive", "export", "--data", show.data, "--out", file, ...flags);
+  return `${await program.exited} ${program.err}`;
+}
+
+async function timesOf(show, file, stream) {
+  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", stream, "-show_entries", "packet=pts_time", "-of", "json", file]);
+  await probe.exited;
+  return JSON.parse(probe.out).packets.map((packet) => Number(packet.pts_time)).sort((a, b) => a - b);
+}
+
+const filesOf = (show) => readdirSync(show.folder).filter((name) => !/^(data|\d\.ts)$/.test(name));
+
+test("a mute start, then sound, then a backup encoder with other PIDs", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 12 -an", "-t 3", "-t 3 -mpegts_start_pid 481");
+    const [second, third] = await Promise.all([show.decode("1.ts"), show.decode("2.ts")]);
+    for (const file of ["all.mp4", "all.mkv"]) {
+      assert.equal(await exportTo(show, file), "0 ");
+      const all = await show.decode(file);
+      assert.equal(all.video.length, 18 * 30);
+      assert.deepEqual(all.video.slice(12 * 30), [...second.video, ...third.video]);
+      assert.equal(all.audio.length, second.audio.length + third.audio.length);
+      const [picture, sound] = [await timesOf(show, file, "v"), await timesOf(show, file, "a")];
+      assert.ok(picture.at(-1) < 18.6, `the picture ends at ${picture.at(-1)} s`);
+      assert.ok(Math.abs(sound[0] - picture[12 * 30]) < 0.05, `sound at ${sound[0]} s, its picture at ${picture[12 * 30]} s`);
+      assert.ok(Math.abs(sound.at(-1) - picture.at(-1)) < 0.05);
+    }
+    assert.equal(await exportTo(show, "last.mp4", "--event", "last"), "0 ");
+    assert.deepEqual((await show.decode("last.mp4")).video, third.video);
+
+    const chunk = join(show.data, readdirSync(show.data).sort()[0]);
+    writeFileSync(chunk, readFileSync(chunk).fill(0, 40_000, 41_000));
+    assert.match(await exportTo(show, "damaged.mp4"), /^1 .*is not complete: .* is damaged/);
+  }));
+
+test("another sampling rate is carried over, and another codec is refused with no file left", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 2", "-t 2 -ar 22050");
+    assert.match(await exportTo(show, "rates.mp4"), /^0 .*encoded anew/);
+    assert.ok(Math.abs((await timesOf(show, "rates.mp4", "a")).length - (4 * 48000) / 1024) < 12);
+
+    const full = show.run("prlimit", ["--fsize=40000", MIXCAST, "archive", "export", "--data", show.data, "--out", "full.mp4"]);
+    assert.equal(await full.exited, 1, full.err);
+    await record(show, "-y -t 1 -c:v mpeg2video");
+    assert.match(await exportTo(show, "mixed.mp4"), /^1 .*from H.264 to MPEG-2 at \d{4}-.*--event/);
+    assert.deepEqual(filesOf(show), ["rates.mp4"]);
+  }));

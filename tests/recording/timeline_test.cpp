@@ -1,0 +1,47 @@
+#include "recording/timeline.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast {
+namespace {
+
+constexpr std::int64_t kFrame = 3000;
+constexpr std::int64_t kWrap = std::int64_t{1} << 33;
+
+struct Placing : testing::Test {
+  // Thirty frames and thirty pieces of sound. Returns where the last of each was put.
+  std::pair<std::int64_t, std::int64_t> run_from(std::int64_t start, std::int64_t sound_lag) {
+    for (std::int64_t time = start; time < start + 30 * kFrame; time += kFrame) {
+      for (const int track : {0, 1}) {
+        const std::int64_t dts = (time - track * sound_lag) % kWrap;
+        const std::int64_t placed = dts + timeline.place(track, dts, dts);
+        EXPECT_GT(placed, std::exchange(last[track], placed));
+      }
+    }
+    return {last[0], last[1]};
+  }
+
+  Timeline timeline;
+  std::array<std::int64_t, 2> last{};
+};
+
+TEST_F(Placing, BreaksAreClosedUpInBothDirections) {
+  const std::int64_t first = run_from(900'000, 0).first;
+  EXPECT_EQ(run_from(0, 0).first, first + 30 * kFrame);
+  EXPECT_EQ(run_from(50'000'000, 0).first, first + 60 * kFrame);
+}
+
+TEST_F(Placing, EachEncoderKeepsItsOwnLagOfSound) {
+  for (const std::int64_t lag : {0, 40'000, -9'000, 300'000}) {
+    const auto [picture, sound] = run_from(900'000, lag);
+    EXPECT_EQ(picture - sound, lag);
+  }
+}
+
+TEST_F(Placing, AClockThatWrapsIsNoBreak) {
+  const std::int64_t first = run_from(kWrap - 45 * kFrame, 500).first;
+  EXPECT_EQ(run_from(kWrap - 15 * kFrame, 500).first, first + 30 * kFrame);
+}
+
+}  // namespace
+}  // namespace mixcast
