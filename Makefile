@@ -8,13 +8,19 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all packages test simulate sanitize audit fuzz bench compare demo package test-package format format-check tidy clean
+.PHONY: all wasm packages test simulate sanitize audit fuzz bench compare demo package test-package format format-check tidy clean
 
-all: $(BUILD)/build.ninja
+all: $(BUILD)/build.ninja wasm
 	cmake --build $(BUILD) -j $(JOBS)
 
 $(BUILD)/build.ninja: | packages
 	cmake -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
+
+# The viewer for browsers. All other builds share it, and take it in if it is there.
+wasm: | packages
+	@tools/install-packages wasm
+	@test -e build-wasm/build.ninja || cmake -S web/peer -B build-wasm -G Ninja
+	cmake --build build-wasm -j $(JOBS)
 
 packages:
 	@tools/install-packages build
@@ -83,7 +89,7 @@ format-check:
 tidy: | packages
 	@tools/install-packages tidy
 	cmake -B $(BUILD)-tidy -G Ninja -DCMAKE_CXX_COMPILER=clang++-16
-	find src lab -name '*.cpp' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
+	find src lab -name '*.cpp' -not -path 'src/wasm/*' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-tidy
+	rm -rf build-wasm $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-tidy

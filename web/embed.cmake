@@ -31,6 +31,21 @@ embed(mpegts.js ${modules}/mpegts.js/dist/mpegts.js)
 embed(uplot.js ${modules}/uplot/dist/uPlot.iife.min.js)
 embed(uplot.css ${modules}/uplot/dist/uPlot.min.css)
 
+# The watch page, as a folder for any web host. We serve it compressed.
+set(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page)
+file(MAKE_DIRECTORY ${page})
+file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/*.svg ${web}/index.html ${modules}/mpegts.js/dist/mpegts.js
+     ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js)
+list(FILTER page_files EXCLUDE REGEX "/(charts|control|watch)\\.js$")
+foreach(path IN LISTS page_files)
+  cmake_path(GET path FILENAME name)
+  if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+    file(COPY_FILE ${path} ${page}/${name})
+    execute_process(COMMAND gzip -9nc ${path} OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+  endif()
+  embed(${name}.gz ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+endforeach()
+
 file(CONFIGURE OUTPUT assets.cpp @ONLY CONTENT [[
 #include "http/assets.h"
 

@@ -7,17 +7,47 @@ const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
 const HURRY_RATE = 1.15;
 const STUCK_MS = 1500;
 
+export const canPlay = () => Boolean(window.mpegts?.getFeatureList().mseLivePlayback);
+
+// What mpegts.js wants in place of a URL.
+function loaderOf(open) {
+  return class extends mpegts.BaseLoader {
+    #reader = null;
+
+    async open() {
+      this._status = mpegts.LoaderStatus.kBuffering;
+      let total = 0;
+      try {
+        this.#reader = (await open()).getReader();
+        for (let chunk; this.isWorking() && (chunk = (await this.#reader.read()).value); total += chunk.length) {
+          if (this.isWorking()) this._onDataArrival(chunk.slice().buffer, total, total + chunk.length);
+        }
+      } catch {
+        // To the player, a stream that fails has ended.
+      }
+      if (this.isWorking()) this._onComplete(0, total - 1);
+      this.abort();
+    }
+
+    abort() {
+      this._status = mpegts.LoaderStatus.kComplete;
+      this.#reader?.cancel().catch(() => {});
+    }
+  };
+}
+
 export class LivePlayer {
   #video;
-  #url;
+  #openStream;
   #source = null;
   #position = 0;
   #movedAt = 0;
   #drained = false;
 
-  constructor(video, url) {
+  // `open` gives a ReadableStream of MPEG-TS that begins with a keyframe, or a promise of one.
+  constructor(video, open) {
     this.#video = video;
-    this.#url = url;
+    this.#openStream = open;
   }
 
   get showing() {
@@ -53,13 +83,15 @@ export class LivePlayer {
     else if (this.bufferS < TARGET_BUFFER_S) video.playbackRate = 1;
   }
 
-  // The stream at `url` ends at every break, so a decoder never meets one. Each is opened afresh.
+  // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
+    mpegts.LoggingControl.enableAll = false;
     this.#source?.destroy();
     this.#drained = false;
     this.#source = mpegts.createPlayer(
-      { type: "mpegts", isLive: true, url: this.#url },
+      { type: "mpegts", isLive: true, url: "live.ts" },
       {
+        customLoader: loaderOf(this.#openStream),
         enableStashBuffer: false,
         lazyLoad: false,
         autoCleanupSourceBuffer: true,

@@ -131,7 +131,9 @@ Result<> run_broadcast(BroadcastOptions options, const Report& report) {
   options.config.event.trackers.push_back(identity->address);
   options.origin.own_tracker = identity->address;
 
-  const std::vector<Handout> handouts = handouts_for(*identity, options.sources);
+  const auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
+  if (!page) return fail("the watch page: {}", page.error());
+  const std::vector<Handout> handouts = handouts_for(*identity, page->link(), options.sources);
   auto room = ControlRoom::open({.address = options.control,
                                  .token = identity->control_token,
                                  .handouts = handouts,

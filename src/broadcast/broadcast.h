@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broadcast/source.h"
+#include "broadcast/watch_page.h"
 #include "monitor/gauges.h"
 #include "roles/run_origin.h"
 
@@ -13,6 +14,7 @@ struct BroadcastOptions {
   std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
   std::string stream_key;   // Empty is one that follows from the event's key.
   Address control;
+  WatchPageOptions page;
 };
 
 // Runs an origin, its tracker, the ingest and the control room, until the event ends or a stop is requested.

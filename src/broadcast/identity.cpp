@@ -46,7 +46,7 @@ std::string public_name_of(const BroadcastOptions& options) {
   const Address guess = guess_own_address(options.origin.listen);
   if (is_private(guess)) {
     warn(fmt::format(
-        "this link works on the local network only. For the internet, forward UDP port {} to this "
+        "this link works on the local network only. For the internet, forward UDP and TCP port {} to this "
         "machine and give --public with your public address or name",
         guess.port));
   }
@@ -85,9 +85,10 @@ Result<Identity> establish_identity(const BroadcastOptions& options) {
   });
 }
 
-std::vector<Handout> handouts_for(const Identity& identity, const std::vector<Source>& sources) {
+std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
+                                  const std::vector<Source>& sources) {
   const std::string& key = identity.stream_key;
-  std::vector<Handout> handouts{{"Link to share", identity.link.to_string()}};
+  std::vector<Handout> handouts{{"Link to share", page_link}, {"Link for relays", identity.link.to_string()}};
   for (const Source& source : sources) {
     const Address& at = source.address;
     const std::string url =
@@ -105,7 +106,8 @@ std::vector<Handout> handouts_for(const Identity& identity, const std::vector<So
 void print_handouts(const std::vector<Handout>& handouts, const std::string& control_room) {
   std::string text = "\n";
   for (const Handout& handout : handouts) text += fmt::format("  {:16}{}\n", handout.label, handout.text);
-  show(fmt::format("{}  {:16}{}\n\nViewers run: mixcast watch LINK\n", text, "Control room", control_room));
+  show(fmt::format("{}  {:16}{}\n\nViewers open the link in a browser, or run: mixcast watch LINK\n", text,
+                   "Control room", control_room));
 }
 
 }  // namespace mixcast

@@ -19,7 +19,8 @@ struct Identity {
 
 Result<Identity> establish_identity(const BroadcastOptions& options);
 
-std::vector<Handout> handouts_for(const Identity& identity, const std::vector<Source>& sources);
+std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
+                                  const std::vector<Source>& sources);
 void print_handouts(const std::vector<Handout>& handouts, const std::string& control_room);
 
 }  // namespace mixcast

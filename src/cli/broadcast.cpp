@@ -42,6 +42,35 @@ Result<> check(BroadcastFlags& flags) {
   return check_reachable(options.origin.listen, options.config.event.trackers);
 }
 
+void add_page_flags(CLI::App& command, WatchPageOptions& page) {
+  command.add_option("--title", page.title, "The event's name, for the watch page")->type_name("TEXT");
+  const auto set_listen = [&](const std::string& text) {
+    const auto address = Address::parse(text);
+    if (!address) throw CLI::ValidationError{"--web", address.error()};
+    page.listen = *address;
+  };
+  command
+      .add_option_function<std::string>("--web", set_listen,
+                                        "Where the watch page is served; by default on --listen's TCP port")
+      ->type_name("IP:PORT");
+  command
+      .add_option("--web-url", page.url,
+                  "The page's address for the link, if a proxy or another web host serves it")
+      ->type_name("URL");
+  const auto file = [&](const char* flag, std::string http::Certificate::*field, const char* help) {
+    const auto set = [&page, field](const std::string& path) {
+      if (!page.certificate) page.certificate.emplace();
+      (*page.certificate).*field = path;
+    };
+    return command.add_option_function<std::string>(flag, set, help)->type_name("FILE");
+  };
+  CLI::Option* chain =
+      file("--web-cert", &http::Certificate::chain, "A certificate chain, to serve it by HTTPS");
+  CLI::Option* key = file("--web-key", &http::Certificate::key, "That certificate's secret key");
+  chain->needs(key);
+  key->needs(chain);
+}
+
 }  // namespace
 
 void add_broadcast_command(CLI::App& app) {
@@ -76,6 +105,7 @@ void add_broadcast_command(CLI::App& app) {
                   "RTMP's stream key and SRT's passphrase; by default made from the event's key")
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
+  add_page_flags(command, options.page);
   add_trackers(command, options.config.event.trackers)
       ->description("Another tracker, to put in the link; repeat it for each");
   add_events(command, options.origin.events);

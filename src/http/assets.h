@@ -16,5 +16,7 @@ struct Asset {
 std::span<const Asset> assets();
 
 Response serve_asset(std::string_view name);
+// From the asset NAME.gz.
+Response serve_compressed(const std::string& name);
 
 }  // namespace mixcast::http

@@ -11,6 +11,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -28,7 +29,10 @@ using asio::ip::tcp;
 using Task = asio::awaitable<void>;
 
 constexpr int kMaxConnections = 64;
-constexpr auto kExchangeLimit = 5s;
+// Half of the usual limit on open files: strangers must not take those that the archive needs.
+constexpr int kMaxPublicConnections = 512;
+constexpr auto kRequestLimit = 5s;
+constexpr auto kResponseLimit = 20s;
 // Together they bound how old the video is that a stalled player finds when it wakes.
 constexpr auto kChunkLimit = 2s;
 constexpr int kSendBufferBytes = 128 * 1024;
@@ -36,11 +40,23 @@ constexpr std::size_t kMaxQueuedChunks = 1024;
 constexpr auto kPauseAfterError = 100ms;
 constexpr auto kFarewell = 200ms;
 
-constexpr std::pair<const char*, const char*> kHeaders[] = {
+using Header = std::pair<const char*, const char*>;
+
+constexpr Header kPrivateHeaders[] = {
     {"Cache-Control", "no-store"},
     {"Content-Security-Policy",
      "default-src 'self'; img-src 'self' data:; media-src blob:; frame-ancestors 'none'"},
     {"Cross-Origin-Resource-Policy", "same-origin"},
+    {"Referrer-Policy", "same-origin"},
+    {"X-Content-Type-Options", "nosniff"},
+};
+
+// The page must be of the same version as the mesh, so it is not cached for long.
+constexpr Header kPublicHeaders[] = {
+    {"Access-Control-Allow-Origin", "*"},
+    {"Cache-Control", "public, max-age=60"},
+    {"Content-Security-Policy",
+     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data:; media-src blob:"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
 };
@@ -60,15 +76,16 @@ class ChunkQueue final : public Stream {
     bell_.cancel();
   }
 
-  Task write_to(beast::tcp_stream& connection) {
-    connection.socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
+  Task write_to(auto& connection) {
+    beast::tcp_stream& carrier = beast::get_lowest_layer(connection);
+    carrier.socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
     while (!ended_ || !chunks_.empty()) {
       if (chunks_.empty()) {
         co_await wait_for_bell();
-        if (hung_up(connection.socket())) co_return;
+        if (hung_up(carrier.socket())) co_return;
         continue;
       }
-      connection.expires_after(kChunkLimit);
+      carrier.expires_after(kChunkLimit);
       co_await asio::async_write(connection, asio::buffer(*chunks_.front()), use_awaitable);
       chunks_.pop_front();
     }
@@ -103,10 +120,11 @@ Request from_beast(const BeastRequest& request) {
           .fetch_dest = request["Sec-Fetch-Dest"]};
 }
 
-BeastResponse to_beast(const Response& response, bool keep_alive) {
+BeastResponse to_beast(const Response& response, std::span<const Header> headers, bool keep_alive) {
   BeastResponse message{beast::http::int_to_status(response.status), 11, response.body};
   message.set("Content-Type", response.type);
-  for (const auto& [name, value] : kHeaders) message.set(name, value);
+  if (response.gzipped) message.set("Content-Encoding", "gzip");
+  for (const auto& [name, value] : headers) message.set(name, value);
   message.keep_alive(keep_alive && !response.stream);
   if (!response.stream) message.prepare_payload();
   return message;
@@ -117,13 +135,27 @@ tcp::endpoint to_endpoint(const Address& address) {
   return {asio::ip::address_v6{address.ip}, address.port};
 }
 
+// Throws if the files cannot be used.
+std::optional<asio::ssl::context> tls_with(const std::optional<Certificate>& certificate) {
+  if (!certificate) return std::nullopt;
+  asio::ssl::context tls{asio::ssl::context::tls_server};
+  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  tls.use_certificate_chain_file(certificate->chain);
+  tls.use_private_key_file(certificate->key, asio::ssl::context::pem);
+  return tls;
+}
+
 }  // namespace
 
 class Server::Worker {
  public:
   // Throws if it cannot listen.
-  Worker(const Address& wanted, Handler handler)
-      : address(wanted), handler_(std::move(handler)), acceptor_(context, to_endpoint(wanted)) {
+  Worker(const Address& wanted, Handler handler, bool is_public, std::optional<asio::ssl::context> tls)
+      : address(wanted),
+        handler_(std::move(handler)),
+        is_public_(is_public),
+        tls_(std::move(tls)),
+        acceptor_(context, to_endpoint(wanted)) {
     address.port = acceptor_.local_endpoint().port();
     asio::co_spawn(context, accept(), asio::detached);
     thread_ = std::jthread{[this] { run(); }};
@@ -153,9 +185,9 @@ class Server::Worker {
       boost::system::error_code error;
       tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
       if (error && acceptor_.is_open()) co_await pause();
-      if (error || connections_ == kMaxConnections) continue;
+      if (error || connections_ == (is_public_ ? kMaxPublicConnections : kMaxConnections)) continue;
       ++connections_;
-      asio::co_spawn(context, converse(beast::tcp_stream{std::move(socket)}),
+      asio::co_spawn(context, greet(beast::tcp_stream{std::move(socket)}),
                      [this](const std::exception_ptr&) { --connections_; });
     }
   }
@@ -167,15 +199,24 @@ class Server::Worker {
   }
 
   // Any error is thrown, and closes the connection.
-  Task converse(beast::tcp_stream connection) {
+  Task greet(beast::tcp_stream connection) {
     connection.socket().set_option(tcp::no_delay{true});
+    if (!tls_) co_return co_await converse(connection);
+    connection.expires_after(kRequestLimit);
+    beast::ssl_stream<beast::tcp_stream> secured{std::move(connection), *tls_};
+    co_await secured.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    co_await converse(secured);
+  }
+
+  Task converse(auto& connection) {
     beast::flat_buffer buffer;
     for (bool more = true; more;) {
       BeastRequest request;
-      connection.expires_after(kExchangeLimit);
+      beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
       const Response response = respond(from_beast(request));
-      BeastResponse message = to_beast(response, request.keep_alive());
+      BeastResponse message = to_beast(response, headers(), request.keep_alive());
+      beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
       co_await beast::http::async_write(connection, message, use_awaitable);
       more = message.keep_alive();
       if (!response.stream) continue;
@@ -186,20 +227,35 @@ class Server::Worker {
   }
 
   Response respond(const Request& request) {
-    if (comes_from_another_site(request, address)) return {.status = 403, .body = "not for other sites\n"};
+    if (!is_public_ && comes_from_another_site(request, address))
+      return {.status = 403, .body = "not for other sites\n"};
     if (request.method != "GET" && request.method != "POST") return {.status = 405};
     return handler_(request);
   }
 
+  [[nodiscard]] std::span<const Header> headers() const {
+    if (is_public_) return kPublicHeaders;
+    return kPrivateHeaders;
+  }
+
   Handler handler_;
+  bool is_public_;
+  std::optional<asio::ssl::context> tls_;
   tcp::acceptor acceptor_;
   int connections_ = 0;
   std::jthread thread_;
 };
 
-Result<Server> Server::start(const Address& address, Handler handler) {
+Result<Server> Server::start(const Address& address, Handler handler, const ServerOptions& options) {
+  std::optional<asio::ssl::context> tls;
   try {
-    return Server{std::make_unique<Worker>(address, std::move(handler))};
+    tls = tls_with(options.certificate);
+  } catch (const boost::system::system_error& error) {
+    return fail("cannot use the certificate {} with the key {}: {}", options.certificate->chain,
+                options.certificate->key, error.code().message());
+  }
+  try {
+    return Server{std::make_unique<Worker>(address, std::move(handler), options.is_public, std::move(tls))};
   } catch (const boost::system::system_error& error) {
     return fail("cannot serve HTTP on {}: {}", address.to_string(), error.code().message());
   }

@@ -2,18 +2,31 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/address.h"
 #include "http/message.h"
 
 namespace mixcast::http {
 
+// PEM files.
+struct Certificate {
+  std::string chain;
+  std::string key;
+};
+
+struct ServerOptions {
+  // It holds nothing private: any site may fetch it or frame it. Otherwise other sites are refused.
+  bool is_public = false;
+  std::optional<Certificate> certificate;  // With one, it speaks HTTPS.
+};
+
 // Serves on a thread of its own, so that no client can delay the mesh. The handler runs on that thread, and
 // what it reads is changed only through post(), so neither side needs a lock.
 class Server {
  public:
   // With port 0, any free one.
-  static Result<Server> start(const Address& address, Handler handler);
+  static Result<Server> start(const Address& address, Handler handler, const ServerOptions& options = {});
   Server(Server&&) noexcept;
   // Runs what was posted, and gives responses a moment to finish.
   ~Server();

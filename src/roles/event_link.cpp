@@ -25,6 +25,8 @@ std::uint16_t port_of(const std::string& host_and_port) {
 }  // namespace
 
 Result<EventLink> EventLink::parse(std::string_view text) {
+  if (const auto hash = text.find('#'); text.starts_with("http") && hash != std::string_view::npos)
+    return parse(fmt::format("{}{}", kScheme, text.substr(hash + 1, text.find('?', hash) - hash - 1)));
   const auto slash = text.find('/', kScheme.size());
   if (!text.starts_with(kScheme) || slash == std::string_view::npos) {
     return fail("'{}' is not a link like mixcast://example.org:7700/CHANNEL", text);

@@ -13,6 +13,7 @@ struct EventLink {
   std::vector<std::string> trackers;
   ChannelId channel{};
 
+  // It also takes the link to a watch page, which has the same after a "#".
   static Result<EventLink> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
   // It fails only if no tracker's name can be looked up.

@@ -6,7 +6,9 @@
 #include "net/loop.h"
 #include "roles/event_log.h"
 #include "roles/ingest.h"
+#include "roles/run_tracker.h"
 #include "roles/shared_port.h"
+#include "rtc/gateway.h"
 
 namespace mixcast {
 namespace {
@@ -35,8 +37,9 @@ class OriginHost {
         events_(events),
         origin_(host_now(), real_crypto(), config, fresh_seed()),
         shared_port_(share_port(origin_, config.event, options.own_tracker)),
-        loop_(socket, shared_port_ ? static_cast<Node&>(*shared_port_) : origin_,
-              {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
+        gateway_(shared_port_ ? static_cast<Node&>(*shared_port_) : origin_, real_crypto(),
+                 shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed()),
+        loop_(socket, gateway_, {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         ingest_(host_now(), options.input),
         archive_(std::move(archive), std::move(mark)) {}
 
@@ -139,6 +142,7 @@ class OriginHost {
   EventLog& events_;
   Origin origin_;
   std::unique_ptr<SharedPort> shared_port_;
+  rtc::Gateway gateway_;
   Loop loop_;
   Ingest ingest_;
   Gatherer gatherer_;

@@ -1,6 +1,7 @@
 #include "roles/run_tracker.h"
 
 #include "net/loop.h"
+#include "rtc/gateway.h"
 
 namespace mixcast {
 
@@ -13,7 +14,8 @@ Result<> run_tracker(const TrackerOptions& options) {
     socket.answer_from_address_asked();
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
-    Loop loop{socket, tracker, {.send_threads = kSendThreads}};
+    rtc::Gateway gateway{tracker, real_crypto(), kTrackerChannels, fresh_seed()};
+    Loop loop{socket, gateway, {.send_threads = kSendThreads}};
     SecondTicker ticker;
     while (!tracker.finished()) {
       loop.turn(ticker.next());

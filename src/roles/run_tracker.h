@@ -7,6 +7,9 @@
 
 namespace mixcast {
 
+// Every browser keeps a data channel to every tracker. This many take about 4 GB.
+inline constexpr int kTrackerChannels = 100'000;
+
 struct TrackerOptions {
   ChannelId channel{};
   Address listen;

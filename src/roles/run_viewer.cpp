@@ -4,18 +4,25 @@
 #include "net/loop.h"
 #include "os/stop.h"
 #include "roles/playout.h"
+#include "rtc/gateway.h"
 
 namespace mixcast {
 namespace {
 
+// Twice its links, since a channel outlasts its link.
+int most_channels(const ViewerConfig& config) {
+  return config.relay_uplink ? 2 * server_links(*config.relay_uplink) : 64;
+}
+
 class ViewerHost {
  public:
-  ViewerHost(const ViewerOptions& options, ViewerConfig config, UdpSocket& socket, EventLog& events,
+  ViewerHost(const ViewerOptions& options, const ViewerConfig& config, UdpSocket& socket, EventLog& events,
              std::optional<Outlet> output)
       : options_(options),
         events_(events),
-        viewer_(host_now(), real_crypto(), std::move(config), fresh_seed()),
-        loop_(socket, viewer_, {.batches = true}),
+        viewer_(host_now(), real_crypto(), config, fresh_seed()),
+        gateway_(viewer_, real_crypto(), most_channels(config), fresh_seed()),
+        loop_(socket, gateway_, {.batches = true}),
         playout_(std::move(output), events) {}
 
   Result<> run() {
@@ -57,6 +64,7 @@ class ViewerHost {
   const ViewerOptions& options_;
   EventLog& events_;
   Viewer viewer_;
+  rtc::Gateway gateway_;
   Loop loop_;
   Playout playout_;
   SecondTicker ticker_;
@@ -77,7 +85,7 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     output.emplace(std::move(*opened));
   }
   config.stopwatch = [] { return host_now().time_since_epoch(); };
-  return ViewerHost{options, std::move(config), *socket, *events, std::move(output)}.run();
+  return ViewerHost{options, config, *socket, *events, std::move(output)}.run();
 }
 
 }  // namespace mixcast

@@ -7,6 +7,8 @@
 
 namespace mixcast {
 
+class Showing;
+
 // The player page and the plain MPEG-TS address.
 class PlayerSite {
  public:
@@ -19,11 +21,10 @@ class PlayerSite {
   [[nodiscard]] std::string stream_url() const;
 
  private:
-  struct Site;
-  PlayerSite(std::shared_ptr<Site> site, http::Server server)
-      : site_(std::move(site)), server_(std::move(server)) {}
+  PlayerSite(std::shared_ptr<Showing> showing, http::Server server)
+      : showing_(std::move(showing)), server_(std::move(server)) {}
 
-  std::shared_ptr<Site> site_;
+  std::shared_ptr<Showing> showing_;
   http::Server server_;
 };
 

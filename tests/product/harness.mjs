@@ -103,7 +103,8 @@ export class Show {
   async broadcast(...flags) {
     const at = (port) => `${this.origin}:${port}`;
     const program = this.mixcast("broadcast", "--data", this.data, "--listen", at(7700), "--control", at(8701), ...flags);
-    this.link = await program.printed("Link to share");
+    this.page = await program.printed("Link to share");
+    this.link = await program.printed("Link for relays");
     this.control = await program.printed("Control room");
     return program;
   }

@@ -23,11 +23,14 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"link", {"base", "crypto"}},
     {"tracker", {"base", "crypto"}},
     {"mesh", {"base", "coding", "crypto", "link", "schedule", "tracker", "wire"}},
+    {"rtc", {"base", "crypto"}},
+    {"browser", {"base", "crypto", "rtc"}},
+    {"wasm", {"base", "browser", "link", "mesh", "watch"}},
     {"os", {"base"}},
     {"net", {"base", "os"}},
     {"archive", {"base", "crypto", "os"}},
     {"recording", {"archive", "base", "media", "os"}},
-    {"roles", {"archive", "base", "crypto", "media", "mesh", "net", "os", "tracker"}},
+    {"roles", {"archive", "base", "crypto", "media", "mesh", "net", "os", "rtc", "tracker"}},
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
     {"monitor", {"base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
@@ -38,8 +41,8 @@ const std::map<std::string, std::set<std::string>> kLayers = {
      {"archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "recording", "roles",
       "watch"}},
 };
-const std::set<std::string> kProtocol = {"base", "coding", "crypto",  "media", "schedule",
-                                         "wire", "link",   "tracker", "mesh"};
+const std::set<std::string> kProtocol = {"base", "coding",  "crypto", "media", "schedule", "wire",
+                                         "link", "tracker", "mesh",   "rtc",   "browser"};
 
 struct Line {
   std::string layer;

@@ -1,0 +1,175 @@
+#include "browser/switchboard.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "crypto/crypto.h"
+
+namespace mixcast::browser {
+namespace {
+
+// Opening takes up to nine round trips.
+constexpr Duration kOpeningLimit = 4s;
+// Longer than any link is quiet, and than a viewer takes to dial a lost neighbor again.
+constexpr Duration kIdleLimit = 6s;
+constexpr Duration kRepeatInterval = 300ms;
+// A native host that has restarted still passes ICE's checks, so only our pings show that the channel is
+// gone.
+constexpr Duration kSilenceLimit = 5 * kRepeatInterval;
+
+// A connection costs a browser as much as a thousand packets. Dials and answers each have this allowance, so
+// that callers cannot keep us from dialing.
+constexpr double kConnectionsPerSecond = 2;
+constexpr Duration kConnectionBurst = 12s;
+constexpr std::size_t kMaxChannels = 56;
+
+// The first letter of a signal's text. Only a call is answered.
+constexpr char kCall = 'C';
+constexpr char kReply = 'R';
+
+}  // namespace
+
+void Switchboard::send(Instant now, const Address& to, ByteView datagram,
+                       const std::optional<Address>& introducer) {
+  Channel* channel = find(to);
+  const Channel* by_way_of = introducer ? find(*introducer) : nullptr;
+  const bool reachable = !to.browser || (by_way_of != nullptr && by_way_of->open);
+  if (channel == nullptr && reachable &&
+      (is_tracker(to) || dials_.take(now, 1, kConnectionsPerSecond, kConnectionBurst)))
+    channel = add(now, to, introducer.value_or(Address{}));
+  if (channel == nullptr) return;
+  channel->used = now;
+  if (!channel->open) return channel->waiting.assign(datagram.begin(), datagram.end());
+  channel->unanswered_since = std::min(channel->unanswered_since, now);
+  connections_.send(channel->id, datagram);
+}
+
+std::optional<Address> Switchboard::handle_message(Instant now, ConnectionId id, ByteView message) {
+  handle_open(now, id);
+  Channel* channel = find(id);
+  if (channel == nullptr) return std::nullopt;
+  channel->heard = now;
+  channel->unanswered_since = kNever;
+  if (rtc::is_signal(message)) {
+    handle_signal(now, *channel, message);
+    return std::nullopt;
+  }
+  channel->used = now;
+  return channel->address;
+}
+
+void Switchboard::handle_offer(Instant now, ConnectionId id, std::string_view sdp) {
+  Channel* channel = find(id);
+  if (channel == nullptr || channel->ours) return;
+  channel->ours = Endpoint::from_offer(sdp);
+  if (!channel->ours) return close(*channel);
+  describe_ourselves(now, *channel);
+  if (channel->theirs) connections_.connect(id, answer_of_browser(*channel->theirs, *channel->ours));
+}
+
+void Switchboard::handle_open(Instant now, ConnectionId id) {
+  Channel* channel = find(id);
+  if (channel == nullptr || std::exchange(channel->open, true)) return;
+  channel->used = channel->heard = now;
+  if (!channel->waiting.empty()) connections_.send(id, std::exchange(channel->waiting, {}));
+}
+
+void Switchboard::handle_close(ConnectionId id) {
+  if (const Channel* channel = find(id)) close(*channel);
+}
+
+void Switchboard::tick(Instant now) {
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    Channel& channel = *next++;
+    if (is_over(now, channel)) {
+      close(channel);
+    } else if (now >= channel.repeat_at) {
+      repeat(now, channel);
+    }
+  }
+}
+
+Switchboard::Channel* Switchboard::add(Instant now, const Address& address, const Address& introducer) {
+  if (channels_.size() >= kMaxChannels && !is_tracker(address)) return nullptr;
+  const ConnectionId id{++created_};
+  connections_.create(id, address.browser);
+  if (!address.browser) connections_.connect(id, answer_of_native_host(address));
+  return &channels_.emplace_back(
+      Channel{.id = id, .address = address, .created = now, .heard = now, .introducer = introducer});
+}
+
+void Switchboard::handle_signal(Instant now, Channel& from, ByteView message) {
+  if (!from.signals.take(now, 1, rtc::kSignalsPerSecond)) return;
+  if (const auto errand = rtc::serve_signal(from.address, message))
+    return send_if_open(errand->to, errand->message);
+  if (rtc::Signal{message[0]} != rtc::Signal::kPassedOn) return;
+  const Address introducer = from.address;
+  if (const auto envelope = rtc::parse_envelope(message)) handle_call(now, introducer, *envelope);
+}
+
+void Switchboard::handle_call(Instant now, const Address& introducer, const rtc::Envelope& envelope) {
+  const std::string text{envelope.text.begin(), envelope.text.end()};
+  const auto theirs = text.empty() ? std::nullopt : Endpoint::parse(text.substr(1));
+  if (!theirs) return;
+  const bool is_call = text[0] == kCall;
+  Channel* channel = find(envelope.browser);
+  if (channel != nullptr && channel->theirs && channel->theirs != theirs) {
+    // It has given up on this channel. Or the introducer lies, which must not end one that works.
+    if (!is_call || now - channel->heard < kSilenceLimit) return;
+    close(*std::exchange(channel, nullptr));
+  }
+  if (channel == nullptr && is_call && answers_.take(now, 1, kConnectionsPerSecond, kConnectionBurst))
+    channel = add(now, envelope.browser, introducer);
+  if (channel == nullptr) return;
+  const bool is_news = !std::exchange(channel->theirs, theirs);
+  if (!channel->ours) return;
+  if (is_call) describe_ourselves(now, *channel);
+  if (is_news) connections_.connect(channel->id, answer_of_browser(*theirs, *channel->ours));
+}
+
+void Switchboard::describe_ourselves(Instant now, Channel& channel) {
+  channel.repeat_at = now + kRepeatInterval;
+  const std::string text = (channel.theirs ? kReply : kCall) + channel.ours->to_string();
+  send_if_open(channel.introducer,
+               rtc::write_signal(rtc::Signal::kPassOn, {channel.address, bytes_of(text)}));
+}
+
+void Switchboard::repeat(Instant now, Channel& channel) {
+  if (channel.ours && !channel.theirs) return describe_ourselves(now, channel);
+  if (channel.address.browser || channel.unanswered_since > now - kRepeatInterval) return;
+  channel.repeat_at = now + kRepeatInterval / 2;
+  connections_.send(channel.id, std::array{static_cast<std::uint8_t>(rtc::Signal::kPing)});
+}
+
+void Switchboard::send_if_open(const Address& to, ByteView message) {
+  const Channel* channel = find(to);
+  if (channel != nullptr && channel->open) connections_.send(channel->id, message);
+}
+
+void Switchboard::close(const Channel& channel) {
+  connections_.close(channel.id);
+  channels_.remove_if([id = channel.id](const Channel& each) { return each.id == id; });
+}
+
+// A tracker's channel is kept: our address there is the name by which others call us.
+bool Switchboard::is_over(Instant now, const Channel& channel) const {
+  if (!channel.open) return now - channel.created > kOpeningLimit;
+  if (!channel.address.browser && channel.unanswered_since < now - kSilenceLimit) return true;
+  return now - channel.used > kIdleLimit && !is_tracker(channel.address);
+}
+
+bool Switchboard::is_tracker(const Address& address) const {
+  return std::ranges::count(trackers_, address) > 0;
+}
+
+Switchboard::Channel* Switchboard::find(const Address& address) {
+  const auto found = std::ranges::find(channels_, address, &Channel::address);
+  return found == channels_.end() ? nullptr : &*found;
+}
+
+Switchboard::Channel* Switchboard::find(ConnectionId id) {
+  const auto found = std::ranges::find(channels_, id, &Channel::id);
+  return found == channels_.end() ? nullptr : &*found;
+}
+
+}  // namespace mixcast::browser

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "browser/endpoint.h"
+#include "rtc/signals.h"
+
+namespace mixcast::browser {
+
+enum class ConnectionId : std::int32_t {};
+
+// The page's RTCPeerConnections, each with one data channel. None of these calls back before it returns.
+class Connections {
+ public:
+  virtual ~Connections() = default;
+  // With `gather`, it finds its public address, and its offer comes back through handle_offer().
+  virtual void create(ConnectionId id, bool gather) = 0;
+  virtual void connect(ConnectionId id, const std::string& answer) = 0;
+  virtual void send(ConnectionId id, ByteView message) = 0;
+  virtual void close(ConnectionId id) = 0;
+};
+
+// What a browser has in place of a UDP socket: a data channel for each address that it talks to. The first
+// datagram opens one, and one that falls idle is closed, so the viewer above knows nothing of them.
+//
+// A native host is simply dialed. Another browser is *called* by way of the host that named it:
+//
+//   caller                 introducer                 callee
+//     | -- pass on: call ----> | -- passed on: call ---> |     each holds the sender's Endpoint
+//     | <- passed on: reply -- | <- pass on: reply ----- |
+//     | <========== ICE, DTLS and SCTP, directly ======> |
+class Switchboard {
+ public:
+  Switchboard(Connections& connections, std::vector<Address> trackers)
+      : connections_(connections), trackers_(std::move(trackers)) {}
+
+  // Without an introducer, a datagram for a browser goes only over a channel that is there already.
+  void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
+  // The sender, if the message is a datagram for the viewer.
+  [[nodiscard]] std::optional<Address> handle_message(Instant now, ConnectionId id, ByteView message);
+  void handle_offer(Instant now, ConnectionId id, std::string_view sdp);
+  void handle_open(Instant now, ConnectionId id);
+  void handle_close(ConnectionId id);
+  // Call it at least every 50 ms.
+  void tick(Instant now);
+
+ private:
+  struct Channel {
+    ConnectionId id{};
+    Address address;
+    bool open = false;
+    Instant created;
+    Instant used;   // By a datagram, either way.
+    Instant heard;  // Anything.
+    Instant unanswered_since = kNever;
+    Instant repeat_at = kLongAgo;  // The call, or the ping.
+    Bytes waiting;                 // The newest datagram from before it opened.
+    TokenBucket signals;
+    // Toward a browser.
+    Address introducer;
+    std::optional<Endpoint> ours;
+    std::optional<Endpoint> theirs;
+  };
+
+  Channel* add(Instant now, const Address& address, const Address& introducer);
+  void handle_signal(Instant now, Channel& from, ByteView message);
+  void handle_call(Instant now, const Address& introducer, const rtc::Envelope& envelope);
+  void describe_ourselves(Instant now, Channel& channel);
+  void repeat(Instant now, Channel& channel);
+  void send_if_open(const Address& to, ByteView message);
+  void close(const Channel& channel);
+  [[nodiscard]] bool is_over(Instant now, const Channel& channel) const;
+  [[nodiscard]] bool is_tracker(const Address& address) const;
+  [[nodiscard]] Channel* find(const Address& address);
+  [[nodiscard]] Channel* find(ConnectionId id);
+
+  Connections& connections_;
+  std::vector<Address> trackers_;
+  std::list<Channel> channels_;
+  std::int32_t created_ = 0;
+  TokenBucket dials_;
+  TokenBucket answers_;
+};
+
+}  // namespace mixcast::browser

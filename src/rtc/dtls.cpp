@@ -1,0 +1,166 @@
+#include "rtc/dtls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <utility>
+
+#include "rtc/host_identity.h"
+
+namespace mixcast::rtc {
+namespace {
+
+template <auto kFree>
+using Freed = decltype([](auto* pointer) { kFree(pointer); });
+
+// What every browser has (RFC 8827).
+constexpr const char* kCipher = "ECDHE-ECDSA-AES128-GCM-SHA256";
+constexpr unsigned kFirstResendUs = 300'000;
+// A hello with a post-quantum key share takes a tenth of this.
+constexpr long kMaxHandshakeMessage = 16'384;
+
+// What OpenSSL reads and writes during one call.
+struct Wire {
+  ByteView incoming;
+  const DatagramSink* send = nullptr;
+  Tag cookie{};
+};
+
+Wire& wire_of(BIO* bio) { return *static_cast<Wire*>(BIO_get_data(bio)); }
+
+int read_datagram(BIO* bio, char* out, int room) {
+  const ByteView datagram = std::exchange(wire_of(bio).incoming, {});
+  const int size = std::min(room, static_cast<int>(datagram.size()));
+  std::copy_n(datagram.begin(), size, out);
+  if (size > 0) return size;
+  BIO_set_retry_read(bio);
+  return -1;
+}
+
+int write_datagram(BIO* bio, const char* bytes, int size) {
+  (*wire_of(bio).send)({reinterpret_cast<const std::uint8_t*>(bytes), static_cast<std::size_t>(size)});
+  return size;
+}
+
+const BIO_METHOD* wire_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "datagrams");
+    BIO_meth_set_read(made, read_datagram);
+    BIO_meth_set_write(made, write_datagram);
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return made;
+  }();
+  return method;
+}
+
+int make_cookie(SSL* ssl, unsigned char* out, unsigned* size) {
+  std::ranges::copy(wire_of(SSL_get_rbio(ssl)).cookie, out);
+  *size = sizeof(Tag);
+  return 1;
+}
+
+int check_cookie(SSL* ssl, const unsigned char* shown, unsigned size) {
+  return size == sizeof(Tag) && CRYPTO_memcmp(shown, wire_of(SSL_get_rbio(ssl)).cookie.data(), size) == 0;
+}
+
+void use_host_identity(SSL_CTX* context) {
+  using namespace std::string_literals;
+  const std::unique_ptr<BIO, Freed<BIO_free>> pem{
+      BIO_new_mem_buf(kHostCertificate.data(), kHostCertificate.size())};
+  const std::unique_ptr<X509, Freed<X509_free>> certificate{
+      PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr)};
+  // RFC 5915's ECPrivateKey: a version, the scalar, and the name of the curve.
+  const std::string key = "\x30\x31\x02\x01\x01\x04\x20"s + std::string{kHostKey} +
+                          "\xa0\x0a\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07";
+  MIXCAST_CHECK(SSL_CTX_use_certificate(context, certificate.get()) == 1);
+  MIXCAST_CHECK(SSL_CTX_use_PrivateKey_ASN1(EVP_PKEY_EC, context, bytes_of(key).data(), key.size()) == 1);
+}
+
+}  // namespace
+
+struct DtlsSession::State {
+  explicit State(SSL_CTX* context) : ssl(SSL_new(context)) {
+    BIO* bio = BIO_new(wire_method());
+    MIXCAST_CHECK(ssl != nullptr && bio != nullptr);
+    BIO_set_data(bio, &wire);
+    SSL_set_bio(ssl.get(), bio, bio);
+    SSL_set_mtu(ssl.get(), 1200);
+    DTLS_set_timer_cb(ssl.get(),
+                      [](SSL*, unsigned last_us) { return std::max(2 * last_us, kFirstResendUs); });
+  }
+
+  Wire wire;
+  std::unique_ptr<SSL, Freed<SSL_free>> ssl;
+  bool ended = false;
+};
+
+DtlsSession::DtlsSession(std::unique_ptr<State> state) : state_(std::move(state)) {}
+DtlsSession::DtlsSession(DtlsSession&&) noexcept = default;
+DtlsSession& DtlsSession::operator=(DtlsSession&&) noexcept = default;
+DtlsSession::~DtlsSession() = default;
+
+void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
+                          const std::function<void(ByteSpan)>& deliver) {
+  state_->wire.incoming = datagram;
+  std::array<std::uint8_t, kMaxDatagram> plaintext;
+  while (!state_->ended) {
+    state_->wire.send = &send;
+    const int size = SSL_read(state_->ssl.get(), plaintext.data(), plaintext.size());
+    if (size <= 0) {
+      state_->ended = SSL_get_error(state_->ssl.get(), size) != SSL_ERROR_WANT_READ;
+      break;
+    }
+    deliver(ByteSpan{plaintext}.first(size));
+  }
+  state_->wire.incoming = {};
+  // What is left in the thread's queue would be taken for the next session's failure.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
+void DtlsSession::write(ByteView plaintext, const DatagramSink& send) {
+  if (state_->ended || !established()) return;
+  state_->wire.send = &send;
+  state_->ended = SSL_write(state_->ssl.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0;
+  if (state_->ended) ERR_clear_error();
+}
+
+void DtlsSession::resend(const DatagramSink& send) {
+  state_->wire.send = &send;
+  state_->ended = state_->ended || DTLSv1_handle_timeout(state_->ssl.get()) < 0;
+  ERR_clear_error();
+}
+
+bool DtlsSession::established() const { return SSL_is_init_finished(state_->ssl.get()) != 0; }
+bool DtlsSession::ended() const { return state_->ended; }
+
+struct DtlsListener::Context {
+  std::unique_ptr<SSL_CTX, Freed<SSL_CTX_free>> ssl{SSL_CTX_new(DTLS_server_method())};
+  std::unique_ptr<BIO_ADDR, Freed<BIO_ADDR_free>> unused_address{BIO_ADDR_new()};
+};
+
+DtlsListener::DtlsListener() : context_(std::make_unique<Context>()) {
+  SSL_CTX* context = context_->ssl.get();
+  MIXCAST_CHECK(context != nullptr && SSL_CTX_set_cipher_list(context, kCipher) == 1);
+  SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_max_cert_list(context, kMaxHandshakeMessage);
+  SSL_CTX_set_max_send_fragment(context, kMaxDatagram);  // It sizes each session's buffer.
+  SSL_CTX_set_cookie_generate_cb(context, make_cookie);
+  SSL_CTX_set_cookie_verify_cb(context, check_cookie);
+  use_host_identity(context);
+}
+
+DtlsListener::~DtlsListener() = default;
+
+std::optional<DtlsSession> DtlsListener::listen(ByteView hello, const Tag& cookie, const DatagramSink& send) {
+  if (!waiting_) waiting_ = std::make_unique<DtlsSession::State>(context_->ssl.get());
+  waiting_->wire = {.incoming = hello, .send = &send, .cookie = cookie};
+  const int outcome = DTLSv1_listen(waiting_->ssl.get(), context_->unused_address.get());
+  ERR_clear_error();
+  if (outcome < 0) waiting_.reset();
+  if (outcome <= 0) return std::nullopt;
+  return DtlsSession{std::move(waiting_)};
+}
+
+}  // namespace mixcast::rtc

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/node.h"
+#include "crypto/crypto.h"
+
+// The server's side of DTLS 1.2, by OpenSSL, without a socket.
+namespace mixcast::rtc {
+
+constexpr bool is_dtls(ByteView datagram) {
+  return !datagram.empty() && datagram[0] >= 20 && datagram[0] < 64;
+}
+// The record and handshake types of a ClientHello in the clear.
+constexpr bool is_client_hello(ByteView datagram) {
+  return datagram.size() > 13 && datagram[0] == 22 && datagram[3] == 0 && datagram[4] == 0 &&
+         datagram[13] == 1;
+}
+
+// What it is given lasts for the call.
+using DatagramSink = std::function<void(ByteView datagram)>;
+
+class DtlsSession {
+ public:
+  DtlsSession(DtlsSession&&) noexcept;
+  DtlsSession& operator=(DtlsSession&&) noexcept;
+  ~DtlsSession();
+
+  // Calls `deliver` with each record's plaintext.
+  void receive(ByteView datagram, const DatagramSink& send, const std::function<void(ByteSpan)>& deliver);
+  void write(ByteView plaintext, const DatagramSink& send);
+  // Repeats the handshake's last flight, if its answer is overdue by OpenSSL's own clock.
+  void resend(const DatagramSink& send);
+
+  [[nodiscard]] bool established() const;
+  [[nodiscard]] bool ended() const;
+
+ private:
+  friend class DtlsListener;
+  struct State;
+  explicit DtlsSession(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+// Keeps nothing for a caller until it has returned a cookie, and the cookie is shorter than the hello.
+class DtlsListener {
+ public:
+  DtlsListener();
+  ~DtlsListener();
+
+  // A session, if the hello shows `cookie`. Nothing is computed or sent for it until its first receive(),
+  // which may be of nothing. Otherwise the caller is sent that cookie.
+  [[nodiscard]] std::optional<DtlsSession> listen(ByteView hello, const Tag& cookie,
+                                                  const DatagramSink& send);
+
+ private:
+  struct Context;
+  std::unique_ptr<Context> context_;
+  std::unique_ptr<DtlsSession::State> waiting_;
+};
+
+}  // namespace mixcast::rtc

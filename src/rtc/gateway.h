@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/token_bucket.h"
+#include "rtc/dtls.h"
+#include "rtc/sctp.h"
+
+namespace mixcast::rtc {
+
+// Lets browsers reach a node on the UDP port that it has anyway.
+//
+// A browser opens a data channel, which is SCTP inside DTLS on a path that STUN has tested. Each message on
+// it is one of the node's ordinary datagrams, from or to an address that is marked as a browser's. All else
+// passes through untouched, and a host that no browser calls never starts OpenSSL.
+//
+// An address that has not returned a DTLS cookie leaves no state, and gets no more bytes than it sent.
+class Gateway final : public Node {
+ public:
+  Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed& seed);
+
+  void handle_datagram(Instant now, const Datagram& datagram) override;
+  void handle_wakeup(Instant now) override;
+  void handle_stop(Instant now) override { node_.handle_stop(now); }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
+  [[nodiscard]] Instant next_wakeup() const override { return std::min(node_.next_wakeup(), next_tick_); }
+  [[nodiscard]] bool finished() const override { return node_.finished(); }
+
+  [[nodiscard]] int channels() const { return static_cast<int>(channels_.size()); }
+
+ private:
+  struct Channel {
+    DtlsSession dtls;
+    Instant expires;
+    Sctp sctp;
+    TokenBucket signals;
+  };
+  struct Site {
+    int channels = 0;
+    TokenBucket handshakes;
+  };
+  using Channels = std::map<Address, Channel>;  // By the address on the wire.
+
+  void handle_stun(Instant now, const Datagram& datagram);
+  void handle_hello(Instant now, const Datagram& datagram);
+  void handle_record(Instant now, const Datagram& datagram, Channels::iterator channel);
+  void handle_message(Instant now, const Datagram& message, Channel& channel);
+  [[nodiscard]] bool admit(Instant now, const Address& caller);
+  [[nodiscard]] Tag cookie_for(Instant now, const Address& caller) const;
+  void send_message(Address to, ByteView message);
+  void acknowledge(const Address& address);
+  void tick(Instant now);
+  void close(Channels::iterator channel);
+  [[nodiscard]] DatagramSink wire_to(const Address& address);
+  [[nodiscard]] Sctp::Send records_of(Channels::value_type& channel);
+
+  Node& node_;
+  Instant next_tick_ = kNever;
+  std::deque<std::pair<Address, Bytes>> outbox_;
+  std::vector<Address> urgent_acks_;
+
+  const Crypto& crypto_;
+  Key cookie_key_;
+  int max_channels_;
+  TokenBucket replies_;
+  TokenBucket handshakes_;
+  std::optional<DtlsListener> listener_;
+  Channels channels_;
+  std::map<Address, Site> sites_;
+  std::set<Address> unsettled_;  // Channels that the next tick looks at.
+  Instant next_sweep_ = kLongAgo;
+};
+
+}  // namespace mixcast::rtc

@@ -1,0 +1,190 @@
+// The viewer's driver in a browser, as net/loop is on Linux. web/peer/worker.js is the other side of it.
+
+#include "browser/switchboard.h"
+#include "link/datagrams.h"
+#include "mesh/viewer.h"
+#include "watch/showing.h"
+
+#define FROM_WORKER(name) extern "C" __attribute__((import_module("worker"), import_name(#name)))
+#define TO_WORKER(name) extern "C" __attribute__((export_name(#name)))
+
+FROM_WORKER(now) double worker_now_ms();
+FROM_WORKER(create) void worker_create(int connection, bool gather);
+FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
+FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
+FROM_WORKER(close) void worker_close(int connection);
+FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
+FROM_WORKER(videoEnd) void worker_video_end(int stream);
+FROM_WORKER(status) void worker_status(const char* json, std::size_t size);
+FROM_WORKER(event) void worker_event(const char* json, std::size_t size);
+
+// There is one thread, and it never exits.
+extern "C" int __cxa_thread_atexit(void (*)(void*), void*, void*) { return 0; }
+
+namespace mixcast {
+namespace {
+
+using browser::ConnectionId;
+
+constexpr Duration kTendInterval = 40ms;
+constexpr Duration kStatusInterval = 100ms;
+
+Instant read_clock() { return Instant{from_ms(worker_now_ms())}; }
+
+class WorkerConnections final : public browser::Connections {
+  void create(ConnectionId id, bool gather) override { worker_create(static_cast<int>(id), gather); }
+  void connect(ConnectionId id, const std::string& answer) override {
+    worker_connect(static_cast<int>(id), answer.data(), answer.size());
+  }
+  void send(ConnectionId id, ByteView message) override {
+    worker_send(static_cast<int>(id), message.data(), message.size());
+  }
+  void close(ConnectionId id) override { worker_close(static_cast<int>(id)); }
+};
+
+class WorkerStream final : public http::Stream {
+ public:
+  explicit WorkerStream(int id) : id_(id) {}
+  void send(std::shared_ptr<const Bytes> chunk) override { worker_video(id_, chunk->data(), chunk->size()); }
+  void end() override { worker_video_end(id_); }
+
+ private:
+  int id_;
+};
+
+// As in docs/contract.md, with the birth on the event's clock. Empty for an event that has no line.
+std::string line_of(const ViewerEvent& event) {
+  if (const auto* decoded = std::get_if<Decoded>(&event))
+    return fmt::format(R"({{"event":"decoded","segment":{}}})", decoded->segment);
+  if (const auto* played = std::get_if<Played>(&event))
+    return fmt::format(R"({{"event":"played","segment":{},"bytes":{},"born_ms":{}}})", played->segment.id,
+                       played->segment.size, played->segment.born.time_since_epoch() / 1ms);
+  if (const auto* skipped = std::get_if<Skipped>(&event))
+    return fmt::format(R"({{"event":"skipped","from":{},"to":{}}})", skipped->from, skipped->to);
+  if (const auto* retry = std::get_if<RetryLater>(&event))
+    return fmt::format(R"({{"event":"retry_later","after_ms":{}}})", retry->after / 1ms);
+  return {};
+}
+
+class Peer {
+ public:
+  Peer(const ViewerConfig& config, const Seed& seed, bool logs_events)
+      : viewer_(read_clock(), real_crypto(), config, seed),
+        switchboard_(connections_, config.trackers),
+        showing_(config.max_upload),
+        logs_events_(logs_events) {}
+
+  browser::Switchboard& switchboard() { return switchboard_; }
+  void stop() { viewer_.handle_stop(read_clock()); }
+  void open_video(int id) { showing_.feed().add_page(video_ = std::make_shared<WorkerStream>(id)); }
+
+  void handle_message(ConnectionId id, ByteSpan message) {
+    const Instant now = read_clock();
+    if (const auto from = switchboard_.handle_message(now, id, message))
+      viewer_.handle_datagram(now, {.from = *from, .bytes = message, .arrived = now});
+  }
+
+  // Returns how long it can wait for the next turn, or nothing once the viewer has finished.
+  std::optional<Duration> turn() {
+    const Instant now = read_clock();
+    if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
+    transmit(now);
+    while (auto event = viewer_.poll_event()) show(now, std::move(*event));
+    if (now >= next_tend_) tend(now);
+    if (viewer_.finished()) return std::nullopt;
+    return std::clamp(viewer_.next_wakeup(), now, next_tend_) - now;
+  }
+
+ private:
+  void transmit(Instant now) {
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
+      // Only a dial is worth a new connection to a browser. One that dials us opens its own.
+      const bool knocks = buffer[0] == linking::kFirstHandshake;
+      switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size),
+                        knocks ? viewer_.introducers().of(transmit->to) : std::nullopt);
+    }
+  }
+
+  void show(Instant now, ViewerEvent event) {
+    const std::string line = logs_events_ ? line_of(event) : "";
+    if (!line.empty()) worker_event(line.data(), line.size());
+    const bool ended = std::holds_alternative<Ended>(event);
+    showing_.note(now, std::move(event));
+    if (ended) viewer_.handle_stop(now);
+    if (ended) tell_status(now);
+  }
+
+  void tend(Instant now) {
+    next_tend_ = now + kTendInterval;
+    switchboard_.tick(now);
+    if (now >= next_stats_) {
+      next_stats_ = now + 1s;
+      showing_.update(now, viewer_.take_stats());
+    }
+    if (now >= next_status_) tell_status(now);
+  }
+
+  void tell_status(Instant now) {
+    next_status_ = now + kStatusInterval;
+    const std::string status = showing_.status_json(now);
+    worker_status(status.data(), status.size());
+  }
+
+  Viewer viewer_;
+  WorkerConnections connections_;
+  browser::Switchboard switchboard_;
+  Showing showing_;
+  std::shared_ptr<WorkerStream> video_;
+  bool logs_events_;
+  Instant next_tend_ = kLongAgo;
+  Instant next_stats_ = kLongAgo;
+  Instant next_status_ = kLongAgo;
+};
+
+// The worker puts each call's bytes here, and passes their number.
+std::array<std::uint8_t, 16'384> input;
+std::vector<Address> trackers;
+std::optional<Peer> peer;
+
+std::string_view input_text(std::size_t size) { return {reinterpret_cast<const char*>(input.data()), size}; }
+
+TO_WORKER(input) std::uint8_t* input_address() { return input.data(); }
+TO_WORKER(inputSize) std::size_t input_size() { return input.size(); }
+
+TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
+  return Address::parse(input_text(size))
+      .map([](const Address& tracker) { trackers.push_back(tracker); })
+      .has_value();
+}
+
+// The input is the channel id and a seed. A negative limit is none.
+TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events) {
+  ViewerConfig config{.trackers = trackers};
+  if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
+  Seed seed{};
+  Reader in{ByteView{input}.first(size)};
+  in.copy_to(config.channel);
+  in.copy_to(seed);
+  MIXCAST_CHECK(in.ok() && !trackers.empty());
+  peer.emplace(config, seed, logs_events);
+}
+
+TO_WORKER(handleMessage) void handle_message(std::size_t size, int id) {
+  peer->handle_message(ConnectionId{id}, ByteSpan{input}.first(size));
+}
+TO_WORKER(handleOffer) void handle_offer(std::size_t size, int id) {
+  peer->switchboard().handle_offer(read_clock(), ConnectionId{id}, input_text(size));
+}
+TO_WORKER(handleOpen) void handle_open(int id) {
+  peer->switchboard().handle_open(read_clock(), ConnectionId{id});
+}
+TO_WORKER(handleClose) void handle_close(int id) { peer->switchboard().handle_close(ConnectionId{id}); }
+// It ends the stream that was opened before.
+TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }
+TO_WORKER(stop) void stop() { peer->stop(); }
+// Milliseconds until the next turn, or -1 for none.
+TO_WORKER(turn) double turn() { return to_ms(peer->turn().value_or(-1ms)); }
+
+}  // namespace
+}  // namespace mixcast

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "monitor/rate_meter.h"
+#include "watch/feed.h"
+#include "watch/progress.h"
+
+namespace mixcast {
+
+// What a viewer gives its page: the video, and a status. `mixcast watch` serves both over HTTP, and a viewer
+// that runs in the browser hands them over itself.
+class Showing {
+ public:
+  explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
+
+  void note(Instant now, ViewerEvent event);
+  // About once a second.
+  void update(Instant now, const ViewerStats& stats);
+
+  [[nodiscard]] PlayerFeed& feed() { return feed_; }
+  [[nodiscard]] bool ended(Instant now) const { return progress_.state(now) == Progress::State::kEnded; }
+  [[nodiscard]] std::string status_json(Instant now) const;
+
+ private:
+  std::optional<Rate> max_upload_;
+  PlayerFeed feed_;
+  Progress progress_;
+  ViewerStats stats_;
+  RateMeter upload_;
+};
+
+}  // namespace mixcast

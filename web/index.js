@@ -1,0 +1,53 @@
+// The watch page: it joins the event that its own address names, after the "#".
+
+import { byId, show } from "./page.js";
+import { canJoin, parseLink, Peer } from "./peer.js";
+import { Screen } from "./screen.js";
+
+const link = parseLink(location.hash);
+const sharing = byId("sharing");
+
+const screen = new Screen(() => window.peer.openVideo(), {
+  link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
+  unsupported: () => ["Cannot join", "This browser cannot join", "Try a current Chrome, Edge or Firefox, with WebRTC allowed."],
+  unplayable: () => ["No player", "This browser cannot play the video", "It needs H.264 and AAC. Try Chrome, Edge or Firefox."],
+  broken: () => ["Stopped", "Something went wrong", "Reload the page to join again."],
+});
+
+// A phone pays for upload with its battery and its data plan, and is cut off in the background.
+function sharesByDefault() {
+  const { saveData, type } = navigator.connection ?? {};
+  const isPhone = navigator.userAgentData?.mobile || /Android|iPhone|iPad|Mobile/.test(navigator.userAgent);
+  return !isPhone && !saveData && type !== "cellular";
+}
+
+// A page in a frame of another site may have no storage.
+function withStorage(use) {
+  try {
+    return use(localStorage);
+  } catch {
+    return null;
+  }
+}
+
+function join() {
+  window.peer?.leave();
+  const cap = link.options.has("upload_kbps") ? Number(link.options.get("upload_kbps")) : undefined;
+  const peer = new Peer(link, { maxUploadKbps: sharing.checked ? cap : 0, logEvents: link.options.has("events") });
+  peer.addEventListener("status", () => peer === window.peer && screen.update(peer.status));
+  window.peer = peer;
+}
+
+sharing.checked = (withStorage((storage) => storage.getItem("sharing")) ?? String(sharesByDefault())) === "true";
+sharing.addEventListener("change", () => {
+  withStorage((storage) => storage.setItem("sharing", sharing.checked));
+  if (window.peer) join();
+});
+addEventListener("hashchange", () => location.reload());
+
+const title = link?.options.get("title");
+if (title) show({ title: (document.title = title) });
+document.body.classList.toggle("embedded", window.top !== window);
+
+screen.update({ state: !link ? "link" : canJoin() ? "joining" : "unsupported" });
+if (link && canJoin()) join();

@@ -1,0 +1,128 @@
+// A viewer that runs in this browser. It offers what `mixcast watch` serves: a status, and the video.
+
+// Finding our public address takes a round trip. Without one, neighbors on our own network can still be reached.
+const GATHER_LIMIT_MS = 700;
+const MOST_STUN_SERVERS = 2;
+// Chromium refuses a page's 501st connection, and counts closed ones until it collects garbage.
+const CLOSED_BETWEEN_COLLECTIONS = 50;
+
+// "HOST:PORT[,HOST:PORT...]/CHANNEL[?OPTIONS]", alone, or after "mixcast://" or a "#". Null if it is not that.
+export function parseLink(text) {
+  const found = text.match(/(?:^|#|mixcast:\/\/)([\w.:,[\]%]+)\/([0-9a-f]{64})(?:\?(.*))?$/i);
+  if (!found) return null;
+  return {
+    trackers: found[1].replace(/%5B/gi, "[").replace(/%5D/gi, "]").split(",").slice(0, 8),
+    channel: found[2].match(/../g).map((digits) => parseInt(digits, 16)),
+    options: new URLSearchParams(found[3]),
+  };
+}
+
+// A validated module that holds one vector instruction.
+const SIMD_PROBE = [0, 97, 115, 109, 1, 0, 0, 0, 1, 5, 1, 96, 0, 1, 123, 3, 2, 1, 0, 10, 10, 1, 8, 0, 65, 0, 253, 15, 253, 98, 11];
+
+export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly?.validate(new Uint8Array(SIMD_PROBE)));
+
+// It dispatches "status" ten times a second, and with `logEvents` an "event" for each line of docs/contract.md.
+export class Peer extends EventTarget {
+  // As in status.json. Once it has failed, the state is "unsupported", "link" or "broken".
+  status = { state: "joining" };
+  #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+  #connections = new Map();
+  #closed = 0;
+  #stun;
+  #video = { stream: 0, controller: null };
+
+  // Without `maxUploadKbps` it gives what the line can spare.
+  constructor({ trackers, channel }, { maxUploadKbps, logEvents = false } = {}) {
+    super();
+    this.#stun = trackers.slice(0, MOST_STUN_SERVERS).map((tracker) => ({ urls: `stun:${tracker}` }));
+    this.#worker.onerror = () => this.#commands.failed("broken");
+    this.#worker.onmessage = ({ data: [kind, ...args] }) => this.#commands[kind](...args);
+    fetch(new URL("viewer.wasm", import.meta.url))
+      .then((response) => response.arrayBuffer())
+      .then(WebAssembly.compile)
+      .then((module) => this.#tell("start", { module, trackers, channel, maxUploadKbps, logEvents }))
+      .catch(() => this.#commands.failed("broken"));
+  }
+
+  // MPEG-TS, a segment at a time, from the last keyframe until the next break. It ends the one opened before.
+  openVideo() {
+    this.#commands.videoEnd(this.#video.stream);
+    const video = (this.#video = { stream: this.#video.stream + 1 });
+    this.#tell("openVideo", video.stream);
+    return new ReadableStream({
+      start: (controller) => void (video.controller = controller),
+      cancel: () => void (video.controller = null),
+    });
+  }
+
+  // Goes on relaying for under a second, until its receivers have moved.
+  leave() {
+    this.#tell("stop");
+  }
+
+  #tell(kind, ...args) {
+    this.#worker.postMessage([kind, ...args]);
+  }
+
+  #setStatus(status) {
+    this.status = status;
+    this.dispatchEvent(new Event("status"));
+  }
+
+  #commands = {
+    create: (id, gather) => this.#create(id, gather),
+    connect: async (id, sdp) => {
+      const { connection, offered } = this.#connections.get(id) ?? {};
+      await offered?.then(() => connection.setRemoteDescription({ type: "answer", sdp })).catch(() => this.#tell("lost", id));
+    },
+    close: (id) => {
+      this.#connections.get(id)?.connection.close();
+      this.#connections.delete(id);
+      if (++this.#closed % CLOSED_BETWEEN_COLLECTIONS === 0) provokeCollection();
+    },
+    video: (stream, chunk) => stream === this.#video.stream && this.#video.controller?.enqueue(chunk),
+    videoEnd: (stream) => {
+      if (stream !== this.#video.stream) return;
+      this.#video.controller?.close();
+      this.#video.controller = null;
+    },
+    status: (status) => this.#setStatus(status),
+    event: (detail) => this.dispatchEvent(new CustomEvent("event", { detail })),
+    finished: () => {
+      this.#worker.onmessage = null;
+      this.#worker.terminate();
+      for (const id of this.#connections.keys()) this.#commands.close(id);
+    },
+    failed: (state) => {
+      this.#commands.finished();
+      this.#setStatus({ state });
+    },
+  };
+
+  #create(id, gather) {
+    try {
+      const connection = new RTCPeerConnection({ iceServers: gather ? this.#stun : [] });
+      const channel = connection.createDataChannel("", { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
+      this.#worker.postMessage(["channel", id, channel], [channel]);
+      connection.onconnectionstatechange = () => connection.connectionState === "failed" && this.#tell("lost", id);
+      this.#connections.set(id, { connection, offered: connection.setLocalDescription() });
+      if (gather) gathered(connection).then(() => this.#tell("offer", id, connection.localDescription?.sdp ?? ""));
+    } catch (error) {
+      if (error.name === "DataCloneError") return this.#commands.failed("unsupported");
+      this.#tell("lost", id);
+    }
+  }
+}
+
+function gathered(connection) {
+  return new Promise((resolve) => {
+    connection.onicecandidate = ({ candidate }) => (!candidate || / typ srflx/.test(candidate.candidate)) && resolve();
+    setTimeout(resolve, GATHER_LIMIT_MS);
+  });
+}
+
+// A large buffer counts toward the next collection, and takes no memory while it is not written.
+function provokeCollection() {
+  return new ArrayBuffer(128 << 20).byteLength;
+}

@@ -1,0 +1,36 @@
+# What runs in the watch page's worker: the viewer as WebAssembly, and the script around it. It is a project
+# of its own, for another compiler. `make` builds it into build-wasm/, where every native build finds it.
+cmake_minimum_required(VERSION 3.25)
+set(CMAKE_SYSTEM_NAME Generic)
+set(CMAKE_CXX_COMPILER clang++-19)
+set(CMAKE_CXX_COMPILER_TARGET wasm32-wasi)
+set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
+project(mixcast_peer LANGUAGES CXX)
+
+get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
+set(patterns base coding crypto schedule wire link tracker mesh browser wasm)
+list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
+add_executable(viewer.wasm ${sources}
+  ${root}/src/watch/feed.cpp ${root}/src/watch/progress.cpp ${root}/src/watch/showing.cpp)
+
+# The system's LEMON is configured for threads.
+file(CONFIGURE OUTPUT include/lemon/config.h CONTENT "#define LEMON_HAVE_LONG_LONG 1\n")
+target_include_directories(viewer.wasm PRIVATE ${root}/src ${PROJECT_BINARY_DIR}/include)
+target_compile_definitions(viewer.wasm PRIVATE FMT_HEADER_ONLY LEMON_ONLY_TEMPLATES)
+# Of the host's headers it takes only what WASI lacks: the libraries'.
+target_compile_options(viewer.wasm PRIVATE -std=c++20 -O2 -msimd128 -mbulk-memory -fno-exceptions -nostdlibinc
+  "SHELL:-isystem /usr/include/wasm32-wasi/c++/v1" "SHELL:-isystem /usr/include/wasm32-wasi"
+  "SHELL:-idirafter /usr/include")
+# What libsodium and Nettle would provide is imported, from libraries.js.
+target_link_options(viewer.wasm PRIVATE -mexec-model=reactor
+  LINKER:--allow-undefined-file=${PROJECT_SOURCE_DIR}/imports.txt,--strip-all,--stack-first,-z,stack-size=1048576)
+
+set_property(TARGET viewer.wasm PROPERTY LINK_DEPENDS ${PROJECT_SOURCE_DIR}/imports.txt)
+
+file(GLOB scripts CONFIGURE_DEPENDS *.js package*.json)
+add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
+  COMMAND ${root}/tools/npm-install ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR}
+  COMMAND NODE_PATH=node_modules node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/worker.js --bundle --minify
+          --format=esm --charset=utf8 --log-level=warning --outfile=worker.js)
+add_custom_target(worker ALL DEPENDS worker.js)

@@ -1,0 +1,118 @@
+// Runs the viewer (src/wasm/main.cpp) off the page's thread, where a hidden tab's timers are not slowed.
+// The page makes the connections, since a worker cannot, and hands their data channels over.
+
+import { loadLibraries } from "./libraries.js";
+
+// A channel's window has closed. What waits behind this much would come too late to be of use.
+const MOST_BUFFERED_BYTES = 64 * 1024;
+
+const channels = new Map();
+const encoder = new TextEncoder();
+const decoder = new TextDecoder();
+let core;
+let timer;
+let timerDue = Infinity;
+
+const bytes = (pointer, size) => new Uint8Array(core.memory.buffer, pointer, Number(size));
+const text = (pointer, size) => decoder.decode(bytes(pointer, size));
+const tell = (kind, ...args) => postMessage([kind, ...args]);
+
+// Calls an export with `data` in its input buffer.
+function pass(name, data, ...args) {
+  if (data.length > core.inputSize()) return;
+  bytes(core.input(), data.length).set(data);
+  return core[name](data.length, ...args);
+}
+
+function turn() {
+  const waitMs = core.turn();
+  if (waitMs < 0) return tell("finished");
+  const due = performance.now() + waitMs;
+  if (due > timerDue - 1) return;
+  clearTimeout(timer);
+  timerDue = due;
+  timer = setTimeout(() => {
+    timerDue = Infinity;
+    turn();
+  }, Math.ceil(waitMs));
+}
+
+const imports = {
+  now: () => performance.now(),
+  create(id, gather) {
+    channels.set(id, null);
+    tell("create", id, Boolean(gather));
+  },
+  connect: (id, answer, size) => tell("connect", id, text(answer, size)),
+  send(id, message, size) {
+    const channel = channels.get(id);
+    if (channel?.readyState === "open" && channel.bufferedAmount < MOST_BUFFERED_BYTES) channel.send(bytes(message, size));
+  },
+  close(id) {
+    const channel = channels.get(id);
+    if (channel) channel.onopen = channel.onclose = channel.onmessage = null;
+    channels.delete(id);
+    tell("close", id);
+  },
+  video(stream, media, size) {
+    const chunk = bytes(media, size).slice();
+    postMessage(["video", stream, chunk], [chunk.buffer]);
+  },
+  videoEnd: (stream) => tell("videoEnd", stream),
+  status: (json, size) => tell("status", JSON.parse(text(json, size))),
+  event: (json, size) => tell("event", { ...JSON.parse(text(json, size)), at_ms: Date.now() }),
+};
+
+// All that the C library asks of an operating system: an empty environment, and the message of a failed check.
+const system = {
+  environ_sizes_get(count, size) {
+    for (const pointer of [count, size]) bytes(pointer, 4).fill(0);
+    return 0;
+  },
+  fd_write(_file, pieces) {
+    throw new Error(text(...new Uint32Array(core.memory.buffer, pieces, 2)));
+  },
+};
+
+// Its other calls, and the origin's half of src/crypto, are linked but not used.
+const withTraps = (known) =>
+  new Proxy(known, {
+    get: (_, name) =>
+      known[name] ??
+      (() => {
+        throw new Error(`the viewer called ${name}`);
+      }),
+  });
+
+const commands = {
+  async start({ module, trackers, channel, maxUploadKbps, logEvents }) {
+    const env = withTraps(await loadLibraries(bytes));
+    core = (await WebAssembly.instantiate(module, { env, worker: imports, wasi_snapshot_preview1: withTraps(system) })).exports;
+    core._initialize();
+    if (trackers.filter((tracker) => pass("addTracker", encoder.encode(tracker))).length === 0) return tell("failed", "link");
+    pass("start", [...channel, ...crypto.getRandomValues(new Uint8Array(32))], maxUploadKbps ?? -1, logEvents);
+    turn();
+  },
+  channel(id, channel) {
+    if (!channels.has(id)) return;
+    channels.set(id, channel);
+    channel.binaryType = "arraybuffer";
+    channel.onopen = () => core.handleOpen(id);
+    channel.onclose = () => core.handleClose(id);
+    channel.onmessage = ({ data }) => {
+      if (typeof data === "string") return;
+      pass("handleMessage", new Uint8Array(data), id);
+      turn();
+    };
+  },
+  offer: (id, sdp) => pass("handleOffer", encoder.encode(sdp), id),
+  lost: (id) => core.handleClose(id),
+  openVideo: (stream) => core.openVideo(stream),
+  stop() {
+    core.stop();
+    turn();
+  },
+};
+
+onmessage = ({ data: [kind, ...args] }) => commands[kind](...args);
+onunhandledrejection = ({ reason }) => reportError(reason);
