@@ -193,7 +193,7 @@ void Origin::part_with_idlers(Instant now) {
   }
   std::ranges::sort(standbys);
   for (std::size_t i = all.size(); i-- > 0;) {
-    const bool idle = now - std::max(all[i]->opened, all[i]->seat_until) > kVisit;
+    const bool idle = now - std::max(all[i]->opened, exchange_.neighbors.seats().until(all[i]->id)) > kVisit;
     if (idle && !std::ranges::binary_search(standbys, all[i]->peer)) exchange_.neighbors.part(*all[i]);
   }
 }

@@ -11,18 +11,9 @@ inline constexpr Duration kTick = 20ms;
 // Liveness.
 inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
 inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
-inline constexpr Duration kKeepalive = 45ms;          // A supplier is never quiet for longer,
-inline constexpr Duration kSupplierSilence = 110ms;   // so one that is has probably failed.
-inline constexpr Duration kChoked = 150ms;            // Queueing beyond this counts as silence.
+inline constexpr Duration kKeepalive = 45ms;          // A supplier is never quiet for longer.
 inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
 inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
-
-// Slack, which is added to every wait for a neighbor.
-inline constexpr Duration kStall = 75ms;            // Not to run or hear anything for this long
-inline constexpr Duration kTremor = 100ms;          // adds this much,
-inline constexpr int kTremorFade = 12;              // which fades over so many times as long.
-inline constexpr Duration kFalseAlarmSlack = 20ms;  // For each silent supplier that spoke again.
-inline constexpr Duration kSlackStep = 3ms;         // For each repair that was not needed.
 
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.78;
@@ -31,9 +22,6 @@ inline constexpr double kOriginBookable = 0.81;
 // Hosts that a viewer serves. With its own suppliers, they leave two of its seats free for changes.
 inline constexpr int kReceivers = 11;
 inline constexpr int kUrgentReceivers = 12;
-// Repair takes no new seat unless more are free: lanes need them more.
-inline constexpr int kRepairSeats = 4;
-inline constexpr int kStandbySeats = 9;  // The same at a standby, which may need them all at any moment.
 
 // The auction.
 inline constexpr int kPlayingBid = 20;  // Added to all its bids, so that joiners displace each other first.
@@ -51,8 +39,6 @@ inline constexpr Duration kEvictedLag = 40ms;   // And of the lowest over the ev
 inline constexpr int kStandbyLoyalty = 40;       // Added to its bid when a root chooses again.
 inline constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round trip.
 inline constexpr int kSuccessorBonus = 60;       // Added at the origin while it settles in.
-inline constexpr Duration kRootSilence = 70ms;   // The origin believes a standby whose root is this quiet,
-inline constexpr Duration kRootLease = 180ms;    // and after this long gives the place to any relay.
 inline constexpr Duration kSuccession = 750ms;   // By then a failed root has been replaced.
 
 // Moving a lane. Every move disturbs all who get the lane from us, so it must be worth it.
@@ -98,7 +84,6 @@ inline constexpr Duration kPressingBurst = 120ms;     // Of an uplink's time at 
 inline constexpr double kPressingShare = 0.08;        // and of all its time.
 inline constexpr double kOriginPressingShare = 0.02;  // There, everyone pays for the delay.
 inline constexpr int kPressingRoom = 8;               // Packets on offer to one neighbor.
-inline constexpr int kPressingSeats = 3;              // As kRepairSeats.
 
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;

@@ -162,8 +162,8 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   ++stats_.coded_received;
   ++stats_.coded_redundant;
   if (!packet.lane) ++stats_.coded_repairs;
-  if (from.seat_until == kLongAgo) return;  // Nothing was ever ordered from it.
-  from.hold_seat(now + kSeatCooling);
+  if (exchange_.neighbors.seats().until(from.id) == kLongAgo) return;  // Nothing was ever ordered from it.
+  exchange_.neighbors.seats().keep(from.id, now + kSeatCooling);
   const bool ordered =
       packet.lane ? lanes_[*packet.lane].uses(from.id) : repairs_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);
@@ -177,7 +177,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   HeldSegment& segment = *outcome.segment;
   if (outcome.useful) --stats_.coded_redundant;
   if (!std::exchange(from.delivered, true)) from.doubt = 0ms;
-  if (!outcome.useful && !packet.lane) exchange_.neighbors.add_slack(tuning::kSlackStep);
+  if (!outcome.useful && !packet.lane) repairs_.note_needless();
   if (outcome.first) {
     lanes_.note_segment(segment);
     repairs_.note_segment(segment);
@@ -222,7 +222,7 @@ void Viewer::ban(Instant now, PeerId culprit) {
 
 void Viewer::shun_liars(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const Neighbor* liar = lanes_[lane].liar(now, exchange_.neighbors, exchange_.store);
+    const Neighbor* liar = lanes_[lane].liar(exchange_.neighbors, exchange_.store);
     if (liar != nullptr && liar->peer != trackers_.beacon()->origin)
       exchange_.neighbors.avoid(now, liar->peer, kShun);
   }

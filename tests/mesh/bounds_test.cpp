@@ -12,11 +12,11 @@ constexpr Instant kNow{1h};
 
 TEST(Bounds, BacklogTakesHalfOfThePushQueueAndLivePacketsTheRest) {
   PushQueue queue{100};
-  for (const bool backlog : {true, false}) {
-    for (int i = 0; i < 1'000; ++i) queue.add({.turn = kNow, .segment = i, .backlog = backlog});
+  for (const SendClass send_class : {SendClass::kBacklog, SendClass::kLive}) {
+    for (int i = 0; i < 1'000; ++i) queue.add({.queued = kNow, .segment = i, .send_class = send_class});
   }
   std::array<int, 2> taken{};
-  while (const auto push = queue.take(kNow)) ++taken[push->backlog ? 1 : 0];
+  while (const auto push = queue.take(kNow)) ++taken[push->send_class == SendClass::kBacklog ? 1 : 0];
   EXPECT_EQ(taken, (std::array{50, 50}));
 }
 

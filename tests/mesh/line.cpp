@@ -45,7 +45,7 @@ void Line::step() {
     Exchange& exchange = hosts_[host];
     // As between hosts that have an order between them.
     for (Neighbor* neighbor : exchange.neighbors.all()) {
-      neighbor->hold_seat(now_ + kSeatCooling);
+      exchange.neighbors.seats().keep(neighbor->id, now_ + kSeatCooling);
       neighbor->status_due = std::min(neighbor->status_due, now_ + tuning::kStatusPeriod);
     }
     if (now_.time_since_epoch() % tuning::kTick == 0ms) exchange.tick(now_, kDefaultDelay);

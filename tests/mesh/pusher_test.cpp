@@ -17,7 +17,7 @@ std::pair<int, int> repairs_at(HostKind kind, Duration waiting) {
   const wire::SegmentHeader header{.id = 10, .size = 9000};
   host.store.add(kNow, channel, header, kNow)->set_body(Body::sign(channel, key, header, {}, {}));
   host.tick(kNow, kDefaultDelay);
-  host.pusher.queue().add({.turn = kNow - waiting, .segment = 10, .lane = 0});
+  host.pusher.queue().add({.queued = kNow - waiting, .segment = 10, .lane = 0});
 
   Neighbor asker;
   wire::Offer offer;

@@ -176,7 +176,7 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
                         schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
   int& room = snapshot.neighbors.emplace_back().room;
-  const bool alive = neighbor.takes_orders(now);
+  const bool alive = exchange_.neighbors.takes_orders(now, neighbor);
   const Duration sharing = tuning::kSharingPenalty * fixed_lanes(neighbor, needs);
 
   bool promising = false;
@@ -189,7 +189,9 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
       ++room;
     } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
       if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
-      if (!neighbor.seated(now) && exchange_.neighbors.free_seats(now) < (pressed ? 1 : 2)) continue;
+      if (!exchange_.neighbors.seats().available(now, neighbor.id,
+                                                 pressed ? SeatUse::kBrokenLane : SeatUse::kLane))
+        continue;
       snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
       added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
       promising = promising || *age + margin(lane) + sharing < to_beat;
@@ -211,7 +213,7 @@ Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const
 }
 
 void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Situation& situation) {
-  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) < 1) return;
+  if (!exchange_.neighbors.seats().available(now, supplier.id, SeatUse::kBrokenLane)) return;
   const wire::StandingOrder order{.lane = lane,
                                   .bid = bid(lane),
                                   .urgent = urgent(now, lane),

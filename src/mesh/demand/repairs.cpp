@@ -99,6 +99,7 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
 
 bool Repairs::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
+  patience_ -= std::min(patience_, (now - std::exchange(planned_, now)) / 100);
   const Duration delay = situation.delay;
   // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
   const bool patient = !situation.playing && situation.waited < tuning::kPatience;
@@ -117,7 +118,8 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     const HeldSegment* segment = exchange_.store.find(open.id);
     if (open.id < first && segment != nullptr) continue;
     if (keyframes_only && (segment == nullptr || !segment->header().keyframe)) continue;
-    const auto [packets, uncovered, late_lanes] = shortfall(now, open);
+    const auto [packets, uncovered, late_lanes] =
+        shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
     if (packets <= 0 || (patient && uncovered)) continue;
     open.pressing = presses(now, open, situation);
     add_options(now, open, late_lanes, snapshot);
@@ -181,6 +183,8 @@ bool Repairs::presses(Instant now, const Open& open, const Situation& situation)
   return segment != nullptr && segment->header().keyframe && situation.overdue() > 0ms;
 }
 
+Duration Repairs::margin() const { return patience_ + 4 * exchange_.neighbors.jitter(); }
+
 bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
   const Placed* placed = lanes_[lane].covering(open.id);
   const Neighbor* supplier = placed != nullptr ? exchange_.neighbors.find(placed->supplier) : nullptr;
@@ -189,7 +193,7 @@ bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), 500ms);
   const Instant due = std::max(open.born + age, placed->placed + supplier->round_trip);
   const Instant overdue = std::max(due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin);
-  return now < std::min(overdue, due + kLongestWait) + exchange_.neighbors.slack();
+  return now < std::min(overdue, due + kLongestWait) + margin();
 }
 
 Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
@@ -213,7 +217,7 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
   const auto failed = [&](const Order& order) {
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
-  const bool alive = neighbor.takes_orders(now);
+  const bool alive = exchange_.neighbors.takes_orders(now, neighbor);
   const bool beyond_advert = open.id <= neighbor.holdings.newest - 64;
   const int room = neighbor.repair_room(open.pressing && (beyond_advert || neighbor.holdings.has(open.id)));
   if (!alive || !neighbor.status_heard || room <= 0 || neighbor.holdings.newest == 0 ||
@@ -242,16 +246,17 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
 void Repairs::add_options(Instant now, const Open& open, unsigned late_lanes,
                           schedule::RepairSnapshot& snapshot) const {
   const auto& neighbors = exchange_.neighbors.all();
-  const bool seat = exchange_.neighbors.free_seats(now) > open.reserved_seats();
   for (int i = 0; i < std::ssize(neighbors); ++i) {
-    if (!seat && !neighbors[i]->seated(now)) continue;
+    if (!exchange_.neighbors.seats().available(now, neighbors[i]->id, open.seat_use())) continue;
     if (const auto wait = wait_for(now, *neighbors[i], open, late_lanes))
       snapshot.options.push_back({static_cast<int>(snapshot.deficits.size()), i, *wait});
   }
 }
 
 void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {
-  if (!supplier.seated(now) && exchange_.neighbors.free_seats(now) <= open.reserved_seats()) return;
+  if (!exchange_.neighbors.seats().take(now, supplier.id, open.seat_use(),
+                                        supplier.round_trip + kRepairSeatHold))
+    return;
   if (open.orders.size() == open.orders.capacity()) {
     const auto oldest = std::ranges::min_element(open.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
@@ -260,13 +265,11 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   const wire::RepairOrder message{open.id, static_cast<std::uint8_t>(count), open.pressing};
   if (!exchange_.neighbors.post(supplier, message)) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
-  const Instant expires =
-      now + wait - supplier.doubt + backlog + tuning::kRepairMargin + exchange_.neighbors.slack();
+  const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + margin();
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.repairs_asked += count;
   if (!supplier.delivered) supplier.doubt += kUntried;
-  supplier.hold_seat(now + supplier.round_trip + kRepairSeatHold);
   HeldSegment* segment = exchange_.store.find(open.id);
   if (segment != nullptr && supplier.holdings.has(open.id)) segment->expect_repair(expires);
 }

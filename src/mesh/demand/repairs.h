@@ -22,6 +22,7 @@ class Repairs {
   void note_verified(Instant now, const HeldSegment& segment);
   // Learns of segments from `first` on of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
+  void note_needless() { patience_ = std::min<Duration>(patience_ + 3ms, 300ms); }
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
@@ -45,8 +46,7 @@ class Repairs {
     bool repaired = false;
     bool pressing = false;
 
-    // For a hole of its own that is about to play, a viewer keeps back only one, for a lane.
-    [[nodiscard]] int reserved_seats() const { return pressing ? 1 : tuning::kRepairSeats; }
+    [[nodiscard]] SeatUse seat_use() const { return pressing ? SeatUse::kOwnRescue : SeatUse::kRepair; }
   };
   struct Shortfall {
     int packets = 0;
@@ -59,6 +59,7 @@ class Repairs {
   void open(SegmentId id, Instant born);
   [[nodiscard]] SegmentId first_wanted(Instant now, const Situation& situation) const;
   [[nodiscard]] bool presses(Instant now, const Open& open, const Situation& situation) const;
+  [[nodiscard]] Duration margin() const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,
@@ -72,6 +73,8 @@ class Repairs {
   const Assembler& assembler_;
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
+  Duration patience_{};
+  Instant planned_ = kLongAgo;
   Instant next_plan_ = kLongAgo;
 };
 

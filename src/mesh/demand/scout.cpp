@@ -151,7 +151,8 @@ void Scout::prune(Instant now) {
   };
   for (Neighbor* neighbor : neighbors.all()) {
     neighbor->doubt -= std::min<Duration>(neighbor->doubt, tuning::kTick / 50);
-    if (neighbor->seated(now) || now - neighbor->opened < kTrial || lanes_.falls_back_on(now, neighbor->peer))
+    if (neighbors.seats().held_by(now, neighbor->id) || now - neighbor->opened < kTrial ||
+        lanes_.falls_back_on(now, neighbor->peer))
       continue;
     ++idle;
     if (worst == nullptr || uselessness(*neighbor) > uselessness(*worst)) worst = neighbor;

@@ -21,10 +21,11 @@ constexpr Duration kTolerance = 60ms;
 
 // An order that was lost gets a second round trip, unless it is urgent and its supplier has said nothing
 // since.
-bool unanswered(Instant now, const Placed& placed, const Neighbor& supplier, Duration slack) {
+bool unanswered(const Placed& placed, const Neighbor& supplier, const Neighborhood& neighbors) {
   const bool mute = placed.order.urgent && supplier.heard < placed.placed + supplier.round_trip;
   const Duration retry = mute ? std::min<Duration>(supplier.round_trip, kRepeat) : supplier.round_trip;
-  return supplier.given_up || now - placed.placed > supplier.round_trip + retry + kAnswerWait + slack;
+  return neighbors.heard_until() - placed.placed >
+         supplier.round_trip + retry + kAnswerWait + supplier.liveness.margin();
 }
 
 std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.front(); }
@@ -45,7 +46,7 @@ void Subscription::place(Instant now, Neighbor& supplier, const wire::StandingOr
            .promised = promised,
            .newest = supplier.holdings.newest};
   next_->order.serial = ++serial_;
-  supplier.hold_seat(now + supplier.round_trip + kWithdrawal);
+  neighbors.seats().keep(supplier.id, now + supplier.round_trip + kWithdrawal);
   neighbors.send_status(supplier);
   repeat_at_ = now + supplier.round_trip + kRepeat;
 }
@@ -106,15 +107,17 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
     if (!*placed) continue;
     Neighbor* supplier = neighbors.find((*placed)->supplier);
 
-    const bool failed =
-        supplier == nullptr || (placed == &next_ && unanswered(now, *next_, *supplier, neighbors.slack()));
+    const bool failed = supplier == nullptr || (placed == &next_ && unanswered(*next_, *supplier, neighbors));
     if (failed) {
-      if (supplier != nullptr) supplier->given_up = true;
+      if (supplier != nullptr) supplier->failed = now;
       if (placed == &current_) changed_ = now;
       withdraw(*placed, now + kRefusalRest, neighbors);
       continue;
     }
-    supplier->hold_seat(now + supplier->round_trip + kWithdrawal);
+    // What a silent supplier has pushed may lie in its buffer for as long as the link lasts.
+    const Duration hold =
+        placed == &current_ && silent_since_ ? supplier->heard + tuning::kLinkTimeout - now : 0ms;
+    neighbors.seats().keep(supplier->id, now + std::max(hold, supplier->round_trip + kWithdrawal));
     if (placed == &next_ && now >= repeat_at_) {
       neighbors.send_status(*supplier);
       repeat_at_ = now + supplier->round_trip / 2 + kRepeat;
@@ -162,11 +165,12 @@ std::uint16_t Subscription::root(Instant now) const {
   return coming ? root_of(current_->path) : 0;
 }
 
-Neighbor* Subscription::liar(Instant now, const Neighborhood& neighbors, const Store& store) const {
-  if (!current_ || cut_off() || silent_since_ || now - changed_ < kFirstPacketWait + neighbors.slack())
-    return nullptr;
+Neighbor* Subscription::liar(const Neighborhood& neighbors, const Store& store) const {
+  if (!current_ || cut_off() || silent_since_) return nullptr;
   Neighbor* supplier = neighbors.find(current_->supplier);
-  if (supplier == nullptr || supplier->delivered) return nullptr;
+  if (supplier == nullptr || supplier->delivered ||
+      neighbors.heard_until() - changed_ < kFirstPacketWait + supplier->liveness.margin())
+    return nullptr;
   // So many segments cannot all pass a lane by.
   const SegmentId due = std::max(current_->order.from, current_->newest) + wire::kLanes;
   return std::max(supplier->holdings.newest, store.holdings().newest) >= due ? supplier : nullptr;
@@ -180,16 +184,12 @@ void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const St
     cut_off_since_ = now;
   }
 
-  if (supplier == nullptr || (silent_since_ && !supplier->given_up)) {
-    if (std::exchange(silent_since_, std::nullopt) && supplier != nullptr) withdraw(next_, now, neighbors);
-    return;
+  if (supplier != nullptr && neighbors.suspects(*supplier, Cadence::kKeepalive)) {
+    if (!silent_since_) silent_since_ = now;
+    supplier->failed = now;
+  } else if (std::exchange(silent_since_, std::nullopt) && supplier != nullptr) {
+    withdraw(next_, now, neighbors);
   }
-  // When nobody at all is heard, the fault is ours.
-  const bool silent = neighbors.lag_of(*supplier) > tuning::kSupplierSilence + neighbors.slack() &&
-                      now - neighbors.heard() < tuning::kKeepalive;
-  if (!silent || silent_since_) return;
-  silent_since_ = now;
-  supplier->given_up = true;
 }
 
 void Subscription::take_over(Instant now, Neighborhood& neighbors) {

@@ -62,7 +62,7 @@ class Subscription {
   // The origin's receiver through which the lane's packets are coming, or 0.
   [[nodiscard]] std::uint16_t root(Instant now) const;
   // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
-  [[nodiscard]] Neighbor* liar(Instant now, const Neighborhood& neighbors, const Store& store) const;
+  [[nodiscard]] Neighbor* liar(const Neighborhood& neighbors, const Store& store) const;
   // For how long the supplier has been overdue to say anything. Until another is found, it may yet come back.
   [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
     return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;

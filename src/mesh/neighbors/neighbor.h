@@ -1,18 +1,13 @@
 #pragma once
 
 #include "link/links.h"
-#include "mesh/tuning.h"
+#include "mesh/neighbors/failure_detector.h"
+#include "mesh/neighbors/loss_detector.h"
+#include "mesh/neighbors/neighbor_id.h"
+#include "mesh/supply/allowance.h"
 #include "wire/messages.h"
 
 namespace mixcast {
-
-// Names a neighbor for as long as its link lasts, and nobody after that.
-struct NeighborId {
-  std::uint16_t link = 0;
-  std::uint16_t epoch = 0;
-
-  bool operator==(const NeighborId&) const = default;
-};
 
 // The least one-way delay lately seen toward a neighbor, between two unrelated clocks. Whatever a datagram
 // takes beyond that, it spent in queues.
@@ -44,14 +39,13 @@ struct Neighbor {
   PeerId peer{};
   Instant opened;
   Instant heard;
-  Instant fresh;  // When its newest datagram would have come, had it not queued.
   Instant told;
   Instant status_due;
-  // A viewer exchanges coded packets only with neighbors that hold one of its seats.
-  Instant seat_until = kLongAgo;
   Duration round_trip{};
 
-  std::uint64_t next_counter = 0;
+  FailureDetector liveness;
+  LossDetector losses;
+  std::uint64_t status_counter = 0;  // Of the datagram that held its newest status.
   std::optional<wire::Echo> echo;
   bool queued = false;          // For a control datagram.
   Bytes notes;                  // Encoded messages that wait for one,
@@ -72,28 +66,22 @@ struct Neighbor {
   std::uint8_t served_lanes = 0;         // One bit for each.
   wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
   std::array<Instant, wire::kLanes> vouched_until{};
-  std::optional<PeerId> standby;   // Whom it has named to the origin as its successor.
-  Instant succeeded = kLongAgo;    // When it took the place of a root.
-  Instant favored = kLongAgo;      // When its backlog last went ahead of live packets.
-  Instant extras_from = kLongAgo;  // Paces the repairs and backlog that it asks for.
+  std::optional<PeerId> standby;  // Whom it has named to the origin as its successor.
+  Instant succeeded = kLongAgo;   // When it took the place of a root.
+  Instant favored = kLongAgo;     // When its backlog last went ahead of live packets.
+  Allowance allowance;
 
   // As our supplier.
   Instant refusing_until = kLongAgo;
-  int repairs_asked = 0;   // Packets, since its last offer.
-  bool delivered = false;  // Any packet that we ordered, ever.
-  bool given_up = false;   // For dead.
-  Duration doubt{};        // How much worse than its word it has turned out.
+  Instant failed = kLongAgo;  // When it last fell silent on us. It gets no orders until it speaks again.
+  int repairs_asked = 0;      // Packets, since its last offer.
+  bool delivered = false;     // Any packet that we ordered, ever.
+  Duration doubt{};           // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
-  // It has missed no status, does not pass for dead, and has not just turned us down.
-  [[nodiscard]] bool takes_orders(Instant now) const {
-    return now - heard < tuning::kIdleStatusPeriod + 60ms && !given_up && now >= refusing_until;
-  }
   [[nodiscard]] int repair_room(bool pressing) const {
     return offer.repair_room + (pressing ? offer.pressing_room : 0) - repairs_asked;
   }
-  [[nodiscard]] bool seated(Instant now) const { return now < seat_until; }
-  void hold_seat(Instant until) { seat_until = std::max(seat_until, until); }
   // Leads, introductions and dials cost us more than they cost whoever asks.
   [[nodiscard]] bool grant_favor(Instant now) {
     if (favors_from > now + 500ms) return false;

@@ -14,15 +14,31 @@ constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;
 // Keys cost nothing, so an address is refused too. Not for long: others may share it.
 constexpr Duration kLongestSiteBan = 5min;
-// A longer gap is an outage, and what fell into it is better repaired than replaced.
-constexpr std::uint64_t kMaxGap = 16;
+// Anything shorter passes for jitter.
+constexpr Duration kOutage = 2 * tuning::kKeepalive;
+
+// Stalls that many hosts share are short. The grace for one fades until all offers have been renewed twice.
+constexpr Duration kLongestGrace = 120ms;
+constexpr Duration kGraceFade =
+    kLongestGrace * tuning::kTick.count() / (2 * tuning::kIdleStatusPeriod).count();
+
+// A datagram that was overtaken may hold an older status than one that we have acted on.
+void drop_stale_status(Neighbor& from, std::uint64_t counter, wire::Packet& packet) {
+  auto& messages = packet.messages;
+  const auto stale = [&](const wire::Message& message) {
+    if (!std::holds_alternative<wire::Status>(message)) return false;
+    from.status_counter = std::max(from.status_counter, counter);
+    return counter < from.status_counter;
+  };
+  messages.erase(std::remove_if(messages.begin(), messages.end(), stale), messages.end());
+}
 
 std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer); }
 
 }  // namespace
 
 Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
-    : links_(crypto, config, seed), seats_(seats), by_link_(config.max_links) {}
+    : links_(crypto, config, seed), seats_(seats, config.max_links), by_link_(config.max_links) {}
 
 Neighbor* Neighborhood::find(NeighborId id) const {
   Neighbor* neighbor = by_link_[id.link].get();
@@ -37,13 +53,6 @@ Neighbor* Neighborhood::find(PeerId peer) const {
 
 std::span<Neighbor* const> Neighborhood::tagged(std::uint16_t tag) const {
   return std::ranges::equal_range(by_tag_, tag, {}, tag_of);
-}
-
-int Neighborhood::free_seats(Instant now) const {
-  if (seats_ > static_cast<int>(by_link_.size())) return seats_;
-  const auto taken =
-      std::ranges::count_if(open_, [&](const Neighbor* neighbor) { return neighbor->seated(now); });
-  return seats_ - static_cast<int>(taken + std::ssize(cooling_seats_));
 }
 
 void Neighborhood::dial(Instant now, const Contact& peer) {
@@ -106,35 +115,22 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
     ++malformed_;
     return nullptr;
   }
-  neighbor->heard = std::max(neighbor->heard, datagram.arrived);
-  note_gap(std::max(datagram.arrived - heard_, now - datagram.arrived));
-  heard_ = std::max(heard_, datagram.arrived);
-  lag_.note(now, datagram.arrived);
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
-  neighbor->fresh = std::max(
-      neighbor->fresh,
-      datagram.arrived -
-          std::max<Duration>(neighbor->inbound_delay.excess(now, *neighbor->echo) - tuning::kChoked, 0ms));
-  fresh_ = std::max(fresh_, neighbor->fresh);
-  if (neighbor->given_up && fresh_ - neighbor->fresh < tuning::kKeepalive) {
-    neighbor->given_up = false;
-    add_slack(tuning::kFalseAlarmSlack);
-    tremor_ = std::max(tremor_, tuning::kTremor);
-  }
-  note_counter(now, *neighbor, message->counter, packet);
+  note_arrival(now, datagram.arrived, *neighbor);
+  neighbor->losses.note_arrival(datagram.arrived, message->counter);
+  report_losses(now, *neighbor);
+  drop_stale_status(*neighbor, message->counter, packet);
   return neighbor;
 }
 
 void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
   wake_up(now);
-  note_gap(now - std::exchange(ticked_, now));
-
-  slack_ -= std::min<Duration>(slack_, tuning::kTick / 100);
-  tremor_ -= std::min<Duration>(tremor_, tuning::kTick / tuning::kTremorFade);
-  std::erase_if(cooling_seats_, [&](Instant until) { return until <= now; });
+  ticked_ = now;
+  stall_ -= std::min(stall_, kGraceFade);
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = *open_[i];
+    report_losses(now, neighbor);
     if (now - neighbor.heard > tuning::kLinkTimeout) {
       note_lost(neighbor);
       close(neighbor);
@@ -197,26 +193,36 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           .peer = link.peer.id,
                                           .opened = now,
                                           .heard = now,
-                                          .fresh = now,
                                           .told = now,
                                           // A handshake that spans a fault takes seconds.
-                                          .round_trip = std::min<Duration>(link.round_trip, 400ms)});
+                                          .round_trip = std::min<Duration>(link.round_trip, 400ms),
+                                          .liveness = {now, jitter_}});
   Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
   avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
 }
 
 void Neighborhood::forget(Neighbor& neighbor) {
-  if (neighbor.seat_until != kLongAgo) cooling_seats_.push_back(neighbor.seat_until);
+  seats_.vacate(ticked_, neighbor.id);
   std::erase(open_, &neighbor);
   std::erase(by_tag_, &neighbor);
   by_link_[neighbor.id.link].reset();
 }
 
-// A short time in which we did not run, or heard nobody, is a stall that many share. A long one is our own
-// fault.
-void Neighborhood::note_gap(Duration gap) {
-  if (gap > tuning::kStall && gap < 600ms) tremor_ = std::max(tremor_, tuning::kTremor);
+void Neighborhood::note_arrival(Instant now, Instant arrived, Neighbor& neighbor) {
+  const Duration queued = neighbor.inbound_delay.excess(now, *neighbor.echo);
+  // A silence was an outage if what ends it was held up. Otherwise nobody had anything to send.
+  const Duration outage = std::max(std::min(arrived - heard_, queued + tuning::kKeepalive), now - arrived);
+  if (outage > kOutage && outage < tuning::kLinkTimeout) {
+    seats_.note_outage(now - outage, now);
+    stall_ = std::clamp(outage, stall_, kLongestGrace);
+  }
+  neighbor.heard = std::max(neighbor.heard, arrived);
+  neighbor.liveness.note_arrival(arrived, queued);
+  heard_ = std::max(heard_, arrived);
+  heard_until_ = std::max(heard_until_, arrived - queued);
+  jitter_ += (neighbor.liveness.jitter() - jitter_) / 64;
+  lag_.note(now, arrived);
 }
 
 // After a long pause, all that waits in the socket is stale, and its senders may have closed their links
@@ -225,8 +231,8 @@ void Neighborhood::wake_up(Instant now) {
   if (ticked_ == kLongAgo || now - ticked_ < tuning::kLease) return;
   while (!open_.empty()) {
     Neighbor& neighbor = *open_.back();
-    const bool may_have_pushed = neighbor.seated(ticked_) && neighbor.served_lanes == 0;
-    if (may_have_pushed) neighbor.hold_seat(ticked_ + tuning::kLease + kSeatCooling);
+    const bool may_have_pushed = seats_.held_by(ticked_, neighbor.id) && neighbor.served_lanes == 0;
+    if (may_have_pushed) seats_.keep(neighbor.id, ticked_ + tuning::kLease + kSeatCooling);
     note_lost(neighbor);
     part(neighbor);
   }
@@ -241,23 +247,10 @@ void Neighborhood::queue(Neighbor& neighbor) {
   if (!std::exchange(neighbor.queued, true)) to_tell_.push_back(neighbor.id);
 }
 
-void Neighborhood::note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter,
-                                wire::Packet& packet) {
-  if (counter < neighbor.next_counter) {
-    // It was overtaken, so its status may be older than one that we have acted on.
-    auto& messages = packet.messages;
-    const auto is_status = [](const wire::Message& message) {
-      return std::holds_alternative<wire::Status>(message);
-    };
-    messages.erase(std::remove_if(messages.begin(), messages.end(), is_status), messages.end());
-    return;
+void Neighborhood::report_losses(Instant now, Neighbor& neighbor) {
+  while (const auto missing = neighbor.losses.poll_lost(now)) {
+    if (seats_.held_by(now, neighbor.id)) post(neighbor, *missing);
   }
-  const std::uint64_t gap = counter - neighbor.next_counter;
-  if (gap > 0 && gap <= kMaxGap && neighbor.seated(now)) {
-    post(neighbor,
-         wire::Missing{static_cast<std::uint16_t>(neighbor.next_counter), static_cast<std::uint8_t>(gap)});
-  }
-  neighbor.next_counter = counter + 1;
 }
 
 bool Neighborhood::avoids(Instant now, const Contact& peer) const {

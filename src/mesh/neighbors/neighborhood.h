@@ -5,15 +5,10 @@
 
 #include "mesh/neighbors/lag.h"
 #include "mesh/neighbors/neighbor.h"
+#include "mesh/neighbors/seats.h"
 #include "wire/codec.h"
 
 namespace mixcast {
-
-// The most hosts that a viewer exchanges coded packets with in any second.
-// One less than promised, since a queue that drains at once can crowd two seconds into one.
-inline constexpr int kViewerSeats = 19;
-// A seat stays taken this long after its last coded packet: that second, and some time in flight.
-inline constexpr Duration kSeatCooling = 1250ms;
 
 // A repair order holds a seat at both ends for this long. What has not left by then is not sent.
 inline constexpr Duration kRepairSeatHold = 500ms;
@@ -34,21 +29,30 @@ class Neighborhood {
   [[nodiscard]] const Contact& contact(const Neighbor& neighbor) const {
     return links_.peer(neighbor.id.link);
   }
-  [[nodiscard]] int free_seats(Instant now) const;
+  [[nodiscard]] Seats& seats() { return seats_; }
+  [[nodiscard]] const Seats& seats() const { return seats_; }
+
   // When anything last came from anyone.
   [[nodiscard]] Instant heard() const { return heard_; }
-  // How far the neighbor's newest word lags behind anyone else's. It grows in silence, and behind a choked
-  // uplink.
-  [[nodiscard]] Duration lag_of(const Neighbor& neighbor) const { return fresh_ - neighbor.fresh; }
-  // Added to every wait for a neighbor. It grows with each false alarm, so that on a jittery network or a
-  // busy host we do not answer delay with more traffic.
-  [[nodiscard]] Duration slack() const { return slack_ + tremor_ + lag_.strain(); }
+  // The *receive clock*: all that was due to arrive before this time has had its chance. It stands still
+  // while our own link has a hiccup, and runs late while our downlink has a queue or we are short of CPU.
+  // Whoever is overdue by this clock is to blame for it.
+  [[nodiscard]] Instant heard_until() const { return heard_until_ - grace(); }
+  [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
+    return neighbor.liveness.suspect(heard_until(), cadence);
+  }
+  // It has missed no status, and has not just turned us down or left an order unanswered.
+  [[nodiscard]] bool takes_orders(Instant now, const Neighbor& neighbor) const {
+    return !suspects(neighbor, Cadence::kStatus) && now >= neighbor.refusing_until &&
+           neighbor.heard > neighbor.failed;
+  }
+  // Typical of all our paths.
+  [[nodiscard]] Duration jitter() const { return jitter_; }
   [[nodiscard]] Duration lag() const { return lag_.worst(); }
   [[nodiscard]] Duration strain() const { return lag_.strain(); }
   // Whether everything has just been late at once. Then other suppliers only look better: their offers are
   // older.
-  [[nodiscard]] bool shaken() const { return tremor_ + lag_.strain() > 0ms; }
-  void add_slack(Duration more) { slack_ = std::min<Duration>(slack_ + more, 300ms); }
+  [[nodiscard]] bool shaken() const { return grace() > 0ms; }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 
@@ -91,31 +95,32 @@ class Neighborhood {
     Instant site_until = kLongAgo;
   };
 
+  // After a stall that others may have shared, or on a busy host, everyone is a little late.
+  [[nodiscard]] Duration grace() const { return stall_ + lag_.strain(); }
   void open(Instant now, const LinkOpened& link);
   void forget(Neighbor& neighbor);
   void wake_up(Instant now);
   void note_lost(const Neighbor& neighbor);
   void queue(Neighbor& neighbor);
-  void note_gap(Duration gap);
-  void note_counter(Instant now, Neighbor& neighbor, std::uint64_t counter, wire::Packet& packet);
+  void note_arrival(Instant now, Instant arrived, Neighbor& neighbor);
+  void report_losses(Instant now, Neighbor& neighbor);
   [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
 
   Links links_;
-  int seats_;
+  Seats seats_;
   std::vector<std::unique_ptr<Neighbor>> by_link_;
   std::vector<Neighbor*> open_;
   std::vector<Neighbor*> by_tag_;  // Sorted.
   std::uint16_t epoch_ = 0;
   std::deque<NeighborId> to_tell_;
   std::vector<std::pair<Address, Bytes>> goodbyes_;
-  std::vector<Instant> cooling_seats_;  // Of neighbors that are gone.
   std::vector<Contact> lost_;
   std::vector<Avoided> avoided_;
   std::optional<PeerId> origin_;
   Instant heard_ = kLongAgo;
-  Instant fresh_ = kLongAgo;
-  Duration slack_{};
-  Duration tremor_{};  // Slack for a moment, after a stall.
+  Instant heard_until_ = kLongAgo;
+  Duration stall_{};  // The length of our last outage, fading.
+  Duration jitter_{};
   Lag lag_;
   Instant ticked_ = kLongAgo;
   std::uint64_t malformed_ = 0;

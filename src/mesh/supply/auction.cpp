@@ -114,7 +114,7 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
       neighbor->served_lanes &= ~(1U << place.order.lane);
       neighbors.send_status(*neighbor);
     } else {
-      neighbor->hold_seat(now + 2 * tuning::kStatusPeriod);
+      neighbors.seats().keep(neighbor->id, now + 2 * tuning::kStatusPeriod);
     }
   }
   std::erase_if(places_, [&](const Place& place) {

@@ -35,9 +35,9 @@ class Auction {
     [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
   };
 
-  // A receiver that is silent for longer than `patience` is probably gone, and is the first to make way.
+  // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
   // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
-  Auction(Duration patience, wire::Bid reserve) : patience_(patience), reserve_(reserve) {}
+  Auction(Cadence cadence, wire::Bid reserve) : cadence_(cadence), reserve_(reserve) {}
 
   void set_room(Room normal, Room urgent);
   [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
@@ -48,7 +48,7 @@ class Auction {
   [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
 
   [[nodiscard]] bool silent(const Neighbor& receiver, const Neighborhood& neighbors) const {
-    return neighbors.heard() - receiver.heard > patience_;
+    return neighbors.suspects(receiver, cadence_);
   }
   // When a receiver was last seen to be silent.
   [[nodiscard]] Instant last_loss() const { return last_loss_; }
@@ -69,7 +69,7 @@ class Auction {
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
   void drop_lapsed(Instant now, Neighborhood& neighbors);
 
-  Duration patience_;
+  Cadence cadence_;
   wire::Bid reserve_;
   wire::Bid least_price_ = 1;
   Instant last_loss_ = kLongAgo;

@@ -138,9 +138,7 @@ void Exchange::handle_wish(Neighbor& from, const wire::Wish& wish) {
     const auto& offer = other->offer.lanes[wish.lane];
     const auto& age = offer.age;
     const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);
-    if (other == &from || !age || !affordable ||
-        from.heard - other->heard > tuning::kIdleStatusPeriod + 100ms)
-      continue;
+    if (other == &from || !age || !affordable || neighbors.suspects(*other, Cadence::kStatus)) continue;
     // Some chance, so that all who ask are not sent to the same host.
     const Duration merit =
         *age + other->doubt + std::max(other->one_way(), from.one_way()) + random_.between(0ms, 30ms);
@@ -201,11 +199,12 @@ std::optional<Transmit> Exchange::poll_push(Instant now, ByteSpan buffer) {
 std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteSpan buffer) {
   Neighbor* to = neighbors.find(push.neighbor);
   const HeldSegment* segment = store.find(push.segment);
-  if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) || !to->seated(now))
+  if (to == nullptr || segment == nullptr || to->holdings.has(push.segment) ||
+      !neighbors.seats().held_by(now, to->id))
     return std::nullopt;
 
   // Whoever takes over from the dead needs the time more.
-  if (push.lane && now - push.turn > kHurried && supplier.takes_for_dead(*to)) return std::nullopt;
+  if (push.lane && now - push.queued > kHurried && supplier.takes_for_dead(*to)) return std::nullopt;
 
   wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;
@@ -224,8 +223,9 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
       wire::kCodedOverhead + packet.seal.size() + packet.row.size() + segment->omitted_bytes();
   write_status(now, *to, out, out.room() - bytes);
   wire::write(out, packet);
+  if (push.holdup != wire::Holdup::kLoss) to->allowance.note_fresh_packet();
   pusher.queue().note_sent(push, neighbors.next_counter(*to));
-  to->hold_seat(now + kSeatCooling);
+  neighbors.seats().keep(to->id, now + kSeatCooling);
 
   Transmit transmit = neighbors.finish(now, *to, buffer, out);
   transmit.omitted = segment->omitted_bytes();

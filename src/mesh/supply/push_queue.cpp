@@ -1,5 +1,7 @@
 #include "mesh/supply/push_queue.h"
 
+#include <algorithm>
+
 namespace mixcast {
 namespace {
 
@@ -7,7 +9,6 @@ constexpr Duration kStale = 800ms;
 
 // A total order, so that no library's heap decides between equals.
 bool leaves_later(const Push& a, const Push& b) {
-  if (a.backlog != b.backlog) return a.backlog;
   if (a.turn != b.turn) return a.turn > b.turn;
   const auto key = [](const Push& push) {
     return std::tuple{push.segment, push.neighbor.link, push.lane, int{push.index}};
@@ -18,19 +19,28 @@ bool leaves_later(const Push& a, const Push& b) {
 }  // namespace
 
 void PushQueue::add(const Push& push) {
-  if (heap_.size() >= (push.backlog ? capacity_ / 2 : capacity_)) return;
-  heap_.push_back(push);
-  std::ranges::push_heap(heap_, leaves_later);
+  if (size_ >= (push.send_class == SendClass::kBacklog ? capacity_ / 2 : capacity_)) return;
+  Heap& heap = this->heap(push.send_class);
+  heap.push_back(push);
+  std::ranges::push_heap(heap, leaves_later);
+  ++size_;
 }
 
 std::optional<Push> PushQueue::take(Instant now) {
-  while (!heap_.empty()) {
-    std::ranges::pop_heap(heap_, leaves_later);
-    const Push push = heap_.back();
-    heap_.pop_back();
-    if (now - push.turn < kStale) return push;
+  while (!empty()) {
+    Heap& heap = *std::ranges::find_if_not(heaps_, &Heap::empty);
+    std::ranges::pop_heap(heap, leaves_later);
+    const Push push = heap.back();
+    heap.pop_back();
+    --size_;
+    if (now - push.queued < kStale) return push;
   }
   return std::nullopt;
+}
+
+Duration PushQueue::lag(Instant now) const {
+  const Heap& live = heap(SendClass::kLive);
+  return live.empty() ? 0ms : now - live.front().queued;
 }
 
 void PushQueue::note_sent(const Push& push, std::uint16_t counter) {
@@ -53,7 +63,6 @@ std::vector<Push> PushQueue::take_lost(NeighborId neighbor, const wire::Missing&
 
 void PushQueue::list_hot(HotMemory& hot) const {
   constexpr std::size_t kNext = 8;  // About as many as come and go before the cache is cold again.
-  hot.add_all(std::span{heap_.data(), std::min(heap_.size() + kNext, heap_.capacity())});
   const auto ring = std::span{sent_}.subspan(sent_.empty() ? 0 : sent_count_ % sent_.size());
   hot.add_all(ring.first(std::min(ring.size(), kNext)));
 }

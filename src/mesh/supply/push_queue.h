@@ -1,22 +1,38 @@
 #pragma once
 
-#include "mesh/neighbors/neighbor.h"
+#include "base/hot_memory.h"
+#include "base/ids.h"
+#include "mesh/neighbors/neighbor_id.h"
+#include "wire/messages.h"
 
 namespace mixcast {
 
+// In order of priority.
+enum class SendClass : std::uint8_t {
+  kRescue,   // Repair of a segment that is near its deadline. Goes first, and is admitted sparingly.
+  kLive,     // What standing orders are owed, and what replaces their losses.
+  kRepair,   // Admitted as far as standing orders leave the uplink free.
+  kBacklog,  // The past, for a new order. Leaves only when nothing else waits.
+};
+
 // One coded packet that is owed. It is mixed only when it leaves, from all that is held by then.
 struct Push {
-  Instant turn;  // Pushes leave in this order, as fast as the uplink allows.
+  Instant turn;  // Orders it within its class.
+  Instant queued;
   SegmentId segment = 0;
   NeighborId neighbor;
   std::optional<std::uint8_t> lane;  // None for a repair.
   std::uint8_t index : 6 = 0;        // Among the lane's packets of that segment.
   bool sealed : 1 = false;
-  bool backlog : 1 = false;  // It leaves only when nothing else waits.
+  SendClass send_class = SendClass::kLive;
   wire::Holdup holdup = wire::Holdup::kNone;
 };
 
 // The pushes that wait for the uplink, and a short memory of those that have left.
+//
+// Classes have strict priority, and Pusher admits to each within its budget. Live packets leave in the order
+// in which they came: one that is late may be on its way by repair already, and must not make others late
+// too. In the other classes the earliest deadline goes first.
 class PushQueue {
  public:
   explicit PushQueue(std::size_t capacity) : capacity_(capacity) {}
@@ -24,11 +40,10 @@ class PushQueue {
   void add(const Push& push);
   // Skips what has waited so long that its receiver will have turned elsewhere.
   [[nodiscard]] std::optional<Push> take(Instant now);
-  // How long the next live push has been waiting past its turn.
-  [[nodiscard]] Duration lag(Instant now) const {
-    return empty() || heap_.front().backlog ? 0ms : now - heap_.front().turn;
-  }
-  [[nodiscard]] bool empty() const { return heap_.empty(); }
+  // How long the next live push has been waiting.
+  [[nodiscard]] Duration lag(Instant now) const;
+  [[nodiscard]] int size(SendClass send_class) const { return static_cast<int>(heap(send_class).size()); }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
 
   void note_sent(const Push& push, std::uint16_t counter);
   // The pushes that left in those datagrams. Each is given out once.
@@ -36,13 +51,20 @@ class PushQueue {
   void list_hot(HotMemory& hot) const;
 
  private:
+  using Heap = std::vector<Push>;
   struct Sent {
     Push push;
     std::optional<std::uint16_t> counter;
   };
 
+  [[nodiscard]] Heap& heap(SendClass send_class) { return heaps_[static_cast<std::size_t>(send_class)]; }
+  [[nodiscard]] const Heap& heap(SendClass send_class) const {
+    return heaps_[static_cast<std::size_t>(send_class)];
+  }
+
   std::size_t capacity_;
-  std::vector<Push> heap_;
+  std::size_t size_ = 0;
+  std::array<Heap, 4> heaps_;
   std::vector<Sent> sent_;  // A ring.
   std::size_t sent_count_ = 0;
 };

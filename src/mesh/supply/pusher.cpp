@@ -29,7 +29,6 @@ Pusher::Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supp
     : neighbors_(neighbors), store_(store), supplier_(supplier), queue_(capacity) {}
 
 void Pusher::tick(Instant now) {
-  if (queue_.empty()) spare_until_ = now;
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (now < waiting.until) return false;
     waiting_packets_ -= waiting.order.count;
@@ -48,11 +47,11 @@ void Pusher::release(Instant now, HeldSegment& segment) {
       for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
         for (const Auction::Place& place : supplier_.places(lane)) {
           if (place.order.lane != lane || place.order.sealed != sealed || !place.order.covers(id)) continue;
-          const Duration behind =
-              from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
-              (place.standing == wire::Standing::kEvicted && !supplier_.retired() ? tuning::kEvictedLag
-                                                                                  : 0ms);
-          queue_.add({now + behind, id, place.neighbor, lane, released, sealed, is_backlog(place, segment),
+          const bool evicted = place.standing == wire::Standing::kEvicted && !supplier_.retired();
+          const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
+                                  (evicted ? tuning::kEvictedLag : 0ms);
+          queue_.add({now + behind, now, id, place.neighbor, lane, released, sealed,
+                      is_backlog(place, segment) ? SendClass::kBacklog : SendClass::kLive,
                       segment.holdup(lane, released)});
         }
       }
@@ -62,7 +61,7 @@ void Pusher::release(Instant now, HeldSegment& segment) {
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     if (waiting.order.segment != id) return false;
     waiting_packets_ -= waiting.order.count;
-    push_repair(now, waiting.neighbor, waiting.order);
+    push_repair(now, waiting.neighbor, segment, waiting.order.count, SendClass::kRepair);
     return true;
   });
 }
@@ -71,15 +70,13 @@ void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& 
   if (order.from == 0) return;
   const bool succeeds = takes_over(now, to, order);
   if (succeeds) to.favored = now;
-  Instant turn = now;
-  const Instant front = front_of_queue(now);
   for (const auto& [id, segment] : store_.from(order.from)) {
     if (!order.covers(id) || to.holdings.has(id)) continue;
     if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
     const bool first = succeeds && now - segment->born() < tuning::kSuccession;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      turn = first ? std::max(front, segment->born()) : turn + kRoundSpacing;
-      queue_.add({turn, id, to.id, order.lane, index, order.sealed, !first, wire::Holdup::kBacklog});
+      queue_.add({segment->born() + index * kRoundSpacing, now, id, to.id, order.lane, index, order.sealed,
+                  first ? SendClass::kLive : SendClass::kBacklog, wire::Holdup::kBacklog});
     }
   }
 }
@@ -95,8 +92,9 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
     return;
   }
 
-  from.hold_seat(now + kRepairSeatHold);
-  if (segment != nullptr && segment->body()) return push_repair(now, from.id, order);
+  neighbors_.seats().keep(from.id, now + kRepairSeatHold);
+  if (segment != nullptr && segment->body())
+    return push_repair(now, from.id, *segment, order.count, SendClass::kRepair);
   waiting_packets_ += order.count;
   waiting_.push_back({from.id, order, now + kRepairWait});
 }
@@ -105,10 +103,8 @@ void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& mi
   std::vector<Push> lost = queue_.take_lost(from.id, missing);
   if (lost.size() < missing.count) neighbors_.send_status(from);
   for (Push& push : lost) {
-    // On a line that drops because it is full, more would only make it worse.
-    if (spare_until_ > now + 2 * kRepairHorizon) return;
-    spare_until_ = std::max(spare_until_, now) + spare_spacing();
-    push.turn = now - tuning::kHeadStart;
+    if (!from.allowance.take_replacement()) return;
+    push.queued = now;  // It keeps its old turn, and so goes first.
     push.holdup = wire::Holdup::kLoss;
     queue_.add(push);
   }
@@ -127,10 +123,6 @@ bool Pusher::takes_over(Instant now, const Neighbor& to, const wire::StandingOrd
          now - supplier_.last_loss(order.lane) < tuning::kSuccession && queue_.lag(now) < kSwamped;
 }
 
-Instant Pusher::front_of_queue(Instant now) const {
-  return now - std::max<Duration>(queue_.lag(now), 0ms) - 1us;
-}
-
 // How often the uplink has time for a packet beside its standing orders.
 Duration Pusher::spare_spacing() const {
   const double free_share =
@@ -139,7 +131,7 @@ Duration Pusher::spare_spacing() const {
 }
 
 bool Pusher::has_repair_seat(Instant now, const Neighbor& to) const {
-  return supplier_.can_seat(now, to, supplier_.standing_by() ? tuning::kStandbySeats : tuning::kRepairSeats);
+  return supplier_.can_seat(now, to, supplier_.standing_by() ? SeatUse::kRepairAtStandby : SeatUse::kRepair);
 }
 
 int Pusher::repair_room(Instant now) const {
@@ -147,8 +139,9 @@ int Pusher::repair_room(Instant now) const {
   if (supplier_.capacity() == Rate{} ||
       queue_.lag(now) > (supplier_.is_origin() ? tuning::kOriginBehind : tuning::kBehind))
     return 0;
-  const Duration free = now + kRepairHorizon - std::max(spare_until_, now);
-  return std::max(static_cast<int>(free / spare_spacing()) - waiting_packets_, 0);
+  return std::max(
+      static_cast<int>(kRepairHorizon / spare_spacing()) - queue_.size(SendClass::kRepair) - waiting_packets_,
+      0);
 }
 
 double Pusher::pressing_share() const {
@@ -156,44 +149,36 @@ double Pusher::pressing_share() const {
 }
 
 int Pusher::pressing_room(Instant now, const Neighbor& to) const {
-  if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, tuning::kPressingSeats)) return 0;
+  if (queue_.lag(now) > tuning::kBehind || !supplier_.can_seat(now, to, SeatUse::kRescue)) return 0;
   const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * pressing_share());
   return std::clamp<int>(supplier_.capacity().bytes_in(tuning::kPressingBurst - used) / kPacketBytes, 0,
                          coding::kMaxBlocks / 2);
 }
 
-// One neighbor's repairs and backlog may take the whole uplink for a second, but in the long run only a
-// third.
 bool Pusher::allow_extras(Instant now, Neighbor& to, int packets) const {
-  if (to.extras_from > now + 3s) return false;
-  const Duration each = std::max(supplier_.capacity(), Rate::kbps(100)).time_for(3 * kPacketBytes);
-  to.extras_from = std::max(to.extras_from, now) + each * std::max(packets, 1);
-  return true;
+  const Rate capacity = std::max(supplier_.capacity(), Rate::kbps(100));
+  return to.allowance.take_extra(now, capacity.time_for(std::max(packets, 1) * kPacketBytes));
 }
 
 bool Pusher::push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count) {
   if (!segment.body() || count == 0 || count > 2 * pressing_room(now, to) || !allow_extras(now, to, count))
     return false;
-  to.hold_seat(now + kRepairSeatHold);
+  neighbors_.seats().keep(to.id, now + kRepairSeatHold);
   pressed_until_ = std::max(pressed_until_, now) +
                    (supplier_.capacity() * pressing_share()).time_for(count * kPacketBytes);
-  const Push push{.turn = front_of_queue(now),
-                  .segment = segment.header().id,
-                  .neighbor = to.id,
-                  .holdup = wire::Holdup::kRepair};
-  for (int i = 0; i < count; ++i) queue_.add(push);
+  push_repair(now, to.id, segment, count, SendClass::kRescue);
   return true;
 }
 
-// Repairs take turns only as fast as the uplink has time to spare, so they never pile up ahead of live
-// packets. An idle uplink sends them sooner.
-void Pusher::push_repair(Instant now, NeighborId to, const wire::RepairOrder& order) {
-  for (int i = 0; i < order.count; ++i) {
-    queue_.add({.turn = std::max(now, spare_until_),
-                .segment = order.segment,
+void Pusher::push_repair(Instant now, NeighborId to, const HeldSegment& segment, int count,
+                         SendClass send_class) {
+  for (int i = 0; i < count; ++i) {
+    queue_.add({.turn = segment.born() + i * kRoundSpacing,
+                .queued = now,
+                .segment = segment.header().id,
                 .neighbor = to,
+                .send_class = send_class,
                 .holdup = wire::Holdup::kRepair});
-    spare_until_ = std::max(now, spare_until_) + spare_spacing();
   }
 }
 

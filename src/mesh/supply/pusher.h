@@ -35,7 +35,6 @@ class Pusher {
   };
 
   [[nodiscard]] bool takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const;
-  [[nodiscard]] Instant front_of_queue(Instant now) const;
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
   [[nodiscard]] int repair_room(Instant now) const;
@@ -43,7 +42,7 @@ class Pusher {
   [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);
-  void push_repair(Instant now, NeighborId to, const wire::RepairOrder& order);
+  void push_repair(Instant now, NeighborId to, const HeldSegment& segment, int count, SendClass send_class);
 
   Neighborhood& neighbors_;
   const Store& store_;
@@ -51,7 +50,6 @@ class Pusher {
   PushQueue queue_;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
   int waiting_packets_ = 0;
-  Instant spare_until_ = kLongAgo;    // The turn of the last push that is not a live lane packet.
   Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
   bool rescuing_ = false;
 };

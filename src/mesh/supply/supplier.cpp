@@ -23,8 +23,8 @@ Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind)
       store_(store),
       is_origin_(kind == HostKind::kOrigin),
       is_relay_(kind == HostKind::kRelay),
-      auctions_(is_origin_ ? wire::kLanes : 1, is_origin_ ? Auction{tuning::kRootLease, tuning::kRelayBid}
-                                                          : Auction{2 * tuning::kStatusPeriod + 100ms, 1}) {}
+      auctions_(is_origin_ ? wire::kLanes : 1, is_origin_ ? Auction{Cadence::kKeepalive, tuning::kRelayBid}
+                                                          : Auction{Cadence::kStatus, 1}) {}
 
 void Supplier::tick(Instant now, Rate capacity, Rate control) {
   capacity_ = capacity;
@@ -130,8 +130,9 @@ int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
-bool Supplier::can_seat(Instant now, const Neighbor& neighbor, int reserved) const {
-  return !retired_ && (neighbor.seated(now) || (!starving_ && neighbors_.free_seats(now) > reserved));
+bool Supplier::can_seat(Instant now, const Neighbor& neighbor, SeatUse use) const {
+  const Seats& seats = neighbors_.seats();
+  return !retired_ && (starving_ ? seats.held_by(now, neighbor.id) : seats.available(now, neighbor.id, use));
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
@@ -239,7 +240,8 @@ bool Supplier::make_way_for(Instant now, Neighbor& standby, wire::Lane lane) {
     Neighbor* root = neighbors_.find(place.neighbor);
     if (root == nullptr || root->standby != standby.peer) continue;
     const bool leaving = place.order.bid == 0;
-    if (!leaving && neighbors_.lag_of(*root) < tuning::kRootSilence) continue;
+    if (!leaving && root->liveness.silence(neighbors_.heard_until()) < tuning::kKeepalive + tuning::kTick)
+      continue;
     if (!leaving) auction(lane).give_up(now, *root, lane);
     standby.succeeded = now;
     return true;

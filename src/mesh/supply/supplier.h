@@ -60,7 +60,7 @@ class Supplier {
   [[nodiscard]] bool takes_for_dead(const Neighbor& receiver) const {
     return auctions_[0].silent(receiver, neighbors_);
   }
-  [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, int reserved = 1) const;
+  [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, SeatUse use = SeatUse::kLane) const;
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes this share of the uplink could carry, with the fraction.
   [[nodiscard]] double lanes_in(double share) const;

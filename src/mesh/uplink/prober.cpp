@@ -19,7 +19,7 @@ constexpr Duration kDiminishedPeriod = 5s;
 Neighbor* choose_target(Instant now, const Neighborhood& neighbors) {
   Neighbor* target = nullptr;
   for (Neighbor* candidate : neighbors.all()) {
-    const bool in_use = candidate->seat_until > now + kSeatCooling - 100ms;
+    const bool in_use = neighbors.seats().until(candidate->id) > now + kSeatCooling - 100ms;
     if (in_use && (target == nullptr || candidate->probed < target->probed)) target = candidate;
   }
   return target;
@@ -33,7 +33,7 @@ void Prober::tick(Instant now, Neighborhood& neighbors, const Uplink& uplink) {
   if (now < next_train_ || !uplink.worth_probing()) return;
   Neighbor* target = choose_target(now, neighbors);
   if (target == nullptr) return;
-  target->hold_seat(now + kSeatCooling);
+  neighbors.seats().keep(target->id, now + kSeatCooling);
   target->probed = now;
   target_ = target->id;
   ++train_;
@@ -60,8 +60,7 @@ void Prober::handle_report(Instant now, const Neighbor& from, const wire::ProbeR
 
 void Prober::handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe,
                           Neighborhood& neighbors) {
-  if (!from.seated(arrived) && neighbors.free_seats(arrived) <= tuning::kRepairSeats) return;
-  from.hold_seat(arrived + kSeatCooling);
+  if (!neighbors.seats().take(arrived, from.id, SeatUse::kRepair, kSeatCooling)) return;
   const auto train = std::ranges::find_if(
       incoming_, [&](const Incoming& known) { return known.from == from.id && known.train == probe.train; });
   if (train == incoming_.end()) {

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+#include "mesh/neighbors/neighbor_id.h"
+
+namespace mixcast {
+
+// One fewer than the 20 that are promised, since a queue that drains at once can crowd two seconds into one.
+inline constexpr int kViewerSeats = 19;
+// A seat stays taken this long after its last coded packet: that second, and some time in flight.
+inline constexpr Duration kSeatCooling = 1250ms;
+
+// What a seat is wanted for. The value is how many others must stay free for more important uses.
+enum class SeatUse {
+  kBrokenLane = 0,      // To order a lane that has no supplier.
+  kLane = 1,            // To grant a lane, or to move one.
+  kOwnRescue = 1,       // To order a segment that is near its deadline.
+  kRescue = 3,          // To serve such an order.
+  kRepair = 4,          // To order or serve anything else.
+  kRepairAtStandby = 9  // A standby may need seats for all its root's receivers at any moment.
+};
+
+// Bounds the number of hosts that a viewer exchanges coded packets with in any second. Nothing is ordered
+// from, granted to or pushed to a neighbor without a seat, and a seat outlasts every packet that may still be
+// on its way.
+class Seats {
+ public:
+  // With more seats than links, as at a server, there is always one free.
+  Seats(int seats, int links) : seats_(seats), until_(links, kLongAgo) {}
+
+  [[nodiscard]] bool held_by(Instant now, NeighborId neighbor) const { return now < until(neighbor); }
+  // kLongAgo if the neighbor has never had one.
+  [[nodiscard]] Instant until(NeighborId neighbor) const { return until_[neighbor.link]; }
+  [[nodiscard]] bool available(Instant now, NeighborId neighbor, SeatUse use) const;
+
+  [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);
+  // For a neighbor that holds a seat, or whose packets have come or may come whether we like it or not.
+  void keep(NeighborId neighbor, Instant until);
+  // The link is gone. Its seat stays taken for as long as it would have.
+  void vacate(Instant now, NeighborId neighbor);
+  // Our own link carried nothing from `since` until now, so its buffers are about to drain.
+  void note_outage(Instant since, Instant now);
+
+ private:
+  int seats_;
+  std::vector<Instant> until_;  // By link.
+  std::vector<Instant> vacated_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/token_bucket.h"
+
+namespace mixcast {
+
+// What one neighbor may draw from our uplink beyond its standing orders, so that neither greed nor a choked
+// downlink can take what others need.
+class Allowance {
+ public:
+  // Repair and backlog may take the whole uplink for a second, but in the long run only a third of it.
+  [[nodiscard]] bool take_extra(Instant now, Duration uplink_time) {
+    return extras_.take(now, to_seconds(uplink_time), kExtraShare, from_seconds(1 / kExtraShare));
+  }
+
+  // A retry budget, as in gRPC: each fresh packet earns a part of one replacement. A line that loses more
+  // than that is full, and replacements would only make it worse.
+  void note_fresh_packet() { replacements_ = std::min(replacements_ + kReplacedShare, kLongestBurst); }
+  [[nodiscard]] bool take_replacement() {
+    if (replacements_ < 1) return false;
+    --replacements_;
+    return true;
+  }
+
+ private:
+  static constexpr double kExtraShare = 1.0 / 3;
+  static constexpr double kReplacedShare = 0.25;
+  static constexpr double kLongestBurst = 16;
+
+  TokenBucket extras_;
+  double replacements_ = kLongestBurst / 4;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,53 @@
+#include "mesh/supply/push_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "mesh/supply/allowance.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Instant kNow{1h};
+
+void add(PushQueue& queue, SendClass send_class, SegmentId segment, int count = 1) {
+  for (int i = 0; i < count; ++i)
+    queue.add(
+        {.turn = kNow - 1s + segment * 33ms, .queued = kNow, .segment = segment, .send_class = send_class});
+}
+
+TEST(PushQueue, TheEarliestTurnGoesFirstWithinAClass) {
+  PushQueue queue{1000};
+  add(queue, SendClass::kLive, 5, 100);
+  add(queue, SendClass::kLive, 4);
+  EXPECT_EQ(queue.take(kNow)->segment, 4);
+}
+
+TEST(PushQueue, RescueGoesFirstAndBacklogLast) {
+  PushQueue queue{1000};
+  add(queue, SendClass::kBacklog, 1);
+  add(queue, SendClass::kRepair, 2);
+  add(queue, SendClass::kLive, 3);
+  add(queue, SendClass::kRescue, 4);
+  for (const SegmentId segment : {4, 3, 2, 1}) EXPECT_EQ(queue.take(kNow)->segment, segment);
+}
+
+TEST(Allowance, AReceiverThatReportsEverythingLostGetsAQuarterAgain) {
+  Allowance allowance;
+  int replaced = 0;
+  for (int fresh = 0; fresh < 1000; ++fresh) {
+    allowance.note_fresh_packet();
+    while (allowance.take_replacement()) ++replaced;
+  }
+  EXPECT_NEAR(replaced, 250, 5);
+}
+
+TEST(Allowance, ExtrasTakeAThirdOfTheUplinkInTheLongRun) {
+  Allowance allowance;
+  Duration taken{};
+  for (Instant now = kNow; now < kNow + 30s; now += 10ms)
+    taken += allowance.take_extra(now, 10ms) ? 10ms : 0ms;
+  EXPECT_NEAR(to_seconds(taken), 11, 0.1);
+}
+
+}  // namespace
+}  // namespace mixcast
