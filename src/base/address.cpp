@@ -53,6 +53,12 @@ bool Address::is_loopback() const {
   return is_v4() ? ip[12] == 127 : ip == kV6Loopback;
 }
 
+bool Address::is_private() const {
+  const std::uint32_t v4 = v4_ip();
+  return is_v4() && (v4 >> 24 == 10 || v4 >> 20 == 0xac1 || v4 >> 16 == 0xc0a8 || v4 >> 22 == 0x191 ||
+                     v4 >> 16 == 0xa9fe);
+}
+
 bool Address::is_wildcard() const { return is_v4() ? v4_ip() == 0 : ip == Address{}.ip; }
 
 std::string Address::to_string() const {

@@ -26,6 +26,8 @@ struct Address {
   [[nodiscard]] bool is_v4() const;
   [[nodiscard]] std::uint32_t v4_ip() const;
   [[nodiscard]] bool is_loopback() const;
+  // An IPv4 address that only a local network knows: RFC 1918, carrier NAT or link-local.
+  [[nodiscard]] bool is_private() const;
   // 0.0.0.0 or [::].
   [[nodiscard]] bool is_wildcard() const;
   // The IP and UDP headers of a datagram sent here, and those of DTLS and SCTP.

@@ -14,13 +14,6 @@ std::string without_port(const std::string& address) { return address.substr(0, 
 
 bool has_port(const std::string& name) { return name.find(':') != std::string::npos && !name.ends_with(']'); }
 
-// RFC 1918, carrier NAT and link-local.
-bool is_private(const Address& address) {
-  const std::uint32_t ip = address.v4_ip();
-  return address.is_v4() && (ip >> 24 == 10 || ip >> 20 == 0xac1 || ip >> 16 == 0xc0a8 || ip >> 22 == 0x191 ||
-                             ip >> 16 == 0xa9fe);
-}
-
 // A public address if this machine has one, else its first on a local network.
 Address guess_own_address(const Address& listen) {
   if (!listen.is_wildcard()) return listen;
@@ -32,7 +25,7 @@ Address guess_own_address(const Address& listen) {
         (each->ifa_flags & IFF_RUNNING) == 0)
       continue;
     const Address found = to_address(each->ifa_addr);
-    if (!found.is_loopback() && (best.is_loopback() || (is_private(best) && !is_private(found))))
+    if (!found.is_loopback() && (best.is_loopback() || (best.is_private() && !found.is_private())))
       best.ip = found.ip;
   }
   freeifaddrs(first);
@@ -44,7 +37,7 @@ std::string public_name_of(const BroadcastOptions& options) {
   if (!given.empty())
     return has_port(given) ? given : fmt::format("{}:{}", given, options.origin.listen.port);
   const Address guess = guess_own_address(options.origin.listen);
-  if (is_private(guess)) {
+  if (guess.is_private()) {
     warn(fmt::format(
         "this link works on the local network only. For the internet, forward UDP and TCP port {} to this "
         "machine and give --public with your public address or name",

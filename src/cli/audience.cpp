@@ -44,6 +44,7 @@ void add_link(CLI::App& command, EventLink& link) {
 void add_join_flags(CLI::App& command, JoinFlags& flags) {
   add_link(command, flags.link);
   add_address(command, "--listen", flags.options.listen, "The UDP address to use; by default any free port");
+  add_port_mapping(command, flags.options.port_mapping);
   add_events(command, flags.options.events);
 }
 
@@ -57,7 +58,10 @@ Result<> check_join(JoinFlags& flags) {
 }
 
 Result<> check_watch(WatchFlags& flags) {
-  if (flags.no_upload) flags.config.max_upload = Rate{};
+  if (flags.no_upload) {
+    flags.config.max_upload = Rate{};
+    flags.options.port_mapping = false;
+  }
   if (!flags.http.is_loopback()) return fail("--http: the player is served on loopback only");
   return check_join(flags);
 }
@@ -117,6 +121,7 @@ Result<> doctor(const EventLink& link) {
 void add_watch_command(CLI::App& app) {
   const auto flags = std::make_shared<WatchFlags>();
   CLI::App& command = *app.add_subcommand("watch", "Watch an event in a browser, VLC or mpv");
+  flags->options.port_mapping = true;
   add_join_flags(command, *flags);
   add_address(command, "--http", flags->http, "Where the player page is served; loopback only");
   add_kbps(

@@ -111,6 +111,15 @@ CLI::Option* add_events(CLI::App& command, Path& events) {
       ->type_name("FILE");
 }
 
+void add_port_mapping(CLI::App& command, bool& wanted) {
+  const bool usual = wanted;
+  command.add_flag_function(
+      usual ? "--no-port-mapping" : "--port-mapping",
+      [&wanted, usual](std::int64_t count) { wanted = usual != (count > 0); },
+      fmt::format("{} the home's router to open the UDP port, by UPnP or NAT-PMP",
+                  usual ? "Do not ask" : "Ask"));
+}
+
 Path default_data() {
   if (const char* state = std::getenv("XDG_STATE_HOME")) return Path{state} / "mixcast";
   const char* home = std::getenv("HOME");

@@ -22,6 +22,8 @@ CLI::Option* add_listen(CLI::App& command, Address& listen);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);
+// --no-port-mapping if `wanted` is true to begin with, else --port-mapping.
+void add_port_mapping(CLI::App& command, bool& wanted);
 // --upload-kbps, --delay-ms, --keep-mb, --oldest-gives-way and --relay. Returns the first.
 CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config);
 CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,

@@ -7,6 +7,7 @@
 #include "roles/run_origin.h"
 #include "roles/run_tracker.h"
 #include "roles/run_viewer.h"
+#include "router/port_mapper.h"
 
 namespace mixcast {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 struct OriginFlags {
   OriginOptions options;
   OriginConfig config;
+  bool port_mapping = false;
 };
 
 struct ViewFlags {
@@ -29,8 +31,12 @@ Result<> check_origin(OriginFlags& flags) {
 
 Result<> start_origin(OriginFlags& flags, const Report& report) {
   OriginGauge gauge{flags.config};
+  const auto mapper = map_port(flags.port_mapping, flags.options.listen, flags.config.event.trackers);
   flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };
-  flags.options.on_stats = [&](const OriginStats& stats) { report(gauge.vitals(host_now(), stats)); };
+  flags.options.on_stats = [&](const OriginStats& stats) {
+    if (const auto news = mapper ? mapper->poll_news() : std::nullopt) inform(*news);
+    report(gauge.vitals(host_now(), stats));
+  };
   return run_origin(flags.options, flags.config);
 }
 
@@ -77,6 +83,7 @@ void add_origin_command(CLI::App& app) {
       ->type_name("-")
       ->check(CLI::IsMember({"-"}).description(""))
       ->required();
+  add_port_mapping(command, flags->port_mapping);
   add_events(command, flags->options.events);
   make_role(command, {.check = [flags] { return check_origin(*flags); },
                       .run = [flags](const Report& report) { return start_origin(*flags, report); }});
@@ -93,6 +100,7 @@ void add_view_command(CLI::App& app) {
       .add_option("--output", flags->options.output, "Where the MPEG-TS goes, at its own pace; '-' is stdout")
       ->type_name("FILE")
       ->required();
+  add_port_mapping(command, flags->options.port_mapping);
   add_events(command, flags->options.events);
   make_role(command,
             {.check = [flags] { return check_reachable(flags->options.listen, flags->config.trackers); },

@@ -105,6 +105,7 @@ ViewerStats Viewer::take_stats() {
   stats.poisoned = assembler_.poisoned();
   stats.played = playback_.played();
   stats.skipped = playback_.skipped();
+  stats.open = trackers_.reach() == Reach::kOpen;
   stats.neighbors = exchange_.neighbors.size();
   stats.uplink = exchange_.uplink.capacity();
   stats.stream_rate = exchange_.store.stream_rate();

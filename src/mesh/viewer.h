@@ -24,6 +24,7 @@ class Viewer final : public Node {
   [[nodiscard]] bool finished() const override { return finished_; }
   void list_hot(HotMemory& hot) const override;
 
+  void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Introducers& introducers() const { return introducers_; }

@@ -64,6 +64,7 @@ struct ViewerStats {
   std::uint64_t skipped = 0;
   // Now.
   int neighbors = 0;
+  bool open = false;  // Strangers have reached it.
   Rate uplink;
   Rate stream_rate;
   Duration decode_age{};    // Typical of recent segments.

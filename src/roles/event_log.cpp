@@ -74,6 +74,7 @@ void EventLog::add(const ViewerStats& stats) {
                 {"played", stats.played},
                 {"skipped", stats.skipped},
                 {"neighbors", stats.neighbors},
+                {"open", stats.open},
                 {"uplink_kbps", stats.uplink.to_kbps()},
                 {"stream_rate_kbps", stats.stream_rate.to_kbps()},
                 {"decode_age_ms", to_ms(stats.decode_age)},

@@ -4,6 +4,7 @@
 #include "net/loop.h"
 #include "os/stop.h"
 #include "roles/playout.h"
+#include "router/port_mapper.h"
 #include "rtc/gateway.h"
 
 namespace mixcast {
@@ -20,6 +21,7 @@ class ViewerHost {
              std::optional<Outlet> output)
       : options_(options),
         events_(events),
+        mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
         viewer_(host_now(), real_crypto(), config, fresh_seed()),
         gateway_(viewer_, real_crypto(), most_channels(config), fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),
@@ -45,7 +47,10 @@ class ViewerHost {
       outcome_ = fail("--output: {}", advanced.error());
       loop_.stop();
     }
-    if (ticker_.take(host_now())) report_stats();
+    if (ticker_.take(host_now())) {
+      tend_mapping();
+      report_stats();
+    }
     events_.flush();
   }
 
@@ -55,6 +60,12 @@ class ViewerHost {
   void handle(const Skipped& event) { playout_.add(event); }
   void handle(const Ended& /*event*/) { loop_.stop(); }
 
+  void tend_mapping() {
+    if (!mapper_) return;
+    viewer_.set_mapping(mapper_->state().outer);
+    if (const auto news = mapper_->poll_news()) inform(*news);
+  }
+
   void report_stats() {
     const ViewerStats stats = viewer_.take_stats();
     events_.add(stats);
@@ -63,6 +74,7 @@ class ViewerHost {
 
   const ViewerOptions& options_;
   EventLog& events_;
+  std::unique_ptr<PortMapper> mapper_;
   Viewer viewer_;
   rtc::Gateway gateway_;
   Loop loop_;

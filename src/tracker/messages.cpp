@@ -21,6 +21,7 @@ class Encoder {
   explicit Encoder(ByteSpan buffer) : out_(buffer) {}
 
   void u8(int value) { out_.u8(std::clamp(value, 0, 0xff)); }
+  void u16(std::uint16_t value) { out_.u16(value); }
   void u32(std::int64_t value) { out_.u32(std::clamp<std::int64_t>(value, 0, 0xffff'ffff)); }
   void u48(std::int64_t value) { out_.u48(value); }
   void u64(auto value) { out_.u64(static_cast<std::uint64_t>(value)); }
@@ -57,6 +58,7 @@ class Decoder {
   explicit Decoder(ByteView datagram) : in_(datagram), size_(datagram.size()) {}
 
   void u8(int& value) { value = in_.u8(); }
+  void u16(std::uint16_t& value) { value = in_.u16(); }
   void u32(std::uint32_t& value) { value = in_.u32(); }
   void u32(int& value) { value = static_cast<int>(in_.u32() & 0x7fff'ffff); }
   void u48(std::int64_t& value) { value = in_.u48(); }
@@ -137,7 +139,8 @@ void layout(Io& io, Field<Io, Request>& request) {
   layout(io, request.cookie);
   io.u64(request.id);
   io.u48(request.edition);
-  io.flags(request.wants_candidates, request.leaving, request.padded, presence.receiving, request.retelling);
+  io.flags(request.wants_candidates, request.leaving, request.padded, presence.receiving, request.retelling,
+           request.mapped_port);
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
   io.u8(presence.spare_lanes);
@@ -145,6 +148,7 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.kbps(presence.upload_used);
   io.millis(presence.decode_age);
   io.share(presence.on_time_share);
+  if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {
     layout(io, request.retelling->beacon);
     io.time(request.retelling->latest);

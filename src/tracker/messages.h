@@ -39,6 +39,7 @@ struct Request {
   bool leaving = false;
   bool padded = false;
   Reach reach = Reach::kGuarded;
+  std::optional<std::uint16_t> mapped_port;  // Where its router lets strangers in.
   Duration round_trip{};
   Presence presence;
   std::optional<Retelling> retelling;

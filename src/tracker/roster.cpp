@@ -53,7 +53,9 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   }
   unlist(entry);
 
+  entry.address = from;
   entry.contact = {from, request.id};
+  if (!from.browser) entry.contact.address.port = request.mapped_port.value_or(from.port);
   entry.token = request.token;
   entry.reach = reach_of(from, request);
   entry.presence = request.presence;
@@ -149,12 +151,12 @@ void Roster::leave_pool(Entry& entry) {
 void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
-  if (--entry.site->members == 0) sites_.erase(site_of(entry.contact.address));
-  browsers_ -= entry.contact.address.browser;
-  index_.erase(entry.contact.address);
+  if (--entry.site->members == 0) sites_.erase(site_of(entry.address));
+  browsers_ -= entry.address.browser;
+  index_.erase(entry.address);
   if (&entry != &entries_.back()) {
     entry = entries_.back();
-    index_[entry.contact.address] = index;
+    index_[entry.address] = index;
     if (entry.pool != kNoPool) pools_[entry.pool][entry.place] = index;
   }
   entries_.pop_back();
@@ -203,7 +205,7 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
     if (now > entry.overdue) {
       leave_pool(entry);
       --size;
-    } else if (entry.contact.address != asker.address && std::ranges::find(drawn, &entry) == drawn.end()) {
+    } else if (entry.address != asker.address && std::ranges::find(drawn, &entry) == drawn.end()) {
       drawn.push_back(&entry);
     }
   }

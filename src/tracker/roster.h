@@ -10,7 +10,8 @@
 namespace mixcast::tracking {
 
 struct Member {
-  Contact contact;
+  Address address;  // Where its requests come from.
+  Contact contact;  // Where others are sent: the same, unless its router has opened another port.
   std::uint32_t token = 0;
   Reach reach = Reach::kGuarded;
   Presence presence;

@@ -171,7 +171,9 @@ Batch Tracker::first_batch(Instant now, const Address& from) {
   for (const Member* member : roster_.draw(now, untested, kMaxStrangers - 1)) {
     batch.strangers.push_back(member->contact.address);
   }
-  if (newest_member_ && newest_member_ != from) batch.strangers.push_back(*newest_member_);
+  if (const Member* newest =
+          newest_member_ && newest_member_ != from ? roster_.find(*newest_member_) : nullptr)
+    batch.strangers.push_back(newest->contact.address);
   return batch;
 }
 
@@ -187,7 +189,7 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
     if (member->reach != Reach::kOpen) {
       if (introductions_left-- <= 0) continue;
-      introduce(now, member->contact.address, member->token, caller);
+      introduce(now, member->address, member->token, caller);
     }
     batch.candidates.push_back(member->contact);
     roster_.note_offered(*member);

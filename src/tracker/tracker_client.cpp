@@ -51,6 +51,13 @@ void TrackerClient::set_presence(const Presence& presence) {
   reschedule(rescheduled_);
 }
 
+void TrackerClient::set_mapping(const std::optional<Address>& outer) {
+  if (mapping_ == outer || leaving_) return;
+  if (std::exchange(mapping_, outer)) nat_.note_move();
+  for (TrackerSession& session : sessions_) session.report_soon();
+  reschedule(rescheduled_);
+}
+
 void TrackerClient::want_candidates(Instant now) {
   wanting_ = true;
   reschedule(now);
@@ -126,6 +133,8 @@ std::optional<Contact> TrackerClient::origin() const {
 
 Reach TrackerClient::reach() const {
   if (nat_.open()) return Reach::kOpen;
+  // A firewall on this host may still be in the way. Knocks will tell.
+  if (mapped_port()) return Reach::kGuarded;
   const Address* first = nullptr;
   for (const TrackerSession& session : sessions_) {
     const std::optional<Address>& seen = session.seen_as();
@@ -134,6 +143,14 @@ Reach TrackerClient::reach() const {
     first = &*seen;
   }
   return Reach::kGuarded;
+}
+
+// A port is of no use in a router that the trackers do not see us behind.
+std::optional<std::uint16_t> TrackerClient::mapped_port() const {
+  const auto agrees = [&](const TrackerSession& each) {
+    return each.seen_as() && each.seen_as()->ip == mapping_->ip;
+  };
+  return mapping_ && std::ranges::any_of(sessions_, agrees) ? std::optional{mapping_->port} : std::nullopt;
 }
 
 bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Message& message) {
@@ -267,8 +284,12 @@ void TrackerClient::report_refusal(Instant now) {
 }
 
 Request TrackerClient::request_for(Instant now, TrackerSession& session) {
-  Request request{
-      .id = self_, .edition = edition(), .leaving = leaving_, .reach = reach(), .presence = presence_};
+  Request request{.id = self_,
+                  .edition = edition(),
+                  .leaving = leaving_,
+                  .reach = reach(),
+                  .mapped_port = mapped_port(),
+                  .presence = presence_};
   if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {
     request.retelling = retelling(now);
   }

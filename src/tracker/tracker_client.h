@@ -38,6 +38,8 @@ class TrackerClient {
                 const std::vector<Address>& trackers, PeerId self, const Seed& seed);
 
   void set_presence(const Presence& presence);
+  // The outer end of the port that the home's router has opened for us, if any.
+  void set_mapping(const std::optional<Address>& outer);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
   void want_candidates(Instant now);
   // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
@@ -76,6 +78,7 @@ class TrackerClient {
   void learn_event(Instant sent, Instant arrived, const Reply& reply);
   void take_batch(Instant now, const Address& tracker, Reply& reply);
   void note_knock(PeerId caller);
+  [[nodiscard]] std::optional<std::uint16_t> mapped_port() const;
   void ask(Instant now);
   [[nodiscard]] Instant next_ask() const;
   void report_refusal(Instant now);
@@ -92,6 +95,7 @@ class TrackerClient {
   std::vector<tracking::TrackerSession> sessions_;
   Presence presence_;
   tracking::NatDetector nat_;
+  std::optional<Address> mapping_;
 
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};

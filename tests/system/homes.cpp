@@ -22,7 +22,9 @@ void Homes::TearDown() {
   }
 }
 
-Home& Homes::add_home(Nat nat) { return homes_.emplace_back(static_cast<int>(homes_.size()) + 1, nat); }
+Home& Homes::add_home(Nat nat, const char* outside_network) {
+  return homes_.emplace_back(static_cast<int>(homes_.size()) + 1, nat, outside_network);
+}
 
 Program& Homes::watch_at(const Home& home, const lab::Command& wrapper) {
   lab::Command command = view_command(fmt::format("[::]:{}", Home::kPort));

@@ -18,7 +18,7 @@ class Homes : private Internet, public Stage {
   static constexpr int kOneViewersWorth = 4'200;
 
   // Call it before start_origin(): it can take seconds, and the source stands still meanwhile.
-  Home& add_home(Nat nat = Nat::kUsual);
+  Home& add_home(Nat nat = Nat::kUsual, const char* outside_network = Home::kForDocumentation);
   Program& watch_at(const Home& home, const lab::Command& wrapper = {});
 
   // Whether it comes to play two seconds on end of what is yet to be published.

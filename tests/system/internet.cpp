@@ -69,7 +69,8 @@ Internet::Internet() : exists_(lab::unshare_network()) {
   run_here("ip address add 203.0.113.1 dev lo; ip address add 2001:db8::1 dev lo nodad");
 }
 
-Home::Home(int number, Nat nat) : number_(number) {
+Home::Home(int number, Nat nat, const char* outside_network)
+    : number_(number), outside_network_(outside_network) {
   run_here(fmt::format(R"(
     ip link add home{0} up type veth peer name wan netns {1}
     ip address add {2}/29 dev home{0}
@@ -131,7 +132,9 @@ void Home::change_port() const {
   dial_in();
 }
 
-std::string Home::outside_ip(int host) const { return fmt::format("198.51.100.{}", 8 * number_ + host); }
+std::string Home::outside_ip(int host) const {
+  return fmt::format("{}.{}", outside_network_, 8 * number_ + host);
+}
 
 // Linux forgets the mappings of an address that is taken away.
 void Home::dial_in() const {

@@ -52,7 +52,11 @@ class Home {
  public:
   static constexpr int kPort = 7000;
 
-  Home(int number, Nat nat);
+  static constexpr const char* kForDocumentation = "198.51.100";
+  // miniupnpd opens no port on an address that is reserved. As nothing leads out, these meet no real host.
+  static constexpr const char* kUnreserved = "11.0.0";
+
+  Home(int number, Nat nat, const char* outside_network = kForDocumentation);
 
   // With one queue for all that leaves the home, as in a modem.
   void limit_uplink(Rate rate, Duration buffer) const;
@@ -74,6 +78,7 @@ class Home {
   void dial_in() const;
 
   int number_;
+  const char* outside_network_;
   int lease_ = 2;
 };
 

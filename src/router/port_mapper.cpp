@@ -1,0 +1,120 @@
+#include "router/port_mapper.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "net/route.h"
+#include "os/stop.h"
+#include "router/router.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kLease = 10min;
+constexpr Duration kFarewell = 400ms;
+
+bool is_behind_router(const Address& listen, const Address& peer) {
+  if (!peer.is_v4() || peer.is_loopback() || peer.is_private()) return false;
+  // Without a route yet, a laptop may still find its network.
+  const auto own = listen.is_wildcard() ? source_toward(peer) : listen;
+  return !own || own->is_private();
+}
+
+}  // namespace
+
+// Its thread shares it, since that may be stuck in a library when the PortMapper goes.
+class PortMapper::Worker {
+ public:
+  Worker(std::uint16_t port, Duration renewal) : port_(port), renewal_(renewal) {}
+
+  void run() {
+    leave_signals_to_others();
+    do set(renew());
+    while (!wait(renewal_, [&] { return stopping_; }));
+    if (router_) router_->unmap();
+    set({});
+  }
+
+  void stop() {
+    update([&] { stopping_ = true; });
+    wait(kFarewell, [&] { return !state_.outer; });
+  }
+
+  State state(Duration patience) {
+    std::unique_lock lock{mutex_};
+    if (patience > 0s) changed_.wait_for(lock, patience, [&] { return !state_.story.empty(); });
+    return state_;
+  }
+
+ private:
+  State renew() {
+    if (State renewed = router_ ? map() : State{}; renewed.outer) return renewed;
+    State best{.story = fmt::format("no router offers to open UDP port {} by UPnP or NAT-PMP", port_)};
+    for (const auto find : {Router::find_by_nat_pmp, Router::find_by_upnp}) {
+      if ((router_ = find(port_))) best = map();
+      if (best.outer) break;
+    }
+    return best;
+  }
+
+  State map() {
+    const Result<Address> outer = router_->map(kLease);
+    const std::string_view protocol = router_->protocol();
+    if (outer && !outer->is_private() && !outer->is_wildcard())
+      return {*outer, fmt::format("the router passes UDP {} on to this machine, by {}", outer->to_string(),
+                                  protocol)};
+    if (outer) router_->unmap();
+    router_.reset();
+    return {.story =
+                fmt::format("the router cannot open UDP port {} by {}: {}", port_, protocol,
+                            outer ? "it is behind another router, or its provider's NAT" : outer.error())};
+  }
+
+  void set(State state) {
+    update([&] { state_ = std::move(state); });
+  }
+  void update(const auto& change) {
+    const std::lock_guard lock{mutex_};
+    change();
+    changed_.notify_all();
+  }
+  bool wait(Duration patience, const auto& done) {
+    std::unique_lock lock{mutex_};
+    return changed_.wait_for(lock, patience, done);
+  }
+
+  // The thread's own.
+  std::uint16_t port_;
+  Duration renewal_;
+  std::unique_ptr<Router> router_;
+  // Shared.
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  State state_;
+  bool stopping_ = false;
+};
+
+PortMapper::PortMapper(std::uint16_t port, Duration renewal)
+    : worker_(std::make_shared<Worker>(port, renewal)) {
+  std::thread{&Worker::run, worker_}.detach();
+}
+
+PortMapper::~PortMapper() { worker_->stop(); }
+
+PortMapper::State PortMapper::state() const { return worker_->state(0s); }
+
+PortMapper::State PortMapper::await(Duration patience) const { return worker_->state(patience); }
+
+std::optional<std::string> PortMapper::poll_news() {
+  const std::string story = state().story;
+  return std::exchange(told_, story) == story ? std::nullopt : std::optional{story};
+}
+
+std::unique_ptr<PortMapper> map_port(bool wanted, const Address& listen, const std::vector<Address>& peers) {
+  const auto beyond = [&](const Address& peer) { return is_behind_router(listen, peer); };
+  return wanted && std::ranges::any_of(peers, beyond) ? std::make_unique<PortMapper>(listen.port) : nullptr;
+}
+
+}  // namespace mixcast
