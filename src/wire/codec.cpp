@@ -215,16 +215,39 @@ void get(Reader& in, Standby& m) {
   m = {.lane = checked_lane(in, flags & ~8), .leaving = (flags & 8) != 0, .contact = in.contact()};
 }
 
-// A message's first byte is its place in the Message variant.
-template <std::size_t kKind = 0>
-void get_kind(Reader& in, std::size_t kind, Packet& packet) {
-  if constexpr (kKind == std::variant_size_v<Message>) {
-    in.reject();
-  } else if (kind == kKind) {
-    get(in, std::get<kKind>(packet.messages.emplace_back(std::in_place_index<kKind>)));
-  } else {
-    get_kind<kKind + 1>(in, kind, packet);
+// A first byte counts 256s of length from 1 up. With 0 there, no length follows.
+constexpr std::size_t kLongestBody = 3 * 256 - 1;
+
+template <typename T>
+constexpr bool kRunsToEnd = std::is_same_v<T, Coded> || std::is_same_v<T, Probe>;
+
+template <typename T>
+void put_framed(Writer& out, const T& content) {
+  const ByteSpan head = out.reserve(kRunsToEnd<T> ? 1 : 2);
+  const std::size_t begin = out.size();
+  put(out, content);
+  head[0] = T::kKind;
+  if constexpr (!kRunsToEnd<T>) {
+    const std::size_t length = out.size() - begin;
+    MIXCAST_CHECK(length <= kLongestBody);
+    head[0] += (length / 256 + 1) * kKinds;
+    head[1] = length % 256;
   }
+}
+
+template <typename... Ts>
+constexpr bool kinds_are_distinct(std::type_identity<std::variant<Ts...>> /*messages*/) {
+  return std::popcount(((std::uint64_t{1} << Ts::kKind) | ...)) == sizeof...(Ts);
+}
+static_assert(kinds_are_distinct(std::type_identity<Message>{}));
+
+// Leaves an unknown kind unread.
+template <typename... Ts>
+void get_kind(Reader& body, Kind kind, Few<std::variant<Ts...>, kMaxMessages>& messages) {
+  const auto take = [&]<typename T>(std::in_place_type_t<T> type) {
+    messages.size() < kMaxMessages ? get(body, std::get<T>(messages.emplace_back(type))) : body.reject();
+  };
+  ((kind == Ts::kKind ? take(std::in_place_type<Ts>) : void()), ...);
 }
 
 }  // namespace
@@ -234,15 +257,16 @@ bool parse(ByteView plaintext, Packet& packet) {
   packet.stamp = in.u16();
   packet.messages.clear();
   while (in.remaining() > 0) {
-    if (packet.messages.size() == kMaxMessages) return false;
-    get_kind(in, in.u8(), packet);
+    const std::size_t first = in.u8();
+    Reader body{in.bytes(first < kKinds ? in.remaining() : (first / kKinds - 1) * 256 + in.u8())};
+    get_kind(body, first % kKinds, packet.messages);
+    if (!body.ok()) return false;
   }
   return in.ok();
 }
 
 void write(Writer& out, const Message& message) {
-  out.u8(message.index());
-  std::visit([&](const auto& content) { put(out, content); }, message);
+  std::visit([&](const auto& content) { put_framed(out, content); }, message);
 }
 
 void write_header(Writer& out, const SegmentHeader& header) {

@@ -4,9 +4,11 @@
 
 namespace mixcast::wire {
 
-inline constexpr std::size_t kMaxMessages = 24;
+inline constexpr std::size_t kMaxMessages = 23;
 
-// A link's plaintext. Coded and Probe run to its end, so they come last.
+// A link's plaintext. Each message has a kind and a length, so a host skips kinds that are newer than itself,
+// and new fields at the end of a kind that it knows. Coded and Probe spend no byte on a length: they run to
+// the plaintext's end, and so come last.
 struct Packet {
   Stamp stamp = 0;
   Few<Message, kMaxMessages> messages;
@@ -16,7 +18,7 @@ inline constexpr std::size_t kStampBytes = 2;
 // The most that a message can take, not counting a row, a seal or padding.
 inline constexpr std::size_t kCodedOverhead = 2 + kSegmentHeaderBytes;
 inline constexpr std::size_t kProbeOverhead = 3;
-inline constexpr std::size_t kMinStatusBytes = 41;
+inline constexpr std::size_t kMinStatusBytes = 42;
 inline constexpr std::size_t kMaxStatusBytes =
     kMinStatusBytes + 1 + kLanes * (15 + 3 + 2 * Path::static_capacity);
 inline constexpr std::size_t kMaxNoteBytes = 40;  // Any other message.

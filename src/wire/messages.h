@@ -15,6 +15,11 @@ namespace mixcast::wire {
 template <typename T, std::size_t kCapacity>
 using Few = boost::container::static_vector<T, kCapacity>;
 
+// A message's number on the wire. Numbers are never used again, since older hosts skip only those that they
+// do not know.
+using Kind = std::uint8_t;
+inline constexpr int kKinds = 64;
+
 // The stream's packets are dealt in turn over this many lanes, each of which is ordered by itself.
 inline constexpr int kLanes = 6;
 using Lane = int;
@@ -62,6 +67,7 @@ enum class Holdup : std::uint8_t {
 };
 
 struct Coded {
+  static constexpr Kind kKind = 0;
   SegmentHeader header;
   std::optional<Lane> lane;  // None if it answers a repair order.
   bool verified = false;     // Its sender had verified the segment, and so answers for this packet.
@@ -140,6 +146,7 @@ struct Grant {
 
 // The whole of the sender's state toward one neighbor. Each replaces the last, so a lost one costs only time.
 struct Status {
+  static constexpr Kind kKind = 1;
   std::optional<Echo> echo;
   Holdings holdings;
   Offer offer;
@@ -151,27 +158,32 @@ inline constexpr Duration kAlarmStep = 4s;
 
 // "Push me `count` packets of this segment, as soon as you have verified it."
 struct RepairOrder {
+  static constexpr Kind kKind = 2;
   SegmentId segment = 0;
   std::uint8_t count = 0;
   bool pressing = false;  // The receiver is playing, and the segment is soon due.
 };
 struct RepairRefusal {
+  static constexpr Kind kKind = 3;
   SegmentId segment = 0;
 };
 
 // These datagrams never came, by the low bits of the link's counter. Coded packets among them are replaced.
 struct Missing {
+  static constexpr Kind kKind = 4;
   std::uint16_t first = 0;
   std::uint8_t count = 0;
 };
 
 // "Which of your neighbors would give me this lane?"
 struct Wish {
+  static constexpr Kind kKind = 5;
   Lane lane = 0;
   Bid bid = 0;
   bool urgent = false;
 };
 struct Lead {
+  static constexpr Kind kKind = 6;
   Lane lane = 0;
   Contact contact;
   Duration age{};         // That it offers.
@@ -179,33 +191,41 @@ struct Lead {
 };
 // "Tell this neighbor of yours that I am dialing it."
 struct Introduce {
+  static constexpr Kind kKind = 7;
   PeerId callee{};
 };
 struct Introduction {
+  static constexpr Kind kKind = 8;
   Contact caller;
 };
 
 // One of a train of padded datagrams, sent back to back. Their spacing on arrival shows the uplink's rate.
 struct Probe {
+  static constexpr Kind kKind = 9;
   std::uint8_t train = 0;
   std::uint8_t left = 0;  // How many more follow.
   std::size_t padding = 0;
 };
 struct ProbeReport {
+  static constexpr Kind kKind = 10;
   std::uint8_t train = 0;
   std::uint8_t gaps = 0;  // Between the first and the last datagram that came.
   Duration span{};
 };
 
-struct Goodbye {};
+struct Goodbye {
+  static constexpr Kind kKind = 11;
+};
 
 // For the origin: through which of its receivers each lane reaches us, as in a Path.
 struct Sources {
+  static constexpr Kind kKind = 12;
   std::array<std::uint16_t, kLanes> roots{};  // 0 if it does not.
 };
 
 // From a root, to the origin and its own receivers: "If I fail, this receiver of mine takes over the lane."
 struct Standby {
+  static constexpr Kind kKind = 13;
   Lane lane = 0;
   bool leaving = false;  // "It does so now."
   Contact contact;

@@ -67,10 +67,38 @@ TEST(Codec, RejectsAStatusThatIsCutAnywhere) {
   }
 }
 
-TEST(Codec, RejectsUnknownKindsAndLanes) {
+TEST(Codec, RejectsUnknownLanes) {
   Packet packet;
-  EXPECT_FALSE(parse(Bytes{0, 0, 200}, packet));
   EXPECT_FALSE(parse(encode({Wish{.lane = kLanes}}), packet));
+}
+
+TEST(Codec, SkipsUnknownKinds) {
+  Bytes bytes = encode({RepairRefusal{7}});
+  bytes.insert(bytes.begin() + kStampBytes, {0x40 | 63, 3, 0xff, 0xff, 0xff});
+  bytes.insert(bytes.end(), {62, 0xff, 0xff});  // Runs to the end.
+
+  Packet packet;
+  ASSERT_TRUE(parse(bytes, packet));
+  ASSERT_EQ(packet.messages.size(), 1);
+  EXPECT_EQ(std::get<RepairRefusal>(packet.messages[0]).segment, 7);
+}
+
+TEST(Codec, SkipsNewFieldsAtTheEndOfAKnownKind) {
+  Bytes bytes = encode({Goodbye{}, RepairRefusal{7}});
+  bytes[kStampBytes + 1] += 2;
+  bytes.insert(bytes.begin() + kStampBytes + 2, {0xff, 0xff});
+
+  Packet packet;
+  ASSERT_TRUE(parse(bytes, packet));
+  ASSERT_EQ(packet.messages.size(), 2);
+  EXPECT_EQ(std::get<RepairRefusal>(packet.messages[1]).segment, 7);
+}
+
+TEST(Codec, AMessageCannotReadPastItsLengthOrThePlaintext) {
+  Packet packet;
+  EXPECT_FALSE(parse(Bytes{0, 0, 0x40 | RepairRefusal::kKind, 2, 7, 0, 63, 0, 0, 0}, packet));
+  EXPECT_FALSE(parse(Bytes{0, 0, 0x40 | 63, 2, 0}, packet));
+  EXPECT_FALSE(parse(Bytes{0, 0, 0x40 | 63}, packet));
 }
 
 }  // namespace

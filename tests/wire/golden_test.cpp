@@ -1,0 +1,90 @@
+// Hosts of different releases meet in one mesh, so these bytes are a promise. To change them on purpose,
+// paste in what the failure prints and update docs/protocol.md. Anything but a new kind or a new last field
+// also needs a new kProtocolVersion.
+#include <gtest/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <set>
+
+#include "crypto/hex.h"
+#include "wire/codec.h"
+
+namespace mixcast::wire {
+namespace {
+
+struct Golden {
+  Message message;
+  std::string_view hex;
+};
+
+const Bytes kRow{0xa1, 0xa2, 0xa3};
+const Contact kContact{Address::v4(0xc0000201, 7000), PeerId{0x1122334455667788}};
+const SegmentHeader kHeader{
+    .id = 0x010203040506, .size = 9000, .born_ms = 513, .first_lane = 5, .spares = 2, .keyframe = true};
+
+Status status() {
+  Status status{.echo = Echo{1, 2}, .holdings = {.newest = 300, .bits = 5, .since_keyframe = 3}, .alarm = 8s};
+  status.offer = {.room = 1,
+                  .urgent_room = 2,
+                  .repair_room = 3,
+                  .pressing_room = 4,
+                  .packet_time = 2ms,
+                  .stream_rate = Rate::kbps(2500),
+                  .interval = 34ms,
+                  .decode_age = 160ms};
+  status.offer.lanes[2] = {120ms, 44};
+  status.orders.push_back({.lane = 1, .serial = 9, .bid = 80, .urgent = true, .from = 100, .until = 108});
+  status.grants.push_back({2, 7, Standing::kCrowded, {0xbeef}});
+  return status;
+}
+
+const std::vector<Golden> kGoldens{
+    {Coded{.header = kHeader, .lane = 4, .verified = true, .holdup = Holdup::kLoss, .row = kRow},
+     "002c0605040302012823010295a1a2a3"},
+    {status(),
+     "413dc902010002002c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a2909"
+     "506400000000006c00000000000a0701efbe"},
+    {RepairOrder{.segment = 300, .count = 4, .pressing = true}, "42082c01000000000401"},
+    {RepairRefusal{.segment = 300}, "43062c0100000000"},
+    {Missing{.first = 513, .count = 3}, "4403010203"},
+    {Wish{.lane = 2, .bid = 40, .urgent = true}, "45020a28"},
+    {Lead{.lane = 2, .contact = kContact, .age = 120ms, .round_trip = 40ms},
+     "46120204c0000201581b88776655443322111e0a"},
+    {Introduce{.callee = kContact.id}, "47088877665544332211"},
+    {Introduction{.caller = kContact}, "480f04c0000201581b8877665544332211"},
+    {Probe{.train = 1, .left = 2, .padding = 3}, "090102000000"},
+    {ProbeReport{.train = 1, .gaps = 2, .span = 513us}, "4a06010201020000"},
+    {Goodbye{}, "4b00"},
+    {Sources{.roots = {1, 2, 3, 4, 5, 6}}, "4c0c010002000300040005000600"},
+    {Standby{.lane = 3, .leaving = true, .contact = kContact}, "4d100b04c0000201581b8877665544332211"},
+};
+
+std::string hex_of(const Message& message) {
+  std::array<std::uint8_t, 1500> buffer{};
+  Writer out{buffer};
+  write(out, message);
+  return to_hex(out.written());
+}
+
+TEST(GoldenBytes, AreWritten) {
+  for (const Golden& golden : kGoldens) EXPECT_EQ(hex_of(golden.message), golden.hex);
+}
+
+TEST(GoldenBytes, AreReadWithNothingLost) {
+  for (const Golden& golden : kGoldens) {
+    Bytes plaintext(kStampBytes);
+    boost::algorithm::unhex(golden.hex.begin(), golden.hex.end(), std::back_inserter(plaintext));
+    Packet packet;
+    ASSERT_TRUE(parse(plaintext, packet)) << golden.hex;
+    EXPECT_EQ(hex_of(packet.messages.at(0)), golden.hex);
+  }
+}
+
+TEST(GoldenBytes, CoverEveryKind) {
+  std::set<std::size_t> covered;
+  for (const Golden& golden : kGoldens) covered.insert(golden.message.index());
+  EXPECT_EQ(covered.size(), std::variant_size_v<Message>);
+}
+
+}  // namespace
+}  // namespace mixcast::wire
