@@ -242,7 +242,7 @@ bool Supplier::make_way_for(Instant now, Neighbor& standby, wire::Lane lane) {
     const bool leaving = place.order.bid == 0;
     if (!leaving && root->liveness.silence(neighbors_.heard_until()) < tuning::kKeepalive + tuning::kTick)
       continue;
-    if (!leaving) auction(lane).give_up(now, *root, lane);
+    auction(lane).give_up(now, *root, lane);
     standby.succeeded = now;
     return true;
   }
