@@ -51,8 +51,9 @@ SegmentId StartPoints::choose(Instant now, const Neighbor& supplier, wire::Lane 
   const auto held = store.from(0);
   const auto& current = subscription.current();
   if (const Neighbor* old = current ? exchange_.neighbors.find(current->supplier) : nullptr;
-      old != nullptr && !subscription.silent_for(now) && !subscription.falling_back(now) && !subscription.cut_off() &&
-      subscription.age(now) == subscription.usual_age() && subscription.last_segment() != 0) {
+      old != nullptr && !subscription.silent_for(now) && !subscription.falling_back(now) &&
+      !subscription.cut_off() && subscription.age(now) == subscription.usual_age() &&
+      subscription.last_segment() != 0) {
     // A segment that the lane has left behind may be stuck everywhere below us, too.
     const auto owed = first_owed(now, lane, situation);
     if (owed && now - store.find(*owed)->born() > subscription.usual_age() + tuning::kSpeculation)

@@ -88,7 +88,11 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   } else if (const auto* order = std::get_if<wire::RepairOrder>(&message)) {
     pusher.handle_repair(now, from, *order);
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
-    uplink.note_lost(now, missing->count);
+    // A neighbor cannot have missed more than it was sent in all.
+    const std::uint16_t sent = neighbors.next_counter(from) - from.missed;
+    const int lost = std::min<int>(missing->count, sent);
+    from.missed += lost;
+    uplink.note_lost(now, lost);
     pusher.handle_missing(now, from, *missing);
   } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
     if (from.grant_favor(now)) handle_wish(from, *wish);
