@@ -5,7 +5,8 @@ FFmpeg's or SRT's libraries.
 
 **Shape.** `mixcast-ingest` is a program of its own that writes MPEG-TS to a pipe. `broadcast` keeps that pipe open and starts
 the program again if it crashes. SRT and UDP pass through untouched, since demuxing TS would hold each frame until the next.
-RTMP, files and the test pattern go through the `ffmpeg` program, with `-c copy` for the first two.
+RTMP, files and the test pattern go through the `ffmpeg` program, with `-c copy` for the first two. RTMP has since got a
+remuxer of its own: see [player.md](player.md).
 
 | RTMP by | Result |
 | --- | --- |

@@ -2,8 +2,6 @@
 
 #include <sstream>
 
-#include "os/pipe.h"
-
 namespace mixcast::ingest {
 namespace {
 
@@ -22,13 +20,12 @@ Command ffmpeg(std::initializer_list<Words> parts) {
   return command;
 }
 
-Words copy_streams() { return split("-map 0:v:0 -map 0:a:0? -c copy"); }
-
 // By default the muxer holds audio for 350 ms, and waits up to 10 s for a stream that lags. A frame that
 // states its length can be shown without waiting for the next one.
 Words to_stdout() {
   return split(
-      "-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta 50000 -omit_video_pes_length 0 pipe:1");
+      "-f mpegts -flush_packets 1 -muxdelay 0 -max_interleave_delta 50000 -omit_video_pes_length 0 "
+      "-pes_payload_size 0 pipe:1");
 }
 
 // Crops off testsrc2's own counter and calms its colors. Then it stamps each frame with the wall clock, draws
@@ -49,21 +46,8 @@ std::string clock_filter() {
 
 }  // namespace
 
-Result<> find_ffmpeg() {
-  const Pipe unread = Pipe::open();
-  if (Child::start({.words = {"ffmpeg", "-version"}, .output = unread.writing.get()})) return {};
-  return fail("this input needs FFmpeg, which is not installed (apt install ffmpeg)");
-}
-
-Command remux_flv(int input) {
-  Command command = ffmpeg(
-      {split("-analyzeduration 500000 -fpsprobesize 0 -f flv -i pipe:0"), copy_streams(), to_stdout()});
-  command.input = input;
-  return command;
-}
-
 Command play_file(const std::string& path) {
-  return ffmpeg({{"-re", "-i", "file:" + path}, copy_streams(), to_stdout()});
+  return ffmpeg({{"-re", "-i", "file:" + path}, split("-map 0:v:0 -map 0:a:0? -c copy"), to_stdout()});
 }
 
 Command test_pattern() {

@@ -7,10 +7,6 @@
 // The runs of FFmpeg that write MPEG-TS to our stdout, each frame as soon as it is there.
 namespace mixcast::ingest {
 
-// Better to learn that it is missing now than when the encoder connects.
-Result<> find_ffmpeg();
-
-Command remux_flv(int input);
 Command play_file(const std::string& path);
 
 // H.264 and AAC with a clock for people, and one for programs: the top 16 rows hold the low 24 bits of

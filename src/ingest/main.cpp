@@ -26,7 +26,7 @@ Result<Listener> listen(const std::string& protocol, const Address& address, Sta
   if (protocol == "udp") return listen_udp(address, stage);
   const char* key = std::getenv("MIXCAST_STREAM_KEY");
   if (key == nullptr || *key == '\0') return fail("MIXCAST_STREAM_KEY is not set");
-  if (protocol == "rtmp") return find_ffmpeg().and_then([&] { return listen_rtmp(address, key, stage); });
+  if (protocol == "rtmp") return listen_rtmp(address, key, stage);
   if (protocol == "srt") return listen_srt(address, key, stage);
   return fail("{}", kUsage);
 }

@@ -3,11 +3,10 @@
 #include <deque>
 #include <thread>
 
-#include "ingest/ffmpeg.h"
+#include "ingest/flv_remuxer.h"
 #include "ingest/listeners.h"
 #include "ingest/rtmp_session.h"
 #include "ingest/socket.h"
-#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -19,18 +18,13 @@ bool same_secret(const std::string& given, const std::string& wanted) {
   return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
-void publish(RtmpSession& session, Stage::Turn& turn) {
-  Pipe flv = Pipe::open();
-  auto remuxer = Child::start(remux_flv(flv.reading.get()));
-  flv.reading = {};
-  if (!remuxer) return tell(remuxer.error());
-  std::optional<Bytes> next = RtmpSession::flv_header();
-  while (next && write_all(flv.writing.get(), *next)) {
-    turn.note_heard();
-    next = session.read_flv_tag();
+void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
+  FlvRemuxer remuxer;
+  while (const auto message = session.read_media()) {
+    const auto packets = remuxer.remux(*message);
+    if (!packets) return tell_refusal(who, packets.error());
+    turn.write(*packets);
   }
-  flv.writing = {};
-  remuxer->wait();
 }
 
 // `stranger` keeps our place among those who may be hung up on.
@@ -47,7 +41,7 @@ void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::stri
   const auto turn = stage.claim(who, [&] { session.hang_up(); });
   if (!turn) return session.refuse("Another encoder is already publishing.");
   session.accept();
-  publish(session, *turn);
+  publish(session, who, *turn);
 }
 
 void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {

@@ -71,16 +71,6 @@ class Reply {
   Bytes bytes_;
 };
 
-Bytes flv_tag(const RtmpMessage& message) {
-  Bytes tag{message.type};
-  append_big_endian(tag, message.body.size(), 3);
-  append_big_endian(tag, message.timestamp_ms, 3);
-  append_big_endian(tag, message.timestamp_ms & 0xff000000, 4);  // Its top byte, and stream 0.
-  tag.insert(tag.end(), message.body.begin(), message.body.end());
-  append_big_endian(tag, tag.size(), 4);
-  return tag;
-}
-
 }  // namespace
 
 std::optional<std::string> RtmpSession::await_publish() {
@@ -110,12 +100,9 @@ void RtmpSession::refuse(std::string_view why) {
 
 void RtmpSession::hang_up() { shutdown(socket_.get(), SHUT_RDWR); }
 
-Bytes RtmpSession::flv_header() { return {'F', 'L', 'V', 1, 0b101, 0, 0, 0, 9, 0, 0, 0, 0}; }
-
-std::optional<Bytes> RtmpSession::read_flv_tag() {
-  while (const auto message = read()) {
-    if (message->type == RtmpMessage::kAudio || message->type == RtmpMessage::kVideo)
-      return flv_tag(*message);
+std::optional<RtmpMessage> RtmpSession::read_media() {
+  while (auto message = read()) {
+    if (message->type == RtmpMessage::kAudio || message->type == RtmpMessage::kVideo) return message;
   }
   return std::nullopt;
 }

@@ -8,8 +8,8 @@
 
 namespace mixcast::ingest {
 
-// The server's side of one encoder's RTMP connection. It checks nothing but the key, and looks into no media:
-// that goes on to FFmpeg as FLV. FFmpeg's own listener will not do, since it takes a stream with any key.
+// The server's side of one encoder's RTMP connection. It checks nothing but the key, and looks into no media.
+// FFmpeg's own listener will not do, since it takes a stream with any key.
 class RtmpSession {
  public:
   explicit RtmpSession(Fd socket) : socket_(std::move(socket)) {}
@@ -21,10 +21,8 @@ class RtmpSession {
   // Safe from another thread.
   void hang_up();
 
-  // What an FLV stream begins with.
-  static Bytes flv_header();
-  // The next audio or video message as an FLV tag, or nothing once the encoder is gone.
-  [[nodiscard]] std::optional<Bytes> read_flv_tag();
+  // The next audio or video message, or nothing once the encoder is gone.
+  [[nodiscard]] std::optional<RtmpMessage> read_media();
 
  private:
   bool shake_hands();

@@ -46,12 +46,10 @@ Stage::Turn::~Turn() {
 }
 
 void Stage::Turn::write(ByteView bytes) {
-  note_heard();
+  heard_ = host_now();
   partial_.insert(partial_.end(), bytes.begin(), bytes.end());
   write_all(STDOUT_FILENO, take_whole_packets(partial_));
 }
-
-void Stage::Turn::note_heard() { heard_ = host_now(); }
 
 bool Stage::Turn::silent() const { return host_now() - heard_.load() >= kYieldAfterSilence; }
 

@@ -33,8 +33,6 @@ class Stage {
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
-    // For a publisher whose bytes go to stdout by another way.
-    void note_heard();
     [[nodiscard]] bool silent() const;
 
    private:

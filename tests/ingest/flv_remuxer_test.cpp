@@ -1,0 +1,86 @@
+// That real decoders get real frames back is shown in tests/product/ingest_test.mjs.
+#include "ingest/flv_remuxer.h"
+
+#include <gmock/gmock.h>
+
+#include "media/ts_packet.h"
+
+namespace mixcast::ingest {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int kVideoPid = 0x100;
+constexpr int kSoundPid = 0x101;
+constexpr int kPmtPid = 0x1000;
+
+struct Remuxing : testing::Test {
+  Remuxing() { video(0, {0x17, 0, 0, 0, 0, 1, 100, 0, 31, 0xff, 0xe1, 0, 2, 0x67, 1, 1, 0, 2, 0x68, 2}); }
+
+  void video(std::uint32_t ms, Bytes body) {
+    out = remuxer.remux({RtmpMessage::kVideo, ms, std::move(body)}).value();
+  }
+  void sound(std::uint32_t ms, Bytes body) {
+    out = remuxer.remux({RtmpMessage::kAudio, ms, std::move(body)}).value();
+  }
+  [[nodiscard]] TsPacket packet(std::size_t index) const {
+    return TsPacket{ByteView{out}.subspan(index * kTsPacketBytes, kTsPacketBytes)};
+  }
+  // What follows the PES header.
+  [[nodiscard]] Bytes frame(int pid) const {
+    Bytes pes;
+    for (std::size_t i = 0; i < out.size() / kTsPacketBytes; ++i) {
+      if (packet(i).pid() == pid) std::ranges::copy(packet(i).payload(), std::back_inserter(pes));
+    }
+    EXPECT_EQ(pes.at(4) << 8 | pes.at(5), pes.size() - 6);
+    return {pes.begin() + 9 + pes.at(8), pes.end()};
+  }
+
+  FlvRemuxer remuxer;
+  Bytes out;
+};
+
+TEST_F(Remuxing, AKeyframeComesOutAtOnceWithItsTablesAndParameterSets) {
+  video(1000, {0x17, 1, 0, 0, 66, 0, 0, 0, 2, 0x65, 3});
+
+  EXPECT_EQ(packet(0).pid(), kPatPid);
+  EXPECT_EQ(packet(1).pid(), kPmtPid);
+  EXPECT_TRUE(packet(2).random_access());
+  EXPECT_EQ(packet(2).dts(), kTsTicksPerSecond);
+  EXPECT_THAT(frame(kVideoPid), ElementsAre(0, 0, 0, 1, 9, 0xf0, 0, 0, 0, 1, 0x67, 1, 0, 0, 0, 1, 0x68, 2, 0,
+                                            0, 0, 1, 0x65, 3));
+}
+
+TEST_F(Remuxing, FramesOfEverySizeComeOutWhole) {
+  for (int size = 1; size < 600; ++size) {
+    Bytes body{0x27, 1, 0, 0, 0};
+    append_big_endian(body, size, 4);
+    body.resize(body.size() + size, 0x41);
+    video(size, body);
+
+    const Bytes unit = frame(kVideoPid);
+    ASSERT_EQ(unit.size(), 10 + size);
+    ASSERT_EQ(std::ranges::count(unit, 0x41), size);
+  }
+}
+
+TEST_F(Remuxing, AacGetsItsHeaderAndSoundThatBeginsLateANewPmt) {
+  video(0, {0x17, 1, 0, 0, 0, 0, 0, 0, 1, 0x65});
+  const Bytes without_sound{packet(1).payload().begin(), packet(1).payload().end()};
+  sound(0, {0xaf, 0, 0x11, 0x90});
+  sound(21, {0xaf, 1, 7, 8});
+
+  EXPECT_NE(packet(1).payload()[6], without_sound[6]);  // Its version.
+  EXPECT_THAT(frame(kSoundPid), ElementsAre(0xff, 0xf1, 0x4c, 0x80, 0x01, 0x3f, 0xfc, 7, 8));
+}
+
+TEST_F(Remuxing, LeavesOutAFrameThatIsCutShortAndRefusesOtherCodecs) {
+  video(0, {0x27, 1, 0, 0, 0, 0, 0, 0, 9, 0x41});
+
+  EXPECT_TRUE(out.empty());
+  EXPECT_FALSE(remuxer.remux({RtmpMessage::kVideo, 0, {0x90, 'h', 'v', 'c', '1'}}));
+  EXPECT_FALSE(remuxer.remux({RtmpMessage::kAudio, 0, {0xb2, 0}}));
+}
+
+}  // namespace
+}  // namespace mixcast::ingest
