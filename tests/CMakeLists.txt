@@ -30,7 +30,7 @@ set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE
 add_dependencies(system_tests mixcast)
 # Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
 file(GLOB scripts CONFIGURE_DEPENDS product/*_test.mjs)
-foreach(script IN LISTS scripts ITEMS ${PROJECT_SOURCE_DIR}/bench/source_to_screen.mjs)
+foreach(script IN LISTS scripts)
   cmake_path(GET script STEM name)
   string(REPLACE _test "" name product.${name})
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})

@@ -23,7 +23,7 @@ function(embed name path)
   set(rows "${rows}" PARENT_SCOPE)
 endfunction()
 
-file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/*.svg)
+file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/player/*.js ${web}/*.svg)
 foreach(name IN LISTS pages)
   embed(${name} ${web}/${name})
 endforeach()
@@ -33,12 +33,13 @@ embed(uplot.css ${modules}/uplot/dist/uPlot.min.css)
 
 # The watch page, as a folder for any web host. We serve it compressed.
 set(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page)
-file(MAKE_DIRECTORY ${page})
-file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/*.svg ${web}/index.html ${modules}/mpegts.js/dist/mpegts.js
+file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
+file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/player/*.js ${web}/*.svg ${web}/index.html
+     ${modules}/mpegts.js/dist/mpegts.js
      ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js)
 list(FILTER page_files EXCLUDE REGEX "/(charts|control|watch)\\.js$")
 foreach(path IN LISTS page_files)
-  cmake_path(GET path FILENAME name)
+  string(REGEX MATCH "(player/)?[^/]+$" name ${path})
   if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
     file(COPY_FILE ${path} ${page}/${name})
     execute_process(COMMAND gzip -9nc ${path} OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)

@@ -1,7 +1,7 @@
 // The picture and the figures under it, for any viewer that has a status and a stream.
 
 import { byId, rate, seconds, show } from "./page.js";
-import { canPlay, LivePlayer } from "./player.js";
+import { LivePlayer } from "./player/player.js";
 
 // For each state: the badge, then the headline and the detail that cover the picture.
 const WORDS = {
@@ -14,21 +14,20 @@ const WORDS = {
 };
 
 export class Screen {
-  #video = byId("video");
   #player;
   #words;
   #figuresAt = 0;
 
   // `words` adds states to those above, and must have "unplayable".
   constructor(openVideo, words) {
-    this.#player = new LivePlayer(this.#video, openVideo);
+    this.#player = new LivePlayer(byId("screen"), openVideo);
     this.#words = { ...WORDS, ...words };
-    byId("unmute").addEventListener("click", () => (this.#video.muted = false));
+    byId("unmute").addEventListener("click", () => this.#player.unblockSound());
   }
 
   // Call ten times a second.
   update(status) {
-    if (canPlay() && status.state === "live") this.#player.steer();
+    if (status.state === "live") this.#player.steer();
     this.#showState(status);
     if (!("neighbors" in status) || performance.now() - this.#figuresAt < 500) return; // Figures that flicker cannot be read.
     this.#figuresAt = performance.now();
@@ -37,7 +36,7 @@ export class Screen {
 
   #stateOf(status) {
     if (status.state !== "live") return status.state;
-    if (!canPlay()) return "unplayable";
+    if (!this.#player.canPlay) return "unplayable";
     if (this.#player.showing) return "live";
     return status.skipped_lately ? "skipping" : "joining";
   }
@@ -47,7 +46,7 @@ export class Screen {
     const [badge, headline = "", detail = ""] = this.#words[state](status);
     document.body.dataset.state = state;
     byId("curtain").hidden = state === "live";
-    byId("unmute").hidden = !this.#video.muted;
+    byId("unmute").hidden = !this.#player.soundBlocked;
     show({ badge, headline, detail: detail.charAt(0).toUpperCase() + detail.slice(1) });
   }
 
@@ -63,7 +62,7 @@ export class Screen {
       upload: cap === 0 ? "Off" : rate(status.upload_kbps),
       "upload-note": cap === 0 ? "you pass no video on" : cap ? `${sent}, at most ${rate(cap)}` : sent,
       stream: live ? rate(status.stream_kbps) : "–",
-      "stream-note": live ? `${this.#video.videoWidth} × ${this.#video.videoHeight}, verified` : "",
+      "stream-note": live ? `${this.#player.size.join(" × ")}, verified` : "",
     });
   }
 }

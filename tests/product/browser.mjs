@@ -3,15 +3,20 @@ import { execSync } from "node:child_process";
 import { createRequire } from "node:module";
 
 import { until } from "./harness.mjs";
+import { installProbe, pictureAge } from "./probe.mjs";
+
+export { pictureAge };
 
 const { chromium } = createRequire(`${process.env.MIXCAST_BUILD}/product/`)("playwright-core");
 
 // `page.troubles` gathers script errors, and requests to anywhere but the page's own address.
-export async function openPage(show, url, viewport = { width: 1160, height: 900 }) {
+export async function openPage(show, url, { viewport = { width: 1160, height: 900 }, webCodecs = true } = {}) {
   const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   show.atEnd(() => browser.close());
   const page = await browser.newPage({ viewport });
+  await installProbe(page);
+  if (!webCodecs) await page.addInitScript(() => delete window.VideoDecoder);
   page.troubles = [];
   page.on("pageerror", (error) => page.troubles.push(error.message));
   page.on("request", (request) => {
@@ -21,27 +26,11 @@ export async function openPage(show, url, viewport = { width: 1160, height: 900 
   return page;
 }
 
-// Reads the test pattern's clock from the next picture shown, and returns how long ago that was, in ms.
-// Null if no picture is shown within a second.
-export function pictureAge(page) {
-  return page.evaluate(() => {
-    const BITS = 24;
-    const video = document.querySelector("video");
-    const read = (_, { expectedDisplayTime }) => {
-      const canvas = new OffscreenCanvas(video.videoWidth, 16).getContext("2d");
-      canvas.drawImage(video, 0, 0);
-      const row = canvas.getImageData(0, 8, video.videoWidth, 1).data;
-      let clock = 0;
-      for (let bit = 0; bit < BITS; ++bit) {
-        if (row[4 * Math.floor(((bit + 0.5) * video.videoWidth) / BITS)] > 128) clock += 2 ** bit;
-      }
-      const shownAt = Date.now() + Math.max(0, expectedDisplayTime - performance.now());
-      return Math.round(shownAt - clock) % 2 ** BITS;
-    };
-    return new Promise((resolve) => {
-      video.requestVideoFrameCallback((...frame) => resolve(read(...frame)));
-      setTimeout(() => resolve(null), 1000);
-    });
+// As a person would, it first clicks if the browser wants that.
+export function untilHeard(page) {
+  return until("there is sound", async () => {
+    if (await page.isVisible("#unmute")) await page.click("#unmute", { timeout: 1000 });
+    return page.evaluate(() => window.heard.samples > 0 || document.querySelector("video")?.webkitAudioDecodedByteCount > 0);
   });
 }
 

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { get } from "node:http";
 import { test } from "node:test";
 
-import { openPage, pictureAge, untilLive } from "./browser.mjs";
+import { openPage, pictureAge, untilHeard, untilLive } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
 const DELAY_MS = 1500;
@@ -12,18 +12,18 @@ const DELAY_MS = 1500;
 const statusOf = (url, headers) =>
   new Promise((resolve, reject) => get(url, { headers }, (answer) => resolve(answer.destroy().statusCode)).on("error", reject));
 
-test("the page plays through lost suppliers, a skip and an origin restart", () =>
+const playThroughFaults = (webCodecs) =>
   Show.of(async (show) => {
     const flags = ["--input", "test", "--upload-kbps", 6000, "--delay-ms", DELAY_MS];
     let origin = await show.broadcast(...flags);
     const others = await show.audience(8, "--max-upload", 8000);
     const me = await show.watch("--no-upload");
     assert.match(me.out, /see your IP address, and you upload/);
-    const page = await openPage(show, me.url);
+    const page = await openPage(show, me.url, { webCodecs });
     const badgeSays = (text) => until(`the badge says ${text}`, async () => text.test(await page.textContent("#badge")));
 
     await untilLive(page, DELAY_MS);
-    assert.ok(await page.evaluate(() => document.querySelector("video").webkitAudioDecodedByteCount > 0));
+    await untilHeard(page);
     await until("it shows its figures", async () => /^\d\.\d s$/.test(await page.textContent("#behind")));
     assert.equal(await page.textContent("#upload"), "Off");
 
@@ -56,6 +56,37 @@ test("the page plays through lost suppliers, a skip and an origin restart", () =
     await badgeSays(/Ended/);
     assert.deepEqual([await origin.exited, await me.exited], [0, 0]);
     assert.deepEqual([...page.troubles, ...room.troubles], []);
+    assert.equal(await page.locator("#screen canvas").count(), webCodecs ? 1 : 0);
+  });
+
+test("the page plays through lost suppliers, a skip and an origin restart", () => playThroughFaults(true));
+test("so does one without WebCodecs", () => playThroughFaults(false));
+
+test("a stream with MP3 falls back on mpegts.js", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 2);
+    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`);
+    const rtmp = `${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
+    show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c:v copy -c:a libmp3lame -ar 44100 -f flv ${rtmp}`);
+    const page = await openPage(show, (await show.watch()).url);
+
+    await until("pictures are shown", () => pictureAge(page).then((age) => age !== null));
+    await untilHeard(page);
+    assert.equal(await page.locator("#screen video").count(), 1);
+  }));
+
+test("with fewer glitches chosen, the picture is later, the page says so, and it remembers", () =>
+  Show.of(async (show) => {
+    await show.broadcast("--input", "test", "--delay-ms", DELAY_MS);
+    const page = await openPage(show, (await show.watch()).url);
+    await untilLive(page, DELAY_MS);
+
+    await page.check("#steady");
+
+    await until("the picture is later", async () => (await pictureAge(page)) > DELAY_MS + 1400);
+    await until("the page says so", async () => parseFloat(await page.textContent("#behind")) * 1000 > DELAY_MS + 1400);
+    await page.reload();
+    assert.ok(await page.isChecked("#steady"));
   }));
 
 test("the page waits for an encoder, and goes on when one hangs, reconnects, or takes the ingest down", () =>

@@ -1,13 +1,12 @@
-// Keeps a <video> at the live edge. mixcast hands over each frame at its playback time, so the buffer here
+// Keeps a <video> at the live edge, through mpegts.js. mixcast hands over each frame at its playback time, so the buffer here
 // only has to cover this machine's own hiccups.
 
 const TARGET_BUFFER_S = 0.25;
 const HURRY_ABOVE_S = 0.4; // Play a little faster until the buffer is back at its target,
 const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
 const HURRY_RATE = 1.15;
+const DAWDLE_RATE = 0.95; // While the fan's reserve is built up.
 const STUCK_MS = 1500;
-
-export const canPlay = () => Boolean(window.mpegts?.getFeatureList().mseLivePlayback);
 
 // What mpegts.js wants in place of a URL.
 function loaderOf(open) {
@@ -36,18 +35,23 @@ function loaderOf(open) {
   };
 }
 
-export class LivePlayer {
-  #video;
+export class MsePlayer {
+  static available = () => Boolean(window.mpegts?.getFeatureList().mseLivePlayback);
+
+  #video = Object.assign(document.createElement("video"), { playsInline: true });
+  #reserveS = 0;
   #openStream;
   #source = null;
   #position = 0;
   #movedAt = 0;
   #drained = false;
 
-  // `open` gives a ReadableStream of MPEG-TS that begins with a keyframe, or a promise of one.
-  constructor(video, open) {
-    this.#video = video;
+  constructor(open) {
     this.#openStream = open;
+  }
+
+  get element() {
+    return this.#video;
   }
 
   get showing() {
@@ -59,7 +63,23 @@ export class LivePlayer {
     return buffered.length ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
   }
 
-  // Call several times a second while video is arriving.
+  get size() {
+    return [this.#video.videoWidth, this.#video.videoHeight];
+  }
+
+  get soundBlocked() {
+    return this.#video.muted && this.#video.volume > 0;
+  }
+
+  // An iPhone ignores `volume`.
+  setVolume(volume) {
+    Object.assign(this.#video, { volume, muted: volume === 0 });
+  }
+
+  setReserve(seconds) {
+    this.#reserveS = seconds;
+  }
+
   steer() {
     if (this.#video.currentTime !== this.#position || (this.showing && this.#video.paused)) {
       this.#position = this.#video.currentTime;
@@ -78,9 +98,11 @@ export class LivePlayer {
   #chase() {
     const video = this.#video;
     if (video.seeking) return;
-    if (this.bufferS > JUMP_ABOVE_S) video.currentTime += this.bufferS - TARGET_BUFFER_S;
-    else if (this.bufferS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
-    else if (this.bufferS < TARGET_BUFFER_S) video.playbackRate = 1;
+    const spareS = this.bufferS - this.#reserveS;
+    if (spareS > JUMP_ABOVE_S) video.currentTime += spareS - TARGET_BUFFER_S;
+    else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
+    else if (spareS < 0) video.playbackRate = DAWDLE_RATE;
+    else if (spareS < TARGET_BUFFER_S) video.playbackRate = 1;
   }
 
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.

@@ -1,0 +1,76 @@
+// When each moment of the stream reaches the eye and the ear. All times are in ms.
+//
+// The viewer has already absorbed the network's jitter, and hands over each frame at its own playback time,
+// a little faster or slower as it adapts. So this clock only follows. It is one number, the offset:
+//
+//   time on the screen = timestamp + offset
+//
+// Each arriving frame tells the least offset at which it could still be presented: its need. The offset rises at
+// once to a need above it, and otherwise glides to the recent peak of needs plus the fan's reserve.
+
+const WINDOW_MS = 2000;
+const LATEST_MS = 150;
+const MAX_JITTER_MS = 40; // Needs that have fallen by more are the viewer catching up, and are not waited for.
+const JUMP_ABOVE_MS = 300;
+const HURRY = 0.15; // The viewer changes its pace by up to a tenth.
+const DAWDLE = 0.05;
+// Sound needs more time than a picture. Up to 60 ms of lag go unnoticed (EBU R 37); half is left for errors.
+const SOUND_MAY_LAG_MS = 30;
+
+// The peak of one track's recent needs.
+class Need {
+  #samples = [];
+  value = -Infinity;
+
+  note(now, ms) {
+    this.#samples = [...this.#samples.filter(({ at }) => now - at < WINDOW_MS), { at: now, ms }];
+    const peak = (span) => Math.max(...this.#samples.filter(({ at }) => now - at < span).map(({ ms }) => ms));
+    this.value = Math.min(peak(WINDOW_MS), peak(LATEST_MS) + MAX_JITTER_MS);
+  }
+
+  // A track that has fallen silent while the other goes on must not hold it back.
+  forgetIfSilent(now) {
+    if (now - this.#samples.at(-1)?.at > WINDOW_MS) [this.#samples, this.value] = [[], -Infinity];
+  }
+}
+
+export class PlayoutClock {
+  #picture = new Need();
+  #sound = new Need();
+  #reserveMs;
+  #advancedAt = 0;
+  offset = -Infinity;
+
+  constructor(reserveMs) {
+    this.#reserveMs = reserveMs;
+  }
+
+  // A new reserve is taken at once. One that a stall has used up comes back slowly.
+  set reserveMs(ms) {
+    this.offset += ms - this.#reserveMs;
+    this.#reserveMs = ms;
+  }
+
+  get soundOffset() {
+    return Math.max(this.offset, this.#sound.value);
+  }
+
+  notePicture(now, need) {
+    this.#picture.note(now, need);
+    this.#sound.forgetIfSilent(now);
+  }
+
+  noteSound(now, need) {
+    this.#sound.note(now, need);
+  }
+
+  advance(now) {
+    const elapsed = now - this.#advancedAt;
+    this.#advancedAt = now;
+    const need = Math.max(this.#picture.value, this.#sound.value - SOUND_MAY_LAG_MS);
+    const excess = this.offset - need - this.#reserveMs;
+    if (!(this.offset >= need) || need === -Infinity) this.offset = need;
+    else if (excess > JUMP_ABOVE_MS) this.offset -= excess;
+    else this.offset -= Math.max(-DAWDLE * elapsed, Math.min(excess, HURRY * elapsed));
+  }
+}

@@ -1,0 +1,145 @@
+// Plays through WebCodecs, a few frames behind the viewer's own clock.
+
+import { PlayoutClock } from "./clock.js";
+import { Demuxer, UnsupportedStream } from "./demuxer.js";
+import { Speaker } from "./speaker.js";
+import { PictureTrack, SoundTrack } from "./tracks.js";
+
+const LONGEST_STEP_MS = 2000; // Between two pictures' timestamps. More, or any step back, is another encoder.
+const MAX_FAILURES = 3; // Of the decoders, in a row.
+const PROVEN_AFTER_MS = 10_000;
+
+// One stream, from a keyframe to a break.
+class Run {
+  #reader = null;
+  #tracks;
+  #lastDts = null;
+  #ended = false;
+  began = performance.now();
+  error = null;
+
+  constructor(open, canvas, speaker, reserveMs) {
+    const fail = (error) => (this.error ??= error);
+    this.clock = new PlayoutClock(reserveMs);
+    this.picture = new PictureTrack(this.clock, canvas, fail);
+    this.#tracks = { picture: this.picture, sound: new SoundTrack(this.clock, speaker, fail) };
+    this.#read(open).finally(() => this.#stopReading());
+  }
+
+  get over() {
+    return this.error !== null || (this.#ended && Object.values(this.#tracks).every((track) => track.idle));
+  }
+
+  advance() {
+    if (this.over) return;
+    const now = performance.now();
+    this.clock.advance(now);
+    this.#guarded(() => Object.values(this.#tracks).forEach((track) => track.advance(now)));
+  }
+
+  close() {
+    this.#stopReading();
+    for (const track of Object.values(this.#tracks)) track.close();
+  }
+
+  async #read(open) {
+    const demuxer = new Demuxer();
+    try {
+      this.#reader = (await open()).getReader();
+      for (let chunk; !this.#ended && (chunk = (await this.#reader.read()).value); this.advance()) {
+        this.#guarded(() => this.#add(demuxer.push(chunk)));
+      }
+    } catch {
+      // To the player, a stream that fails has ended.
+    }
+  }
+
+  #add(frames) {
+    const now = performance.now();
+    for (const frame of frames) {
+      if (frame.kind === "picture") {
+        const step = frame.dts - (this.#lastDts ?? frame.dts);
+        if (step < 0 || step > LONGEST_STEP_MS) return this.#stopReading();
+        this.#lastDts = frame.dts;
+      }
+      // Sound that is far from the picture belongs to the encoder before or after.
+      if (Math.abs(frame.pts - (this.#lastDts ?? Infinity)) < LONGEST_STEP_MS) this.#tracks[frame.kind].add(now, frame);
+    }
+  }
+
+  #guarded(work) {
+    try {
+      work();
+    } catch (error) {
+      this.error ??= error;
+    }
+  }
+
+  #stopReading() {
+    this.#ended = true;
+    this.#reader?.cancel().catch(() => {});
+  }
+}
+
+export class CodecPlayer {
+  // Only pages from HTTPS or from this machine have WebCodecs.
+  static available = () => "VideoDecoder" in window && "AudioDecoder" in window;
+
+  element = document.createElement("canvas");
+  failed = false; // It cannot play this stream.
+  #open;
+  #speaker = new Speaker();
+  #run = null;
+  #reserveMs = 0;
+  #failures = 0;
+
+  constructor(open) {
+    this.#open = open;
+    const everyRefresh = () => {
+      this.#run?.advance();
+      if (!this.failed) requestAnimationFrame(everyRefresh);
+    };
+    everyRefresh();
+  }
+
+  get showing() {
+    return Boolean(this.#run?.picture.shown);
+  }
+
+  get bufferS() {
+    return (this.#run?.picture.heldMs ?? 0) / 1000;
+  }
+
+  get size() {
+    return [this.element.width, this.element.height];
+  }
+
+  get soundBlocked() {
+    return this.#speaker.blocked;
+  }
+
+  setVolume(volume) {
+    this.#speaker.volume = volume;
+    this.#speaker.unblock();
+  }
+
+  setReserve(seconds) {
+    this.#reserveMs = seconds * 1000;
+    if (this.#run) this.#run.clock.reserveMs = this.#reserveMs;
+  }
+
+  steer() {
+    if (this.#run?.over) this.#endRun();
+    if (this.failed) return this.#speaker.close();
+    this.#run ??= new Run(this.#open, this.element, this.#speaker, this.#reserveMs);
+    this.#run.advance();
+  }
+
+  #endRun() {
+    const { error, began } = this.#run;
+    if (!error || performance.now() - began > PROVEN_AFTER_MS) this.#failures = 0;
+    if (error) this.failed = error instanceof UnsupportedStream || ++this.#failures === MAX_FAILURES;
+    this.#run.close();
+    this.#run = null;
+  }
+}

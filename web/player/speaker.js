@@ -1,0 +1,75 @@
+// Plays pieces of sound end to end, and bends them so that each is heard when the clock says.
+
+import { stretch } from "./stretch.js";
+
+const STRETCH_ABOVE_MS = 8; // Over half of stretch()'s largest step, so that it settles.
+const RESYNC_ABOVE_MS = 40;
+
+export class Speaker {
+  #context = null;
+  #gain = null;
+  #volume = 1;
+  #endsAt = 0; // Of what is scheduled, in samples of the context's time.
+
+  // Browsers allow sound only once the person has clicked something.
+  get blocked() {
+    return this.#context?.state === "suspended";
+  }
+
+  unblock() {
+    this.#context?.resume();
+  }
+
+  set volume(volume) {
+    this.#volume = volume;
+    this.#gain?.gain.setTargetAtTime(volume, 0, 0.01);
+  }
+
+  // The soonest that anything can be heard, on the page's clock. Null while nothing can.
+  get earliest() {
+    return this.#running() ? this.#heardAt(this.#context.currentTime) : null;
+  }
+
+  play(channels, sampleRate, at) {
+    if (this.#context?.sampleRate !== sampleRate) this.#open(sampleRate);
+    if (!this.#running()) return;
+    const late = this.#heardAt(this.#endsAt / sampleRate) - at;
+    const ranDry = this.#endsAt / sampleRate < this.#context.currentTime;
+    if (ranDry ? at < this.earliest : late > RESYNC_ABOVE_MS) return;
+    if (ranDry || late < -RESYNC_ABOVE_MS) this.#endsAt -= Math.round((late * sampleRate) / 1000);
+    else if (Math.abs(late) > STRETCH_ABOVE_MS) channels = stretch(channels, sampleRate, late < 0);
+    this.#append(channels, sampleRate);
+  }
+
+  close() {
+    this.#context?.close();
+  }
+
+  // At the stream's own rate, since pieces that are resampled one by one click where they meet.
+  #open(sampleRate) {
+    this.close();
+    this.#context = new AudioContext({ sampleRate, latencyHint: "interactive" });
+    this.#gain = new GainNode(this.#context, { gain: this.#volume });
+    this.#gain.connect(this.#context.destination);
+    this.#endsAt = 0;
+  }
+
+  #running() {
+    return this.#context?.state === "running" && this.#context.getOutputTimestamp().performanceTime > 0;
+  }
+
+  // It includes the device's latency, which over Bluetooth is a fifth of a second.
+  #heardAt(contextS) {
+    const { contextTime, performanceTime } = this.#context.getOutputTimestamp();
+    return performanceTime + (contextS - contextTime) * 1000;
+  }
+
+  #append(channels, sampleRate) {
+    const buffer = new AudioBuffer({ length: channels[0].length, numberOfChannels: channels.length, sampleRate });
+    channels.forEach((wave, channel) => buffer.copyToChannel(wave, channel));
+    const source = new AudioBufferSourceNode(this.#context, { buffer });
+    source.connect(this.#gain);
+    source.start(this.#endsAt / sampleRate);
+    this.#endsAt += buffer.length;
+  }
+}

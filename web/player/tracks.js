@@ -1,0 +1,138 @@
+// A stream's two tracks, from the demuxer through WebCodecs to the canvas and the speaker. Each tells the clock
+// what it needs, and follows it. Frames wait undecoded, since a hardware decoder lends out only a few pictures.
+
+const DECODE_AHEAD_MS = 100;
+const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
+const MAX_DECODE_MS = 100;
+const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what is left at each keyframe.
+const SOUND_MARGIN_MS = 15; // For decoding, and the speaker's own error.
+const SOUND_AHEAD_MS = 200; // A hidden page may be woken only ten times a second.
+
+const smooth = (mean, sample) => mean + (sample - mean) / 16;
+
+function close(decoder) {
+  if (decoder.state !== "closed") decoder.close();
+}
+
+export class PictureTrack {
+  #clock;
+  #canvas;
+  #decoder;
+  #codec = null;
+  #waiting = [];
+  #decoding = new Map(); // By timestamp.
+  #decoded = [];
+  #decodeMs = 5;
+  shown = false;
+  heldMs = 0; // From a picture's arrival to the screen.
+
+  constructor(clock, canvas, error) {
+    this.#clock = clock;
+    this.#canvas = canvas;
+    this.#decoder = new VideoDecoder({ output: (frame) => this.#take(frame), error });
+  }
+
+  get idle() {
+    return !this.#waiting.length && !this.#decoded.length;
+  }
+
+  add(now, picture) {
+    this.#waiting.push({ ...picture, arrived: now });
+    this.#clock.notePicture(now, now + this.#decodeMs + CANVAS_TO_SCREEN_MS - picture.dts);
+  }
+
+  advance(now) {
+    const drawing = now + CANVAS_TO_SCREEN_MS - this.#clock.offset;
+    while (this.#waiting[0]?.dts <= drawing + DECODE_AHEAD_MS) this.#decode(now, this.#waiting.shift());
+    const due = this.#decoded.splice(0, this.#decoded.findLastIndex(({ pts }) => pts <= drawing) + 1);
+    if (due.length) this.#draw(now, due.at(-1));
+    for (const { frame } of due) frame.close();
+  }
+
+  close() {
+    close(this.#decoder);
+    for (const { frame } of this.#decoded.splice(0)) frame.close();
+  }
+
+  #decode(now, { pts, dts, key, codec, data, arrived }) {
+    if (codec && (codec !== this.#codec || this.#decoder.decodeQueueSize > MAX_UNDECODED)) this.#configure(codec);
+    if (!this.#codec) return;
+    const timestamp = Math.round(pts * 1000);
+    this.#decoding.set(timestamp, { pts, arrived, expected: now + pts - dts });
+    this.#decoder.decode(new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp, data }));
+  }
+
+  #configure(codec) {
+    this.#decoder.reset();
+    this.#decoding.clear();
+    this.#decoder.configure({ codec, optimizeForLatency: true });
+    this.#codec = codec;
+  }
+
+  #take(frame) {
+    const now = performance.now();
+    const picture = this.#decoding.get(frame.timestamp);
+    for (const timestamp of this.#decoding.keys()) if (timestamp <= frame.timestamp) this.#decoding.delete(timestamp);
+    if (!picture) return frame.close();
+    const tookMs = Math.max(0, Math.min(now - picture.expected, MAX_DECODE_MS));
+    if (!this.#decoder.decodeQueueSize) this.#decodeMs = smooth(this.#decodeMs, tookMs);
+    this.#decoded.push({ ...picture, frame });
+    this.advance(now);
+  }
+
+  #draw(now, { frame, arrived }) {
+    const [width, height] = [frame.displayWidth, frame.displayHeight];
+    if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
+    this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
+    this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
+    this.shown = true;
+  }
+}
+
+export class SoundTrack {
+  #clock;
+  #speaker;
+  #decoder;
+  #format = null;
+  #waiting = [];
+  #decoding = []; // Timestamps. A decoder makes up its own by counting samples, and so drifts from the stream's.
+
+  constructor(clock, speaker, error) {
+    this.#clock = clock;
+    this.#speaker = speaker;
+    this.#decoder = new AudioDecoder({ output: (sound) => this.#take(sound), error });
+  }
+
+  get idle() {
+    return !this.#waiting.length;
+  }
+
+  add(now, sound) {
+    this.#waiting.push(sound);
+    const earliest = this.#speaker.earliest;
+    if (earliest !== null) this.#clock.noteSound(now, earliest + SOUND_MARGIN_MS - sound.pts);
+  }
+
+  advance(now) {
+    const until = (this.#speaker.earliest ?? now) + SOUND_AHEAD_MS - this.#clock.soundOffset;
+    while (this.#waiting[0]?.pts <= until) this.#decode(this.#waiting.shift());
+  }
+
+  close() {
+    close(this.#decoder);
+  }
+
+  #decode({ pts, config, data }) {
+    if (String(config.description) !== this.#format) this.#decoder.configure(config);
+    this.#format = String(config.description);
+    this.#decoding.push(pts);
+    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(pts * 1000), data }));
+  }
+
+  #take(sound) {
+    const channels = Array.from({ length: sound.numberOfChannels }, () => new Float32Array(sound.numberOfFrames));
+    channels.forEach((wave, planeIndex) => sound.copyTo(wave, { planeIndex, format: "f32-planar" }));
+    this.#speaker.play(channels, sound.sampleRate, this.#decoding.shift() + this.#clock.soundOffset);
+    sound.close();
+  }
+}
