@@ -39,6 +39,9 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
   mode.add_option("--strategy", arguments.options.strategy, "How viewers get their packets")
       ->check(CLI::IsMember({"mixcast", "gates", "whole", "pull", "blind"}))
       ->capture_default_str();
+  mode.add_option("--trace", arguments.options.traced,
+                  "N,N...: writes these hosts' decisions to trace-N.jsonl; 0 is the origin")
+      ->delimiter(',');
   return mode;
 }
 

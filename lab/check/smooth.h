@@ -3,11 +3,11 @@
 #include <boost/circular_buffer.hpp>
 #include <memory>
 
-#include "base/hot_memory.h"
 #include "lab/check/first_picture.h"
 #include "lab/check/overload_windows.h"
 #include "lab/check/start_limit.h"
 #include "lab/check/stretch.h"
+#include "lab/record/hot_memory.h"
 
 namespace mixcast::lab {
 

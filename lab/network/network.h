@@ -4,7 +4,6 @@
 #include <span>
 #include <vector>
 
-#include "base/hot_memory.h"
 #include "lab/network/address_plan.h"
 #include "lab/network/drop_tail_queue.h"
 #include "lab/network/hiccups.h"
@@ -12,6 +11,7 @@
 #include "lab/network/loss.h"
 #include "lab/network/nat.h"
 #include "lab/network/recent_bytes.h"
+#include "lab/record/hot_memory.h"
 #include "lab/scenario/timeline.h"
 
 namespace mixcast::lab {

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "base/hot_memory.h"
 #include "lab/record/histogram.h"
+#include "lab/record/hot_memory.h"
 
 namespace mixcast::lab {
 

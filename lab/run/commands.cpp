@@ -46,22 +46,21 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   Commands commands;
   commands.program_ = beside_this_program("mixcast");
   commands.lab_ = beside_this_program("mixcast-lab");
-  commands.strategy_ = options.strategy;
+  commands.options_ = options;
   commands.venue_ = std::move(venue);
   commands.trackers_ = scenario.origin.trackers;
-  commands.delay_ = options.delay;
   return commands;
 }
 
 Command Commands::origin(const Host& host, const std::filesystem::path& data) const {
   Command command{program_, "origin"};
-  if (strategy_ != Options{}.strategy) command = {lab_, "peer", "--strategy", strategy_};
+  if (options_.strategy != Options{}.strategy) command = {lab_, "peer", "--strategy", options_.strategy};
   command.insert(command.end(),
                  {"--key", venue_.key, "--data", data, "--listen", venue_.bound(kOriginHost).to_string(),
                   "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
                   "--events", kEventsPath});
-  if (delay_) command.insert(command.end(), {"--delay-ms", std::to_string(*delay_ / 1ms)});
-  return with_trackers(command);
+  if (options_.delay) command.insert(command.end(), {"--delay-ms", std::to_string(*options_.delay / 1ms)});
+  return with_mesh_flags(kOriginHost, command);
 }
 
 Command Commands::tracker(HostId id) const {
@@ -70,20 +69,22 @@ Command Commands::tracker(HostId id) const {
 
 Command Commands::viewer(HostId id, const Host& host) const {
   Command command{program_, "view"};
-  if (host.behavior != Behavior::kHonest || strategy_ != Options{}.strategy) {
-    command = {lab_,         "peer",   "--behavior", std::to_string(static_cast<int>(host.behavior)),
-               "--strategy", strategy_};
+  if (host.behavior != Behavior::kHonest || options_.strategy != Options{}.strategy) {
+    command = {lab_,         "peer",           "--behavior", std::to_string(static_cast<int>(host.behavior)),
+               "--strategy", options_.strategy};
   }
   command.insert(command.end(), {"--channel", venue_.channel, "--listen", venue_.bound(id).to_string(),
                                  "--output", "-", "--events", kEventsPath});
-  return with_clock_skew(host.clock_skew, with_trackers(command));
+  return with_clock_skew(host.clock_skew, with_mesh_flags(id, command));
 }
 
 Command Commands::archive(const std::string& verb, const std::filesystem::path& data) const {
   return {program_, "archive", verb, "--data", data};
 }
 
-Command Commands::with_trackers(Command command) const {
+Command Commands::with_mesh_flags(HostId id, Command command) const {
+  if (command[0] == program_ && std::ranges::count(options_.traced, id) > 0)
+    command.insert(command.end(), {"--trace", options_.trace_file(id)});
   for (HostId tracker = 1; tracker <= trackers_; ++tracker) {
     command.insert(command.end(), {"--tracker", venue_.seen(tracker).to_string()});
   }

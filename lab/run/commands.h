@@ -30,17 +30,16 @@ class Commands {
   [[nodiscard]] Command tracker(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;
-  [[nodiscard]] Duration delay() const { return delay_.value_or(kMaxDelay); }
+  [[nodiscard]] Duration delay() const { return options_.delay.value_or(kMaxDelay); }
 
  private:
-  [[nodiscard]] Command with_trackers(Command command) const;
+  [[nodiscard]] Command with_mesh_flags(HostId id, Command command) const;
 
   std::string program_;
   std::string lab_;  // Runs the viewers that are never shipped.
-  std::string strategy_;
+  Options options_;
   Venue venue_;
   int trackers_ = 0;
-  std::optional<Duration> delay_;
 };
 
 }  // namespace mixcast::lab

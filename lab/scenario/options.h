@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/segment.h"
 
@@ -15,7 +16,12 @@ struct Options {
   std::string strategy = "mixcast";
   // Only in the simulator: other keys and choices for the same audience and faults.
   std::uint32_t shuffle = 0;
-  bool gullible = false;  // Only in the simulator: no signature is checked.
+  bool gullible = false;    // Only in the simulator: no signature is checked.
+  std::vector<int> traced;  // Hosts whose decisions go to trace-N.jsonl in `out`.
+
+  [[nodiscard]] std::filesystem::path trace_file(int host) const {
+    return out / fmt::format("trace-{}.jsonl", host);
+  }
 };
 
 }  // namespace mixcast::lab

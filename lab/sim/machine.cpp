@@ -18,8 +18,10 @@ constexpr int kMaxTransmitsAtOnce = 1'000'000;
 Machine::Machine(const World& world, HostId id)
     : id_(id),
       role_(world.hosts[id].role),
-      random_(random_for(world.scenario, "machine", world.shuffle << 32 | id)) {
+      random_(random_for(world.scenario, "machine", std::uint64_t{world.options.shuffle} << 32 | id)) {
   zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
+  if (std::ranges::count(world.options.traced, id) > 0)
+    trace_ = std::make_unique<HostTrace>(world.options.trace_file(id));
 }
 
 void Machine::schedule(const Step& step) {
@@ -28,7 +30,7 @@ void Machine::schedule(const Step& step) {
 
 void Machine::advance(Desk& desk, Duration until) {
   while (next_due() <= until) {
-    now_ = std::max(now_, next_due());
+    const TraceScope tracing = move_to(next_due());
     if (steps_.empty() || steps_.front().at > wakes_) {
       wake(desk);
       continue;
@@ -41,7 +43,7 @@ void Machine::advance(Desk& desk, Duration until) {
 
 void Machine::deliver(Desk& desk, Parcel& parcel) {
   if (!process_) return;
-  now_ = std::max(now_, parcel.due());
+  const TraceScope tracing = move_to(parcel.due());
   if (parcel.coded) process_->note_coded(tick(desk), parcel.flight.from.host);
   paused_ ? hold(parcel) : read(desk, parcel);
 }
@@ -56,6 +58,12 @@ void Machine::list_hot(const Network& network) {
 void Machine::finish(Desk& desk, Duration now) {
   now_ = now;
   if (process_) end(desk);
+}
+
+TraceScope Machine::move_to(Duration time) {
+  now_ = std::max(now_, time);
+  if (trace_) trace_->set_time(now_);
+  return TraceScope{trace_.get()};
 }
 
 void Machine::take(Desk& desk, const Step& step) {

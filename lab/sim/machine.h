@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/sim/desk.h"
+#include "lab/sim/host_trace.h"
 #include "lab/sim/process.h"
 
 namespace mixcast::lab {
@@ -32,6 +33,7 @@ class Machine {
 
  private:
   [[nodiscard]] Tick tick(Desk& desk) const { return {now_, zero_ + now_, desk.tally}; }
+  [[nodiscard]] TraceScope move_to(Duration time);
   void take(Desk& desk, const Step& step);
   void start(Desk& desk);
   void resume(Desk& desk);
@@ -44,6 +46,7 @@ class Machine {
   void give_up(Desk& desk, std::string_view why);
 
   std::unique_ptr<Process> process_;
+  std::unique_ptr<HostTrace> trace_;
   HotMemory hot_;
   Node* node_ = nullptr;
   Duration now_ = -kWarmUp;

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/hot_memory.h"
+#include "lab/record/hot_memory.h"
 
 namespace mixcast::lab {
 

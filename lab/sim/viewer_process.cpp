@@ -2,6 +2,7 @@
 #include "lab/hostile/hostile.h"
 #include "lab/record/fingerprint.h"
 #include "lab/scenario/facts_of.h"
+#include "lab/sim/hot_viewer.h"
 #include "lab/sim/launch.h"
 #include "lab/strategy/rival.h"
 #include "mesh/viewer.h"
@@ -59,7 +60,7 @@ class ViewerProcess final : public Process {
     hot.add(*this);
     neighbors_.list_hot(hot);
     judge_.list_hot(hot);
-    viewer_->list_hot(hot);
+    if constexpr (std::is_same_v<ViewerType, Viewer>) list_hot_parts(*viewer_, hot);
   }
 
   void note(const Tick& now, Change change) override { observe(now, change); }

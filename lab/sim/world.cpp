@@ -25,7 +25,7 @@ std::vector<Address> tracker_addresses(const Scenario& scenario) {
 
 World::World(Scenario plan, const Options& options, int threads)
     : rival(find_rival(options.strategy)),
-      shuffle(options.shuffle),
+      options(options),
       scenario(std::move(plan)),
       hosts(draw_hosts(scenario)),
       frames(plan_frames(scenario.stream, scenario.duration, scenario.seed)),

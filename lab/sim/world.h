@@ -30,7 +30,7 @@ struct World {
   [[nodiscard]] EventTime wall_clock(HostId host, Duration now) const;
 
   const Strategy* const rival;  // Null for mixcast itself.
-  const std::uint64_t shuffle;
+  const Options options;
   const Scenario scenario;
   const std::vector<Host> hosts;
   const std::vector<Frame> frames;

@@ -4,7 +4,6 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
-#include "base/hot_memory.h"
 #include "base/units.h"
 
 namespace mixcast {
@@ -51,8 +50,6 @@ class Node {
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;
   [[nodiscard]] virtual Instant next_wakeup() const = 0;
   [[nodiscard]] virtual bool finished() const = 0;
-  // Only a hint, for a driver of many nodes.
-  virtual void list_hot(HotMemory& /*hot*/) const {}
 };
 
 }  // namespace mixcast

@@ -3,12 +3,14 @@
 #include "cli/settings.h"
 #include "monitor/monitor.h"
 #include "os/stop.h"
+#include "os/trace_file.h"
 
 namespace mixcast {
 namespace {
 
 struct RoleFlags {
   Address metrics;
+  Path trace;
   bool log_json = false;
   bool check_only = false;
 };
@@ -40,6 +42,9 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
     inform(fmt::format("the settings for {} are good", name));
     return {};
   }
+  const auto trace = flags.trace.empty() ? nullptr : TraceFile::open(flags.trace);
+  if (!trace) return fail("{}", trace.error());
+  const TraceScope tracing{trace->get()};
   if (flags.metrics == Address{}) return run(role, std::nullopt);
   return Monitor::start(flags.metrics, name).and_then([&](Monitor monitor) {
     return run(role, std::move(monitor));
@@ -63,6 +68,8 @@ void make_role(CLI::App& command, Role role) {
   const auto flags = std::make_shared<RoleFlags>();
   add_address(command, "--metrics", flags->metrics, "Serve /metrics and /healthz here, over HTTP");
   command.add_flag("--log-json", flags->log_json, "Log one JSON object a line");
+  command.add_option("--trace", flags->trace, "Record the mesh's decisions here, one JSON object a line")
+      ->type_name("FILE");
   command.add_option("--config", "A TOML file of settings; 'mixcast config' prints one")
       ->type_name("FILE")
       ->configurable(false);

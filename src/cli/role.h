@@ -11,7 +11,7 @@ struct Role {
   std::function<Result<>(const Report&)> run;
 };
 
-// Gives the command what every role has: --config, --metrics, --log-json, a check, and a clean stop.
+// Gives the command what every role has: --config, --metrics, --log-json, --trace, a check, and a clean stop.
 void make_role(CLI::App& command, Role role);
 
 void add_check_command(CLI::App& app);

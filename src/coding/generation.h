@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "base/hot_memory.h"
 #include "base/random.h"
 #include "coding/field.h"
 
@@ -61,7 +60,6 @@ class Generation {
   [[nodiscard]] int deficit() const { return shape_.blocks - rank_; }
   // In the order in which they were kept.
   [[nodiscard]] ByteView row(int index) const;
-  void list_hot(HotMemory& hot) const { hot.add_all(memory_); }
 
  private:
   // Reduced coefficients, then the combination of kept rows that gives them.

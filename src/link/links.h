@@ -3,7 +3,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/hot_memory.h"
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "link/answerer.h"
@@ -63,7 +62,6 @@ class Links {
   [[nodiscard]] std::uint64_t next_counter(LinkId link) const { return table_[link].session.next_counter(); }
   // Follows the peer when its address changes.
   [[nodiscard]] const Contact& peer(LinkId link) const { return table_[link].peer; }
-  void list_hot(LinkId link, HotMemory& hot) const { hot.add(table_[link]); }
 
   // Poll after each handle_datagram(), before using its message. If the link is already open, the peer has
   // dialed again: what was known of the old link is void.

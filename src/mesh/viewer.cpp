@@ -79,14 +79,6 @@ Instant Viewer::next_wakeup() const {
   return stopping_ ? kNever : std::min(next_tick_, exchange_.next_push());
 }
 
-void Viewer::list_hot(HotMemory& hot) const {
-  repairs_.list_hot(hot);
-  exchange_.pusher.queue().list_hot(hot);
-  exchange_.supplier.list_hot(hot);
-  exchange_.neighbors.list_hot(hot);
-  exchange_.store.list_hot(playback_.cursor(), hot);
-}
-
 std::optional<ViewerEvent> Viewer::poll_event() {
   if (events_.empty()) return std::nullopt;
   ViewerEvent event = std::move(events_.front());

@@ -22,11 +22,11 @@ class Viewer final : public Node {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }
-  void list_hot(HotMemory& hot) const override;
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
+  [[nodiscard]] const Exchange& exchange() const { return exchange_; }
   [[nodiscard]] const Introducers& introducers() const { return introducers_; }
 
  private:

@@ -28,7 +28,6 @@ class Repairs {
   bool plan(Instant now, const Situation& situation);
 
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
-  void list_hot(HotMemory& hot) const { hot.add_all(open_); }
 
  private:
   struct Order {

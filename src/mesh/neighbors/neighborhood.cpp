@@ -177,15 +177,6 @@ std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
   return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
 }
 
-void Neighborhood::list_hot(HotMemory& hot) const {
-  hot.add_all(by_link_);
-  hot.add_all(open_);
-  for (const Neighbor* neighbor : open_) {
-    hot.add(*neighbor);
-    links_.list_hot(neighbor->id.link, hot);
-  }
-}
-
 void Neighborhood::open(Instant now, const LinkOpened& link) {
   if (by_link_[link.link]) forget(*by_link_[link.link]);
   by_link_[link.link] =
@@ -199,10 +190,14 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
                                           .liveness = {now, jitter_}});
   Neighbor& neighbor = *open_.emplace_back(by_link_[link.link].get());
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
+  MIXCAST_TRACE("neighbor.met", {"peer", link.peer.id}, {"address", link.peer.address},
+                {"round_trip_ms", link.round_trip});
   avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
 }
 
 void Neighborhood::forget(Neighbor& neighbor) {
+  MIXCAST_TRACE("neighbor.gone", {"peer", neighbor.peer},
+                {"silent_ms", std::max<Duration>(ticked_ - neighbor.heard, 0ms)});
   seats_.vacate(ticked_, neighbor.id);
   std::erase(open_, &neighbor);
   std::erase(by_tag_, &neighbor);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/trace.h"
 #include "mesh/neighbors/lag.h"
 #include "mesh/neighbors/neighbor.h"
 #include "mesh/neighbors/seats.h"
@@ -85,7 +86,6 @@ class Neighborhood {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
   [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
-  void list_hot(HotMemory& hot) const;
 
  private:
   struct Avoided {

@@ -92,14 +92,6 @@ int HeldSegment::deficit() const {
   return partial_ ? partial_->rows.deficit() : shape_.blocks;
 }
 
-void HeldSegment::list_hot(HotMemory& hot) const {
-  hot.add(*this);
-  if (body_) body_->list_hot(hot);
-  if (!partial_) return;
-  hot.add(*partial_);
-  partial_->rows.list_hot(hot);
-}
-
 HeldSegment::Partial& HeldSegment::partial() {
   if (!partial_) partial_ = std::make_unique<Partial>(Partial{coding::Generation{shape_}});
   return *partial_;

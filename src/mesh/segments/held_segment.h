@@ -69,7 +69,6 @@ class HeldSegment {
   [[nodiscard]] bool holds_mixes() const { return partial_ && partial_->mixed; }
   // Whether the origin's signature has been seen to cover the header.
   [[nodiscard]] bool proven() const { return body_ || seals_; }
-  void list_hot(HotMemory& hot) const;
 
  private:
   struct Vouched {

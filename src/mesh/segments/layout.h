@@ -73,7 +73,6 @@ class Body {
   [[nodiscard]] Rate stream_rate() const;
   [[nodiscard]] ByteView media() const;
   [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
-  void list_hot(HotMemory& hot) const { hot.add_all(bytes_); }
 
  private:
   Body(const Channel& channel, const wire::SegmentHeader& header);

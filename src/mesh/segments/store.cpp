@@ -65,17 +65,6 @@ std::span<const Store::Entry> Store::from(SegmentId id) const {
   return std::span{entries_}.subspan(position(id));
 }
 
-void Store::list_hot(SegmentId next_played, HotMemory& hot) const {
-  constexpr std::size_t kUnderWay = 6;
-  if (entries_.empty()) return;
-  hot.add_all(entries_);
-  hot.add(*entries_.front().segment);
-  for (const Entry& entry : std::span{entries_}.last(std::min(entries_.size(), kUnderWay)))
-    entry.segment->list_hot(hot);
-  if (const HeldSegment* played = find(next_played)) played->list_hot(hot);
-  if (const HeldSegment* following = find(next_played + 1)) hot.add(*following);
-}
-
 std::size_t Store::position(SegmentId id) const {
   if (entries_.empty() || id > entries_.back().id) return entries_.size();
   // Recent numbers are nearly always consecutive.

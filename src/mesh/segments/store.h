@@ -35,8 +35,6 @@ class Store {
   // About how many segments are born in this time.
   [[nodiscard]] int segments_in(Duration span) const { return static_cast<int>(span / interval_); }
   [[nodiscard]] Duration interval() const { return interval_; }
-  // The segments that are under way, the one that is played next, and the one that is dropped next.
-  void list_hot(SegmentId next_played, HotMemory& hot) const;
 
  private:
   [[nodiscard]] std::size_t position(SegmentId id) const;

@@ -61,10 +61,4 @@ std::vector<Push> PushQueue::take_lost(NeighborId neighbor, const wire::Missing&
   return lost;
 }
 
-void PushQueue::list_hot(HotMemory& hot) const {
-  constexpr std::size_t kNext = 8;  // About as many as come and go before the cache is cold again.
-  const auto ring = std::span{sent_}.subspan(sent_.empty() ? 0 : sent_count_ % sent_.size());
-  hot.add_all(ring.first(std::min(ring.size(), kNext)));
-}
-
 }  // namespace mixcast

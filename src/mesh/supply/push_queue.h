@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/hot_memory.h"
 #include "base/ids.h"
 #include "mesh/neighbors/neighbor_id.h"
 #include "wire/messages.h"
@@ -48,7 +47,6 @@ class PushQueue {
   void note_sent(const Push& push, std::uint16_t counter);
   // The pushes that left in those datagrams. Each is given out once.
   [[nodiscard]] std::vector<Push> take_lost(NeighborId neighbor, const wire::Missing& missing);
-  void list_hot(HotMemory& hot) const;
 
  private:
   using Heap = std::vector<Push>;

@@ -118,11 +118,6 @@ int Supplier::load() const {
   return static_cast<int>(places);
 }
 
-void Supplier::list_hot(HotMemory& hot) const {
-  hot.add_all(auctions_);
-  for (const Auction& each : auctions_) hot.add_all(each.places());
-}
-
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (neighbor.appointed) return -wire::kHighestBid;
   const int bonus = neighbor.heard - neighbor.succeeded < kSettlingIn ? tuning::kSuccessorBonus : 0;

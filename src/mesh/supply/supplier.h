@@ -69,7 +69,6 @@ class Supplier {
   [[nodiscard]] int booked() const;
   // The places that repairs have to leave time for.
   [[nodiscard]] int load() const;
-  void list_hot(HotMemory& hot) const;
 
  private:
   [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[is_origin_ ? lane : 0]; }

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-namespace mixcast {
+namespace mixcast::lab {
 
 // The memory that a host will probably touch when it next runs.
 //
@@ -15,7 +15,10 @@ class HotMemory {
  public:
   using Piece = std::span<const std::byte>;
 
-  void add(const auto& object) { add_all(std::span{&object, 1}); }
+  template <typename T>
+  void add(const T& object, std::size_t bytes = sizeof(T)) {
+    pieces_.emplace_back(reinterpret_cast<const std::byte*>(&object), bytes);
+  }
   void add_all(const std::ranges::contiguous_range auto& items) {
     const Piece piece = std::as_bytes(std::span{items});
     if (!piece.empty()) pieces_.emplace_back(piece.data(), piece.size());
@@ -28,4 +31,4 @@ class HotMemory {
   std::vector<Piece> pieces_;
 };
 
-}  // namespace mixcast
+}  // namespace mixcast::lab
