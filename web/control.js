@@ -33,7 +33,7 @@ function showFigures(status, now) {
     age: ifReported(`${now.decode_p50_ms} ms`),
     "age-note": now.receiving ? `99% within ${now.decode_p99_ms} ms` : "",
     "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
-    "on-time-note": `played ${seconds(status.delay_ms)} behind live`,
+    "on-time-note": status.delay_ms ? `played ${seconds(status.delay_ms)} behind live` : "each at its own delay",
     supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} × need` : "–",
     "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}`,
     load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,

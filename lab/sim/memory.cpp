@@ -9,7 +9,8 @@
 namespace mixcast::lab {
 namespace {
 
-// Measured with the default stream and delay: see journal/simulator.md.
+// Measured with the default stream: see journal/simulator.md.
+constexpr Duration kMeasuredDelay = 1800ms;
 constexpr double kBytesForHost = 1'000;
 constexpr double kBytesForRunningViewer = 100'000;
 constexpr double kBytesForNothing = 64e6;
@@ -41,7 +42,7 @@ Shares shares_at(const Scenario& scenario, Duration at) {
 double bytes_for_viewer(const Scenario& scenario, Duration delay) {
   const bool poisoned =
       std::ranges::count(scenario.audience.classes, Behavior::kPolluter, &ViewerClass::behavior) > 0;
-  return kBytesForRunningViewer * std::max(to_seconds(delay) / to_seconds(kDefaultDelay), 1.0) *
+  return kBytesForRunningViewer * std::max(to_seconds(delay) / to_seconds(kMeasuredDelay), 1.0) *
          (poisoned ? kSealedFactor : 1);
 }
 

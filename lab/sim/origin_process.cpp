@@ -24,7 +24,7 @@ std::vector<Address> relays_of(const World& world) {
 OriginConfig config_of(const World& world, Duration now) {
   return {.event{.key = world.key,
                  .trackers = world.trackers,
-                 .delay = world.record.facts.in_step ? world.record.facts.delay : kDefaultDelay,
+                 .delay = world.record.facts.in_step ? std::optional{world.record.facts.delay} : std::nullopt,
                  .wall_clock = world.wall_clock(kOriginHost, now),
                  .last_stored = world.disk.last_stored()},
           .uplink = world.hosts[kOriginHost].upload,

@@ -7,7 +7,8 @@ namespace mixcast::lab {
 RivalViewer::RivalViewer(Instant now, const Crypto& crypto, const ViewerConfig& config, const Seed& seed,
                          const Strategy& strategy)
     : RivalNode(now, {crypto, config.channel, config.omit_media}, strategy, std::nullopt, seed),
-      playback_(now, swarm_.store, events_) {
+      playback_(now, swarm_.store, events_),
+      choosy_until_(now + 7s) {
   trackers_.emplace(now, crypto, config.channel, config.trackers, swarm_.links.self(),
                     crypto.derive(seed, "trackers"));
 }
@@ -31,16 +32,27 @@ void RivalViewer::handle_wakeup(Instant now) {
   playback_.break_silence(now, "waiting for the stream");
   const auto clock = trackers_->event_time(now);
   if (!clock || !trackers_->beacon()) return;
-  if (const auto end = trackers_->beacon()->end)
-    playback_.expect_end(*end, now + trackers_->beacon()->delay + 500ms);
+  playback_.set_beacon(now, *trackers_->beacon());
   // A joiner that meets a fault starts after the gap, not before it.
   if (!playback_.playing() && (swarm_.cut_off(now) || swarm_.floor == wire::kNoEnd))
     swarm_.store.drop_born_before(now);
-  playback_.advance(now, *clock, trackers_->beacon()->delay);
+  if (!playback_.playing()) start_when_due(now);
+  playback_.advance(now, *clock);
   swarm_.floor = std::max(swarm_.floor, playback_.cursor());
-  swarm_.tick(now, trackers_->beacon()->delay);
+  swarm_.tick(now, playback_.deadline());
   keep_neighbors(now);
   trackers_->set_presence({.receiving = !swarm_.mates.empty(), .spare_lanes = 6});
+}
+
+// With the first keyframe that is due, and that is followed by all but the segments of the last second.
+void RivalViewer::start_when_due(Instant now) {
+  for (const auto& [id, segment] : swarm_.store.from(0)) {
+    const Duration late = now - segment->born() - playback_.deadline();
+    if (!segment->header().keyframe || late < 0ms || late > 160ms) continue;
+    const HeldSegment* last = swarm_.store.last_in_row(id);
+    if (last != nullptr && (now - last->born() < 1200ms || now > choosy_until_))
+      return playback_.play_from(now, id, kLongAgo);
+  }
 }
 
 void RivalViewer::handle_stop(Instant now) {
@@ -105,7 +117,7 @@ RivalOrigin::RivalOrigin(Instant now, const Crypto& crypto, OriginConfig config,
                          const Strategy& strategy)
     : RivalNode(now, {crypto, config.event.key.channel, config.omit_media}, strategy, config.uplink, seed),
       key_(config.event.key),
-      delay_(config.event.delay),
+      delay_(config.event.delay.value_or(kMaxDelay)),
       seeds_(std::max(static_cast<int>(strategy.seeds * config.uplink.to_kbps() / 10'000), strategy.seeds)) {
   trackers_.emplace(now, crypto, std::move(config.event), swarm_.links.self(),
                     crypto.derive(seed, "announcer"));

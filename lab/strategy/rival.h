@@ -59,11 +59,13 @@ class RivalViewer final : public RivalNode<TrackerClient> {
 
  private:
   void handle_tracker_news(Instant now);
+  void start_when_due(Instant now);
   void keep_neighbors(Instant now);
   [[nodiscard]] int missing_neighbors() const;
 
   std::deque<ViewerEvent> events_;
   Playback playback_;
+  Instant choosy_until_;  // After that, any keyframe will do to start with.
   Instant searched_ = kLongAgo;
 };
 

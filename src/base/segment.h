@@ -9,7 +9,7 @@ namespace mixcast {
 // Whole TS packets that, with the manifest, fit in 56 blocks.
 inline constexpr std::size_t kMaxSegmentBytes = 330 * 188;
 
-inline constexpr Duration kDefaultDelay = 1800ms;
+// No viewer plays further behind live. One that chooses its own delay gives a segment up at this age.
 inline constexpr Duration kMaxDelay = 5500ms;
 
 // A run of whole TS packets, as cut from the input.

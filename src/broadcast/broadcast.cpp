@@ -137,7 +137,7 @@ Result<> run_broadcast(BroadcastOptions options, const Report& report) {
   auto room = ControlRoom::open({.address = options.control,
                                  .token = identity->control_token,
                                  .handouts = handouts,
-                                 .delay_ms = options.config.event.delay / 1ms,
+                                 .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
                                  .uplink_kbps = kbps(options.config.uplink)});
   if (!room) return fail("--control: {}", room.error());
   return Intake::start(options.sources, identity->stream_key).and_then([&](Intake intake) {

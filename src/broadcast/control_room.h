@@ -36,7 +36,7 @@ class ControlRoom {
     Address address;
     std::string token;
     std::vector<Handout> handouts;
-    std::int64_t delay_ms = 0;
+    std::int64_t delay_ms = 0;  // Zero: each viewer chooses its own.
     std::int64_t uplink_kbps = 0;
   };
   static Result<ControlRoom> open(Config config);

@@ -59,14 +59,14 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
   CLI::Option* uplink = add_kbps(
       command, "--upload-kbps", [&](Rate rate) { config.uplink = rate; },
       "This host's uplink, counting whole IP packets");
-  config.event.delay = kDefaultDelay;
   command
       .add_option_function<int>(
           "--delay-ms", [&](int ms) { config.event.delay = ms * 1ms; },
-          fmt::format("How far behind live viewers play, at most {}", kMaxDelay / 1ms))
+          fmt::format("Have all viewers play in step, this far behind live (at most {}). By default each "
+                      "chooses its own delay",
+                      kMaxDelay / 1ms))
       ->type_name("N")
-      ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms).description(""))
-      ->default_str(std::to_string(kDefaultDelay / 1ms));
+      ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms).description(""));
   command
       .add_option_function<std::uint64_t>(
           "--keep-mb", [&](std::uint64_t mb) { options.retention.keep_bytes = mb * 1'000'000; },

@@ -1,4 +1,3 @@
-#include "base/segment.h"
 #include "cli/command.h"
 #include "cli/role.h"
 #include "os/system.h"
@@ -7,8 +6,7 @@ int main(int argc, char** argv) {
   using namespace mixcast;
   CLI::App app{"Live video from one small origin to a large audience, carried by the audience.", "mixcast"};
   app.set_version_flag("--version", "mixcast " MIXCAST_VERSION);
-  app.footer(fmt::format("Viewers play {} ms behind live, unless the origin is given another --delay-ms.",
-                         kDefaultDelay / 1ms));
+  app.footer("Each viewer chooses its own delay, unless the origin is given --delay-ms.");
   app.require_subcommand(0, 1);
   add_broadcast_command(app);
   add_watch_command(app);

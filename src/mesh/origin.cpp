@@ -25,7 +25,7 @@ Duration oldest_pushed(Duration delay) { return std::clamp<Duration>(delay * 2 /
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
     : key_(config.event.key),
       channel_{crypto, key_.channel, config.omit_media},
-      delay_(config.event.delay),
+      delay_(config.event.delay.value_or(kMaxDelay)),
       exchange_(channel_,
                 {.max_links = server_links(config.uplink),
                  .kind = HostKind::kOrigin,

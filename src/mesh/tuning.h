@@ -75,7 +75,7 @@ inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: t
 
 // How far back catching up and rescue reach. A longer delay must not lengthen it: the backlog of a whole
 // crowd would swamp the mesh.
-constexpr Duration horizon(Duration delay) { return std::min(delay, kDefaultDelay); }
+constexpr Duration horizon(Duration delay) { return std::min<Duration>(delay, 1800ms); }
 
 // A repair is pressing if a playing viewer still needs it at this age. It goes ahead of live packets, which
 // can wait for a second more. The delays that this causes add up along a lane, so it gets only a little time.
@@ -90,14 +90,10 @@ inline constexpr double kHushOfStream = 0.2;
 inline constexpr double kHushOfUplink = 0.1;
 inline constexpr Duration kHushRest = 1500ms;  // Between its searches.
 
-// Joining. A joiner takes a keyframe that plays this soon after its own start,
-inline constexpr Duration kQuickStart = 1380ms;
-inline constexpr Duration kJoinLookback = 650ms;  // unless it has taken longer than this to get there.
-inline constexpr Duration kStartHold = 350ms;     // Lanes ordered so soon after the first begin where it did.
-inline constexpr double kGuessedLanes = 5;        // What it bids before it has measured its uplink.
-inline constexpr Duration kPatience = 1200ms;     // Until then, it waits for lanes and orders no repairs.
-inline constexpr Duration kLongWait = 3000ms;     // From then on, it bids more, searches and presses.
-inline constexpr Duration kStarving = 3500ms;     // This much later still,
-inline constexpr int kStarvingReceivers = 2;      // it serves only so many.
+// Joining.
+inline constexpr double kGuessedLanes = 5;     // What it bids before it has measured its uplink.
+inline constexpr Duration kLongWait = 3000ms;  // From then on, it bids more, searches and presses.
+inline constexpr Duration kStarving = 3500ms;  // This much later still,
+inline constexpr int kStarvingReceivers = 2;   // it serves only so many.
 
 }  // namespace mixcast::tuning

@@ -31,17 +31,20 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       assembler_({crypto, config.channel, config.omit_media}, exchange_.store),
       lanes_(exchange_, random_),
       repairs_(exchange_, lanes_, assembler_),
+      backlog_(exchange_.neighbors, exchange_.store),
       scout_(exchange_, lanes_, trackers_, random_),
       succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
+      joiner_(now, exchange_.store, exchange_.neighbors.all(), playback_),
       reporter_(now, exchange_, lanes_, playback_, trackers_),
-      absence_(now),
-      next_tick_(now) {}
+      next_tick_(now) {
+  set_least_delay(config.least_delay);
+}
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
-  if (absence_.note_datagram(now)) playback_.excuse_fault(now);
   if (is_tracker_datagram(datagram.bytes)) {
+    joiner_.note_tracker(now);
     trackers_.handle_datagram(now, datagram);
     return handle_tracker_news(now);
   }
@@ -50,6 +53,7 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
   for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
+  if (now >= playback_.next_due()) play(now);
 }
 
 void Viewer::handle_wakeup(Instant now) {
@@ -102,7 +106,7 @@ ViewerStats Viewer::take_stats() {
   stats.uplink = exchange_.uplink.capacity();
   stats.stream_rate = exchange_.store.stream_rate();
   stats.decode_age = exchange_.store.decode_age();
-  stats.delay = trackers_.beacon() ? delay() : 0ms;
+  stats.delay = playback_.playing() ? playback_.delay() : 0ms;
   stats.deserted_for = deserted_for(next_tick_);
   stats.home_lane = lanes_.home();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -128,10 +132,9 @@ void Viewer::handle_tracker_news(Instant now) {
       playback_.announce_retry(now, std::get<RetryLater>(*news));
     }
   }
-  const auto& beacon = trackers_.beacon();
-  if (beacon) playback_.set_run(beacon->first_segment);
-  if (beacon) exchange_.neighbors.never_avoid(beacon->origin);
-  if (beacon && beacon->end) playback_.expect_end(*beacon->end, now + delay() + 500ms);
+  if (!trackers_.beacon()) return;
+  playback_.set_beacon(now, *trackers_.beacon());
+  exchange_.neighbors.never_avoid(trackers_.beacon()->origin);
 }
 
 void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& message) {
@@ -141,6 +144,7 @@ void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& me
     handle_status(now, from, *status);
   } else if (const auto* refusal = std::get_if<wire::RepairRefusal>(&message)) {
     repairs_.handle_refusal(from, *refusal);
+    backlog_.handle_refusal(now, from.id, refusal->segment);
     schedule_due_ = true;
   } else if (const auto* lead = std::get_if<wire::Lead>(&message)) {
     introducers_.note(lead->contact, exchange_.neighbors.contact(from).address);
@@ -157,8 +161,9 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   if (!packet.lane) ++stats_.coded_repairs;
   if (exchange_.neighbors.seats().until(from.id) == kLongAgo) return;  // Nothing was ever ordered from it.
   exchange_.neighbors.seats().keep(from.id, now + kSeatCooling);
-  const bool ordered =
-      packet.lane ? lanes_[*packet.lane].uses(from.id) : repairs_.ordered(packet.header.id, from.id);
+  const bool backlog = !packet.lane && backlog_.ordered(packet.header.id, from.id);
+  const bool ordered = packet.lane ? lanes_[*packet.lane].uses(from.id)
+                                   : backlog || repairs_.ordered(packet.header.id, from.id);
   const auto born = birth_of(now, packet.header);
   if (!ordered || !born) return;
 
@@ -170,27 +175,29 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
   HeldSegment& segment = *outcome.segment;
   if (outcome.useful) --stats_.coded_redundant;
   if (!std::exchange(from.delivered, true)) from.doubt = 0ms;
-  if (!outcome.useful && !packet.lane) repairs_.note_needless();
-  if (outcome.first) {
+  if (!outcome.useful && !packet.lane && !backlog) repairs_.note_needless();
+  if (outcome.first && !backlog) {
     lanes_.note_segment(segment);
     repairs_.note_segment(segment);
   }
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
-  repairs_.note_packet(now, from.id, packet);
+  backlog ? backlog_.note_packet(from.id, packet.header.id) : repairs_.note_packet(now, from.id, packet);
   exchange_.pusher.release(now, segment);
   if (outcome.verified) handle_verified(now, segment, packet);
-  schedule_due_ = schedule_due_ || outcome.purged || (!segment.body() && (!outcome.useful || !packet.lane));
+  schedule_due_ =
+      schedule_due_ || backlog || outcome.purged || (!segment.body() && (!outcome.useful || !packet.lane));
 }
 
 void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
   assembler_.hear_alarm(now, status.alarm);
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
-  if (!status.grants.empty()) exchange_.store.hear_pace(status.offer.stream_rate, status.offer.interval);
-  absence_.note_holdings(from, exchange_.store);
-  if (exchange_.store.from(0).empty()) resume_ = join_point(from, exchange_.store, situation(now));
-  repairs_.note_holdings(now, from, first_wanted(), delay());
-  schedule_due_ = schedule_due_ || lanes_.any_urgent(now);
+  if (!status.grants.empty() || from.has_stream())
+    exchange_.store.hear_pace(status.offer.stream_rate, status.offer.interval);
+  joiner_.note_holdings(now, from);
+  repairs_.note_holdings(now, from, std::max(joiner_.first_wanted(), joiner_.live_edge()),
+                         playback_.deadline());
+  schedule_due_ = schedule_due_ || lanes_.any_urgent(now) || joiner_.first_wanted() < joiner_.live_edge();
 }
 
 void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last) {
@@ -198,6 +205,8 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire
   repairs_.note_verified(now, segment);
   const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : exchange_.store.decode_age();
   if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id, flight, last.holdup});
+  joiner_.note_verified(now, segment);
+  if (segment.header().id == playback_.cursor() || joiner_.state() != Joiner::State::kPlaying) play(now);
 }
 
 void Viewer::add_orders(Instant now, NeighborId to, wire::Status& status) const {
@@ -226,13 +235,11 @@ void Viewer::tick(Instant now) {
   if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
-  playback_.set_wary(assembler_.alarm().on(now));
-  if (const auto clock = trackers_.event_time(now); clock && trackers_.beacon())
-    playback_.advance(now, *clock, delay());
-  if (!playback_.playing() && !exchange_.stream_in_reach(now)) playback_.excuse_wait(now);
+  joiner_.note_supply(exchange_.stream_in_reach(now), lanes_.supplied());
+  play(now);
   playback_.break_silence(now, hindrance(now));
 
-  exchange_.tick(now, delay());
+  exchange_.tick(now, playback_.deadline());
   assembler_.tick();
   shun_liars(now);
   const Situation situation = this->situation(now);
@@ -243,9 +250,16 @@ void Viewer::tick(Instant now) {
   reporter_.tick(now);
 }
 
+void Viewer::play(Instant now) {
+  const auto clock = trackers_.event_time(now);
+  if (!clock || !trackers_.beacon() || leave_at_ != kNever) return;
+  joiner_.advance(now);
+  playback_.advance(now, *clock);
+}
+
 // A viewer that is told to stop relays on for a moment, until its receivers have moved without a gap.
 void Viewer::hand_over(Instant now) {
-  exchange_.tick(now, delay());
+  exchange_.tick(now, playback_.deadline());
   lanes_.tick(now, situation(now));
   succession_.tick(now);
   if (now < leave_at_ && exchange_.supplier.booked() > 0 && !playback_.ended()) return;
@@ -259,6 +273,7 @@ void Viewer::schedule(Instant now, const Situation& situation) {
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, situation);
   const bool repaired = repairs_.plan(now, situation);
+  backlog_.plan(now, {situation.first_wanted, situation.live_edge, !situation.playing});
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
@@ -278,22 +293,15 @@ Duration Viewer::deserted_for(Instant now) const {
   return std::min(trackers_.silence(now), now - exchange_.store.last_verified());
 }
 
-SegmentId Viewer::first_wanted() const {
-  const auto held = exchange_.store.from(0);
-  const SegmentId oldest = held.empty() ? resume_ : held.front().id;
-  return std::max(playback_.cursor(), playback_.playing() ? std::min(resume_, oldest) : oldest);
-}
-
-Duration Viewer::delay() const { return trackers_.beacon() ? trackers_.beacon()->delay : kMaxDelay; }
-
 Situation Viewer::situation(Instant now) const {
-  return {delay(),
-          playback_.playing(),
-          playback_.waited(now),
-          assembler_.alarm().on(now),
-          absence_.interrupted(),
-          absence_.missed(now),
-          succession_.duty(now)};
+  return {.delay = playback_.deadline(),
+          .playout = playback_.delay(),
+          .playing = playback_.playing(),
+          .waited = joiner_.waited(),
+          .wary = assembler_.alarm().on(now),
+          .first_wanted = joiner_.first_wanted(),
+          .live_edge = joiner_.live_edge(),
+          .duty = succession_.duty(now)};
 }
 
 // None if no segment that is still of use can have such a header.
@@ -302,7 +310,8 @@ std::optional<Instant> Viewer::birth_of(Instant now, const wire::SegmentHeader& 
   if (!clock) return std::nullopt;
   const std::int64_t clock_ms = clock->time_since_epoch() / 1ms;
   const Duration age = static_cast<std::int16_t>(clock_ms - header.born_ms) * 1ms;
-  if (age < -kClockSlack || age > delay() + 350ms || header.id > clock_ms + kClockSlack / 1ms)
+  const Duration oldest = header.id < joiner_.live_edge() ? kMaxDelay : playback_.deadline();
+  if (age < -kClockSlack || age > oldest + 350ms || header.id > clock_ms + kClockSlack / 1ms)
     return std::nullopt;
   return now - age;
 }

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "base/node.h"
+#include "mesh/demand/backlog.h"
 #include "mesh/demand/repairs.h"
 #include "mesh/demand/scout.h"
 #include "mesh/demand/succession.h"
 #include "mesh/neighbors/introducers.h"
-#include "mesh/playback/absence.h"
+#include "mesh/playback/joiner.h"
 #include "mesh/reporter.h"
 #include "mesh/viewer_types.h"
 
@@ -24,6 +25,9 @@ class Viewer final : public Node {
   [[nodiscard]] bool finished() const override { return finished_; }
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
+  // See ViewerConfig::least_delay.
+  void set_least_delay(Duration least) { playback_.set_least_delay(least); }
+
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
@@ -40,13 +44,12 @@ class Viewer final : public Node {
   void shun_liars(Instant now);
 
   void tick(Instant now);
+  void play(Instant now);
   void hand_over(Instant now);
   void schedule(Instant now, const Situation& situation);
 
   [[nodiscard]] std::string_view hindrance(Instant now) const;
   [[nodiscard]] Duration deserted_for(Instant now) const;
-  [[nodiscard]] SegmentId first_wanted() const;
-  [[nodiscard]] Duration delay() const;
   [[nodiscard]] Situation situation(Instant now) const;
   [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
 
@@ -58,15 +61,15 @@ class Viewer final : public Node {
   Assembler assembler_;
   Lanes lanes_;
   Repairs repairs_;
+  Backlog backlog_;
   Scout scout_;
   Succession succession_;
   Playback playback_;
+  Joiner joiner_;
   Reporter reporter_;
   Introducers introducers_;
 
   ViewerStats stats_;
-  Absence absence_;
-  SegmentId resume_ = 0;  // Where it last chose to begin, while it held nothing.
   Instant next_tick_;
   Instant leave_at_ = kNever;
 

@@ -15,6 +15,7 @@ struct ViewerConfig {
   ChannelId channel{};
   std::vector<Address> trackers;
   std::optional<Rate> max_upload;  // Zero: push nothing.
+  Duration least_delay{};          // It plays at least this far behind live, for fewer glitches.
   bool omit_media = false;         // For simulations: segments are manifests that stand for their media.
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
@@ -68,7 +69,7 @@ struct ViewerStats {
   Rate uplink;
   Rate stream_rate;
   Duration decode_age{};    // Typical of recent segments.
-  Duration delay{};         // The event's playback delay; zero until known.
+  Duration delay{};         // At which it plays; zero until it does.
   Duration deserted_for{};  // Without video and without a tracker.
   int home_lane = 0;
   std::vector<LaneStats> lanes;

@@ -11,7 +11,10 @@ Metric neighbors(int count) { return {"neighbors", "Hosts with an open link.", c
 Metric uplink(Rate rate) {
   return {"uplink_bytes_per_second", "What this host can send, as told or found.", rate};
 }
-Metric delay(Duration span) { return {"playback_delay_seconds", "How far behind live viewers play.", span}; }
+Metric delay(Duration span) {
+  return {"playback_delay_seconds",
+          "How far behind live a viewer plays. At the origin: the most that any may.", span};
+}
 
 std::optional<std::string> unless(bool healthy, const char* ailment) {
   return healthy ? std::nullopt : std::optional<std::string>{ailment};

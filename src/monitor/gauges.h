@@ -23,7 +23,8 @@ std::function<void(const ViewerStats&)> report_viewer(Report report);
 // An origin is healthy while it publishes.
 class OriginGauge {
  public:
-  explicit OriginGauge(const OriginConfig& config) : uplink_(config.uplink), delay_(config.event.delay) {}
+  explicit OriginGauge(const OriginConfig& config)
+      : uplink_(config.uplink), delay_(config.event.delay.value_or(kMaxDelay)) {}
 
   void note(Instant now, const Segment& published) { input_.add(now, published); }
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats) const;

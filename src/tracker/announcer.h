@@ -17,7 +17,7 @@ namespace mixcast {
 struct AnnouncerConfig {
   EventKey key;
   std::vector<Address> trackers;
-  Duration delay{};
+  std::optional<Duration> delay;         // See Beacon.
   EventTime wall_clock;                  // This host's wall clock at `now`. It may be wrong.
   std::optional<EventTime> last_stored;  // The birth of the newest segment on disk. The disk may be old.
   bool key_is_new = false;               // It is known never to have published.

@@ -19,13 +19,15 @@ auto signed_bytes(const Beacon& beacon) {
 
 void write_beacon(Writer& out, const Beacon& beacon) {
   out.u48(beacon.first_segment);
-  out.u32(beacon.delay.count());
+  out.u32(beacon.delay.value_or(0ms).count());
   out.u64(static_cast<std::uint64_t>(beacon.origin));
   out.u48(beacon.end.value_or(0));
 }
 
 Beacon read_beacon(Reader& in) {
-  Beacon beacon{.first_segment = in.u48(), .delay = Duration{in.u32()}, .origin = PeerId{in.u64()}};
+  Beacon beacon{.first_segment = in.u48()};
+  if (const Duration delay{in.u32()}; delay != 0ms) beacon.delay = delay;
+  beacon.origin = PeerId{in.u64()};
   if (const SegmentId end = in.u48(); end != 0) beacon.end = end;
   return beacon;
 }

@@ -9,7 +9,7 @@ namespace mixcast {
 // What the origin has signed about its present run.
 struct Beacon {
   SegmentId first_segment = 0;
-  Duration delay{};
+  std::optional<Duration> delay;  // At which all play in step. None: each viewer chooses its own.
   PeerId origin{};
   std::optional<SegmentId> end;  // Once the event is over: one past its last segment.
 

@@ -143,6 +143,12 @@ void get(Reader& in, RepairOrder& m) {
   m = {.segment = in.u48(), .count = in.u8(), .pressing = in.u8() != 0};
 }
 
+void put(Writer& out, const BacklogOrder& m) {
+  out.u48(m.segment);
+  out.u8(m.count);
+}
+void get(Reader& in, BacklogOrder& m) { m = {.segment = in.u48(), .count = in.u8()}; }
+
 void put(Writer& out, const RepairRefusal& m) { out.u48(m.segment); }
 void get(Reader& in, RepairRefusal& m) { m.segment = in.u48(); }
 

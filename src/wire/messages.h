@@ -91,6 +91,10 @@ struct Holdings {
   [[nodiscard]] bool has(SegmentId id) const {
     return id <= newest && newest - id < 64 && (bits >> (newest - id) & 1);
   }
+  // Beyond the bits, a host that has the oldest of them probably has what came before.
+  [[nodiscard]] bool may_have(SegmentId id) const {
+    return has(id) || (newest - id >= 64 && newest - id <= UINT8_MAX && bits >> 63 != 0);
+  }
 };
 
 // What the sender of a Status could do for its receiver.
@@ -163,6 +167,13 @@ struct RepairOrder {
   std::uint8_t count = 0;
   bool pressing = false;  // The receiver is playing, and the segment is soon due.
 };
+// "Push me `count` packets of this segment, or all its blocks if they are fewer, when you have nothing else
+// to send." It is refused like a repair.
+struct BacklogOrder {
+  static constexpr Kind kKind = 20;
+  SegmentId segment = 0;
+  std::uint8_t count = 0;
+};
 struct RepairRefusal {
   static constexpr Kind kKind = 3;
   SegmentId segment = 0;
@@ -232,6 +243,6 @@ struct Standby {
 };
 
 using Message = std::variant<Coded, Status, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
-                             Introduction, Probe, ProbeReport, Goodbye, Sources, Standby>;
+                             Introduction, Probe, ProbeReport, Goodbye, Sources, Standby, BacklogOrder>;
 
 }  // namespace mixcast::wire

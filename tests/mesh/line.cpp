@@ -48,7 +48,7 @@ void Line::step() {
       exchange.neighbors.seats().keep(neighbor->id, now_ + kSeatCooling);
       neighbor->status_due = std::min(neighbor->status_due, now_ + tuning::kStatusPeriod);
     }
-    if (now_.time_since_epoch() % tuning::kTick == 0ms) exchange.tick(now_, kDefaultDelay);
+    if (now_.time_since_epoch() % tuning::kTick == 0ms) exchange.tick(now_, 1800ms);
     while (const auto transmit = exchange.poll_transmit(now_, scratch_)) send(host, *transmit);
   }
   push_filler();

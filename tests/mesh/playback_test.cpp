@@ -1,74 +1,87 @@
-#include "mesh/playback/playback.h"
-
 #include <gtest/gtest.h>
 
-#include "lab/stand_in_crypto.h"
+#include "tests/mesh/screen.h"
 
 namespace mixcast {
 namespace {
 
-constexpr Instant kStart{1h};
-constexpr Duration kFrame = 40ms;
-constexpr Duration kDelay = 1800ms;
-
-class Playing : public testing::Test {
- protected:
-  void hold(SegmentId id, Duration born, bool keyframe) {
-    static const EventKey key = lab::stand_in_crypto().event_key({});
-    static const Channel channel{lab::stand_in_crypto(), key.channel, true};
-    const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = keyframe};
-    HeldSegment& segment = *store.add(kStart + born, channel, header, kStart + born);
-    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {}));
-    store.note_verified(kStart + born, segment);
-  }
-  void run_until(Duration end) {
-    for (; time < end; time += tuning::kTick) {
-      playback.advance(kStart + time, EventTime{time}, kDelay);
-      playback.break_silence(kStart + time, "no keyframe");
-    }
-  }
-  // Segments 1 to 50.
-  void play_two_seconds() {
-    for (int i = 0; i < 50; ++i) hold(1 + i, i * kFrame, i == 0);
-    run_until(4s);
-    ASSERT_EQ(playback.played(), 50);
-  }
-
-  Store store;
-  std::deque<ViewerEvent> events;
-  Playback playback{kStart, store, events};
-  Duration time{};
-};
-
-TEST_F(Playing, AJoinerThatCannotStartSaysWhyAndSkipsNothing) {
-  for (int i = 0; i < 100; ++i) hold(1 + i, i * kFrame, false);
-  run_until(4s);
-  ASSERT_EQ(events.size(), 1);
-  ASSERT_TRUE(std::holds_alternative<RetryLater>(events[0]));
-  EXPECT_EQ(std::get<RetryLater>(events[0]).reason, "no keyframe");
+TEST(Playback, OnASteadyLineItPlaysSoonAfterDecoding) {
+  Screen screen;
+  screen.deliver(25, 1000);
+  screen.run_until(42s);
+  EXPECT_GT(screen.ages.at(999), 200ms);
+  EXPECT_LT(screen.ages.at(999), 400ms);
+  EXPECT_EQ(screen.glitches, 0);
 }
 
-TEST_F(Playing, ALongGapCountsAsSkipped) {
-  play_two_seconds();
-  hold(1301, 1300 * kFrame, true);
-  run_until(55s);
-  EXPECT_EQ(playback.skipped(), 1250);
-  EXPECT_LT(playback.on_time_share(), 0.1);
+TEST(Playback, WaitsForALateSegmentThenExpectsAnotherAndShrinksUnnoticed) {
+  Screen screen;
+  screen.deliver(25, 500);
+  screen.deliver(500, 501, 1100ms);
+  screen.deliver(501, 1000);
+  screen.deliver(1000, 1001, 1000ms);
+  screen.deliver(1001, 15'000);
+  screen.run_until(602s);
+  EXPECT_TRUE(screen.skips.empty());
+  EXPECT_EQ(screen.glitches, 1);
+  EXPECT_LT(screen.ages.at(14'999), 500ms);
 }
 
-TEST_F(Playing, NumbersThatARestartedOriginJumpedOverDoNotCountAsSkipped) {
-  play_two_seconds();
-  playback.set_run(500);
-  hold(503, 5s, true);
-  run_until(8s);
-  EXPECT_EQ(playback.skipped(), 3);
+TEST(Playback, GivesASegmentUpInTimeToPlayTheNext) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.deliver(101, 400);
+  screen.run_until(20s);
+  ASSERT_EQ(screen.skips.size(), 1);
+  EXPECT_EQ(screen.skips[0].to, 100);
+  EXPECT_GT(screen.ages.at(101), 5s);
+  EXPECT_LE(screen.ages.at(101), kMaxDelay + 250ms);
 }
 
-TEST_F(Playing, BeforeItHearsOfARestartItCountsNoMoreThanCanHaveBeenBorn) {
-  play_two_seconds();
-  hold(90'000, 5s, true);
-  run_until(8s);
-  EXPECT_LT(playback.skipped(), 200);
+TEST(Playback, SettlesAtTheEventsDelayWithoutAGlitch) {
+  Screen screen{1800ms};
+  screen.deliver(25, 1000);
+  screen.run_until(42s);
+  EXPECT_LT(screen.ages.at(25), 600ms);
+  EXPECT_NEAR(to_ms(screen.ages.at(600)), 1810, 10);
+  EXPECT_EQ(screen.glitches, 0);
+}
+
+TEST(Playback, KeepsTheDelayThatItsViewerAsksFor) {
+  Screen screen;
+  screen.playback.set_least_delay(1500ms);
+  screen.deliver(25, 1000);
+  screen.run_until(42s);
+  EXPECT_NEAR(to_ms(screen.ages.at(999)), 1510, 10);
+}
+
+TEST(Playback, ALongGapCountsAsSkipped) {
+  Screen screen{1800ms};
+  screen.deliver(25, 75);
+  screen.deliver(1325, 1400);
+  screen.run_until(55s);
+  EXPECT_EQ(screen.playback.skipped(), 1250);
+  EXPECT_LT(screen.playback.on_time_share(), 0.1);
+}
+
+TEST(Playback, NeitherCountsNorWaitsForNumbersThatARestartedOriginJumpedOver) {
+  Screen screen;
+  screen.deliver(25, 75);
+  screen.run_until(3500ms);
+  screen.playback.set_beacon(screen.now(), {.first_segment = 100});
+  screen.deliver_as(103, 3600ms, 200ms);
+  screen.run_until(5s);
+  EXPECT_EQ(screen.playback.skipped(), 3);
+  EXPECT_LT(screen.ages.at(103), 1s);
+}
+
+TEST(Playback, BeforeItHearsOfARestartItCountsNoMoreThanCanHaveBeenBorn) {
+  Screen screen;
+  screen.deliver(25, 75);
+  screen.deliver_as(90'000, 3600ms, 200ms);
+  screen.run_until(5s);
+  EXPECT_LT(screen.playback.skipped(), 100);
+  EXPECT_LT(screen.ages.at(90'000), 1s);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ async function startEveryRole(show) {
     roles[role] = Object.assign(await launch("--metrics", metrics, "--log-json"), { metrics });
   };
   const anywhere = () => ["--listen", `${show.newHost()}:7000`];
-  await start("broadcast", (...flags) => show.broadcast("--input", "test", ...flags));
+  await start("broadcast", (...flags) => show.broadcast("--input", "test", "--delay-ms", 1800, ...flags));
   await start("watch", (...flags) => show.watch(...flags));
   await start("relay", (...flags) => show.mixcast("relay", show.link, "--upload-kbps", 50000, ...anywhere(), ...flags));
 
@@ -87,7 +87,7 @@ test("Prometheus scrapes every role, and each logs JSON and stops cleanly", () =
 test("a stream that is too fast, with keyframes too far apart, gets warnings that say what to set", () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 30, 250);
-    const origin = await show.broadcast("--input", "clip.ts", "--upload-kbps", 400);
+    const origin = await show.broadcast("--input", "clip.ts", "--upload-kbps", 400, "--delay-ms", 1800);
     await origin.says(/Set the encoder's bitrate to 200 kbit\/s/);
     await origin.says(/Set the keyframe interval to 1 s/);
     await until("the control room has both", async () => (await show.controlRoom()).warnings.length === 2);
@@ -95,7 +95,7 @@ test("a stream that is too fast, with keyframes too far apart, gets warnings tha
 
 test("--max-upload caps the upload, and --no-upload turns it off", () =>
   Show.of(async (show) => {
-    await show.broadcast("--input", "test", "--upload-kbps", 6000);
+    await show.broadcast("--input", "test", "--upload-kbps", 6000, "--delay-ms", 1800);
     const [capped, closed] = await Promise.all([show.watch("--max-upload", 1500), show.watch("--no-upload", "--metrics", `${show.origin}:9700`)]);
     await show.audience(3, "--no-upload"); // More than the origin can feed, so upload is wanted.
     await until("the capped viewer uploads", async () => (await capped.status()).upload_kbps > 700);

@@ -92,7 +92,7 @@ test("with fewer glitches chosen, the picture is later, the page says so, and it
 test("the page waits for an encoder, and goes on when one hangs, reconnects, or takes the ingest down", () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 2);
-    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--input", `srt://${show.origin}:8890`);
+    const origin = await show.broadcast("--delay-ms", 1800, "--input", `rtmp://${show.origin}:1935`, "--input", `srt://${show.origin}:8890`);
     const rtmp = `-f flv ${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
     const srt = `-f mpegts ${await origin.printed("SRT address")}`;
     const page = await openPage(show, (await show.watch()).url);
@@ -116,7 +116,7 @@ test("the page waits for an encoder, and goes on when one hangs, reconnects, or 
 
 test("other sites can neither read nor steer the local ports", () =>
   Show.of(async (show) => {
-    await show.broadcast("--input", "test");
+    await show.broadcast("--input", "test", "--delay-ms", 1800);
     const me = await show.watch();
     assert.equal(await statusOf(`${me.url}status.json`, {}), 200);
     assert.equal(await statusOf(`${me.url}status.json`, { Host: "evil.example:8700" }), 403);

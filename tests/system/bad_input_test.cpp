@@ -56,7 +56,7 @@ TEST_F(BadInput, HelpShowsTheDefaultDelay) {
   for (const auto& command : {lab::Command{"--help"}, lab::Command{"origin", "--help"}}) {
     Program help{command};
     EXPECT_EQ(help.wait(), 0);
-    EXPECT_THAT(help.text(), HasSubstr(std::to_string(kDefaultDelay / 1ms)));
+    EXPECT_THAT(help.text(), HasSubstr("chooses its own delay"));
   }
 }
 

@@ -48,6 +48,8 @@ lab::Command Stage::origin_command(const std::string& listen) const {
           tracker_address,
           "--upload-kbps",
           std::to_string(origin_kbps),
+          "--delay-ms",
+          "1800",
           "--input",
           "-",
           "--events",

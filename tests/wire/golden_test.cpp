@@ -56,6 +56,7 @@ const std::vector<Golden> kGoldens{
     {ProbeReport{.train = 1, .gaps = 2, .span = 513us}, "4a06010201020000"},
     {Goodbye{}, "4b00"},
     {Sources{.roots = {1, 2, 3, 4, 5, 6}}, "4c0c010002000300040005000600"},
+    {BacklogOrder{.segment = 0x010203040506, .count = 8}, "540706050403020108"},
     {Standby{.lane = 3, .leaving = true, .contact = kContact}, "4d100b04c0000201581b8877665544332211"},
 };
 

@@ -15,8 +15,7 @@ constexpr Duration kOriginPatience = 300ms;
 
 }  // namespace
 
-Lanes::Lanes(Exchange& exchange, Random& random)
-    : exchange_(exchange), bidder_(exchange, random), start_points_(exchange) {
+Lanes::Lanes(Exchange& exchange, Random& random) : exchange_(exchange), bidder_(exchange, random) {
   sealed_until_.fill(kLongAgo);
 }
 
@@ -214,11 +213,12 @@ Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const
 
 void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Situation& situation) {
   if (!exchange_.neighbors.seats().available(now, supplier.id, SeatUse::kBrokenLane)) return;
-  const wire::StandingOrder order{.lane = lane,
-                                  .bid = bid(lane),
-                                  .urgent = urgent(now, lane),
-                                  .sealed = now < sealed_until_[lane],
-                                  .from = start_points_.choose(now, supplier, lane, lanes_[lane], situation)};
+  const wire::StandingOrder order{
+      .lane = lane,
+      .bid = bid(lane),
+      .urgent = urgent(now, lane),
+      .sealed = now < sealed_until_[lane],
+      .from = start_point(now, exchange_, supplier, lane, lanes_[lane], situation)};
   const Duration promised = *supplier.offer.lanes[lane].age + supplier.one_way();
   if (!order.urgent) moved_until_ = std::max(moved_until_, now) + tuning::kMovePeriod;
   lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);

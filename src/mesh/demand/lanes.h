@@ -25,6 +25,9 @@ class Lanes {
   [[nodiscard]] const Subscription& operator[](wire::Lane lane) const { return lanes_[lane]; }
   [[nodiscard]] wire::Lane home() const { return bidder_.home(); }
   [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bidder_.bid(lane); }
+  [[nodiscard]] bool supplied() const {
+    return std::ranges::all_of(lanes_, [](const Subscription& lane) { return lane.current().has_value(); });
+  }
   // Whether the lane has no supplier that is worth keeping.
   [[nodiscard]] bool urgent(Instant now, wire::Lane lane) const;
   [[nodiscard]] bool any_urgent(Instant now) const;
@@ -58,7 +61,6 @@ class Lanes {
   Exchange& exchange_;
   std::array<Subscription, wire::kLanes> lanes_;
   Bidder bidder_;
-  StartPoints start_points_;
   std::array<Instant, wire::kLanes> sealed_until_{};
 
   Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.

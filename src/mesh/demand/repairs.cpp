@@ -101,9 +101,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
   patience_ -= std::min(patience_, (now - std::exchange(planned_, now)) / 100);
   const Duration delay = situation.delay;
-  // At first, a joiner waits for its lanes, and leaves repairs to those who are playing.
-  const bool patient = !situation.playing && situation.waited < tuning::kPatience;
-  const SegmentId first = first_wanted(now, situation);
+  const SegmentId first = std::max(situation.live_edge, situation.playing ? 0 : situation.first_wanted);
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
   // A join or a fault opens ten times as many as are usual.
   if (open_.capacity() > 4 * open_.size() + 16) open_.shrink_to_fit();
@@ -116,11 +114,11 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   const bool keyframes_only = start != nullptr && !start->body();
   for (Open& open : open_) {
     const HeldSegment* segment = exchange_.store.find(open.id);
-    if (open.id < first && segment != nullptr) continue;
+    if (open.id < first) continue;
     if (keyframes_only && (segment == nullptr || !segment->header().keyframe)) continue;
-    const auto [packets, uncovered, late_lanes] =
+    const auto [packets, late_lanes] =
         shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
-    if (packets <= 0 || (patient && uncovered)) continue;
+    if (packets <= 0) continue;
     open.pressing = presses(now, open, situation);
     add_options(now, open, late_lanes, snapshot);
     snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
@@ -166,16 +164,6 @@ void Repairs::open(SegmentId id, Instant born) {
   if (open_.size() < kMaxOpen) open_.push_back({id, born, stirred_});
 }
 
-// A joiner has no use for what comes before a keyframe that it can still play.
-SegmentId Repairs::first_wanted(Instant now, const Situation& situation) const {
-  if (situation.playing) return 0;
-  for (const auto& [id, segment] : exchange_.store.from(0)) {
-    const Duration needed = segment->body() ? -200ms : situation.starving() ? 0ms : situation.delay / 4;
-    if (segment->header().keyframe && segment->born() + situation.delay > now + needed) return id;
-  }
-  return wire::kNoEnd;
-}
-
 bool Repairs::presses(Instant now, const Open& open, const Situation& situation) const {
   if (situation.playing) return now - open.born > tuning::kPressingAge;
   // One whole keyframe is all that a joiner needs to get its turn.
@@ -203,7 +191,6 @@ Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : 2;
     if (owed == 0) continue;
-    result.uncovered = result.uncovered || lanes_[lane].covering(open.id) == nullptr;
     counts_on(now, open, lane) ? result.packets -= owed : result.late_lanes |= 1U << lane;
   }
   for (const Order& order : open.orders) {

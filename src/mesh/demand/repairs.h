@@ -49,14 +49,12 @@ class Repairs {
   };
   struct Shortfall {
     int packets = 0;
-    bool uncovered = false;  // Some lane has no order for it.
     unsigned late_lanes = 0;
   };
 
   [[nodiscard]] Open* find(SegmentId id);
   void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
-  [[nodiscard]] SegmentId first_wanted(Instant now, const Situation& situation) const;
   [[nodiscard]] bool presses(Instant now, const Open& open, const Situation& situation) const;
   [[nodiscard]] Duration margin() const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;

@@ -7,18 +7,16 @@ namespace mixcast {
 
 // What the rest of the viewer knows, and a new order depends on.
 struct Situation {
-  Duration delay{};
+  Duration delay{};    // The age at which a segment is given up.
+  Duration playout{};  // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
-  Duration waited{};  // For its first picture.
+  Duration waited{};  // For its first picture, for lack of upload.
   bool wary = false;
-  bool interrupted = false;  // It has been paused or cut off since it started.
-  Duration missed{};  // How much of the stream a viewer that is back from a fault wants to catch up on.
+  SegmentId first_wanted = 0;
+  SegmentId live_edge = 0;         // What lies before it is Backlog's to fetch.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
 
-  // How much longer than is usual it has waited. Waiting out a long delay is no hardship.
-  [[nodiscard]] Duration overdue() const {
-    return waited - tuning::kLongWait - (delay - tuning::horizon(delay));
-  }
+  [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
   // It wants nothing but one whole keyframe, and all its seats to get it.
   [[nodiscard]] bool starving() const { return overdue() > tuning::kStarving; }
 };

@@ -80,6 +80,11 @@ struct Neighbor {
   Duration doubt{};           // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
+  // It has decoded something, and some lane reaches it.
+  [[nodiscard]] bool has_stream() const {
+    const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };
+    return holdings.newest != 0 && std::ranges::any_of(offer.lanes, offered);
+  }
   [[nodiscard]] int repair_room(bool pressing) const {
     return offer.repair_room + (pressing ? offer.pressing_room : 0) - repairs_asked;
   }

@@ -19,6 +19,7 @@ enum class SeatUse {
   kOwnRescue = 1,       // To order a segment that is near its deadline.
   kRescue = 3,          // To serve such an order.
   kRepair = 4,          // To order or serve anything else.
+  kBacklog = 8,         // To order a joiner's backlog, while its lanes still need theirs.
   kRepairAtStandby = 9  // A standby may need seats for all its root's receivers at any moment.
 };
 

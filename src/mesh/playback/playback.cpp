@@ -2,27 +2,48 @@
 
 #include <cmath>
 
+#include "mesh/tuning.h"
+
 namespace mixcast {
 namespace {
 
-// A missing segment holds up the next for this long, which still leaves that one on time.
+// How much slower or faster it may play. A tenth would be a glitch.
+constexpr double kStretch = 0.08;
+// At the deadline, a missing segment holds up the next for this long, which still leaves that one on time.
 constexpr Duration kGrace = 160ms;
 // Later than this, a segment is old video.
 constexpr Duration kLatest = 300ms;
 static_assert(kMaxDelay + kLatest <= 6s - 200ms, "the clock may be off by a little");
 constexpr Duration kLongestSilence = 3600ms;
-// For this long, a joiner passes over a keyframe that it would stumble after.
-constexpr Duration kChoosy = 7s;
-// A segment that is still missing at this age may well never come.
-constexpr Duration kOverdue = 1100ms;
 
 }  // namespace
 
 Playback::Playback(Instant now, const Store& store, std::deque<ViewerEvent>& events)
-    : store_(store), events_(events), started_(now), speak_by_(now + kLongestSilence) {}
+    : store_(store), events_(events), speak_by_(now + kLongestSilence) {}
 
-void Playback::advance(Instant now, EventTime clock, Duration delay) {
-  while (!ended_ && step(now, clock, delay)) {
+void Playback::set_beacon(Instant now, const Beacon& beacon) {
+  event_delay_ = beacon.delay;
+  run_ = beacon.first_segment;
+  // In case the mesh's own marker of the end never comes.
+  if (beacon.end && (!end_ || end_->first != *beacon.end)) end_ = {*beacon.end, now + deadline() + 500ms};
+}
+
+void Playback::play_from(Instant now, SegmentId id, Instant hurry_until) {
+  skip_to(now, id);
+  cursor_ = id;
+  moved_ = now;
+  last_born_ = store_.find(id)->body()->born();
+  delay_ = std::min(now - store_.find(id)->born(), deadline());
+  hurry_until_ = hurry_until;
+  playing_ = true;
+  interrupted_ = false;
+}
+
+void Playback::advance(Instant now, EventTime clock) {
+  follow_clock(now, clock);
+  if (now < hurry_until_) hurry(now);
+  next_due_ = kNever;
+  while (!ended_ && step(now, clock)) {
   }
   if (ended_ || !end_ || now < end_->second) return;
   skip_to(now, end_->first);
@@ -35,11 +56,8 @@ void Playback::break_silence(Instant now, std::string_view reason) {
 
 void Playback::announce_retry(Instant now, const RetryLater& retry) {
   events_.emplace_back(retry);
-  speak_by_ = now + kLongestSilence;
-}
-
-void Playback::expect_end(SegmentId end, Instant by) {
-  if (!end_ || end_->first != end) end_ = {end, by};
+  // A viewer that has been put off hears again before that time is up.
+  speak_by_ = now + std::min<Duration>(retry.after - 2 * tuning::kTick, kLongestSilence);
 }
 
 const HeldSegment* Playback::next_verified() const {
@@ -49,58 +67,61 @@ const HeldSegment* Playback::next_verified() const {
   return nullptr;
 }
 
-bool Playback::can_start_with(Instant now, const HeldSegment& segment, Duration delay) const {
-  if (now - started_ > kChoosy) return true;
-  // Where there is poison, a whole run of segments may be lost, and few neighbors have them to repair from.
-  const Duration overdue = wary_ ? std::min(kOverdue, delay * 2 / 5) : kOverdue;
-  const Instant horizon = std::max(segment.born() + 100ms, now - overdue);
-  SegmentId expected = segment.header().id;
-  const HeldSegment* last = &segment;
-  for (const auto& [id, next] : store_.from(expected)) {
-    if (id != expected++) return false;
-    if (next->born() > horizon) return true;
-    if (!next->body()) return false;
-    last = next.get();
-  }
-  // Nothing at all has come of what follows, which is in order only if it is young, or the event is over.
-  return last->born() + 2 * store_.interval() > horizon || last->header().size == 0;
+Duration Playback::target() const { return std::clamp(jitter_buffer_.target(), least_delay(), deadline()); }
+
+// They do when the origin restarts, and its segments may reach us before the news does.
+bool Playback::numbers_jump(const HeldSegment& next) const {
+  const SegmentId id = next.header().id;
+  return (cursor_ < run_ && run_ <= id) ||
+         id - cursor_ > store_.segments_in(next.body()->born() - last_born_ + kMaxDelay);
+}
+
+// A small correction of the event clock must not jolt the picture.
+void Playback::follow_clock(Instant now, EventTime clock) {
+  const Duration offset = clock.time_since_epoch() - now.time_since_epoch();
+  const Duration step = offset - std::exchange(clock_offset_, offset);
+  if (std::chrono::abs(step) < kGrace && now > moved_) delay_ = std::min(delay_ + step, deadline());
+}
+
+void Playback::hurry(Instant now) {
+  if (const HeldSegment* last = store_.last_in_row(cursor_))
+    delay_ = std::min(delay_, std::max(target(), now - last->born() + kCushion));
 }
 
 // Whether it moved on.
-bool Playback::step(Instant now, EventTime clock, Duration delay) {
-  const HeldSegment* segment = next_verified();
-  if (segment == nullptr) return false;
+bool Playback::step(Instant now, EventTime clock) {
+  const HeldSegment* segment = playing_ ? next_verified() : store_.find(store_.holdings().newest);
+  if (segment == nullptr || !segment->body() || (!playing_ && segment->header().size != 0)) return false;
   const SegmentId id = segment->header().id;
-  const Duration late = clock - segment->body()->born() - delay;
-  const bool follows = !playing_ || id == cursor_;
-  const bool pointless = !playing_ && !segment->header().keyframe && segment->header().size != 0;
-  // After a fault or a long wait, it gives a late keyframe before them more time. But not all: a keyframe
-  // that is next in line must still be playable when its turn comes.
-  const Duration pass_at =
-      interrupted_ || waited(now) > kChoosy ? kGrace / 2 : std::min<Duration>(1500ms - delay, 0ms);
-  if (late < (pointless ? pass_at : follows ? 0ms : kGrace)) return false;
+  const Duration age = clock - segment->body()->born();
+  const Duration due = !playing_ || id == cursor_ || numbers_jump(*segment) ? delay_ : deadline() + kGrace;
+  const Duration oldest = (now < hurry_until_ ? kMaxDelay : deadline()) + kLatest;
+  if (age < due) next_due_ = now + (due - age);
+  if (age < due || (interrupted_ && age > delay_ + kLatest && age <= oldest)) return false;
 
   if (segment->header().size == 0) {
     skip_to(now, id);
     end();
-  } else if (!playing_ && (pointless || late > kGrace || !can_start_with(now, *segment, delay))) {
-    cursor_ = id + 1;
-  } else if (late > kLatest) {
+  } else if (age > oldest) {
     skip_to(now, id + 1);
   } else {
     skip_to(now, id);
-    play(now, *segment, now + kLatest - late);
+    play(now, *segment, age, now + oldest - age);
   }
   return true;
 }
 
-void Playback::play(Instant now, const HeldSegment& segment, Instant latest) {
+void Playback::play(Instant now, const HeldSegment& segment, Duration age, Instant latest) {
   const wire::SegmentHeader& header = segment.header();
+  const EventTime born = segment.body()->born();
   const ByteView media = segment.body()->media();
-  events_.emplace_back(Played{
-      {header.id, segment.body()->born(), header.keyframe, header.size, Bytes(media.begin(), media.end())},
-      latest});
-  playing_ = true;
+  events_.emplace_back(
+      Played{{header.id, born, header.keyframe, header.size, Bytes(media.begin(), media.end())}, latest});
+  if (now >= hurry_until_) delay_ = std::max(delay_, std::min(age - tuning::kTick, deadline()));
+  const Duration length = std::clamp<Duration>(born - std::exchange(last_born_, born), 0ms, 1s);
+  const Duration most = from_ms(to_ms(length) * kStretch);
+  delay_ += std::clamp(target() - delay_, -most, most);
+
   cursor_ = header.id + 1;
   moved_ = now;
   speak_by_ = now + kLongestSilence;
@@ -109,11 +130,11 @@ void Playback::play(Instant now, const HeldSegment& segment, Instant latest) {
 }
 
 void Playback::skip_to(Instant now, SegmentId next) {
-  if (!playing_ || next <= cursor_) return;
+  if (played_ == 0 || next <= cursor_) return;
   events_.emplace_back(Skipped{cursor_, next - 1});
-  // Numbers jump when the origin restarts, and its segments may reach us before the news does.
+  // Numbers that a restarted origin jumped over were never segments.
   const SegmentId numbers = next - (run_ <= next ? std::max(cursor_, run_) : cursor_);
-  const SegmentId count = std::min<SegmentId>(numbers, 2 * store_.segments_in(now - moved_) + 1);
+  const SegmentId count = std::min<SegmentId>(numbers, 2 * store_.segments_in(now - moved_ + delay_) + 1);
   skipped_ += count;
   on_time_share_ *= std::pow(255.0 / 256, count);
   cursor_ = next;

@@ -2,68 +2,91 @@
 
 #include <deque>
 
+#include "mesh/playback/jitter_buffer.h"
 #include "mesh/segments/store.h"
-#include "mesh/tuning.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {
 
-// Plays verified segments in order, each at its birth plus the event's delay, and accounts for all the
-// others. It never waits for the network: a segment that is not there in time is skipped.
+// The playout clock. It plays verified segments in order, each at its birth plus the playout delay, and
+// accounts for all the others.
+//
+// The delay moves toward a target: the event's, if it plays in step, or else the jitter buffer's. It does so
+// by playing a little slower or faster, which nobody notices. Only two things make it jump:
+// - A segment is late. The picture stands still until it comes, and the delay has grown by as much. At the
+//   deadline, which is the event's delay or else kMaxDelay, the segment is skipped.
+// - Playback has just begun from an old segment. Then it hurries through all that it holds, but for a
+// cushion.
 class Playback {
  public:
+  // What is kept in hand while starting: time to order a lost packet again from another neighbor.
+  static constexpr Duration kCushion = 250ms;
+
   Playback(Instant now, const Store& store, std::deque<ViewerEvent>& events);
 
-  void advance(Instant now, EventTime clock, Duration delay);
-  void set_wary(bool wary) { wary_ = wary; }
-  // Where the origin's present run begins. The numbers just before it may never have been segments.
-  void set_run(SegmentId first) { run_ = first; }
+  void set_beacon(Instant now, const Beacon& beacon);
+  // Trades delay for fewer glitches. An event that plays in step overrides it.
+  void set_least_delay(Duration least) { least_delay_ = std::min(least, kMaxDelay); }
+  void note_decoded(Instant now, Duration age) { jitter_buffer_.note_decoded(now, age); }
+
+  // Goes on with this segment, which must be held.
+  void play_from(Instant now, SegmentId id, Instant hurry_until);
+  // Until the next play_from(), nothing is played late: it may be from before a fault.
+  void interrupt() { interrupted_ = true; }
+  // Until the next play_from(), nothing is played at all.
+  void stop() { playing_ = false; }
+  void advance(Instant now, EventTime clock);
+
   // Says something if nothing has been said for too long.
   void break_silence(Instant now, std::string_view reason);
   void announce_retry(Instant now, const RetryLater& retry);
-  // The trackers say that the event ends before this segment, in case the mesh's own marker never comes.
-  void expect_end(SegmentId end, Instant by);
 
-  // Time in which nobody in reach has the stream is no sign that upload is short. Only a second of it counts.
-  void excuse_wait(Instant now) {
-    started_ = std::max(started_, std::min(started_ + tuning::kTick, now - 1s));
-  }
-  // Nor is a fault of its own. What only looked like one must not cost the whole wait, so some still counts.
-  void excuse_fault(Instant now) {
-    started_ = std::max(started_, now - tuning::kLongWait);
-    interrupted_ = true;
-  }
-
-  // For the first picture.
-  [[nodiscard]] Duration waited(Instant now) const { return playing_ ? 0ms : now - started_; }
+  // Whether it has begun, and not been stopped since.
   [[nodiscard]] bool playing() const { return playing_; }
   [[nodiscard]] bool ended() const { return ended_; }
   // Nothing before this is wanted any more.
   [[nodiscard]] SegmentId cursor() const { return cursor_; }
+  // The age at which a segment must be here, or the picture stands still. Before it plays: the deadline.
+  [[nodiscard]] Duration delay() const { return playing_ ? delay_ : deadline(); }
+  // The age at which a segment is given up.
+  [[nodiscard]] Duration deadline() const { return event_delay_.value_or(kMaxDelay); }
+  [[nodiscard]] Duration least_delay() const { return event_delay_.value_or(least_delay_); }
+  [[nodiscard]] Instant next_due() const { return next_due_; }
   [[nodiscard]] std::uint64_t played() const { return played_; }
   [[nodiscard]] std::uint64_t skipped() const { return skipped_; }
   [[nodiscard]] double on_time_share() const { return on_time_share_; }
 
  private:
   [[nodiscard]] const HeldSegment* next_verified() const;
-  [[nodiscard]] bool can_start_with(Instant now, const HeldSegment& segment, Duration delay) const;
-  bool step(Instant now, EventTime clock, Duration delay);
-  void play(Instant now, const HeldSegment& segment, Instant latest);
+  [[nodiscard]] Duration target() const;
+  [[nodiscard]] bool numbers_jump(const HeldSegment& next) const;
+  void follow_clock(Instant now, EventTime clock);
+  void hurry(Instant now);
+  bool step(Instant now, EventTime clock);
+  void play(Instant now, const HeldSegment& segment, Duration age, Instant latest);
   void skip_to(Instant now, SegmentId next);
   void end();
 
   const Store& store_;
   std::deque<ViewerEvent>& events_;
-  Instant started_;
+  JitterBuffer jitter_buffer_;
+  std::optional<Duration> event_delay_;
+  Duration least_delay_{};
+  SegmentId run_ = 0;  // Where the origin's present run begins.
+  std::optional<std::pair<SegmentId, Instant>> end_;
+
+  Duration delay_{};
+  Duration clock_offset_{};
+  SegmentId cursor_ = 0;
+  EventTime last_born_;
+  Instant moved_;  // When the cursor last did.
+  Instant next_due_ = kNever;
+  Instant hurry_until_ = kLongAgo;
   Instant speak_by_;
   bool playing_ = false;
   bool interrupted_ = false;
-  bool wary_ = false;
   bool ended_ = false;
-  SegmentId cursor_ = 0;
-  SegmentId run_ = 0;
-  Instant moved_;  // When the cursor last did.
-  std::optional<std::pair<SegmentId, Instant>> end_;
+
   std::uint64_t played_ = 0;
   std::uint64_t skipped_ = 0;
   double on_time_share_ = 1;

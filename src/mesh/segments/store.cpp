@@ -65,6 +65,20 @@ std::span<const Store::Entry> Store::from(SegmentId id) const {
   return std::span{entries_}.subspan(position(id));
 }
 
+const HeldSegment* Store::last_in_row(SegmentId id) const {
+  const HeldSegment* last = nullptr;
+  for (const Entry& entry : from(id)) {
+    if (entry.id != id++ || !entry.segment->body()) break;
+    last = entry.segment.get();
+  }
+  return last;
+}
+
+Instant Store::keyframe_born(Instant since) const {
+  const HeldSegment* keyframe = find(newest_keyframe_);
+  return keyframe != nullptr && keyframe->born() >= since ? keyframe->born() : kNever;
+}
+
 std::size_t Store::position(SegmentId id) const {
   if (entries_.empty() || id > entries_.back().id) return entries_.size();
   // Recent numbers are nearly always consecutive.

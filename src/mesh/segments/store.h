@@ -23,6 +23,10 @@ class Store {
 
   // All from this number on.
   [[nodiscard]] std::span<const Entry> from(SegmentId id) const;
+  // The last of the verified segments that follow each other from this number on. Null if there are none.
+  [[nodiscard]] const HeldSegment* last_in_row(SegmentId id) const;
+  // Of the newest keyframe, which joiners ask for. kNever if it was born before `since`.
+  [[nodiscard]] Instant keyframe_born(Instant since) const;
   [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
   // Whether new segments keep appearing, verified or not.
   [[nodiscard]] bool flowing(Instant now) const { return now - last_new_ < 150ms + 2 * interval_; }

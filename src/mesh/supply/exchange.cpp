@@ -44,7 +44,7 @@ Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet&
 }
 
 void Exchange::tick(Instant now, Duration delay) {
-  store.drop_born_before(now - delay - 400ms);
+  store.drop_born_before(std::min(now - delay - 400ms, store.keyframe_born(now - kMaxDelay)));
   neighbors.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
   const Rate control = control_.rate(now, uplink.capacity());
@@ -75,11 +75,7 @@ void Exchange::note_sent(Instant now, const Transmit& transmit) {
 }
 
 bool Exchange::stream_in_reach(Instant now) const {
-  const auto has_stream = [](const Neighbor* neighbor) {
-    const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };
-    return neighbor->holdings.newest != 0 && std::ranges::any_of(neighbor->offer.lanes, offered);
-  };
-  return store.flowing(now) || std::ranges::any_of(neighbors.all(), has_stream);
+  return store.flowing(now) || std::ranges::any_of(neighbors.all(), &Neighbor::has_stream);
 }
 
 void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message) {
@@ -87,6 +83,8 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
     handle_status(now, arrived, from, *status);
   } else if (const auto* order = std::get_if<wire::RepairOrder>(&message)) {
     pusher.handle_repair(now, from, *order);
+  } else if (const auto* backlog = std::get_if<wire::BacklogOrder>(&message)) {
+    pusher.handle_backlog(now, from, *backlog);
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
     // A neighbor cannot have missed more than it was sent in all.
     const std::uint16_t sent = neighbors.next_counter(from) - from.missed;

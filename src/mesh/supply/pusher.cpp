@@ -99,6 +99,17 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
   waiting_.push_back({from.id, order, now + kRepairWait});
 }
 
+void Pusher::handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order) {
+  const HeldSegment* segment = store_.find(order.segment);
+  const int count = segment != nullptr && segment->body() ? std::min<int>(order.count, segment->blocks()) : 0;
+  if (count == 0 || repair_room(now) == 0 || !has_repair_seat(now, from) || !allow_extras(now, from, count)) {
+    neighbors_.post(from, wire::RepairRefusal{order.segment});
+    return;
+  }
+  neighbors_.seats().keep(from.id, now + kRepairSeatHold);
+  push_repair(now, from.id, *segment, count, SendClass::kBacklog);
+}
+
 void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& missing) {
   std::vector<Push> lost = queue_.take_lost(from.id, missing);
   if (lost.size() < missing.count) neighbors_.send_status(from);

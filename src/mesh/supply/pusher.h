@@ -20,6 +20,7 @@ class Pusher {
   // Queues what the gates let through before this order came.
   void push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order);
   void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
+  void handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 
   // Adds the room for repairs.

@@ -1,0 +1,157 @@
+#include "mesh/playback/joiner.h"
+
+namespace mixcast {
+namespace {
+
+// After this long without a word, suppliers have dropped our orders.
+constexpr Duration kAbsence = tuning::kLease;
+// A fault may have been over for this long when the first answer comes.
+constexpr Duration kUnnoticed = 400ms;
+// Nobody minds a picture that hurries for 2 s after it has appeared.
+constexpr Duration kHurry = 1800ms;
+// For a keyframe, or for a segment that has to be ordered twice.
+constexpr Duration kFetchTime = 700ms;
+
+}  // namespace
+
+Joiner::Joiner(Instant now, const Store& store, const std::vector<Neighbor*>& neighbors, Playback& playback)
+    : store_(store), neighbors_(neighbors), playback_(playback), contact_(now), advanced_(now) {}
+
+void Joiner::note_holdings(Instant now, const Neighbor& from) {
+  if (!from.has_stream() || from.holdings.newest <= store_.holdings().newest) return;
+  note_contact(now, std::max(from.opened - from.round_trip, from.opened > contact_ ? contact_ : now));
+  if (state_ == State::kPlaying || state_ == State::kSuspended) return;
+  if (!std::exchange(has_edge_, true)) {
+    edge_ = from.holdings.newest + 1;
+    if (state_ == State::kResuming) aim_at_gap(now, from);
+  }
+  if (state_ != State::kResuming) aim_at_keyframe(now, from);
+}
+
+void Joiner::note_verified(Instant now, const HeldSegment& segment) {
+  note_contact(now, now);
+  if (state_ == State::kPlaying && segment.born() > began_) playback_.note_decoded(now, now - segment.born());
+  if (state_ == State::kResuming && !target_) aim(now, playback_.cursor());
+  // The neighbor that told us of the edge was lying.
+  if (const SegmentId id = segment.header().id;
+      id + store_.segments_in(now - segment.born() + kAbsence) < edge_) {
+    edge_ = id;
+    if (state_ == State::kResuming) target_ = std::min(*target_, id);
+  }
+}
+
+void Joiner::note_supply(bool in_reach, bool supplied) {
+  supplied_ = supplied;
+  if (in_reach && (!supplied || state_ == State::kFetching)) waited_ += tuning::kTick;
+}
+
+void Joiner::advance(Instant now) {
+  // The process itself has not run.
+  if (now - std::exchange(advanced_, now) > kAbsence) note_contact(now, now);
+  if (state_ == State::kSuspended) return;
+  if (state_ == State::kPlaying) {
+    if (now - store_.last_verified() < kAbsence + store_.interval()) return;
+    state_ = State::kResuming;
+    target_.reset();
+    has_edge_ = false;
+    return playback_.interrupt();
+  }
+  state_ == State::kResuming ? pass_lost_segments() : choose_keyframe(now);
+  if (!ready(now)) return;
+  playback_.play_from(now, *target_, (state_ == State::kResuming ? back_ : now) + kHurry);
+  state_ = State::kPlaying;
+  began_ = now;
+}
+
+void Joiner::suspend(bool suspended) {
+  if (suspended == (state_ == State::kSuspended)) return;
+  state_ = suspended ? State::kSuspended : State::kFinding;
+  target_.reset();
+  has_edge_ = false;
+  playback_.stop();
+}
+
+SegmentId Joiner::first_wanted() const {
+  return std::max(playback_.cursor(), target_.value_or(playback_.playing() ? 0 : wire::kNoEnd));
+}
+
+// Trackers answer a viewer that has merely lost its suppliers. If they too were silent, the fault was our
+// own: a pause, a cut or a partition.
+void Joiner::note_contact(Instant now, Instant at) {
+  if (now - std::exchange(contact_, now) <= kAbsence + store_.interval()) return;
+  back_ = at - kUnnoticed;
+  if (state_ == State::kPlaying || now - store_.last_verified() <= kAbsence) return;
+  has_edge_ = false;
+  target_.reset();
+}
+
+void Joiner::aim(Instant now, SegmentId target) {
+  if (std::exchange(target_, target) != target) aimed_ = now;
+}
+
+// A neighbor's word stands only until a packet of some keyframe has come.
+void Joiner::aim_at_keyframe(Instant now, const Neighbor& from) {
+  const wire::Holdings& held = from.holdings;
+  const Duration age = from.offer.decode_age + held.since_keyframe * from.offer.interval;
+  if (held.since_keyframe == UINT8_MAX || age > kMaxDelay - kFetchTime ||
+      held.newest - held.since_keyframe < playback_.cursor())
+    return;
+  if (!target_ || store_.find(*target_) == nullptr) aim(now, held.newest - held.since_keyframe);
+  state_ = State::kFetching;
+}
+
+// After a fault it asks for no more than was born since: a crowd that fetched older segments first would be
+// too late for both.
+void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
+  const auto born_since = [&](Duration span) {
+    return from.holdings.newest - store_.segments_in(span - from.offer.decode_age);
+  };
+  const SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
+  aim(now, owed >= born_since(playback_.deadline()) ? owed : born_since(kAbsence));
+}
+
+// The newest that is verified, or else the oldest that is under way.
+void Joiner::choose_keyframe(Instant now) {
+  std::optional<SegmentId> best;
+  for (const auto& [id, segment] : store_.from(playback_.cursor())) {
+    if (segment->header().keyframe && now - segment->born() < kMaxDelay && (!best || segment->body()))
+      best = id;
+  }
+  // One that has been advertised may be on its way, while the next comes by the lanes.
+  const bool awaited = target_ && store_.find(*target_) == nullptr && now - aimed_ < kAbsence;
+  if (best && (!awaited || store_.find(*best)->body())) {
+    aim(now, *best);
+  } else if (!awaited) {
+    target_.reset();
+  }
+  state_ = target_ ? State::kFetching : State::kFinding;
+}
+
+// Those that were given up, those that died with an origin, and numbers that it jumped over.
+void Joiner::pass_lost_segments() {
+  if (!target_) return;
+  target_ = std::max(*target_, playback_.cursor());
+  const auto later = store_.from(*target_);
+  const auto holds = [&](const Neighbor* neighbor) { return neighbor->holdings.may_have(*target_); };
+  if (later.empty() || later.front().id == *target_ || std::ranges::any_of(neighbors_, holds)) return;
+  if (store_.holdings().newest > edge_ + store_.segments_in(Playback::kCushion)) target_ = later.front().id;
+}
+
+// Whether playback can go on from the target without a stumble.
+bool Joiner::ready(Instant now) const {
+  const HeldSegment* last = target_ ? store_.last_in_row(*target_) : nullptr;
+  if (last == nullptr) return false;
+  if (last->header().size == 0) return true;
+  const Instant born = store_.find(*target_)->born();
+  if (state_ == State::kResuming && now - born < playback_.least_delay()) return false;
+  // What is still missing must have time to come.
+  const bool hole = last->header().id < store_.holdings().newest;
+  if (now - last->born() > playback_.deadline() - (hole ? kFetchTime : 0ms)) return false;
+  // Repair can carry a lane, but only as a last resort.
+  if (state_ != State::kResuming && !supplied_ && waited_ < tuning::kLongWait) return false;
+  // The rest of a backlog must be coming faster than it plays.
+  const Duration held = last->born() - born;
+  return held >= Playback::kCushion && (last->header().id + 1 >= edge_ || held >= now - aimed_);
+}
+
+}  // namespace mixcast

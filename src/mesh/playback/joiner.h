@@ -1,0 +1,67 @@
+#pragma once
+
+#include "mesh/neighbors/neighbor.h"
+#include "mesh/playback/playback.h"
+
+namespace mixcast {
+
+// Decides where playback begins, and where it goes on after the stream has been away.
+//
+//   finding --a keyframe is known--> fetching --a cushion is held--> playing
+//      ^                                |                             |    ^
+//      +-------it has grown too old-----+    nothing is decoded       v    |  a cushion is held
+//                                                                    resuming
+//
+// It owns two numbers. The *target* is the segment to play first: for a joiner the newest keyframe, and after
+// a fault the first that was born since. The *live edge* is the first segment that no neighbor had when we
+// came. Lanes and repair bring all from the edge on, and Backlog fetches what lies between the two, as in
+// RFC 6285's rapid acquisition.
+class Joiner {
+ public:
+  enum class State { kFinding, kFetching, kPlaying, kResuming, kSuspended };
+
+  Joiner(Instant now, const Store& store, const std::vector<Neighbor*>& neighbors, Playback& playback);
+
+  void note_tracker(Instant now) { note_contact(now, now); }
+  void note_holdings(Instant now, const Neighbor& from);
+  void note_verified(Instant now, const HeldSegment& segment);
+  // Starts playback, or interrupts it. Call it before Playback::advance().
+  void advance(Instant now);
+  // While upload is short, a viewer may have to wait its turn. Afterwards it starts like a joiner.
+  void suspend(bool suspended);
+  // Call it once a tick. `supplied`: every lane has a supplier.
+  void note_supply(bool in_reach, bool supplied);
+
+  [[nodiscard]] State state() const { return state_; }
+  // The first segment that is of use. wire::kNoEnd: none is, before the next keyframe.
+  [[nodiscard]] SegmentId first_wanted() const;
+  [[nodiscard]] SegmentId live_edge() const { return edge_; }
+  // For how long a lack of upload has kept a joiner from playing. Waiting for a keyframe does not count.
+  [[nodiscard]] Duration waited() const { return playback_.playing() ? 0ms : waited_; }
+
+ private:
+  void note_contact(Instant now, Instant at);
+  void aim(Instant now, SegmentId target);
+  void aim_at_keyframe(Instant now, const Neighbor& from);
+  void aim_at_gap(Instant now, const Neighbor& from);
+  void choose_keyframe(Instant now);
+  void pass_lost_segments();
+  [[nodiscard]] bool ready(Instant now) const;
+
+  const Store& store_;
+  const std::vector<Neighbor*>& neighbors_;
+  Playback& playback_;
+  State state_ = State::kFinding;
+  std::optional<SegmentId> target_;
+  Instant aimed_;  // When the target was chosen.
+  Instant began_;  // When playback last did.
+  SegmentId edge_ = 0;
+  bool has_edge_ = false;
+  bool supplied_ = true;
+  Instant contact_;          // The last sign of a world that has the stream.
+  Instant back_ = kLongAgo;  // The earliest that the last fault can have ended.
+  Instant advanced_;
+  Duration waited_{};
+};
+
+}  // namespace mixcast

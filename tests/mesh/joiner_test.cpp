@@ -1,0 +1,165 @@
+#include <gtest/gtest.h>
+
+#include "tests/mesh/screen.h"
+
+namespace mixcast {
+namespace {
+
+TEST(Joiner, ThatCannotStartSaysWhyAndSkipsNothing) {
+  Screen screen;
+  screen.gop = 250;
+  screen.deliver(1, 100);
+  screen.run_until(4s);
+  EXPECT_TRUE(screen.skips.empty());
+  ASSERT_EQ(screen.retries.size(), 1);
+  EXPECT_EQ(screen.retries[0].reason, "no keyframe");
+}
+
+SegmentId target_at(Duration frame) {
+  Screen screen{std::nullopt, frame};
+  screen.gop = 100;
+  screen.run_until(160 * frame + 200ms);
+  screen.advertise();
+  return screen.joiner.first_wanted();
+}
+
+TEST(Joiner, TellsAKeyframesAgeByTheStreamsOwnPace) {
+  EXPECT_EQ(target_at(40ms), 100);
+  EXPECT_EQ(target_at(100ms), wire::kNoEnd);
+}
+
+TEST(Joiner, ShowsAnOldKeyframeAtOnceAndCatchesUp) {
+  for (const auto delay : {std::optional<Duration>{}, std::optional<Duration>{800ms}}) {
+    Screen screen{delay};
+    screen.gop = 100;
+    screen.run_until(7s);
+    screen.advertise();
+    screen.deliver(100, 300);
+    screen.run_until(10s);
+    EXPECT_EQ(screen.ages.at(100), 3s);
+    EXPECT_LE(screen.ages.at(200), 800ms);
+    EXPECT_TRUE(screen.skips.empty());
+    EXPECT_EQ(screen.glitches, 0);
+  }
+}
+
+TEST(Joiner, PassesOverAKeyframeWithAHoleCloseBehindIt) {
+  for (const SegmentId hole : {26, 30}) {
+    Screen screen;
+    screen.deliver(25, hole);
+    screen.deliver(hole + 1, 100);
+    screen.run_until(4s);
+    EXPECT_EQ(screen.ages.begin()->first, 50);
+    EXPECT_TRUE(screen.skips.empty());
+  }
+}
+
+TEST(Joiner, DoesNotStartOnABacklogThatComesSlowerThanItPlays) {
+  Screen screen;
+  screen.gop = 100;
+  screen.run_until(6s);
+  screen.advertise();
+  for (SegmentId id = 100; id < 145; ++id) screen.deliver(id, id + 1, 2100ms + (id - 100) * 20ms);
+  screen.run_until(8s);
+  EXPECT_TRUE(screen.ages.empty());
+}
+
+TEST(Joiner, TakesAWaitForAKeyframeForNoShortageOfUpload) {
+  for (const bool supplied : {true, false}) {
+    Screen screen;
+    screen.gop = 250;
+    screen.deliver(1, 250);
+    while (screen.time < 8s) {
+      screen.joiner.note_supply(true, supplied);
+      screen.run_until(screen.time + tuning::kTick);
+    }
+    EXPECT_EQ(screen.joiner.waited(), supplied ? 0s : 8s);
+  }
+}
+
+TEST(Joiner, StartsAt60FramesASecondWhereverItsTicksFall) {
+  for (Duration phase = 0ms; phase < tuning::kTick; phase += 1ms) {
+    Screen screen{1800ms, 16'667us};
+    screen.run_until(10s);
+    screen.time += phase;
+    screen.deliver(601, 660);
+    screen.run_until(12s);
+    EXPECT_EQ(screen.ages.begin()->first, 625) << phase / 1ms;
+  }
+}
+
+TEST(Joiner, IsNotHeldUpByAKeyframeThatANeighborMadeUp) {
+  Screen screen;
+  screen.neighbor.holdings = {.newest = 9000, .bits = 1};
+  screen.neighbor.offer.lanes[0].age = 100ms;
+  screen.joiner.note_holdings(screen.now(), screen.neighbor);
+  screen.deliver(25, 100);
+  screen.run_until(2s);
+  EXPECT_EQ(screen.ages.count(25), 1);
+}
+
+// It has played up to segment 99, and then decodes nothing for 3 s.
+void lose_the_stream(Screen& screen, bool trackers_answer) {
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = trackers_answer;
+  screen.run_until(7200ms);
+  screen.trackers_answer = true;
+  screen.run_until(7300ms);
+  screen.advertise();
+  ASSERT_EQ(screen.joiner.state(), Joiner::State::kResuming);
+}
+
+TEST(Joiner, BackFromACutGoesOnWithWhatWasBornSince) {
+  Screen screen;
+  lose_the_stream(screen, false);
+  EXPECT_GT(screen.joiner.first_wanted(), 160);
+  EXPECT_LE(screen.joiner.first_wanted(), 175);
+  screen.deliver(screen.joiner.first_wanted(), 300);
+  screen.run_until(12s);
+  EXPECT_LT(screen.ages.at(180), 1s);
+}
+
+TEST(Joiner, ThatOnlyLostItsSuppliersSkipsNothing) {
+  Screen screen;
+  lose_the_stream(screen, true);
+  screen.deliver(screen.joiner.first_wanted(), 300);
+  screen.run_until(16s);
+  EXPECT_EQ(screen.ages.size(), 275);
+}
+
+TEST(Joiner, AfterAPausePlaysNothingStale) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  const auto played = screen.ages.size();
+  screen.time += 3s;
+  screen.run_until(8s);
+  EXPECT_EQ(screen.ages.size(), played);
+}
+
+TEST(Joiner, AfterASuspensionStartsAtAKeyframeAndReportsTheGap) {
+  Screen screen;
+  screen.deliver(25, 300);
+  screen.run_until(3s);
+  screen.joiner.suspend(true);
+  const SegmentId next = screen.playback.cursor();
+  screen.run_until(8500ms);
+  screen.joiner.suspend(false);
+  screen.run_until(10s);
+  ASSERT_EQ(screen.skips.size(), 1);
+  EXPECT_EQ(screen.skips[0].from, next);
+  EXPECT_EQ(screen.skips[0].to, 199);
+}
+
+TEST(Store, AdvertisesNothingThatItHasDropped) {
+  Screen screen;
+  screen.deliver(10, 11);
+  screen.run_until(1s);
+  ASSERT_TRUE(screen.store.holdings().has(10));
+  screen.store.drop_born_before(screen.now() + 5s);
+  EXPECT_FALSE(screen.store.holdings().has(10));
+}
+
+}  // namespace
+}  // namespace mixcast

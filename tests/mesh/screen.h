@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+
+#include "lab/check/pace.h"
+#include "lab/stand_in_crypto.h"
+#include "mesh/playback/joiner.h"
+
+namespace mixcast {
+
+// A viewer's Joiner and Playback without a mesh. Segments arrive as the test says, and the lab's own rule
+// counts the glitches. Segment number n is born n frames after time 0.
+class Screen {
+ public:
+  explicit Screen(std::optional<Duration> event_delay = std::nullopt, Duration frame = 40ms) : frame_(frame) {
+    store.hear_pace(Rate::kbps(2500), frame);
+    playback.set_beacon(now(), {.delay = event_delay});
+  }
+
+  // Each of these is decoded at that age, or at once if it is older. Every `gop`th number is a keyframe.
+  void deliver(SegmentId from, SegmentId until, Duration age = 200ms) {
+    for (SegmentId id = from; id < until; ++id) deliver_as(id, id * frame_, age);
+  }
+  void deliver_as(SegmentId id, Duration born, Duration age) {
+    arrivals_.emplace(born + age, std::pair{id, born});
+  }
+
+  // A neighbor says that it has decoded all that is 200 ms old.
+  void advertise() {
+    const SegmentId newest = (time - 200ms) / frame_;
+    neighbor.holdings = {newest, ~std::uint64_t{0}, static_cast<std::uint8_t>(newest % gop)};
+    neighbor.offer = {.interval = frame_, .decode_age = 200ms};
+    neighbor.offer.lanes[0].age = 100ms;
+    joiner.note_holdings(now(), neighbor);
+  }
+
+  void run_until(Duration end) {
+    for (; time < end; time += tuning::kTick) {
+      if (trackers_answer) joiner.note_tracker(now());
+      while (!arrivals_.empty() && arrivals_.begin()->first <= time) {
+        const auto [id, born] = arrivals_.extract(arrivals_.begin()).mapped();
+        decode(id, born);
+      }
+      joiner.advance(now());
+      playback.advance(now(), EventTime{time});
+      playback.break_silence(now(), "no keyframe");
+      for (const ViewerEvent& event : std::exchange(events_, {})) watch(event);
+    }
+  }
+
+  [[nodiscard]] Instant now() const { return Instant{1h + time}; }
+
+  Duration time{};
+  SegmentId gop = 25;
+  bool trackers_answer = true;
+  Store store;
+  Neighbor neighbor{.opened = kLongAgo};
+
+ private:
+  std::deque<ViewerEvent> events_;
+  std::vector<Neighbor*> neighbors_{&neighbor};
+
+ public:
+  Playback playback{now(), store, events_};
+  Joiner joiner{now(), store, neighbors_, playback};
+
+  std::map<SegmentId, Duration> ages;  // Of those played.
+  std::vector<Skipped> skips;
+  std::vector<RetryLater> retries;
+  int glitches = 0;
+
+ private:
+  void decode(SegmentId id, Duration born) {
+    static const EventKey key = lab::stand_in_crypto().event_key({});
+    static const Channel channel{lab::stand_in_crypto(), key.channel, true};
+    const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
+    store.drop_born_before(now() - 6s);
+    HeldSegment& segment = *store.add(now(), channel, header, now() - time + born);
+    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {}));
+    store.note_verified(now(), segment);
+    joiner.note_verified(now(), segment);
+  }
+
+  void watch(const ViewerEvent& event) {
+    if (const auto* skipped = std::get_if<Skipped>(&event)) skips.push_back(*skipped);
+    if (const auto* retry = std::get_if<RetryLater>(&event)) retries.push_back(*retry);
+    const auto* played = std::get_if<Played>(&event);
+    if (played == nullptr) return;
+    const Duration born = played->segment.born.time_since_epoch();
+    if (ages.empty()) first_played_ = time;
+    ages[played->segment.id] = time - born;
+    if (pace_.glitch({born, time - born, time < first_played_ + lab::kCatchUp})) ++glitches;
+  }
+
+  Duration frame_;
+  std::multimap<Duration, std::pair<SegmentId, Duration>> arrivals_;
+  lab::Pace pace_;
+  Duration first_played_{};
+};
+
+}  // namespace mixcast
