@@ -27,7 +27,7 @@ endforeach()
 
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 
-add_dependencies(system_tests mixcast)
+add_dependencies(system_tests mixcast mixcast-ingest)
 # Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
 file(GLOB scripts CONFIGURE_DEPENDS product/*_test.mjs)
 foreach(script IN LISTS scripts)

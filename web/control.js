@@ -1,13 +1,11 @@
 import { chart } from "./charts.js";
 import { byId, poll, rate, seconds, show } from "./page.js";
 
-const BADGES = { live: "On air", waiting: "Waiting for video", ended: "Ended", offline: "Offline" };
-
 const charts = [
   chart(byId("audience-chart"), [["blue", (s) => s.viewers]]),
   chart(byId("age-chart"), [
-    ["blue", (s) => (s.receiving ? s.decode_p50_ms : null)],
-    ["amber", (s) => (s.receiving ? s.decode_p99_ms : null)],
+    ["blue", (s) => (s.playing ? s.decode_p50_ms : null)],
+    ["amber", (s) => (s.playing ? s.decode_p99_ms : null)],
   ]),
   chart(byId("supply-chart"), [
     ["green", (s) => s.supply_kbps / 1000],
@@ -25,20 +23,30 @@ function element(tag, ...children) {
   return made;
 }
 
+const size = (mb) => (mb < 1000 ? `${mb} MB` : `${(mb / 1000).toFixed(mb < 10_000 ? 1 : 0)} GB`);
+const span = (s) => (s < 7200 ? `${Math.floor(s / 60)} min` : s < 172_800 ? `${Math.floor(s / 3600)} h` : `${Math.floor(s / 86_400)} days`);
+
 function showFigures(status, now) {
-  const ifReported = (text) => (now.receiving ? text : "–");
+  const ifReported = (text) => (now.playing ? text : "–");
   show({
     audience: now.viewers.toLocaleString("en"),
-    "audience-note": `${now.receiving.toLocaleString("en")} have the stream`,
+    "audience-note": `${now.playing.toLocaleString("en")} playing${now.relays ? `, ${now.relays} ${now.relays === 1 ? "relay" : "relays"}` : ""}`,
     age: ifReported(`${now.decode_p50_ms} ms`),
-    "age-note": now.receiving ? `99% within ${now.decode_p99_ms} ms` : "",
+    "age-note": now.playing ? `99% within ${now.decode_p99_ms} ms` : "",
     "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),
     "on-time-note": status.delay_ms ? `played ${seconds(status.delay_ms)} behind live` : "each at its own delay",
     supply: now.need_kbps ? `${(now.supply_kbps / now.need_kbps).toFixed(1)} × need` : "–",
     "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}`,
     load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,
     "load-note": `${rate(now.origin_kbps)} of ${rate(status.uplink_kbps)}`,
+    disk: now.disk_lasts_s < 0 ? size(now.disk_free_mb) : span(now.disk_lasts_s),
+    "disk-note": now.disk_lasts_s < 0 ? "free" : `left, in ${size(now.disk_free_mb)}`,
   });
+  const flag = (id, bad) => byId(id).classList.toggle("bad", bad);
+  flag("audience-note", status.state === "failing" && now.playing < now.viewers);
+  flag("on-time", now.playing > 0 && now.on_time < 0.99);
+  flag("supply", now.supply_kbps < now.need_kbps);
+  flag("disk", now.disk_lasts_s >= 0 && now.disk_lasts_s < 3600);
 }
 
 // Secrets can be copied but are not shown: this page may be on a shared screen.
@@ -62,10 +70,10 @@ byId("end").addEventListener("click", () => {
 poll("status.json", 1000, (status) => {
   const state = status?.state ?? (document.body.dataset.state === "ended" ? "ended" : "offline");
   document.body.dataset.state = state;
-  show({ badge: BADGES[state] });
+  show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
   if (!status) return;
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
-  byId("warnings").replaceChildren(...status.warnings.map((text) => element("li", text)));
+  byId("warnings").replaceChildren(...status.warnings.map((text) => Object.assign(element("li", text), { className: status.faults.includes(text) ? "fault" : "" })));
   byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
   showFigures(status, status.samples.at(-1));
   for (const draw of charts) draw(status.samples);

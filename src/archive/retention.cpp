@@ -33,8 +33,7 @@ std::size_t Retention::make_room(const Path& folder, Disk& disk) const {
 bool Retention::give_way(const Path& folder) const {
   if (!oldest_gives_way) return false;
   const auto paths = list_chunks(folder);
-  // The newest may be empty yet, and a restart learns its numbers from the one before.
-  return paths && paths->size() > 2 && ::unlink(paths->front().c_str()) == 0;
+  return paths && paths->size() > 1 && ::unlink(paths->front().c_str()) == 0;
 }
 
 Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes) {

@@ -6,31 +6,65 @@
 
 #include "base/address.h"
 #include "base/units.h"
+#include "monitor/input_format.h"
 
 namespace mixcast {
 
-// What the origin can see of its input and of the means to carry it.
+// What the origin can see of its input, of the means to carry it, and of what viewers get.
 struct Conditions {
+  // A server cannot test its own port. It knows only whether somebody has come in through it.
+  struct Door {
+    enum class State { kReached, kNeverReached, kFallenSilent, kNoNetwork };
+    State state = State::kReached;
+    std::string name;      // As in the link.
+    int port = 0;          // On this machine.
+    int last_viewers = 0;  // When it was last reached.
+    std::string mapping;   // What came of asking the router, if it was asked.
+  };
+
   Rate stream;
   Duration keyframe_interval{};
   Rate uplink;  // The origin's.
   std::int64_t viewers = 0;
-  Rate viewers_upload;           // All of theirs together.
+  Rate viewers_upload;           // All of theirs together, and the relays'.
   std::optional<Address> rival;  // Of another origin with the same key.
+  bool uplink_assumed = false;
+  InputFormat format;
+  double playing_share = 1;  // Of the viewers.
+  double on_time_share = 1;  // Of the segments due to those.
+  bool origin_has_neighbors = true;
+  Door door;
+  std::vector<Address> silent_trackers;
+  std::vector<Address> missing_relays;  // Of those that the organizer has named.
+  std::optional<Duration> disk_lasts;   // Nothing if it will not fill.
 
-  [[nodiscard]] Rate supply() const { return {uplink.bits_per_second + viewers_upload.bits_per_second}; }
-  // With headers, repairs and slack. An empty room is judged by its first viewer.
-  [[nodiscard]] Rate need() const { return stream * (kNeedPerViewer * std::max<double>(viewers, 1)); }
+  // With headers, repairs and slack.
+  [[nodiscard]] Rate one_copy() const { return stream * kNeedPerViewer; }
+  // Nobody can pass on what the origin cannot send once.
+  [[nodiscard]] Rate supply() const {
+    return {uplink.bits_per_second + (uplink < one_copy() ? 0 : viewers_upload.bits_per_second)};
+  }
+  // An empty room is judged by its first viewer.
+  [[nodiscard]] Rate need() const { return one_copy() * std::max<double>(viewers, 1); }
 
   static constexpr double kNeedPerViewer = 1.2;
 };
 
 struct Advice {
-  enum class Topic { kBitrate, kKeyframes, kRival };
+  enum class Topic { kBitrate, kKeyframes, kRival, kCodec, kAudience, kDoor, kTrackers, kRelays, kDisk };
+  enum class Severity {
+    kWarning,  // Viewers get the show, or nearly all of it.
+    kDoubt,    // Nothing shows that anybody can.
+    kFault,    // Many do not.
+  };
+
   Topic topic{};
-  std::string text;  // What is wrong, and what to set.
+  Severity severity{};
+  std::string headline;  // A few words, for the badge.
+  std::string text;      // What is wrong, and what to do.
 };
 
+// Causes come before their effects.
 std::vector<Advice> advise(const Conditions& conditions);
 
 }  // namespace mixcast

@@ -1,36 +1,38 @@
 #include "broadcast/broadcast.h"
 
-#include <map>
-
-#include "broadcast/advice.h"
-#include "broadcast/control_room.h"
-#include "broadcast/identity.h"
+#include "broadcast/handouts.h"
 #include "broadcast/intake.h"
+#include "broadcast/stocktaker.h"
 #include "os/stop.h"
 
 namespace mixcast {
 namespace {
 
-// Joiners count toward the need a few seconds before they count toward the supply.
-constexpr int kSecondsBeforeWarning = 5;
-
 std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
+
+const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
+constexpr const char* kNotEnded =
+    "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
+constexpr std::string_view kFarewell =
+    "the event has ended. For a recording: mixcast archive export --data {} --event last --out event.mp4";
 
 // Looks after the show once a second, from the origin's loop.
 class Director {
  public:
-  Director(const BroadcastOptions& options, Intake intake, ControlRoom room, const Report& report)
+  Director(const BroadcastOptions& options, const Identity& identity, Intake intake, ControlRoom room,
+           const Report& report)
       : options_(options),
+        identity_(identity),
         intake_(std::move(intake)),
         room_(std::move(room)),
         report_(report),
-        gauge_(options.config) {}
+        stocktaker_(options, identity) {}
 
   Result<> run(const std::vector<Handout>& handouts) {
     OriginOptions origin = options_.origin;
     origin.input = intake_.fd();
-    origin.on_started = [&] { print_handouts(handouts, room_.url()); };
-    origin.on_published = [&](const Segment& segment) { gauge_.note(host_now(), segment); };
+    origin.on_started = [&] { hand_out(handouts, origin.data); };
+    origin.on_published = [&](const Segment& segment) { stocktaker_.note(host_now(), segment); };
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_own_tracker = [&](const Tracker& tracker) { tracker_ = &tracker; };
     origin.on_stats = [&](const OriginStats& stats) {
@@ -38,7 +40,11 @@ class Director {
       take_stock(host_now(), stats);
     };
     return run_origin(origin, options_.config).and_then([&] {
-      if (!stop_requested()) room_.update("ended", {}, {});
+      if (!stop_requested()) room_.update(kEnded, {});
+      if (outcome_)
+        inform(stop_requested() && !room_.end_requested()
+                   ? kNotEnded
+                   : fmt::format(kFarewell, options_.origin.data.string()));
       return outcome_;
     });
   }
@@ -51,79 +57,48 @@ class Director {
       outcome_ = fail("{}", news.error());
       return request_stop();
     }
-    for (const std::string& line : *news) {
-      log(line.starts_with("refused") ? "warning" : "info", line);
-      room_.notice(line);
-    }
+    for (const std::string& line : *news) tell(line.starts_with("refused"), line);
   }
 
   void take_stock(Instant now, const OriginStats& stats) {
-    sent_.note(now, stats.bytes_sent);
-    // Viewers who joined under another machine's address know only the other trackers.
-    const AudienceSummary audience = stats.audience.value_or(tracker_->audience());
-    const Conditions conditions{.stream = gauge_.input().rate(now),
-                                .keyframe_interval = gauge_.input().keyframe_interval(now),
-                                .uplink = options_.config.uplink,
-                                .viewers = audience.viewers,
-                                .viewers_upload = audience.upload_capacity,
-                                .rival = stats.rival};
-    const bool live = gauge_.input().live(now);
-    room_.update(room_.end_requested() ? "ended"
-                 : live                ? "live"
-                                       : "waiting",
-                 sample(audience, conditions), warnings(conditions));
-    report_(vitals(now, stats, conditions));
+    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_);
+    const Verdict verdict =
+        room_.end_requested() ? kEnded : judge_.weigh(advise(stock.conditions), stock.has_input);
+    for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
+    if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
+    if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
+      tell(relays_ < before,
+           fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
+    room_.update(verdict, stock.sample);
+    stock.vitals.ailment = verdict.ailment;
+    report_(std::move(stock.vitals));
   }
 
-  [[nodiscard]] Sample sample(const AudienceSummary& audience, const Conditions& conditions) const {
-    return {.viewers = audience.viewers,
-            .receiving = audience.receiving,
-            .decode_p50_ms = audience.decode_age_p50 / 1ms,
-            .decode_p99_ms = audience.decode_age_p99 / 1ms,
-            .on_time = audience.on_time_share,
-            .supply_kbps = kbps(conditions.supply()),
-            .need_kbps = kbps(conditions.need()),
-            .origin_kbps = kbps(sent_.rate()),
-            .stream_kbps = kbps(conditions.stream)};
-  }
-
-  // The page shows each for as long as it holds. The log gets it once.
-  std::vector<std::string> warnings(const Conditions& conditions) {
-    auto earlier = std::exchange(seconds_held_, {});
-    std::vector<std::string> texts;
-    for (const Advice& advice : advise(conditions)) {
-      const int held = seconds_held_[advice.topic] = earlier[advice.topic] + 1;
-      if (held == kSecondsBeforeWarning) warn(advice.text);
-      if (held >= kSecondsBeforeWarning) texts.push_back(advice.text);
-    }
-    return texts;
-  }
-
-  [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats, const Conditions& conditions) const {
-    Vitals all = gauge_.vitals(now, stats);
-    std::ranges::copy(tracker_vitals(*tracker_, stats.audience.value_or(tracker_->audience())).metrics,
-                      std::back_inserter(all.metrics));
-    all.metrics.emplace_back("upload_supply_bytes_per_second", "What the origin and viewers could send.",
-                             conditions.supply());
-    all.metrics.emplace_back("upload_need_bytes_per_second", "What the audience needs, with slack.",
-                             conditions.need());
-    return all;
+  void tell(bool bad, const std::string& news) {
+    log(bad ? "warning" : "info", news);
+    room_.notice(news);
   }
 
   const BroadcastOptions& options_;
+  const Identity& identity_;
   Intake intake_;
   ControlRoom room_;
   const Report& report_;
-  OriginGauge gauge_;
-  RateMeter sent_;
+  Stocktaker stocktaker_;
+  Judge judge_;
+  std::int64_t relays_ = 0;
   const Tracker* tracker_ = nullptr;
-  std::map<Advice::Topic, int> seconds_held_;
   Result<> outcome_;
 };
 
-}  // namespace
+// Each port would be blamed in turn, when there is one cause.
+std::string with_hint(const std::string& error) {
+  if (error.find("already in use") == std::string::npos) return error;
+  return error +
+         ". Is a broadcast running already? A second needs its own --data, --listen, --control and --input";
+}
 
-Result<> run_broadcast(BroadcastOptions options, const Report& report) {
+Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   if (options.origin.key_file.empty()) options.origin.key_file = options.origin.data / "event.key";
   const auto identity = establish_identity(options);
   if (!identity) return fail("{}", identity.error());
@@ -133,16 +108,23 @@ Result<> run_broadcast(BroadcastOptions options, const Report& report) {
 
   const auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
   if (!page) return fail("the watch page: {}", page.error());
-  const std::vector<Handout> handouts = handouts_for(*identity, page->link(), options.sources);
+  std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);
   auto room = ControlRoom::open({.address = options.control,
                                  .token = identity->control_token,
                                  .handouts = handouts,
                                  .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
                                  .uplink_kbps = kbps(options.config.uplink)});
   if (!room) return fail("--control: {}", room.error());
+  handouts.push_back({"Control room", room->url(), identity->control_token});
   return Intake::start(options.sources, identity->stream_key).and_then([&](Intake intake) {
-    return Director{options, std::move(intake), std::move(*room), report}.run(handouts);
+    return Director{options, *identity, std::move(intake), std::move(*room), report}.run(handouts);
   });
+}
+
+}  // namespace
+
+Result<> run_broadcast(BroadcastOptions options, const Report& report) {
+  return set_up_and_run(options, report).map_error(with_hint);
 }
 
 }  // namespace mixcast

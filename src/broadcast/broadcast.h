@@ -9,7 +9,10 @@ namespace mixcast {
 
 struct BroadcastOptions {
   OriginOptions origin;  // Its key is made if it is missing. Empty is event.key in the archive's folder.
-  OriginConfig config;   // Its trackers are those besides our own.
+  OriginConfig config;
+  bool uplink_assumed = false;
+  std::vector<std::string> tracker_names;  // Besides our own. look_up_names() puts them into `config`.
+  bool port_mapping = true;
   std::vector<Source> sources;
   std::string public_name;  // HOST or HOST:PORT, as viewers reach this machine. Empty is a guess.
   std::string stream_key;   // Empty is one that follows from the event's key.

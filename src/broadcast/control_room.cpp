@@ -14,7 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxSamples = 600;
-constexpr std::size_t kMaxNotices = 6;
+constexpr std::size_t kMaxNotices = 8;
 
 void append(json& list, json item, std::size_t limit) {
   item["time_s"] = std::time(nullptr);
@@ -25,8 +25,9 @@ void append(json& list, json item, std::size_t limit) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, receiving, decode_p50_ms, decode_p99_ms, on_time,
-                                   supply_kbps, need_kbps, origin_kbps, stream_kbps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, relays, decode_p50_ms, decode_p99_ms, on_time,
+                                   supply_kbps, need_kbps, origin_kbps, stream_kbps, disk_free_mb,
+                                   disk_lasts_s)
 
 struct ControlRoom::Site {
   const std::string folder;
@@ -34,11 +35,12 @@ struct ControlRoom::Site {
   std::atomic<bool> end_requested = false;
 
   http::Response respond(const http::Request& request) {
-    if (request.path.size() < folder.size() ||
-        sodium_memcmp(request.path.data(), folder.data(), folder.size()) != 0) {
+    const std::string path = request.path + "/";
+    if (path.size() < folder.size() || sodium_memcmp(path.data(), folder.data(), folder.size()) != 0) {
       return {.status = 403,
               .body = "The control room is private. `mixcast broadcast` prints its address.\n"};
     }
+    if (path == folder) return {.status = 308, .location = folder};
     const std::string name = request.path.substr(folder.size());
     if (name == "status.json") {
       return {.type = "application/json",
@@ -53,9 +55,13 @@ struct ControlRoom::Site {
 };
 
 Result<ControlRoom> ControlRoom::open(Config config) {
-  const json status = {{"state", "waiting"},          {"addresses", config.handouts},
-                       {"delay_ms", config.delay_ms}, {"uplink_kbps", config.uplink_kbps},
-                       {"warnings", json::array()},   {"notices", json::array()},
+  const json status = {{"state", "waiting"},
+                       {"badge", "Starting"},
+                       {"addresses", config.handouts},
+                       {"delay_ms", config.delay_ms},
+                       {"uplink_kbps", config.uplink_kbps},
+                       {"warnings", json::array()},
+                       {"notices", json::array()},
                        {"samples", json::array()}};
   const std::shared_ptr<Site> site{new Site{.folder = "/" + config.token + "/", .status = status}};
   append(site->status["samples"], Sample{}, kMaxSamples);
@@ -65,10 +71,15 @@ Result<ControlRoom> ControlRoom::open(Config config) {
       });
 }
 
-void ControlRoom::update(std::string state, Sample sample, std::vector<std::string> warnings) {
-  server_.post([site = site_, state = std::move(state), sample, warnings = std::move(warnings)] {
-    site->status["state"] = state;
-    site->status["warnings"] = warnings;
+void ControlRoom::update(Verdict verdict, Sample sample) {
+  server_.post([site = site_, verdict = std::move(verdict), sample] {
+    site->status["state"] = verdict.state;
+    site->status["badge"] = verdict.badge;
+    site->status["warnings"] = site->status["faults"] = json::array();
+    for (const Advice& advice : verdict.advice) {
+      site->status["warnings"].push_back(advice.text);
+      if (advice.severity == Advice::Severity::kFault) site->status["faults"].push_back(advice.text);
+    }
     append(site->status["samples"], sample, kMaxSamples);
   });
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "broadcast/verdict.h"
 #include "http/server.h"
 
 namespace mixcast {
@@ -18,7 +19,8 @@ struct Handout {
 // One second of the event. Its size, and the cost of making it, do not depend on the audience.
 struct Sample {
   std::int64_t viewers = 0;
-  std::int64_t receiving = 0;  // Those that have the stream. The figures are over them.
+  std::int64_t playing = 0;  // Those that have a picture. The figures are over them.
+  std::int64_t relays = 0;
   std::int64_t decode_p50_ms = 0;
   std::int64_t decode_p99_ms = 0;
   double on_time = 1;
@@ -26,6 +28,8 @@ struct Sample {
   std::int64_t need_kbps = 0;
   std::int64_t origin_kbps = 0;
   std::int64_t stream_kbps = 0;
+  std::int64_t disk_free_mb = 0;
+  std::int64_t disk_lasts_s = -1;  // Negative if it will not fill.
 };
 
 // The organizer's page. It lies under a secret path, even on loopback, which other users of the machine
@@ -41,8 +45,7 @@ class ControlRoom {
   };
   static Result<ControlRoom> open(Config config);
 
-  // `state` is "live", "waiting" or "ended".
-  void update(std::string state, Sample sample, std::vector<std::string> warnings);
+  void update(Verdict verdict, Sample sample);
   void notice(std::string text);
 
   [[nodiscard]] bool end_requested() const;

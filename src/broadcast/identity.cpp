@@ -1,11 +1,8 @@
 #include "broadcast/identity.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-
 #include "archive/key_file.h"
 #include "crypto/hex.h"
-#include "net/socket_address.h"
+#include "net/route.h"
 
 namespace mixcast {
 namespace {
@@ -14,29 +11,25 @@ std::string without_port(const std::string& address) { return address.substr(0, 
 
 bool has_port(const std::string& name) { return name.find(':') != std::string::npos && !name.ends_with(']'); }
 
-// A public address if this machine has one, else its first on a local network.
-Address guess_own_address(const Address& listen) {
-  if (!listen.is_wildcard()) return listen;
-  Address best = Address::loopback(listen.port);
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return best;
-  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET ||
-        (each->ifa_flags & IFF_RUNNING) == 0)
-      continue;
-    const Address found = to_address(each->ifa_addr);
-    if (!found.is_loopback() && (best.is_loopback() || (best.is_private() && !found.is_private())))
-      best.ip = found.ip;
-  }
-  freeifaddrs(first);
-  return best;
+std::string given_name(const BroadcastOptions& options) {
+  const std::string& given = options.public_name;
+  return has_port(given) ? given : fmt::format("{}:{}", given, options.origin.listen.port);
 }
 
-std::string public_name_of(const BroadcastOptions& options) {
-  const std::string& given = options.public_name;
-  if (!given.empty())
-    return has_port(given) ? given : fmt::format("{}:{}", given, options.origin.listen.port);
-  const Address guess = guess_own_address(options.origin.listen);
+// A link that names a local address is for the local network, and wants no port opened to the world.
+PortForwarding forward_ports(const BroadcastOptions& options) {
+  const Address& listen = options.origin.listen;
+  const Address named =
+      options.public_name.empty() ? Address::v4(0, 0) : resolve(given_name(options)).value_or(Address{});
+  if (!options.port_mapping || !guess_own_address(listen).is_private() || !named.is_v4() ||
+      named.is_private() || named.is_loopback())
+    return {};
+  return {listen.port, options.page.listen.value_or(listen).port};
+}
+
+std::string public_name_of(const BroadcastOptions& options, const PortForwarding& mapping) {
+  if (!options.public_name.empty()) return given_name(options);
+  const Address guess = mapping.await_outer().value_or(guess_own_address(options.origin.listen));
   if (guess.is_private()) {
     warn(fmt::format(
         "this link works on the local network only. For the internet, forward UDP and TCP port {} to this "
@@ -61,46 +54,39 @@ std::string secret_for(const EventKey& key, std::string_view purpose) {
 
 }  // namespace
 
+Result<> look_up_names(BroadcastOptions& options) {
+  if (options.public_name.find('/') != std::string::npos)
+    return fail("--public: give only a name or an address, such as live.example.org");
+  if (const auto own = options.public_name.empty() ? Address{} : resolve(given_name(options)); !own)
+    return fail("--public: {}", own.error());
+  std::vector<Address>& trackers = options.config.event.trackers;
+  for (const std::string& name : options.tracker_names) {
+    if (port_of(name).value_or(0) == 0) return fail("--tracker: '{}' is not HOST:PORT", name);
+    // A spare must not keep the show from starting. It stays in the link.
+    const auto tracker = resolve(name);
+    if (!tracker) warn(fmt::format("--tracker: {}; going on without it", tracker.error()));
+    if (tracker && std::ranges::count(trackers, *tracker) == 0) trackers.push_back(*tracker);
+  }
+  return {};
+}
+
 Result<Identity> establish_identity(const BroadcastOptions& options) {
-  const std::string name = public_name_of(options);
+  PortForwarding mapping = forward_ports(options);
+  const std::string name = public_name_of(options, mapping);
   const auto address = resolve(name);
   if (!address) return fail("--public: {}", address.error());
   return make_or_read_key(options.origin.key_file).map([&](const EventKey& key) {
     EventLink link{.trackers = {name}, .channel = key.channel};
-    for (const Address& tracker : options.config.event.trackers) link.trackers.push_back(tracker.to_string());
+    std::ranges::copy(options.tracker_names, std::back_inserter(link.trackers));
     return Identity{
         .key = key,
         .stream_key = options.stream_key.empty() ? secret_for(key, "stream key") : options.stream_key,
         .control_token = secret_for(key, "control room"),
         .host = without_port(name),
         .address = *address,
-        .link = link};
+        .link = link,
+        .mapping = std::move(mapping)};
   });
-}
-
-std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
-                                  const std::vector<Source>& sources) {
-  const std::string& key = identity.stream_key;
-  std::vector<Handout> handouts{{"Link to share", page_link}, {"Link for relays", identity.link.to_string()}};
-  for (const Source& source : sources) {
-    const Address& at = source.address;
-    const std::string url =
-        source.kind + "://" +
-        (at.is_wildcard() ? fmt::format("{}:{}", identity.host, at.port) : at.to_string());
-    if (source.kind == "rtmp")
-      handouts.insert(handouts.end(), {{"OBS server", url + "/live"}, {"OBS stream key", key, key}});
-    if (source.kind == "srt")
-      handouts.push_back({"SRT address", fmt::format("{}?passphrase={}", url, key), key});
-    if (source.kind == "udp") handouts.push_back({"UDP address", url + "?pkt_size=1316"});
-  }
-  return handouts;
-}
-
-void print_handouts(const std::vector<Handout>& handouts, const std::string& control_room) {
-  std::string text = "\n";
-  for (const Handout& handout : handouts) text += fmt::format("  {:16}{}\n", handout.label, handout.text);
-  show(fmt::format("{}  {:16}{}\n\nViewers open the link in a browser, or run: mixcast watch LINK\n", text,
-                   "Control room", control_room));
 }
 
 }  // namespace mixcast

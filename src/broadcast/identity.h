@@ -1,7 +1,7 @@
 #pragma once
 
 #include "broadcast/broadcast.h"
-#include "broadcast/control_room.h"
+#include "broadcast/port_forwarding.h"
 #include "roles/event_link.h"
 
 namespace mixcast {
@@ -15,12 +15,12 @@ struct Identity {
   std::string host;  // As in the link.
   Address address;   // Ours, as viewers reach it.
   EventLink link;
+  PortForwarding mapping;
 };
 
+// Of --public and the trackers.
+Result<> look_up_names(BroadcastOptions& options);
+// Without --public, it may wait a few seconds for the router to tell its outer address.
 Result<Identity> establish_identity(const BroadcastOptions& options);
-
-std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
-                                  const std::vector<Source>& sources);
-void print_handouts(const std::vector<Handout>& handouts, const std::string& control_room);
 
 }  // namespace mixcast

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "net/resolve.h"
+
 namespace mixcast {
 
 Result<Source> Source::parse(const std::string& text) {
@@ -9,7 +11,7 @@ Result<Source> Source::parse(const std::string& text) {
   if (text == "test") return Source{.kind = "test"};
   for (const std::string kind : {"rtmp", "srt", "udp"}) {
     if (!text.starts_with(kind + "://")) continue;
-    const auto address = Address::parse(text.substr(kind.size() + 3));
+    const auto address = resolve(text.substr(kind.size() + 3));
     if (!address || address->port == 0)
       return fail("'{}' is not an address to listen on, like {}://0.0.0.0:9000", text, kind);
     return Source{.kind = kind, .address = *address};

@@ -85,13 +85,12 @@ Result<> watch(WatchFlags& flags, const Report& report) {
     ended = ended || std::holds_alternative<Ended>(event);
     site->show(host_now(), event);
   };
-  flags.options.on_stats = [&, measure = report_viewer(report)](const ViewerStats& stats) {
+  flags.options.on_stats = [&](const ViewerStats& stats) {
     site->update(host_now(), stats);
-    measure(stats);
     gave_up = gave_up || (flags.give_up_s > 0 && stats.deserted_for > flags.give_up_s * 1s);
     if (gave_up) request_stop();
   };
-  return run_viewer(flags.options, flags.config).and_then([&]() -> Result<> {
+  return run_gauged_viewer(flags.options, flags.config, report).and_then([&]() -> Result<> {
     if (gave_up) {
       return fail("gave up after {} s without video or an answer from a tracker; the event is probably over",
                   flags.give_up_s);
@@ -101,11 +100,6 @@ Result<> watch(WatchFlags& flags, const Report& report) {
     std::this_thread::sleep_for(1200ms);  // A page in a background tab asks once a second.
     return {};
   });
-}
-
-Result<> relay(JoinFlags& flags, const Report& report) {
-  flags.options.on_stats = report_viewer(report);
-  return run_viewer(flags.options, flags.config);
 }
 
 Result<> doctor(const EventLink& link) {
@@ -135,7 +129,9 @@ void add_watch_command(CLI::App& app) {
       ->check(CLI::NonNegativeNumber.description(""))
       ->capture_default_str();
   make_role(command, {.check = [flags] { return check_watch(*flags); },
-                      .run = [flags](const Report& report) { return watch(*flags, report); }});
+                      .run = [flags](const Report& report) { return watch(*flags, report); },
+                      .when_well = "playing",
+                      .needs_terminal = true});
 }
 
 void add_relay_command(CLI::App& app) {
@@ -151,7 +147,11 @@ void add_relay_command(CLI::App& app) {
       "It earns its lanes within seconds. To serve it first, give its address to `mixcast broadcast "
       "--relay`.");
   make_role(command, {.check = [flags] { return check_join(*flags); },
-                      .run = [flags](const Report& report) { return relay(*flags, report); }});
+                      .run =
+                          [flags](const Report& report) {
+                            return run_gauged_viewer(flags->options, flags->config, report);
+                          },
+                      .when_well = "relaying the stream"});
 }
 
 void add_doctor_command(CLI::App& app) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "broadcast/identity.h"
 #include "cli/role.h"
 
 namespace mixcast {
@@ -11,9 +12,7 @@ const std::vector<std::string> kDefaultInputs = {"rtmp://0.0.0.0:1935", "srt://0
 constexpr int kDefaultUploadKbps = 10'000;
 
 struct BroadcastFlags {
-  BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)},
-                           .config = {.uplink = Rate::kbps(kDefaultUploadKbps)},
-                           .control = Address::loopback(8701)};
+  BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)}, .control = Address::loopback(8701)};
   std::vector<std::string> inputs = kDefaultInputs;
 };
 
@@ -23,6 +22,20 @@ bool is_good_stream_key(const std::string& key) {
     return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
   };
   return key.size() >= 10 && key.size() <= 64 && std::ranges::all_of(key, plain);
+}
+
+// The folder need not exist yet. Permissions alone do not tell, least of all to root.
+Result<> check_writable(const Path& folder) {
+  std::error_code ignored;
+  Path existing = std::filesystem::absolute(folder, ignored);
+  while (!std::filesystem::exists(existing, ignored) && existing.has_relative_path())
+    existing = existing.parent_path();
+  std::string trial = existing / ".mixcast-XXXXXX";
+  if (Fd{mkstemp(trial.data())})
+    ::unlink(trial.c_str());
+  else if (errno != ENOSPC)
+    return fail_errno("--data: cannot write in {}", existing.string());
+  return {};
 }
 
 Result<> check(BroadcastFlags& flags) {
@@ -39,13 +52,17 @@ Result<> check(BroadcastFlags& flags) {
   }
   if (options.origin.listen.port == 0) return fail("--listen: the link needs a fixed port, not 0");
   if (options.origin.data.empty()) options.origin.data = default_data();
-  return check_reachable(options.origin.listen, options.config.event.trackers);
+  options.uplink_assumed = options.config.uplink == Rate{};
+  if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
+  return check_writable(options.origin.data).and_then([&] { return look_up_names(options); }).and_then([&] {
+    return check_reachable(options.origin.listen, options.config.event.trackers);
+  });
 }
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
   command.add_option("--title", page.title, "The event's name, for the watch page")->type_name("TEXT");
   const auto set_listen = [&](const std::string& text) {
-    const auto address = Address::parse(text);
+    const auto address = resolve(text);
     if (!address) throw CLI::ValidationError{"--web", address.error()};
     page.listen = *address;
   };
@@ -90,7 +107,7 @@ void add_broadcast_command(CLI::App& app) {
                   "This machine's name or address for the link; by default a guess")
       ->type_name("HOST[:PORT]");
   add_address(command, "--listen", options.origin.listen,
-              "The one UDP port that viewers must be able to reach");
+              "The one port, UDP and TCP, that viewers must be able to reach");
   add_origin_limits(command, options.origin, options.config)->default_str(std::to_string(kDefaultUploadKbps));
   command
       .add_option("--data", options.origin.data,
@@ -106,8 +123,11 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
-  add_trackers(command, options.config.event.trackers)
-      ->description("Another tracker, to put in the link; repeat it for each");
+  command
+      .add_option("--tracker", options.tracker_names,
+                  "Another tracker, to put in the link; repeat it for each")
+      ->type_name("HOST:PORT");
+  add_port_mapping(command, options.port_mapping);
   add_events(command, options.origin.events);
   command.footer(
       "Stopping it does not end the event: viewers wait, and go on when it is started again.\n"

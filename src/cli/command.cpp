@@ -1,13 +1,14 @@
 #include "cli/command.h"
 
 #include "crypto/hex.h"
+#include "net/resolve.h"
 #include "os/system.h"
 
 namespace mixcast {
 namespace {
 
 Address parse_address(const std::string& flag, const std::string& text) {
-  const auto address = Address::parse(text);
+  const auto address = resolve(text);
   if (!address) throw CLI::ValidationError{flag, address.error()};
   return *address;
 }
@@ -16,16 +17,17 @@ void add_relays(CLI::App& command, std::vector<Address>& relays) {
   const auto parse = [&](const std::vector<std::string>& texts) {
     relays.clear();
     for (const std::string& text : texts) {
-      const auto relay = Address::parse(text + ":0");
+      const auto relay = resolve(text + ":0");
       if (!relay)
-        throw CLI::ValidationError{"--relay", "'" + text + "' is not like 192.0.2.1 or [2001:db8::1]"};
+        throw CLI::ValidationError{
+            "--relay", fmt::format("'{}' is not a known name, or an address without a port", text)};
       relays.push_back(*relay);
     }
   };
   command
       .add_option_function<std::vector<std::string>>(
           "--relay", parse, "A relay of yours, to be served before any viewer; repeat it for each")
-      ->type_name("IP");
+      ->type_name("HOST");
 }
 
 }  // namespace
@@ -39,7 +41,8 @@ void set_action(CLI::App& command, std::function<Result<>()> run) {
 CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
                          const std::string& purpose) {
   const auto parse = [&address, flag](const std::string& text) { address = parse_address(flag, text); };
-  CLI::Option* option = command.add_option_function<std::string>(flag, parse, purpose)->type_name("IP:PORT");
+  CLI::Option* option =
+      command.add_option_function<std::string>(flag, parse, purpose)->type_name("HOST:PORT");
   return address == Address{} ? option : option->default_str(address.to_string());
 }
 
@@ -90,7 +93,7 @@ CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers) {
   };
   return command
       .add_option_function<std::vector<std::string>>("--tracker", parse, "A tracker; repeat it for each")
-      ->type_name("IP:PORT");
+      ->type_name("HOST:PORT");
 }
 
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel) {

@@ -15,26 +15,46 @@ struct RoleFlags {
   bool check_only = false;
 };
 
-// A log that a program collects also tells of the start, the stop, and each change of health.
-void note_for_collectors(std::string_view message) {
-  if (logging_json()) inform(message);
-}
+// Logs each change of health that lasts for two reports.
+class HealthLog {
+ public:
+  explicit HealthLog(const Role& role) : when_well_(logging_json() ? "healthy" : role.when_well) {}
+
+  void note(const std::optional<std::string>& ailment) {
+    const std::string line = !ailment ? when_well_ : logging_json() ? "not healthy: " + *ailment : *ailment;
+    // Figures in an ailment change without the ailment changing.
+    std::string gist = line;
+    std::erase_if(gist, [](unsigned char letter) { return std::isdigit(letter) != 0; });
+    if (std::exchange(latest_, gist) != gist || std::exchange(told_, gist) == gist || when_well_.empty())
+      return;
+    log(ailment ? "warning" : "info", line);
+  }
+
+ private:
+  std::string when_well_;
+  std::string latest_;
+  std::string told_;
+};
 
 Result<> run(const Role& role, std::optional<Monitor> monitor) {
-  note_for_collectors("starting");
-  std::string health;
+  const bool talks = logging_json() || !role.when_well.empty();
+  if (talks) inform("starting");
+  HealthLog health{role};
   const auto report = [&](Vitals vitals) {
-    const std::string now = vitals.ailment ? "not healthy: " + *vitals.ailment : "healthy";
-    if (std::exchange(health, now) != now) note_for_collectors(now);
+    health.note(vitals.ailment);
+    if (take_hangup()) warn("SIGHUP changes nothing: settings are read at the start");
     if (monitor) monitor->update(std::move(vitals));
   };
-  return role.run(report).map([] { note_for_collectors("stopped"); });
+  return role.run(report).map([&] {
+    if (talks) inform("stopped");
+  });
 }
 
 Result<> start(const std::string& name, const Role& role, const RoleFlags& flags) {
   if (flags.log_json) log_as_json(name);
   if (!flags.check_only) {
     handle_signals();
+    if (!role.needs_terminal) survive_hangups();
     log_in_background();
   }
   if (auto checked = role.check ? role.check() : Result<>{}; !checked) return checked;

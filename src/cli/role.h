@@ -9,6 +9,9 @@ namespace mixcast {
 struct Role {
   std::function<Result<>()> check;  // Optional: what can be found wrong without starting. It comes first.
   std::function<Result<>(const Report&)> run;
+  // If it is set, the terminal is told of each change of health, and this is how good health is put.
+  std::string when_well;
+  bool needs_terminal = false;  // It stops when that closes. A server goes on.
 };
 
 // Gives the command what every role has: --config, --metrics, --log-json, --trace, a check, and a clean stop.

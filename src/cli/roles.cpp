@@ -30,7 +30,7 @@ Result<> check_origin(OriginFlags& flags) {
 }
 
 Result<> start_origin(OriginFlags& flags, const Report& report) {
-  OriginGauge gauge{flags.config};
+  OriginGauge gauge{flags.options, flags.config};
   const auto mapper = map_port(flags.port_mapping, flags.options.listen, flags.config.event.trackers);
   flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };
   flags.options.on_stats = [&](const OriginStats& stats) {
@@ -44,8 +44,7 @@ Result<> start_viewer(ViewFlags& flags, const Report& report) {
   if (flags.options.output == "-" && isatty(STDOUT_FILENO) != 0) {
     return fail("stdout is a terminal; pipe it into a player, as in: mixcast view ... | ffplay -");
   }
-  flags.options.on_stats = report_viewer(report);
-  return run_viewer(flags.options, flags.config);
+  return run_gauged_viewer(flags.options, flags.config, report);
 }
 
 Result<> start_tracker(TrackerOptions options, const Report& report) {
@@ -63,7 +62,8 @@ void add_tracker_command(CLI::App& app) {
       *app.add_subcommand("tracker", "Admit viewers to a channel and introduce them to each other");
   add_channel(command, options->channel)->required();
   add_listen(command, options->listen)->required();
-  make_role(command, {.run = [options](const Report& report) { return start_tracker(*options, report); }});
+  make_role(command, {.run = [options](const Report& report) { return start_tracker(*options, report); },
+                      .when_well = "admitting viewers"});
 }
 
 void add_origin_command(CLI::App& app) {
@@ -104,7 +104,8 @@ void add_view_command(CLI::App& app) {
   add_events(command, flags->options.events);
   make_role(command,
             {.check = [flags] { return check_reachable(flags->options.listen, flags->config.trackers); },
-             .run = [flags](const Report& report) { return start_viewer(*flags, report); }});
+             .run = [flags](const Report& report) { return start_viewer(*flags, report); },
+             .needs_terminal = true});
 }
 
 }  // namespace mixcast

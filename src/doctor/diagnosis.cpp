@@ -35,6 +35,8 @@ Remark why_no_event(const Trackers& trackers) {
     return std::ranges::any_of(trackers,
                                [&](const TrackerFindings& each) { return each.reply && test(*each.reply); });
   };
+  if (std::ranges::any_of(trackers, &TrackerFindings::other_event))
+    return {Remark::kProblem, "The link is mistyped: its long number is not the event's.", "Copy it again."};
   if (any([](const auto& reply) { return reply.beacon.has_value(); }))
     return {Remark::kProblem, "The event has ended."};
   if (any([](const auto& reply) { return reply.refusal == tracking::Refusal::kBusy; })) {

@@ -57,6 +57,7 @@ class Questioner {
       ++tracker.answered;
       tracker.round_trip = std::min(tracker.round_trip, Duration{stamp(datagram.arrived) - reply->sent_us});
       tracker.reply = *reply;
+      tracker.other_event = reply->beacon && !is_authentic(real_crypto(), channel_, *reply->beacon);
     }
   }
 
@@ -88,7 +89,7 @@ Trial try_watching(const ChannelId& channel, const std::vector<Address>& tracker
 }  // namespace
 
 bool knows_running_event(const TrackerFindings& tracker) {
-  return tracker.reply && tracker.reply->beacon && !tracker.reply->beacon->beacon.end;
+  return tracker.reply && tracker.reply->beacon && !tracker.reply->beacon->beacon.end && !tracker.other_event;
 }
 
 Findings examine(const EventLink& link) {

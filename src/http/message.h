@@ -32,6 +32,7 @@ struct Response {
   std::string type = "text/plain; charset=utf-8";
   std::string body;
   bool gzipped = false;
+  std::string location;  // Of a redirection.
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
 };

@@ -123,6 +123,7 @@ Request from_beast(const BeastRequest& request) {
 BeastResponse to_beast(const Response& response, std::span<const Header> headers, bool keep_alive) {
   BeastResponse message{beast::http::int_to_status(response.status), 11, response.body};
   message.set("Content-Type", response.type);
+  if (!response.location.empty()) message.set("Location", response.location);
   if (response.gzipped) message.set("Content-Encoding", "gzip");
   for (const auto& [name, value] : headers) message.set(name, value);
   message.keep_alive(keep_alive && !response.stream);

@@ -47,7 +47,7 @@ std::string clock_filter() {
 }  // namespace
 
 Command play_file(const std::string& path) {
-  return ffmpeg({{"-re", "-i", "file:" + path}, split("-map 0:v:0 -map 0:a:0? -c copy"), to_stdout()});
+  return ffmpeg({{"-re", "-i", "file:" + path}, split("-map 0:v:0? -map 0:a:0? -c copy"), to_stdout()});
 }
 
 Command test_pattern() {

@@ -24,6 +24,7 @@ class Cutter {
 
   [[nodiscard]] std::optional<Cut> poll_cut();
   [[nodiscard]] Instant next_wakeup() const;
+  [[nodiscard]] const Program& program() const { return video_.program(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
 
  private:

@@ -123,7 +123,8 @@ OriginStats Origin::stats() const {
           .neighbors = exchange_.neighbors.size(),
           .stream_rate = stream_rate_,
           .audience = announcer_.audience(next_tick_),
-          .rival = announcer_.rival(next_tick_)};
+          .rival = announcer_.rival(next_tick_),
+          .silent_trackers = announcer_.silent_trackers(next_tick_)};
 }
 
 SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }

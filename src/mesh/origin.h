@@ -23,6 +23,7 @@ struct OriginStats {
   Rate stream_rate;
   std::optional<AudienceSummary> audience;  // As the tracker that knows the most viewers sees it.
   std::optional<Address> rival;             // Of another origin with this key.
+  std::vector<Address> silent_trackers;
 };
 
 // The driver takes each cut through number(), makes the segment durable, and only then calls publish().

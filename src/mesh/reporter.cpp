@@ -3,8 +3,13 @@
 namespace mixcast {
 
 Reporter::Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Playback& playback,
-                   TrackerClient& trackers)
-    : exchange_(exchange), lanes_(lanes), playback_(playback), trackers_(trackers), reported_(now) {}
+                   TrackerClient& trackers, bool relay)
+    : exchange_(exchange),
+      lanes_(lanes),
+      playback_(playback),
+      trackers_(trackers),
+      relay_(relay),
+      reported_(now) {}
 
 void Reporter::tick(Instant now) {
   const bool receiving = exchange_.store.flowing(now) || now - exchange_.store.last_verified() < 1s;
@@ -15,7 +20,9 @@ void Reporter::tick(Instant now) {
                           .upload_capacity = exchange_.uplink.capacity(),
                           .upload_used = Rate::of(sent, now - reported_),
                           .decode_age = exchange_.store.decode_age(),
-                          .on_time_share = playback_.on_time_share()});
+                          .on_time_share = playback_.on_time_share(),
+                          .waiting = !playback_.playing(),
+                          .relay = relay_});
   report_sources(now);
   reported_ = now;
   reported_bytes_ = exchange_.counters.bytes_sent;

@@ -10,7 +10,7 @@ namespace mixcast {
 class Reporter {
  public:
   Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Playback& playback,
-           TrackerClient& trackers);
+           TrackerClient& trackers, bool relay);
 
   void tick(Instant now);
 
@@ -21,6 +21,7 @@ class Reporter {
   const Lanes& lanes_;
   const Playback& playback_;
   TrackerClient& trackers_;
+  bool relay_;
   Instant reported_;
   std::uint64_t reported_bytes_ = 0;
 };

@@ -36,7 +36,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       succession_(exchange_, lanes_, trackers_),
       playback_(now, exchange_.store, events_),
       joiner_(now, exchange_.store, exchange_.neighbors.all(), playback_),
-      reporter_(now, exchange_, lanes_, playback_, trackers_),
+      reporter_(now, exchange_, lanes_, playback_, trackers_, config.relay_uplink.has_value()),
       next_tick_(now) {
   set_least_delay(config.least_delay);
 }

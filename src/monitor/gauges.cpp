@@ -49,6 +49,8 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"tracker_introductions_total", "Introductions sent.", stats.introductions},
            {"audience_viewers", "Viewers known to the tracker.", all.viewers},
            {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
+           {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
+           {"audience_relays", "Relays known to the tracker.", all.relays},
            {"audience_decode_age_median_seconds", "The median viewer's decode age.", all.decode_age_p50},
            {"audience_decode_age_slowest_seconds", "The decode age that 99% of viewers beat.",
             all.decode_age_p99},
@@ -58,25 +60,67 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
           unless(stats.knows_origin, "no origin has announced itself")};
 }
 
-std::function<void(const ViewerStats&)> report_viewer(Report report) {
-  return [report = std::move(report), played = std::uint64_t{0}](const ViewerStats& stats) mutable {
-    const bool playing = stats.played > std::exchange(played, stats.played);
-    report({viewer_metrics(stats), unless(playing, stats.neighbors == 0 ? "no neighbors" : "no video")});
-  };
+void ViewerGauge::note(Instant now, const ViewerEvent& event) {
+  if (const auto* retry = std::get_if<RetryLater>(&event)) {
+    retry_ = *retry;
+    told_to_retry_ = now;
+  }
 }
 
-Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) const {
-  return {{sent(stats.bytes_sent),
-           dropped(stats.dropped),
-           neighbors(stats.neighbors),
-           uplink(uplink_),
-           delay(delay_),
-           {"origin_published_segments_total", "Segments stored and published.", stats.published},
-           {"origin_sent_packets_total", "Coded packets sent.", stats.coded_sent},
-           {"input_bytes_per_second", "The rate of the input.", input_.rate(now)},
-           {"input_keyframe_interval_seconds", "The longest recent time between keyframes.",
-            input_.keyframe_interval(now)}},
-          unless(input_.live(now), "nothing is being published")};
+Vitals ViewerGauge::vitals(Instant now, const ViewerStats& stats) {
+  Vitals vitals{viewer_metrics(stats), ailment(now, stats)};
+  played_ = stats.played;
+  skipped_ = stats.skipped;
+  return vitals;
+}
+
+std::optional<std::string> ViewerGauge::ailment(Instant now, const ViewerStats& stats) const {
+  const std::uint64_t played = stats.played - played_;
+  if (played > 0) return unless(stats.skipped - skipped_ < played, "most of the video comes too late");
+  if (now < told_to_retry_ + retry_.after + 1s) return "waiting: " + retry_.reason;
+  return stats.neighbors == 0 ? "no neighbors" : "no video";
+}
+
+Result<> run_gauged_viewer(ViewerOptions options, ViewerConfig config, const Report& report) {
+  ViewerGauge gauge;
+  options.on_event = [&, also = options.on_event](const ViewerEvent& event) {
+    gauge.note(host_now(), event);
+    if (also) also(event);
+  };
+  options.on_stats = [&, also = options.on_stats](const ViewerStats& stats) {
+    report(gauge.vitals(host_now(), stats));
+    if (also) also(stats);
+  };
+  return run_viewer(options, std::move(config));
+}
+
+Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
+  disk_.refresh();
+  const auto lasts = disk_lasts(now);
+  Vitals vitals{{sent(stats.bytes_sent),
+                 dropped(stats.dropped),
+                 neighbors(stats.neighbors),
+                 uplink(uplink_),
+                 delay(delay_),
+                 {"origin_published_segments_total", "Segments stored and published.", stats.published},
+                 {"origin_sent_packets_total", "Coded packets sent.", stats.coded_sent},
+                 {"origin_silent_trackers", "Trackers that do not answer.", stats.silent_trackers.size()},
+                 {"input_bytes_per_second", "The rate of the input.", input_.rate(now)},
+                 {"input_keyframe_interval_seconds", "The longest recent time between keyframes.",
+                  input_.keyframe_interval(now)},
+                 {"disk_time_left_seconds", "Until the archive fills its disk; infinite if it will not.",
+                  lasts ? to_seconds(*lasts) : std::numeric_limits<double>::infinity()}},
+                ailment(now, stats)};
+  if (const auto free = disk_.free_bytes())
+    vitals.metrics.emplace_back("disk_free_bytes", "Room on the archive's disk.", *free);
+  return vitals;
+}
+
+std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& stats) const {
+  if (!input_.live(now)) return "nothing is being published";
+  if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
+  return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,
+                "few viewers play on time");
 }
 
 }  // namespace mixcast

@@ -2,11 +2,11 @@
 
 #include <functional>
 
-#include "mesh/origin.h"
-#include "mesh/viewer_types.h"
+#include "monitor/disk_watch.h"
 #include "monitor/input_meter.h"
 #include "monitor/vitals.h"
-#include "tracker/tracker.h"
+#include "roles/run_origin.h"
+#include "roles/run_viewer.h"
 
 // Each role's statistics, as metrics and a verdict on its health.
 namespace mixcast {
@@ -14,26 +14,57 @@ namespace mixcast {
 // Takes a role's vitals, once a second.
 using Report = std::function<void(Vitals)>;
 
+// A server is not healthy if its audience plays less than this share of the video on time.
+inline constexpr double kLeastServedShare = 0.8;
+
 // A tracker is healthy once it has heard of an origin.
 Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all);
 
-// For ViewerOptions::on_stats. A viewer is healthy while it plays.
-std::function<void(const ViewerStats&)> report_viewer(Report report);
-
-// An origin is healthy while it publishes.
-class OriginGauge {
+// A viewer is healthy while it plays.
+class ViewerGauge {
  public:
-  explicit OriginGauge(const OriginConfig& config)
-      : uplink_(config.uplink), delay_(config.event.delay.value_or(kMaxDelay)) {}
-
-  void note(Instant now, const Segment& published) { input_.add(now, published); }
-  [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats) const;
-  [[nodiscard]] const InputMeter& input() const { return input_; }
+  void note(Instant now, const ViewerEvent& event);
+  // Once a second.
+  [[nodiscard]] Vitals vitals(Instant now, const ViewerStats& stats);
 
  private:
+  [[nodiscard]] std::optional<std::string> ailment(Instant now, const ViewerStats& stats) const;
+
+  RetryLater retry_;
+  Instant told_to_retry_ = kLongAgo;
+  std::uint64_t played_ = 0;
+  std::uint64_t skipped_ = 0;
+};
+
+// Runs a viewer, and reports its vitals. What `options` has asked to be told, it still is.
+Result<> run_gauged_viewer(ViewerOptions options, ViewerConfig config, const Report& report);
+
+// An origin is healthy while it publishes, a tracker answers, and most viewers play.
+class OriginGauge {
+ public:
+  OriginGauge(const OriginOptions& options, const OriginConfig& config)
+      : uplink_(config.uplink),
+        trackers_(config.event.trackers.size()),
+        delay_(config.event.delay.value_or(kMaxDelay)),
+        disk_(options.data, options.retention) {}
+
+  void note(Instant now, const Segment& published) { input_.add(now, published); }
+  // Once a second.
+  [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats);
+  [[nodiscard]] const InputMeter& input() const { return input_; }
+  [[nodiscard]] std::uint64_t disk_free() const { return disk_.free_bytes().value_or(0); }
+  [[nodiscard]] std::optional<Duration> disk_lasts(Instant now) const {
+    return disk_.lasts(input_.rate(now));
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::string> ailment(Instant now, const OriginStats& stats) const;
+
   Rate uplink_;
+  std::size_t trackers_;
   Duration delay_;
   InputMeter input_;
+  DiskWatch disk_;
 };
 
 }  // namespace mixcast

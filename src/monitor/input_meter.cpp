@@ -18,6 +18,7 @@ void InputMeter::add(Instant now, const Segment& segment) {
   rate_.note(Instant{segment.born.time_since_epoch()}, bytes_);
   bytes_ += segment.size;
   last_input_ = now;
+  sniffer_.add(segment);
   if (!segment.keyframe) return;
   if (now - last_keyframe_ > longest_interval_ || now - longest_ended_ > kIntervalMemory) {
     longest_interval_ = now - last_keyframe_;

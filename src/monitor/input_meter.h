@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/segment.h"
+#include "monitor/input_format.h"
 #include "monitor/rate_meter.h"
 
 namespace mixcast {
@@ -14,8 +14,12 @@ class InputMeter {
   // Both are zero while there is no input, or too little to tell.
   [[nodiscard]] Rate rate(Instant now) const;
   [[nodiscard]] Duration keyframe_interval(Instant now) const;
+  [[nodiscard]] InputFormat format(Instant now) const {
+    return live(now) ? sniffer_.format() : InputFormat{};
+  }
 
  private:
+  FormatSniffer sniffer_;
   RateMeter rate_;
   std::uint64_t bytes_ = 0;
   Instant last_input_ = kLongAgo;

@@ -25,6 +25,9 @@ struct Metric {
 struct Vitals {
   std::vector<Metric> metrics;
   std::optional<std::string> ailment;  // Why it is not healthy.
+
+  // Takes on the figures of a part, but not its ailment.
+  void add(const Vitals& part) { metrics.insert(metrics.end(), part.metrics.begin(), part.metrics.end()); }
 };
 
 // In Prometheus's text format.

@@ -1,5 +1,8 @@
 #include "net/route.h"
 
+#include <ifaddrs.h>
+#include <net/if.h>
+
 #include "net/socket_address.h"
 #include "os/system.h"
 
@@ -12,6 +15,29 @@ std::optional<Address> source_toward(const Address& peer) {
   if (connect(probe.get(), &address.any, size) != 0 || getsockname(probe.get(), &address.any, &size) != 0)
     return std::nullopt;
   return Address{.ip = to_address(address).ip};
+}
+
+std::vector<Address> own_addresses() {
+  std::vector<Address> all;
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return all;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const int family = each->ifa_addr != nullptr ? each->ifa_addr->sa_family : AF_UNSPEC;
+    if ((family != AF_INET && family != AF_INET6) || (each->ifa_flags & IFF_RUNNING) == 0) continue;
+    const Address found = to_address(each->ifa_addr);
+    if (!found.is_loopback() && found.ip[0] != 0xfe) all.push_back(found);
+  }
+  freeifaddrs(first);
+  return all;
+}
+
+Address guess_own_address(const Address& listen) {
+  if (!listen.is_wildcard()) return listen;
+  Address best = Address::loopback(listen.port);
+  for (const Address& own : own_addresses()) {
+    if (own.is_v4() && (best.is_loopback() || (best.is_private() && !own.is_private()))) best.ip = own.ip;
+  }
+  return best;
 }
 
 }  // namespace mixcast

@@ -12,6 +12,7 @@ namespace mixcast {
 namespace {
 
 std::atomic<bool> requested = false;
+std::atomic<bool> hung_up = false;
 
 void on_terminate(int /*signal*/) {
   const int saved_errno = errno;
@@ -30,10 +31,17 @@ void handle_signals() {
   std::signal(SIGALRM, [](int) { _exit(0); });
   std::signal(SIGTERM, on_terminate);
   std::signal(SIGINT, on_terminate);
+  if (std::signal(SIGHUP, on_terminate) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // As under nohup.
   sigset_t none;  // A parent's blocked signals are inherited.
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
+
+void survive_hangups() {
+  std::signal(SIGHUP, [](int) { hung_up = true; });
+}
+
+bool take_hangup() { return hung_up.exchange(false); }
 
 void leave_signals_to_others() {
   sigset_t all;

@@ -6,6 +6,11 @@ namespace mixcast {
 // A closed pipe and a file size limit become errors instead of signals.
 void handle_signals();
 
+// SIGHUP requests a stop too, unless this is called.
+void survive_hangups();
+// Whether one has been survived since the last call.
+[[nodiscard]] bool take_hangup();
+
 // For a helper thread: signals are for the main loop.
 void leave_signals_to_others();
 

@@ -1,13 +1,10 @@
 #include "roles/event_link.h"
 
 #include <fmt/format.h>
-#include <netdb.h>
 
-#include <memory>
 #include <ranges>
 
 #include "crypto/hex.h"
-#include "net/socket_address.h"
 
 namespace mixcast {
 namespace {
@@ -15,16 +12,16 @@ namespace {
 constexpr std::string_view kScheme = "mixcast://";
 constexpr std::size_t kMaxTrackers = 8;
 
-// Zero if there is none.
-std::uint16_t port_of(const std::string& host_and_port) {
-  const auto colon = host_and_port.rfind(':');
-  if (colon == 0 || colon == std::string::npos) return 0;
-  return Address::parse("0.0.0.0" + host_and_port.substr(colon)).value_or(Address{}).port;
+// What mail and chat programs, and people, put around a link.
+std::string_view trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n<([\"'"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t\r\n>)]\"'.,;:!/") + 1);
 }
 
 }  // namespace
 
 Result<EventLink> EventLink::parse(std::string_view text) {
+  text = trimmed(text);
   if (const auto hash = text.find('#'); text.starts_with("http") && hash != std::string_view::npos)
     return parse(fmt::format("{}{}", kScheme, text.substr(hash + 1, text.find('?', hash) - hash - 1)));
   const auto slash = text.find('/', kScheme.size());
@@ -38,7 +35,7 @@ Result<EventLink> EventLink::parse(std::string_view text) {
   EventLink link{.channel = *channel};
   for (const auto part : std::views::split(text.substr(kScheme.size(), slash - kScheme.size()), ',')) {
     const std::string& tracker = link.trackers.emplace_back(part.begin(), part.end());
-    if (port_of(tracker) == 0) return fail("'{}' in the link is not HOST:PORT", tracker);
+    if (port_of(tracker).value_or(0) == 0) return fail("'{}' in the link is not HOST:PORT", tracker);
   }
   if (link.trackers.empty() || link.trackers.size() > kMaxTrackers) {
     return fail("a link names 1 to {} trackers", kMaxTrackers);
@@ -59,22 +56,6 @@ Result<std::vector<Address>> EventLink::resolve_trackers() const {
   }
   if (found.empty()) return fail("{}", address.error());
   return found;
-}
-
-Result<Address> resolve(const std::string& host_and_port) {
-  if (auto literal = Address::parse(host_and_port)) return literal;
-  const std::string host = host_and_port.substr(0, host_and_port.rfind(':'));
-  // RFC 6761. Without an /etc/hosts, the resolver would ask the network.
-  if (host == "localhost") return Address::v4(INADDR_LOOPBACK, port_of(host_and_port));
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
-    return fail("cannot look up {}: {}", host, gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner{first, freeaddrinfo};
-  const addrinfo* v4 = first;
-  while (v4 != nullptr && v4->ai_family != AF_INET) v4 = v4->ai_next;
-  return Address{to_address((v4 != nullptr ? v4 : first)->ai_addr).ip, port_of(host_and_port)};
 }
 
 Address any_address_for(const std::vector<Address>& trackers) {

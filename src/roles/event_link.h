@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "net/resolve.h"
 
 namespace mixcast {
 
@@ -19,9 +20,6 @@ struct EventLink {
   // It fails only if no tracker's name can be looked up.
   [[nodiscard]] Result<std::vector<Address>> resolve_trackers() const;
 };
-
-// Looks up HOST:PORT, preferring IPv4, which more viewers have.
-Result<Address> resolve(const std::string& host_and_port);
 
 // Any port, in a family that reaches all of these.
 Address any_address_for(const std::vector<Address>& trackers);

@@ -17,6 +17,16 @@ constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use 
 constexpr std::string_view kNoKeyframe =
     "the input has had no keyframe (random_access_indicator on the video PID)";
 
+constexpr std::string_view kOnlySound =
+    "the input has sound but no video, so nothing is published. Have the encoder send H.264";
+
+bool is_only_sound(const Program& program) {
+  const auto is_sound = [](const ElementaryStream& stream) {
+    return stream.kind() == ElementaryStream::Kind::kAudio;
+  };
+  return !program.streams().empty() && std::ranges::all_of(program.streams(), is_sound);
+}
+
 }  // namespace
 
 Ingest::Ingest(Instant now, int fd)
@@ -108,9 +118,11 @@ void Ingest::warn_of_oddities(Instant now) {
                     "late to play. Check the encoder's load and its network",
                     to_seconds(std::exchange(longest_stall_, 0s))));
   }
+  const bool only_sound = !cutter_.saw_keyframe() && is_only_sound(cutter_.program());
+  if (!std::exchange(only_sound_, only_sound) && only_sound) warnings_.emplace_back(kOnlySound);
   if (now < next_warning_) return;
   next_warning_ = now + kWarningInterval;
-  if (!empty_ && !cutter_.saw_keyframe()) warnings_.emplace_back(kNoKeyframe);
+  if (!empty_ && !cutter_.saw_keyframe() && !only_sound) warnings_.emplace_back(kNoKeyframe);
   if (const auto junk = framer_.junk_bytes() - std::exchange(junk_reported_, framer_.junk_bytes())) {
     warnings_.push_back(fmt::format("left out {} bytes of input that belonged to no TS packet", junk));
   }

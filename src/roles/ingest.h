@@ -53,6 +53,7 @@ class Ingest {
   std::size_t held_bytes_ = 0;
   bool ended_ = false;
   bool empty_ = true;
+  bool only_sound_ = false;
   std::deque<std::string> warnings_;
   Duration longest_stall_{};  // Not yet warned of.
   Instant next_stall_warning_ = kLongAgo;

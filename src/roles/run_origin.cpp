@@ -19,11 +19,15 @@ constexpr std::size_t kMaxPendingBytes = 8 << 20;
 // An origin with nothing left to publish waits this long for the trackers, to tell them that the event is
 // over.
 constexpr Duration kMaxWaitToEnd = 5s;
+constexpr const char* kWhenFull =
+    ". Nothing is sent that is not stored. Free some room, or start again with --oldest-gives-way or "
+    "--keep-mb";
 
 std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& event,
                                        std::optional<Address> self) {
   if (!self) return nullptr;
-  const TrackerConfig config{.channel = event.key.channel, .wall_clock = wall_clock()};
+  const TrackerConfig config{
+      .channel = event.key.channel, .wall_clock = wall_clock(), .public_address = self};
   return std::make_unique<SharedPort>(origin, Tracker{host_now(), real_crypto(), config, fresh_seed()}, *self,
                                       event.trackers);
 }
@@ -102,7 +106,8 @@ class OriginHost {
   void publish() {
     const auto stored = archive_.take_stored();
     if (!stored) {
-      outcome_ = fail("{}", stored.error());
+      const bool full = stored.error().ends_with(std::generic_category().message(ENOSPC));
+      outcome_ = fail("{}{}", stored.error(), full ? kWhenFull : "");
       return loop_.stop();
     }
     for (const auto& [segment, sha256] : *stored) {

@@ -13,7 +13,7 @@ constexpr int kTries = 3;
 
 class NatPmpRouter final : public Router {
  public:
-  explicit NatPmpRouter(std::uint16_t port) : port_(port), outer_port_(port) {}
+  explicit NatPmpRouter(Port port) : port_(port), outer_port_(port.number) {}
   NatPmpRouter(const NatPmpRouter&) = delete;
   ~NatPmpRouter() override {
     if (client_.s > 0) closenatpmp(&client_);
@@ -37,8 +37,10 @@ class NatPmpRouter final : public Router {
 
  private:
   Result<natpmpresp_t> request(std::uint16_t outer_port, Duration lease) {
-    return await(sendnewportmappingrequest(&client_, NATPMP_PROTOCOL_UDP, port_, outer_port, lease / 1s),
-                 NATPMP_RESPTYPE_UDPPORTMAPPING);
+    const bool tcp = port_.transport == Port::kTcp;
+    return await(sendnewportmappingrequest(&client_, tcp ? NATPMP_PROTOCOL_TCP : NATPMP_PROTOCOL_UDP,
+                                           port_.number, outer_port, lease / 1s),
+                 tcp ? NATPMP_RESPTYPE_TCPPORTMAPPING : NATPMP_RESPTYPE_UDPPORTMAPPING);
   }
 
   Result<natpmpresp_t> await(int sent, int type) {
@@ -56,13 +58,13 @@ class NatPmpRouter final : public Router {
   }
 
   natpmp_t client_{};
-  std::uint16_t port_;
+  Port port_;
   std::uint16_t outer_port_;
 };
 
 }  // namespace
 
-std::unique_ptr<Router> Router::find_by_nat_pmp(std::uint16_t port) {
+std::unique_ptr<Router> Router::find_by_nat_pmp(Port port) {
   auto router = std::make_unique<NatPmpRouter>(port);
   return router->answers() ? std::move(router) : nullptr;
 }

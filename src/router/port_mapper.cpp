@@ -7,7 +7,6 @@
 
 #include "net/route.h"
 #include "os/stop.h"
-#include "router/router.h"
 
 namespace mixcast {
 namespace {
@@ -27,7 +26,7 @@ bool is_behind_router(const Address& listen, const Address& peer) {
 // Its thread shares it, since that may be stuck in a library when the PortMapper goes.
 class PortMapper::Worker {
  public:
-  Worker(std::uint16_t port, Duration renewal) : port_(port), renewal_(renewal) {}
+  Worker(Port port, Duration renewal) : port_(port), renewal_(renewal) {}
 
   void run() {
     leave_signals_to_others();
@@ -51,7 +50,8 @@ class PortMapper::Worker {
  private:
   State renew() {
     if (State renewed = router_ ? map() : State{}; renewed.outer) return renewed;
-    State best{.story = fmt::format("no router offers to open UDP port {} by UPnP or NAT-PMP", port_)};
+    State best{.story = fmt::format("no router offers to open {} port {} by UPnP or NAT-PMP",
+                                    port_.transport_name(), port_.number)};
     for (const auto find : {Router::find_by_nat_pmp, Router::find_by_upnp}) {
       if ((router_ = find(port_))) best = map();
       if (best.outer) break;
@@ -63,13 +63,13 @@ class PortMapper::Worker {
     const Result<Address> outer = router_->map(kLease);
     const std::string_view protocol = router_->protocol();
     if (outer && !outer->is_private() && !outer->is_wildcard())
-      return {*outer, fmt::format("the router passes UDP {} on to this machine, by {}", outer->to_string(),
-                                  protocol)};
+      return {*outer, fmt::format("the router passes {} {} on to this machine, by {}", port_.transport_name(),
+                                  outer->to_string(), protocol)};
     if (outer) router_->unmap();
     router_.reset();
-    return {.story =
-                fmt::format("the router cannot open UDP port {} by {}: {}", port_, protocol,
-                            outer ? "it is behind another router, or its provider's NAT" : outer.error())};
+    return {.story = fmt::format(
+                "the router cannot open {} port {} by {}: {}", port_.transport_name(), port_.number, protocol,
+                outer ? "it is behind another router, or its provider's NAT" : outer.error())};
   }
 
   void set(State state) {
@@ -86,7 +86,7 @@ class PortMapper::Worker {
   }
 
   // The thread's own.
-  std::uint16_t port_;
+  Port port_;
   Duration renewal_;
   std::unique_ptr<Router> router_;
   // Shared.
@@ -96,8 +96,7 @@ class PortMapper::Worker {
   bool stopping_ = false;
 };
 
-PortMapper::PortMapper(std::uint16_t port, Duration renewal)
-    : worker_(std::make_shared<Worker>(port, renewal)) {
+PortMapper::PortMapper(Port port, Duration renewal) : worker_(std::make_shared<Worker>(port, renewal)) {
   std::thread{&Worker::run, worker_}.detach();
 }
 
@@ -114,7 +113,8 @@ std::optional<std::string> PortMapper::poll_news() {
 
 std::unique_ptr<PortMapper> map_port(bool wanted, const Address& listen, const std::vector<Address>& peers) {
   const auto beyond = [&](const Address& peer) { return is_behind_router(listen, peer); };
-  return wanted && std::ranges::any_of(peers, beyond) ? std::make_unique<PortMapper>(listen.port) : nullptr;
+  return wanted && std::ranges::any_of(peers, beyond) ? std::make_unique<PortMapper>(Port{listen.port})
+                                                      : nullptr;
 }
 
 }  // namespace mixcast

@@ -5,12 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
-#include "base/units.h"
+#include "router/router.h"
 
 namespace mixcast {
 
-// Keeps a UDP port open in the home's router for as long as it lives, by NAT-PMP or else UPnP. A thread of
+// Keeps a port open in the home's router for as long as it lives, by NAT-PMP or else UPnP. A thread of
 // its own does the asking, so that no router can hold up the caller.
 //
 // The lease is short, so that a crash leaves no port open for long. It is renewed far more often than it runs
@@ -22,7 +21,7 @@ class PortMapper {
     std::string story;             // For a person. Empty until the first attempt is over.
   };
 
-  explicit PortMapper(std::uint16_t port, Duration renewal = 60s);
+  explicit PortMapper(Port port, Duration renewal = 60s);
   PortMapper(const PortMapper&) = delete;
   // Gives the router a moment to close the port.
   ~PortMapper();

@@ -7,12 +7,21 @@
 
 namespace mixcast {
 
-// A home's router, which can be asked to pass one UDP port on to this host. Every call may block for seconds.
+struct Port {
+  enum Transport { kUdp, kTcp };
+
+  std::uint16_t number = 0;
+  Transport transport = kUdp;
+
+  [[nodiscard]] const char* transport_name() const { return transport == kTcp ? "TCP" : "UDP"; }
+};
+
+// A home's router, which can be asked to pass one port on to this host. Every call may block for seconds.
 class Router {
  public:
   // Both are null if no router answers.
-  static std::unique_ptr<Router> find_by_nat_pmp(std::uint16_t port);
-  static std::unique_ptr<Router> find_by_upnp(std::uint16_t port);
+  static std::unique_ptr<Router> find_by_nat_pmp(Port port);
+  static std::unique_ptr<Router> find_by_upnp(Port port);
   virtual ~Router() = default;
 
   // Makes the mapping, or renews it. Returns its outer end, which has the same port unless that is taken.

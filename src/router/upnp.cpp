@@ -15,7 +15,7 @@ constexpr int kPortsToTry = 8;
 
 class UpnpRouter final : public Router {
  public:
-  explicit UpnpRouter(std::uint16_t port) : port_(port), outer_port_(port) {}
+  explicit UpnpRouter(Port port) : port_(port), outer_port_(port.number) {}
   UpnpRouter(const UpnpRouter&) = delete;
   ~UpnpRouter() override { FreeUPNPUrls(&urls_); }
 
@@ -48,7 +48,7 @@ class UpnpRouter final : public Router {
 
   void unmap() override {
     UPNP_DeletePortMapping(urls_.controlURL, data_.first.servicetype, std::to_string(outer_port_).c_str(),
-                           "UDP", nullptr);
+                           port_.transport_name(), nullptr);
   }
   [[nodiscard]] std::string_view protocol() const override { return "UPnP"; }
 
@@ -56,8 +56,9 @@ class UpnpRouter final : public Router {
   int add(Duration lease) {
     const auto ask = [&](std::int64_t seconds) {
       return UPNP_AddPortMapping(urls_.controlURL, data_.first.servicetype,
-                                 std::to_string(outer_port_).c_str(), std::to_string(port_).c_str(),
-                                 own_ip_.data(), "mixcast", "UDP", nullptr, std::to_string(seconds).c_str());
+                                 std::to_string(outer_port_).c_str(), std::to_string(port_.number).c_str(),
+                                 own_ip_.data(), "mixcast", port_.transport_name(), nullptr,
+                                 std::to_string(seconds).c_str());
     };
     const int error = ask(lease / 1s);
     return error == kOnlyPermanentLeases ? ask(0) : error;
@@ -66,13 +67,13 @@ class UpnpRouter final : public Router {
   UPNPUrls urls_{};
   IGDdatas data_{};
   std::array<char, 64> own_ip_{};
-  std::uint16_t port_;
+  Port port_;
   std::uint16_t outer_port_;
 };
 
 }  // namespace
 
-std::unique_ptr<Router> Router::find_by_upnp(std::uint16_t port) {
+std::unique_ptr<Router> Router::find_by_upnp(Port port) {
   auto router = std::make_unique<UpnpRouter>(port);
   return router->answers() ? std::move(router) : nullptr;
 }

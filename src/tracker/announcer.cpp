@@ -113,6 +113,14 @@ std::optional<Address> Announcer::rival(Instant now) const {
   return now - rival_heard_ < kTrackerSilence ? std::optional{rival_} : std::nullopt;
 }
 
+std::vector<Address> Announcer::silent_trackers(Instant now) const {
+  std::vector<Address> silent;
+  for (const Session& session : sessions_) {
+    if (now - session.heard > kAudienceGoesStale) silent.push_back(session.address);
+  }
+  return silent;
+}
+
 bool Announcer::handle_viewer(Instant now, const Address& from, const Request& request) {
   const auto answers = [&](const Session& session) { return now - session.heard < kTrackerSilence; };
   if (!request.retelling || std::ranges::any_of(sessions_, answers)) return false;

@@ -51,6 +51,7 @@ class Announcer {
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   // From the tracker that knows the most viewers, among those that answer.
   [[nodiscard]] std::optional<AudienceSummary> audience(Instant now) const;
+  [[nodiscard]] std::vector<Address> silent_trackers(Instant now) const;
   // Where another origin is using our key, if one is.
   [[nodiscard]] std::optional<Address> rival(Instant now) const;
 

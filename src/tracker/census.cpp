@@ -7,33 +7,43 @@ namespace mixcast::tracking {
 namespace {
 
 constexpr Rate kHighestBelievedUpload = Rate::kbps(100'000);
+constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
 
 }  // namespace
 
 void Census::count(const Presence& presence, int sign) {
+  size_ += sign;
+  if (!presence.relay) viewers_ += sign;
+  if (!presence.receiving) return;
   receiving_ += sign;
+  const Rate limit = presence.relay ? kHighestBelievedRelay : kHighestBelievedUpload;
+  capacity_.bits_per_second += sign * std::min(presence.upload_capacity, limit).bits_per_second;
+  used_.bits_per_second += sign * std::min(presence.upload_used, limit).bits_per_second;
+  if (presence.relay) return;
+  receiving_viewers_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
+  if (presence.waiting) return;
+  playing_viewers_ += sign;
   on_time_ppm_ += sign * std::lround(presence.on_time_share * 1e6);
-  capacity_.bits_per_second +=
-      sign * std::min(presence.upload_capacity, kHighestBelievedUpload).bits_per_second;
-  used_.bits_per_second += sign * std::min(presence.upload_used, kHighestBelievedUpload).bits_per_second;
 }
 
-AudienceSummary Census::summary(int viewers) const {
-  if (receiving_ == 0) return {.viewers = viewers};
-  return {.viewers = viewers,
-          .receiving = receiving_,
-          .decode_age_p50 = age_percentile(0.5),
-          .decode_age_p90 = age_percentile(0.9),
-          .decode_age_p99 = age_percentile(0.99),
-          .on_time_share = static_cast<double>(on_time_ppm_) / 1e6 / receiving_,
-          .upload_capacity = capacity_,
-          .upload_used = used_};
+AudienceSummary Census::summary(int viewers, int relays) const {
+  return {
+      .viewers = viewers,
+      .receiving = receiving_viewers_,
+      .decode_age_p50 = age_percentile(0.5),
+      .decode_age_p90 = age_percentile(0.9),
+      .decode_age_p99 = age_percentile(0.99),
+      .on_time_share = playing_viewers_ == 0 ? 1 : static_cast<double>(on_time_ppm_) / 1e6 / playing_viewers_,
+      .upload_capacity = capacity_,
+      .upload_used = used_,
+      .playing_share = viewers_ == 0 ? 1 : static_cast<double>(playing_viewers_) / viewers_,
+      .relays = relays};
 }
 
 Duration Census::age_percentile(double share) const {
   int step = 0;
-  for (int seen = ages_[0]; seen < share * receiving_; seen += ages_[step]) ++step;
+  for (int seen = ages_[0]; seen < share * receiving_viewers_; seen += ages_[step]) ++step;
   return step * kAgeStep;
 }
 

@@ -6,15 +6,18 @@
 
 namespace mixcast::tracking {
 
-// Running totals of the receiving viewers' latest reports. Each viewer has one vote and every figure is
-// capped, so a liar moves a percentile by one place and a total by one fast home line.
+// Running totals of the viewers' latest reports. Each viewer has one vote and every figure is
+// capped, so a liar moves a percentile by one place and a total by one fast home line, or by one server's if
+// it poses as a relay.
 class Census {
  public:
   void add(const Presence& presence) { count(presence, +1); }
   void remove(const Presence& presence) { count(presence, -1); }
 
+  // Both include relays.
+  [[nodiscard]] int size() const { return size_; }
   [[nodiscard]] int receiving() const { return receiving_; }
-  [[nodiscard]] AudienceSummary summary(int viewers) const;
+  [[nodiscard]] AudienceSummary summary(int viewers, int relays) const;
 
  private:
   static constexpr Duration kAgeStep = 10ms;
@@ -23,7 +26,11 @@ class Census {
   void count(const Presence& presence, int sign);
   [[nodiscard]] Duration age_percentile(double share) const;
 
+  int size_ = 0;
   int receiving_ = 0;
+  int viewers_ = 0;
+  int receiving_viewers_ = 0;
+  int playing_viewers_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
   std::int64_t on_time_ppm_ = 0;
   Rate capacity_;

@@ -143,6 +143,7 @@ void layout(Io& io, Field<Io, Request>& request) {
            request.mapped_port);
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
+  io.flags(presence.waiting, presence.relay);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -224,6 +225,8 @@ void layout(Io& io, Field<Io, AudienceSummary>& audience) {
   io.share(audience.on_time_share);
   io.kbps(audience.upload_capacity);
   io.kbps(audience.upload_used);
+  io.share(audience.playing_share);
+  io.u32(audience.relays);
 }
 
 template <typename Io>

@@ -16,6 +16,9 @@ inline constexpr std::size_t kPaddedBytes = 512;
 inline constexpr std::size_t kMaxCandidates = 10;
 inline constexpr std::size_t kMaxStrangers = 3;
 
+// In place of the origin's address: "where you have reached this tracker".
+inline constexpr Address kAtTracker{};
+
 // Whoever echoes it can receive at its address.
 struct Cookie {
   std::uint32_t issued_ms = 0;  // On the tracker's clock.

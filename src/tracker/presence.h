@@ -13,6 +13,8 @@ struct Presence {
   Rate upload_used;
   Duration decode_age{};
   double on_time_share = 1;
+  bool waiting = false;  // It has no picture yet, or has been told to wait.
+  bool relay = false;
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.
@@ -23,7 +25,8 @@ enum class Reach : std::uint8_t {
   kSymmetric,  // Two trackers see it at different addresses, so it can talk only to open hosts.
 };
 
-// The whole audience, as one tracker sees it. All but `viewers` is over those that are receiving.
+// The whole audience, as one tracker sees it. Relays add only to the upload. The ages and the upload are over
+// those that are receiving.
 struct AudienceSummary {
   int viewers = 0;
   int receiving = 0;
@@ -34,6 +37,10 @@ struct AudienceSummary {
   double on_time_share = 1;
   Rate upload_capacity;  // In all.
   Rate upload_used;
+  double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
+  int relays = 0;
+
+  [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };
 
 }  // namespace mixcast

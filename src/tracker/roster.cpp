@@ -52,6 +52,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
     browsers_ += from.browser;
   }
   unlist(entry);
+  count_relay(entry, -1);
 
   entry.address = from;
   entry.contact = {from, request.id};
@@ -59,6 +60,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.token = request.token;
   entry.reach = reach_of(from, request);
   entry.presence = request.presence;
+  count_relay(entry, +1);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
@@ -90,8 +92,9 @@ std::vector<Member*> Roster::draw(Instant now, const Asker& asker, std::size_t c
   drawn.reserve(count);
   // A crowd that outnumbers those who have the stream would use up their links. So it is introduced to
   // itself, and the stream spreads over links that are ready when it comes.
-  const int listed = std::max(waiting_ + census_.receiving(), 1);
-  draw_from(now, narrowed(waiting, asker), asker, std::min(count * waiting_ / listed, count * 7 / 10), drawn);
+  const int listed = std::max(census_.size(), 1);
+  const int without = census_.size() - census_.receiving();
+  draw_from(now, narrowed(waiting, asker), asker, std::min(count * without / listed, count * 7 / 10), drawn);
   // Of the rest, seven in ten near, two anywhere, and one that is full: it may still trade a weaker receiver
   // for us.
   const auto most_of_rest = [&] { return drawn.size() + ((count - drawn.size()) * 7 + 5) / 10; };
@@ -114,17 +117,23 @@ int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
 }
 
+void Roster::count_relay(const Entry& entry, int sign) {
+  if (!entry.presence.relay) return;
+  relays_ += sign;
+  if ((relays_by_ip_[entry.address.ip] += sign) == 0) relays_by_ip_.erase(entry.address.ip);
+}
+
 void Roster::list(Index index) {
   entries_[index].listed = true;
   ++entries_[index].site->listed;
-  entries_[index].presence.receiving ? census_.add(entries_[index].presence) : void(++waiting_);
+  census_.add(entries_[index].presence);
   join_pool(index);
 }
 
 void Roster::unlist(Entry& entry) {
   if (!std::exchange(entry.listed, false)) return;
   --entry.site->listed;
-  entry.presence.receiving ? census_.remove(entry.presence) : void(--waiting_);
+  census_.remove(entry.presence);
   leave_pool(entry);
 }
 
@@ -151,6 +160,7 @@ void Roster::leave_pool(Entry& entry) {
 void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
+  count_relay(entry, -1);
   if (--entry.site->members == 0) sites_.erase(site_of(entry.address));
   browsers_ -= entry.address.browser;
   index_.erase(entry.address);

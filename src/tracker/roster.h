@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -57,6 +58,9 @@ class Roster {
 
   [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
   [[nodiscard]] int browsers() const { return browsers_; }
+  [[nodiscard]] int relays() const { return relays_; }
+  // The port does not count.
+  [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
   [[nodiscard]] const Census& census() const { return census_; }
 
  private:
@@ -96,6 +100,7 @@ class Roster {
   static int pool_of(Supply supply, int reach, int band) {
     return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
   }
+  void count_relay(const Entry& entry, int sign);
   void list(Index index);
   void unlist(Entry& entry);
   void join_pool(Index index);
@@ -113,7 +118,8 @@ class Roster {
   std::unordered_map<Address, Site, AddressHash> sites_;
   std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
-  int waiting_ = 0;  // Listed, and not in the census.
+  int relays_ = 0;
+  std::map<decltype(Address::ip), int> relays_by_ip_;
   int browsers_ = 0;
   Index sweep_cursor_ = 0;
 };

@@ -61,7 +61,9 @@ Instant Tracker::next_wakeup() const { return next_sweep_; }
 
 bool Tracker::finished() const { return stopped_; }
 
-AudienceSummary Tracker::audience() const { return roster_.census().summary(roster_.size()); }
+AudienceSummary Tracker::audience() const {
+  return roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
+}
 
 TrackerStats Tracker::stats() const {
   TrackerStats stats = stats_;
@@ -89,6 +91,8 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
 void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
   ++stats_.requests;
   const bool proven = cookies_.check(now, from, request.cookie).has_value();
+  if (proven && !is_inside(from))
+    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1)};
   if (request.leaving) {
     if (proven) roster_.remove(from);
     return;
@@ -108,6 +112,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   } else if (request.padded) {
     serve_stranger(now, from, request, reply);
   }
+  if (is_inside(from)) show_origin_from_inside(reply);
   send(now, from, std::move(reply));
 }
 
@@ -212,6 +217,22 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
 
 bool Tracker::has_room_for(const Address& address) const {
   return roster_.size() < config_.max_viewers && roster_.has_room_at(address);
+}
+
+// On this machine, or behind the same router.
+bool Tracker::is_inside(const Address& address) const {
+  const std::optional<Address>& own = config_.public_address;
+  return own &&
+         (address.is_loopback() || address.ip == own->ip || (address.is_private() && !own->is_private()));
+}
+
+// Few routers let a host reach their own outer address.
+void Tracker::show_origin_from_inside(Reply& reply) const {
+  if (reply.origin == config_.public_address) reply.origin = kAtTracker;
+  if (!reply.batch) return;
+  for (Contact& contact : reply.batch->candidates) {
+    if (contact.address == config_.public_address) contact.address = kAtTracker;
+  }
 }
 
 bool Tracker::offers_origin() const {

@@ -16,6 +16,15 @@ struct TrackerConfig {
   // Past either limit, joiners are told to retry.
   int joins_per_second = 25'000;
   int max_viewers = 500'000;
+  // For one that shares its origin's port: that port as the audience reaches it.
+  std::optional<Address> public_address;
+};
+
+// A request from a host that has proved its address.
+struct Visit {
+  Instant time;
+  bool goodbye = false;
+  int viewers = 0;  // How many there were then.
 };
 
 // Counts since the start.
@@ -28,6 +37,7 @@ struct TrackerStats {
   std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
   int browsers = 0;              // Among the viewers, now.
   bool knows_origin = false;
+  std::optional<Visit> last_from_outside;
 };
 
 // Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
@@ -44,6 +54,7 @@ class Tracker final : public Node {
   [[nodiscard]] bool finished() const override;
 
   [[nodiscard]] AudienceSummary audience() const;
+  [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   [[nodiscard]] TrackerStats stats() const;
 
  private:
@@ -63,6 +74,8 @@ class Tracker final : public Node {
   [[nodiscard]] std::vector<tracking::Member*> draw_reachable(Instant now, const Address& from,
                                                               const Request& request, std::size_t count);
   [[nodiscard]] bool has_room_for(const Address& address) const;
+  [[nodiscard]] bool is_inside(const Address& address) const;
+  void show_origin_from_inside(Reply& reply) const;
   [[nodiscard]] bool offers_origin() const;
   void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
   void send(Instant now, const Address& to, const tracking::Message& message);

@@ -21,6 +21,14 @@ std::string reason_for(Refusal refusal) {
   return refusal == Refusal::kNoOrigin ? "the broadcast has not begun" : "no tracker answers";
 }
 
+void locate_origin(Reply& reply, const Address& tracker) {
+  if (reply.origin == kAtTracker) reply.origin = tracker;
+  if (!reply.batch) return;
+  for (Contact& contact : reply.batch->candidates) {
+    if (contact.address == kAtTracker) contact.address = tracker;
+  }
+}
+
 }  // namespace
 
 TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
@@ -175,6 +183,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
   const std::optional<Address> seen_before = session.seen_as();
   const std::optional<Instant> sent = session.accept(arrived, reply);
   if (!sent) return false;
+  locate_origin(reply, session.address());
   if (seen_before && seen_before != session.seen_as()) nat_.note_move();
 
   if (reply.refusal != Refusal::kNone) {

@@ -2,9 +2,9 @@
 import { spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export { sleep };
@@ -105,7 +105,7 @@ export class Show {
     const program = this.mixcast("broadcast", "--data", this.data, "--listen", at(7700), "--control", at(8701), ...flags);
     this.page = await program.printed("Link to share");
     this.link = await program.printed("Link for relays");
-    this.control = await program.printed("Control room");
+    this.control = readFileSync(resolve(this.folder, this.data, "addresses.txt"), "utf8").match(/Control room +(.+)/)[1];
     return program;
   }
 

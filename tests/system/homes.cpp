@@ -33,6 +33,12 @@ Program& Homes::watch_at(const Home& home, const lab::Command& wrapper) {
   return watching_.back();
 }
 
+std::unique_ptr<Program> Homes::run_at(const Home& home, const lab::Command& command) {
+  std::unique_ptr<Program> program;
+  home.laptop.visit([&] { program = std::make_unique<Program>(command); });
+  return program;
+}
+
 bool Homes::plays_live(const Program& viewer) {
   constexpr int kSegments = 60;
   const std::vector<Json> old = published();

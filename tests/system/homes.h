@@ -20,6 +20,7 @@ class Homes : private Internet, public Stage {
   // Call it before start_origin(): it can take seconds, and the source stands still meanwhile.
   Home& add_home(Nat nat = Nat::kUsual, const char* outside_network = Home::kForDocumentation);
   Program& watch_at(const Home& home, const lab::Command& wrapper = {});
+  [[nodiscard]] static std::unique_ptr<Program> run_at(const Home& home, const lab::Command& command);
 
   // Whether it comes to play two seconds on end of what is yet to be published.
   [[nodiscard]] bool plays_live(const Program& viewer);

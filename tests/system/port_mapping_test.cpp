@@ -1,73 +1,14 @@
-// Against a real miniupnpd, which writes real rules into the home's router.
-#include <sys/wait.h>
-
-#include <csignal>
-
 #include "router/port_mapper.h"
-#include "tests/system/homes.h"
+#include "tests/system/miniupnpd.h"
 
 namespace mixcast::testing {
 namespace {
 
 using ::testing::HasSubstr;
 
-constexpr const char* kNatPmp = "enable_natpmp=yes\nenable_upnp=no";
-constexpr const char* kUpnp = "enable_natpmp=no\nenable_upnp=yes";
-
-class Miniupnpd {
- public:
-  Miniupnpd(const Home& home, const char* protocols) : home_(home) {
-    home.router.run(R"(nft 'table inet mapped; delete table inet mapped; table inet mapped {
-      chain miniupnpd {}; chain prerouting_miniupnpd {}; chain postrouting_miniupnpd {};
-      chain arrive { type nat hook prerouting priority dstnat - 1; jump prerouting_miniupnpd; }; }')");
-    std::ofstream{files_ / "conf"} << protocols << R"(
-ext_ifname=wan
-listening_ip=lan
-secure_mode=yes
-upnp_table_name=mapped
-upnp_nat_table_name=mapped
-uuid=00000000-0000-4000-8000-000000000001
-)";
-    home.router.visit([&] {
-      const auto log = [&] {
-        return Fd{::open((files_ / "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600)};
-      };
-      pid_ = lab::spawn({"/usr/sbin/miniupnpd", "-d", "-f", files_ / "conf", "-P", files_ / "pid"},
-                        {.output = log(), .errors = log()})
-                 .value();
-    });
-    home.router.run(
-        "for i in $(seq 3000); do ss -Hlun | grep -qE ':(5351|1900) ' && exit; sleep 0.01; done; false");
-  }
-  Miniupnpd(const Miniupnpd&) = delete;
-  ~Miniupnpd() {
-    kill(pid_, SIGKILL);
-    waitpid(pid_, nullptr, 0);
-    const Bytes log = contents(files_ / "log");
-    if (::testing::Test::HasFailure()) fmt::print("{}", std::string{log.begin(), log.end()});
-  }
-
-  void freeze() const { kill(pid_, SIGSTOP); }
-  [[nodiscard]] bool has_mapping() const {
-    return home_.router.run("nft list chain inet mapped prerouting_miniupnpd").find("dnat") !=
-           std::string::npos;
-  }
-
- private:
-  const Home& home_;
-  Scratch files_;
-  pid_t pid_ = 0;
-};
-
 class PortMapping : public Homes, public ::testing::WithParamInterface<const char*> {
  protected:
   [[nodiscard]] std::string link() const { return fmt::format("mixcast://{}/{}", tracker_address, channel); }
-
-  static std::unique_ptr<Program> run_at(const Home& home, const lab::Command& command) {
-    std::unique_ptr<Program> program;
-    home.laptop.visit([&] { program = std::make_unique<Program>(command); });
-    return program;
-  }
 };
 INSTANTIATE_TEST_SUITE_P(By, PortMapping, ::testing::Values(kNatPmp, kUpnp),
                          [](const auto& each) { return each.param == kUpnp ? "Upnp" : "NatPmp"; });
@@ -99,7 +40,7 @@ TEST_P(PortMapping, ComesBackAfterTheRouterRestartsOrMoves) {
   std::optional<Miniupnpd> router{std::in_place, home, GetParam()};
   // libnatpmp reads the routes of the main thread's namespace, so that thread stays in it.
   home.laptop.visit([&] {
-    const PortMapper mapper{Home::kPort, 200ms};
+    const PortMapper mapper{{Home::kPort}, 200ms};
     const auto first = mapper.await(30s).outer;
     ASSERT_TRUE(first) << mapper.state().story;
     EXPECT_EQ(first->port, Home::kPort);

@@ -34,7 +34,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"roles", {"archive", "base", "crypto", "media", "mesh", "net", "os", "router", "rtc", "tracker"}},
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
-    {"monitor", {"base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
+    {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
     {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
     {"broadcast", {"archive", "base", "crypto", "http", "monitor", "net", "os", "router", "roles"}},

@@ -1,0 +1,76 @@
+#include "broadcast/verdict.h"
+
+#include <gmock/gmock.h>
+
+namespace mixcast {
+namespace {
+
+using testing::HasSubstr;
+using Door = Conditions::Door;
+
+struct Judging : testing::Test {
+  Verdict after(int seconds) {
+    while (--seconds > 0) judge.weigh(advise(now), true);
+    return judge.weigh(advise(now), true);
+  }
+
+  Conditions now{.stream = Rate::kbps(2500),
+                 .keyframe_interval = 1s,
+                 .uplink = Rate::kbps(10'000),
+                 .viewers = 5,
+                 .viewers_upload = Rate::kbps(20'000)};
+  Judge judge;
+};
+
+TEST_F(Judging, AGoodShowIsGreenAndAMomentsTroubleChangesNothing) {
+  EXPECT_EQ(after(9).state, "live");
+  now.playing_share = 0.2;
+  EXPECT_EQ(after(4).state, "live");
+  now.playing_share = 1;
+  EXPECT_EQ(after(9).ailment, std::nullopt);
+  EXPECT_EQ(judge.take_news().size(), 1);
+}
+
+TEST_F(Judging, AShortageThatBlacksOutViewersIsRedAndNamesItsCause) {
+  now.stream = Rate::kbps(6000);
+  now.on_time_share = 0.05;
+  now.uplink_assumed = true;
+  const Verdict verdict = after(5);
+  EXPECT_EQ(verdict.state, "failing");
+  EXPECT_THAT(verdict.ailment.value(),
+              HasSubstr("only 5.0% of the video on time. There is too little upload"));
+  EXPECT_THAT(verdict.advice.front().text, HasSubstr("only assumed"));
+}
+
+TEST_F(Judging, ViewersWhoAreKeptWaitingCountThoughTheOthersPlayAll) {
+  now.playing_share = 0.6;
+  EXPECT_THAT(after(5).ailment.value(), HasSubstr("40% of the viewers have no picture"));
+}
+
+TEST_F(Judging, WhatViewersDoNotFeelIsAmberButHealthy) {
+  now.silent_trackers = {Address::loopback(7)};
+  now.disk_lasts = 20min;
+  const Verdict verdict = after(5);
+  EXPECT_EQ(verdict.state, "impaired");
+  EXPECT_EQ(verdict.advice.size(), 2);
+  EXPECT_EQ(verdict.ailment, std::nullopt);
+}
+
+TEST_F(Judging, ItIsNeverGreenUntilSomebodyHasComeIn) {
+  now.viewers = 0;
+  now.door.state = Door::State::kNeverReached;
+  EXPECT_EQ(after(1).state, "impaired");
+  EXPECT_TRUE(after(1).ailment);
+  now.door.state = Door::State::kReached;
+  EXPECT_EQ(after(1).state, "live");
+  EXPECT_EQ(judge.take_news().back().text, "reached from outside");
+}
+
+TEST_F(Judging, AnOriginTooSlowForOneCopyIsNotExcusedByItsViewers) {
+  now.uplink = Rate::kbps(40);
+  EXPECT_LT(now.supply(), now.need());
+  EXPECT_EQ(after(5).state, "failing");
+}
+
+}  // namespace
+}  // namespace mixcast

@@ -1,0 +1,98 @@
+// The control room, /healthz and the terminals say what viewers really get.
+import assert from "node:assert/strict";
+import { readFileSync, statSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { Show, until } from "./harness.mjs";
+
+const health = async (show) => {
+  const response = await fetch(`http://${show.origin}:9700/healthz`);
+  return `${response.status} ${await response.text()}`;
+};
+
+function roomShows(show, state, pattern) {
+  return until(`the control room is ${state}, with ${pattern}`, async () => {
+    const room = await show.controlRoom();
+    if (room.state === state && pattern.test(room.warnings.join())) return room;
+    throw new Error(`${room.state}: ${room.warnings}`);
+  });
+}
+
+test("an audience that is short of upload turns it red", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 60);
+    await show.broadcast("--input", "clip.ts", "--upload-kbps", 1500, "--metrics", `${show.origin}:9700`);
+    const viewers = await show.audience(8, "--no-upload");
+    await roomShows(show, "failing", /bitrate to \d+ kbit.*too little upload/);
+    assert.match(await health(show), /^503 .*too little upload/);
+    await until("a fan's terminal says so", () => viewers.some(({ err }) => /waiting: |too late|no video/.test(err)));
+  }));
+
+test("a codec that browsers cannot play is named", () =>
+  Show.of(async (show) => {
+    const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--metrics", `${show.origin}:9700`);
+    await origin.says(/waiting for video from the encoder/);
+    const send = async (flags, check) => {
+      const sources = "-re -f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine";
+      const encoder = show.ffmpeg(`${sources} -g 30 ${flags} -flush_packets 1 -f mpegts udp://${show.origin}:9000?pkt_size=1316&localport=9001&localaddr=${show.origin}`);
+      await check();
+      await encoder.stop("SIGKILL");
+    };
+    await send("-vn -shortest -c:a aac", () => origin.says(/sound but no video/));
+    await send("-c:v libx265 -tune zerolatency -c:a aac", async () => {
+      await roomShows(show, "failing", /HEVC.*libx264/);
+      await until("it is not healthy", async () => /^503 The video is HEVC/.test(await health(show)));
+    });
+    const h264 = "-c:v libx264 -tune zerolatency";
+    await send(`${h264} -pix_fmt yuv444p -c:a aac`, () => roomShows(show, "impaired", /4:4:4/));
+    await send(`${h264} -c:a mp2`, () => roomShows(show, "impaired", /sound is MPEG audio/));
+    await send(`${h264} -c:a aac`, () => roomShows(show, "live", /^$/));
+    assert.equal(await origin.stop("SIGINT"), 0);
+    assert.match(origin.err, /NOT ended/);
+  }));
+
+test("a relay is no viewer, a lost relay or tracker shows, and names work as addresses", () =>
+  Show.of(async (show) => {
+    const channel = await show.mixcast("keygen", "--out", "key");
+    await channel.exited;
+    const [spare, relayHost] = [`localhost:${20000 + (process.pid % 10000)}`, show.newHost()];
+    const tracker = show.mixcast("tracker", "--channel", channel.out.trim(), "--listen", spare);
+    await show.broadcast("--input", "test", "--key", "key", "--tracker", spare, "--relay", relayHost);
+    const link = readFileSync(join(show.data, "addresses.txt"), "utf8").match(/mixcast:\S+/)[0];
+    assert.ok(link.includes(`,${spare}/`));
+    const relay = show.mixcast("relay", `<${link}>.`, "--listen", `${relayHost}:7000`, "--upload-kbps", 950000);
+    const viewer = await show.watch();
+    await Promise.all([relay.says(/relaying the stream/), tracker.says(/admitting viewers/), viewer.says(/playing/)]);
+    await until("the relay counts as supply only", async () => {
+      const now = (await show.controlRoom()).samples.at(-1);
+      return now.viewers === 1 && now.relays === 1 && now.supply_kbps > 900000;
+    });
+
+    const doctor = show.mixcast("doctor", link.slice(0, -1) + (link.endsWith("0") ? "1" : "0"));
+    await Promise.all([relay.stop("SIGKILL"), tracker.stop("SIGKILL")]);
+    await roomShows(show, "impaired", new RegExp(`relay ${relayHost}.*tracker 127.0.0.1`));
+    assert.match(doctor.out, /mistyped/);
+  }));
+
+test("secrets stay out of a log, and mistakes are named", () =>
+  Show.of(async (show) => {
+    const origin = await show.broadcast("--input", `srt://${show.origin}:8890`, "--log-json");
+    assert.doesNotMatch(origin.out + origin.err, /passphrase=|8701/);
+    assert.equal(statSync(join(show.data, "addresses.txt")).mode & 0o777, 0o600);
+    assert.equal((await fetch(show.control.slice(0, -1))).url, show.control);
+    origin.child.kill("SIGHUP");
+    await origin.says(/SIGHUP changes nothing/);
+
+    const refusal = async (...words) => {
+      const program = show.mixcast(...words);
+      assert.notEqual(await program.exited, 0);
+      return program.err;
+    };
+    assert.match(await refusal("broadcast", "--data", show.data, "--listen", `${show.origin}:7700`), /running already/);
+    assert.match(await refusal("check", "broadcast", "--data", show.data, "--public", "http://198.51.100.10"), /--public/);
+    assert.match(await refusal("check", "broadcast", "--data", "/proc/x"), /--data/);
+    assert.match(await refusal("mixcast://127.0.0.1:7/abc"), /cut short/);
+    assert.match(await refusal("view", "mixcast://127.0.0.1:7/abc"), /cut short/);
+    assert.equal(await show.mixcast("help", "watch").exited, 0);
+  }));
