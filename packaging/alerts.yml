@@ -30,12 +30,47 @@ groups:
         annotations:
           summary: Viewers play less than 99% of the video on time.
 
+      - alert: MixcastViewersWaiting
+        expr: mixcast_audience_playing_ratio < 0.9 and rate(mixcast_origin_published_segments_total[30s]) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Over a tenth of the viewers have no picture. The control room says why.
+
+      - alert: MixcastNotReached
+        expr: mixcast_reached_from_outside == 0 and rate(mixcast_origin_published_segments_total[30s]) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Video is on air, but nobody comes in from outside. Check the firewall, the router and --public.
+
+      - alert: MixcastDiskFilling
+        expr: mixcast_disk_time_left_seconds < 3600
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}, and that stops the show."
+
+      - alert: MixcastTrackerLost
+        expr: mixcast_origin_silent_trackers > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: A tracker does not answer the origin. The control room names it.
+
+      - alert: MixcastRelayLost
+        expr: mixcast_missing_relays > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: A relay that was named with --relay is not there.
+
       - alert: MixcastLittleSlack
         expr: mixcast_audience_decode_age_slowest_seconds > 0.8 * mixcast_playback_delay_seconds
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Video reaches the slowest viewers only just in time. Add a relay, or raise --delay-ms.
+          summary: Video reaches the slowest viewers only just in time. Add a relay, or lower the bitrate.
 
       - alert: MixcastUploadShort
         expr: mixcast_upload_supply_bytes_per_second < mixcast_upload_need_bytes_per_second

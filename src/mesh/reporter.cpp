@@ -22,7 +22,8 @@ void Reporter::tick(Instant now) {
                           .decode_age = exchange_.store.decode_age(),
                           .on_time_share = playback_.on_time_share(),
                           .waiting = !playback_.playing(),
-                          .relay = relay_});
+                          .relay = relay_,
+                          .play_age = playback_.delay()});
   report_sources(now);
   reported_ = now;
   reported_bytes_ = exchange_.counters.bytes_sent;

@@ -204,7 +204,8 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire
   trackers_.note_birth(now, segment.body()->born());
   repairs_.note_verified(now, segment);
   const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : exchange_.store.decode_age();
-  if (segment.header().size != 0) events_.emplace_back(Decoded{segment.header().id, flight, last.holdup});
+  if (segment.header().size != 0)
+    events_.emplace_back(Decoded{segment.header().id, flight, last.holdup, now - segment.born()});
   joiner_.note_verified(now, segment);
   if (segment.header().id == playback_.cursor() || joiner_.state() != Joiner::State::kPlaying) play(now);
 }

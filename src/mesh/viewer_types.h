@@ -29,11 +29,13 @@ struct Decoded {
   // Of the packet that completed it: its age when all is well, and what it owes the rest of its age to.
   Duration flight{};
   wire::Holdup holdup = wire::Holdup::kNone;
+  Duration age{};
 };
 // To be written out now. A driver that cannot do so by `latest` reports it as skipped instead.
 struct Played {
   Segment segment;
   Instant latest;
+  Duration age{};
 };
 struct Skipped {
   SegmentId from = 0;

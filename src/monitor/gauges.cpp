@@ -21,20 +21,18 @@ std::optional<std::string> unless(bool healthy, const char* ailment) {
 }
 
 std::vector<Metric> viewer_metrics(const ViewerStats& stats) {
-  return {
-      sent(stats.bytes_sent),
-      dropped(stats.dropped),
-      neighbors(stats.neighbors),
-      uplink(stats.uplink),
-      delay(stats.delay),
-      {"viewer_played_segments_total", "Segments played.", stats.played},
-      {"viewer_skipped_segments_total", "Segments skipped.", stats.skipped},
-      {"viewer_poisoned_segments_total", "Segments that failed verification.", stats.poisoned},
-      {"viewer_banned_neighbors_total", "Neighbors banned.", stats.banned},
-      {"viewer_received_packets_total", "Coded packets received.", stats.coded_received},
-      {"viewer_redundant_packets_total", "Coded packets that raised no rank.", stats.coded_redundant},
-      {"viewer_sent_packets_total", "Coded packets sent.", stats.coded_sent},
-      {"viewer_decode_age_seconds", "The typical age of recent segments when decoded.", stats.decode_age}};
+  return {sent(stats.bytes_sent),
+          dropped(stats.dropped),
+          neighbors(stats.neighbors),
+          uplink(stats.uplink),
+          delay(stats.delay),
+          {"viewer_played_segments_total", "Segments played.", stats.played},
+          {"viewer_skipped_segments_total", "Segments skipped.", stats.skipped},
+          {"viewer_poisoned_segments_total", "Segments that failed verification.", stats.poisoned},
+          {"viewer_banned_neighbors_total", "Neighbors banned.", stats.banned},
+          {"viewer_received_packets_total", "Coded packets received.", stats.coded_received},
+          {"viewer_redundant_packets_total", "Coded packets that raised no rank.", stats.coded_redundant},
+          {"viewer_sent_packets_total", "Coded packets sent.", stats.coded_sent}};
 }
 
 }  // namespace
@@ -57,10 +55,16 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
            {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
            {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
-          unless(stats.knows_origin, "no origin has announced itself")};
+          unless(stats.knows_origin, "no origin has announced itself"),
+          {{"audience_decode_age_seconds", "Viewers' typical ages of decoding, one count for each report.",
+            stats.decode_ages},
+           {"audience_play_age_seconds", "How far behind live viewers play, one count for each report.",
+            stats.play_ages}}};
 }
 
 void ViewerGauge::note(Instant now, const ViewerEvent& event) {
+  if (const auto* decoded = std::get_if<Decoded>(&event)) decode_ages_.add(decoded->age);
+  if (const auto* played = std::get_if<Played>(&event)) play_ages_.add(played->age);
   if (const auto* retry = std::get_if<RetryLater>(&event)) {
     retry_ = *retry;
     told_to_retry_ = now;
@@ -68,7 +72,10 @@ void ViewerGauge::note(Instant now, const ViewerEvent& event) {
 }
 
 Vitals ViewerGauge::vitals(Instant now, const ViewerStats& stats) {
-  Vitals vitals{viewer_metrics(stats), ailment(now, stats)};
+  Vitals vitals{viewer_metrics(stats),
+                ailment(now, stats),
+                {{"viewer_decode_age_seconds", "The age of each segment when it was decoded.", decode_ages_},
+                 {"viewer_play_age_seconds", "The age of each segment when it was played.", play_ages_}}};
   played_ = stats.played;
   skipped_ = stats.skipped;
   return vitals;

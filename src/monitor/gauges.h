@@ -30,6 +30,8 @@ class ViewerGauge {
  private:
   [[nodiscard]] std::optional<std::string> ailment(Instant now, const ViewerStats& stats) const;
 
+  AgeHistogram decode_ages_;
+  AgeHistogram play_ages_;
   RetryLater retry_;
   Instant told_to_retry_ = kLongAgo;
   std::uint64_t played_ = 0;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/units.h"
+#include "base/age_histogram.h"
 
 namespace mixcast {
 
@@ -21,13 +21,23 @@ struct Metric {
   Metric(std::string_view name, std::string_view help, Rate rate) : Metric(name, help, rate.bytes_in(1s)) {}
 };
 
+struct Histogram {
+  std::string_view name;
+  std::string_view help;
+  AgeHistogram ages;
+};
+
 // How a role is doing, now.
 struct Vitals {
   std::vector<Metric> metrics;
   std::optional<std::string> ailment;  // Why it is not healthy.
+  std::vector<Histogram> histograms;
 
   // Takes on the figures of a part, but not its ailment.
-  void add(const Vitals& part) { metrics.insert(metrics.end(), part.metrics.begin(), part.metrics.end()); }
+  void add(const Vitals& part) {
+    metrics.insert(metrics.end(), part.metrics.begin(), part.metrics.end());
+    histograms.insert(histograms.end(), part.histograms.begin(), part.histograms.end());
+  }
 };
 
 // In Prometheus's text format.

@@ -148,6 +148,7 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
   io.millis(presence.decode_age);
+  io.millis(presence.play_age);
   io.share(presence.on_time_share);
   if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {

@@ -15,6 +15,7 @@ struct Presence {
   double on_time_share = 1;
   bool waiting = false;  // It has no picture yet, or has been told to wait.
   bool relay = false;
+  Duration play_age{};
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.

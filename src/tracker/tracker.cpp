@@ -133,6 +133,10 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
   reply.wait = load_.gap_between_asks(now);
+  if (const Presence& report = request.presence; report.receiving && !report.waiting && !report.relay) {
+    stats_.decode_ages.add(report.decode_age);
+    stats_.play_ages.add(report.play_age);
+  }
 
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/age_histogram.h"
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "tracker/cookie_jar.h"
@@ -38,6 +39,9 @@ struct TrackerStats {
   int browsers = 0;              // Among the viewers, now.
   bool knows_origin = false;
   std::optional<Visit> last_from_outside;
+  // One count for each report of a viewer that plays.
+  AgeHistogram decode_ages;
+  AgeHistogram play_ages;
 };
 
 // Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin

@@ -1,12 +1,13 @@
 // What an operator relies on: metrics, health, logs, settings, warnings, the doctor and a clean stop.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { getJson, MIXCAST, Show, until } from "./harness.mjs";
 
 const ALERTS = new URL("../../packaging/alerts.yml", import.meta.url).pathname;
+const DASHBOARD = JSON.parse(readFileSync(new URL("../../packaging/grafana.json", import.meta.url)));
 
 async function succeeds(program) {
   assert.equal(await program.exited, 0, program.out + program.err);
@@ -67,6 +68,15 @@ test("Prometheus scrapes every role, and each logs JSON and stops cleanly", () =
     const { rules } = (await prometheus("rules")).groups[0];
     for (const name of rules.flatMap((rule) => rule.query.match(/mixcast_\w+/g) ?? [])) {
       assert.ok((await query(name)).length > 0, `an alert rule uses ${name}, which no role has`);
+    }
+
+    for (const { expr } of DASHBOARD.panels.flatMap((panel) => panel.targets)) {
+      await until(`the dashboard's ${expr} has a value`, async () => (await query(expr)).some(({ value }) => Number.isFinite(Number(value[1]))));
+    }
+    for (const who of ["audience", "viewer"]) {
+      const mean = async (age) => Number((await query(`sum(mixcast_${who}_${age}_age_seconds_sum) / sum(mixcast_${who}_${age}_age_seconds_count)`))[0].value[1]);
+      const [decoded, played] = [await mean("decode"), await mean("play")];
+      assert.ok(0 < decoded && decoded < played && played < 6, `${who}: decoded at ${decoded} s, played at ${played} s`);
     }
 
     assert.match(await succeeds(show.mixcast("doctor", show.link)), /Video plays after/);

@@ -115,8 +115,8 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
   const wire::SegmentHeader& header = segment.header();
   const EventTime born = segment.body()->born();
   const ByteView media = segment.body()->media();
-  events_.emplace_back(
-      Played{{header.id, born, header.keyframe, header.size, Bytes(media.begin(), media.end())}, latest});
+  events_.emplace_back(Played{
+      {header.id, born, header.keyframe, header.size, Bytes(media.begin(), media.end())}, latest, age});
   if (now >= hurry_until_) delay_ = std::max(delay_, std::min(age - tuning::kTick, deadline()));
   const Duration length = std::clamp<Duration>(born - std::exchange(last_born_, born), 0ms, 1s);
   const Duration most = from_ms(to_ms(length) * kStretch);
