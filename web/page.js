@@ -9,7 +9,7 @@ export function show(texts) {
   }
 }
 
-export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 995 ? 2 : 1)} s`;
+export const seconds = (ms) => `${(ms / 1000).toFixed(2)} s`;
 
 export function rate(kbps) {
   const [value, unit] = kbps >= 1e6 ? [kbps / 1e6, "G"] : kbps >= 1000 ? [kbps / 1000, "M"] : [kbps, "k"];

@@ -61,9 +61,9 @@ function holds(ageAt, reserveMs = 0) {
 }
 const most = (rows, key) => Math.max(...rows.map((row) => row[key]));
 
-test("the clock covers jitter, and no more", () => {
-  const rows = holds((pts) => 500 + (pts % 100) / 5).slice(10);
-  assert.deepEqual([most(rows, "stallMs"), most(rows, "heldMs")], [0, 15]);
+test("the clock covers the usual jitter, and does not follow one late picture", () => {
+  const rows = holds((pts) => 500 + (pts % 50) / 2.5 + (pts === 5000 ? 20 : 0)).slice(10);
+  assert.deepEqual([rows.filter(({ stallMs }) => stallMs > 0).length, most(rows, "heldMs")], [1, 10]);
 });
 
 test("the clock follows a viewer that catches up, at once or gently", () => {
@@ -83,7 +83,7 @@ test("the picture waits for a slow loudspeaker, and not for sound that has stopp
   clock.notePicture(0, 500);
   clock.noteSound(0, 700);
   clock.advance(0);
-  assert.deepEqual([clock.offset, clock.soundOffset], [670, 700]);
+  assert.deepEqual([clock.offset, clock.soundOffset], [660, 700]);
   clock.notePicture(5000, 500);
   clock.advance(5000);
   assert.equal(clock.offset, 500);

@@ -24,7 +24,7 @@ const playThroughFaults = (webCodecs) =>
 
     await untilLive(page, DELAY_MS);
     await untilHeard(page);
-    await until("it shows its figures", async () => /^\d\.\d s$/.test(await page.textContent("#behind")));
+    await until("it shows its figures", async () => /^\d\.\d\d s$/.test(await page.textContent("#behind")));
     assert.equal(await page.textContent("#upload"), "Off");
 
     const suppliers = await until("other viewers supply it", async () => {

@@ -6,7 +6,7 @@
 //   time on the screen = timestamp + offset
 //
 // Each arriving frame tells the least offset at which it could still be presented: its need. The offset rises at
-// once to a need above it, and otherwise glides to the recent peak of needs plus the fan's reserve.
+// once when recent needs exceed it, and otherwise glides to them plus the fan's reserve.
 
 const WINDOW_MS = 2000;
 const LATEST_MS = 150;
@@ -14,18 +14,28 @@ const MAX_JITTER_MS = 40; // Needs that have fallen by more are the viewer catch
 const JUMP_ABOVE_MS = 300;
 const HURRY = 0.15; // The viewer changes its pace by up to a tenth.
 const DAWDLE = 0.05;
-// Sound needs more time than a picture. Up to 60 ms of lag go unnoticed (EBU R 37); half is left for errors.
-const SOUND_MAY_LAG_MS = 30;
+// Sound needs more time than a picture. Up to 60 ms of lag go unnoticed (EBU R 37); a third is left for errors.
+const SOUND_MAY_LAG_MS = 40;
 
-// The peak of one track's recent needs.
+// A picture that is a few ms late shows a refresh later, unnoticed. Sound that is late leaves a hole.
+const PICTURES_COVERED = 0.75;
+
+// What covers a share of one track's recent needs.
 class Need {
+  #share;
   #samples = [];
   value = -Infinity;
 
+  constructor(share) {
+    this.#share = share;
+  }
+
   note(now, ms) {
     this.#samples = [...this.#samples.filter(({ at }) => now - at < WINDOW_MS), { at: now, ms }];
-    const peak = (span) => Math.max(...this.#samples.filter(({ at }) => now - at < span).map(({ ms }) => ms));
-    this.value = Math.min(peak(WINDOW_MS), peak(LATEST_MS) + MAX_JITTER_MS);
+    const sorted = (span) => this.#samples.filter(({ at }) => now - at < span).map(({ ms }) => ms).sort((a, b) => a - b);
+    const [all, latest] = [sorted(WINDOW_MS), sorted(LATEST_MS)];
+    const usual = all[Math.ceil(this.#share * all.length) - 1];
+    this.value = Math.max(latest[0], Math.min(usual, latest.at(-1) + MAX_JITTER_MS));
   }
 
   // A track that has fallen silent while the other goes on must not hold it back.
@@ -35,8 +45,8 @@ class Need {
 }
 
 export class PlayoutClock {
-  #picture = new Need();
-  #sound = new Need();
+  #picture = new Need(PICTURES_COVERED);
+  #sound = new Need(1);
   #reserveMs;
   #advancedAt = 0;
   offset = -Infinity;
