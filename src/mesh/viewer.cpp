@@ -34,7 +34,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       backlog_(exchange_.neighbors, exchange_.store),
       scout_(exchange_, lanes_, trackers_, random_),
       succession_(exchange_, lanes_, trackers_),
-      playback_(now, exchange_.store, events_),
+      playback_(now - config.startup, exchange_.store, events_),
       joiner_(now, exchange_.store, exchange_.neighbors.all(), playback_),
       reporter_(now, exchange_, lanes_, playback_, trackers_, config.relay_uplink.has_value()),
       next_tick_(now) {

@@ -16,7 +16,8 @@ struct ViewerConfig {
   std::vector<Address> trackers;
   std::optional<Rate> max_upload;  // Zero: push nothing.
   Duration least_delay{};          // It plays at least this far behind live, for fewer glitches.
-  bool omit_media = false;         // For simulations: segments are manifests that stand for their media.
+  Duration startup{};  // How long its process has run already. Promise 4 counts from the process's start.
+  bool omit_media = false;  // For simulations: segments are manifests that stand for their media.
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
   std::shared_ptr<Conduct> conduct;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/random.h>
+#include <sstream>
 
 #include <ctime>
 #include <tuple>
@@ -19,6 +20,17 @@ Duration read_clock(clockid_t clock) {
 
 Instant host_now() { return Instant{read_clock(CLOCK_BOOTTIME)}; }
 EventTime wall_clock() { return EventTime{read_clock(CLOCK_REALTIME)}; }
+
+Duration process_age() {
+  constexpr int kFieldsBeforeStartTime = 19;  // From the program's name, which may hold anything.
+  const Bytes stat = read_file("/proc/self/stat", 4096).value_or(Bytes{});
+  std::istringstream fields(std::string{std::find(stat.rbegin(), stat.rend(), ')').base(), stat.end()});
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeStartTime; ++field) fields >> skipped;
+  std::int64_t ticks = 0;
+  if (!(fields >> ticks)) return {};
+  return std::max(host_now() - Instant{Duration{1s} * ticks / sysconf(_SC_CLK_TCK)}, Duration{});
+}
 
 Seed fresh_seed() {
   Seed seed{};

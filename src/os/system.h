@@ -20,6 +20,8 @@ using Path = std::filesystem::path;
 // Counts through suspend, so that a laptop that wakes knows how old its video is.
 Instant host_now();
 EventTime wall_clock();
+// Since this process was forked, to 10 ms. Zero if the system does not say.
+Duration process_age();
 Seed fresh_seed();
 // Puts this thread, and those that it starts, ahead of other programs, where that is allowed. On a machine
 // that is short of cores, a server that gets only its fair share holds up every viewer.

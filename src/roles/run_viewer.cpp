@@ -10,6 +10,9 @@
 namespace mixcast {
 namespace {
 
+// Loading can take this long on a busy machine. A process that is older was another program before.
+constexpr Duration kLongestStartup = 1500ms;
+
 // Twice its links, since a channel outlasts its link.
 int most_channels(const ViewerConfig& config) {
   return config.relay_uplink ? 2 * server_links(*config.relay_uplink) : 64;
@@ -96,6 +99,7 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     if (!opened) return fail("--output: {}", opened.error());
     output.emplace(std::move(*opened));
   }
+  config.startup = std::min(process_age(), kLongestStartup);
   config.stopwatch = [] { return host_now().time_since_epoch(); };
   return ViewerHost{options, config, *socket, *events, std::move(output)}.run();
 }

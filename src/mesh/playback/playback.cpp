@@ -18,8 +18,8 @@ constexpr Duration kLongestSilence = 3600ms;
 
 }  // namespace
 
-Playback::Playback(Instant now, const Store& store, std::deque<ViewerEvent>& events)
-    : store_(store), events_(events), speak_by_(now + kLongestSilence) {}
+Playback::Playback(Instant silent_since, const Store& store, std::deque<ViewerEvent>& events)
+    : store_(store), events_(events), speak_by_(silent_since + kLongestSilence) {}
 
 void Playback::set_beacon(Instant now, const Beacon& beacon) {
   event_delay_ = beacon.delay;

@@ -22,7 +22,7 @@ class Playback {
   // What is kept in hand while starting: time to order a lost packet again from another neighbor.
   static constexpr Duration kCushion = 250ms;
 
-  Playback(Instant now, const Store& store, std::deque<ViewerEvent>& events);
+  Playback(Instant silent_since, const Store& store, std::deque<ViewerEvent>& events);
 
   void set_beacon(Instant now, const Beacon& beacon);
   // Trades delay for fewer glitches. An event that plays in step overrides it.
