@@ -30,11 +30,16 @@ export class Speaker {
     return this.#running() ? this.#heardAt(this.#context.currentTime) : null;
   }
 
+  // Whether the last piece ended before the next one came.
+  get ranDry() {
+    return this.#running() && this.#endsAt / this.#context.sampleRate < this.#context.currentTime;
+  }
+
   play(channels, sampleRate, at) {
     if (this.#context?.sampleRate !== sampleRate) this.#open(sampleRate);
     if (!this.#running()) return;
     const late = this.#heardAt(this.#endsAt / sampleRate) - at;
-    const ranDry = this.#endsAt / sampleRate < this.#context.currentTime;
+    const ranDry = this.ranDry;
     if (ranDry ? at < this.earliest : late > RESYNC_ABOVE_MS) return;
     if (ranDry || late < -RESYNC_ABOVE_MS) this.#endsAt -= Math.round((late * sampleRate) / 1000);
     else if (Math.abs(late) > STRETCH_ABOVE_MS) channels = stretch(channels, sampleRate, late < 0);

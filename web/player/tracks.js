@@ -5,7 +5,10 @@ const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
 const MAX_DECODE_MS = 100;
 const MAX_UNDECODED = 15; // Beyond this the machine is too slow, and drops what is left at each keyframe.
-const SOUND_MARGIN_MS = 15; // For decoding, and the speaker's own error.
+// Sound's margin is for decoding and the speaker's own error. A busy machine needs more, so each hole in the sound
+// widens it, and it narrows again by a step a minute.
+const SOUND_MARGIN_MS = { least: 15, step: 15, most: 120 };
+const FRAMES_A_MINUTE = 2800;
 const SOUND_AHEAD_MS = 200; // A hidden page may be woken only ten times a second.
 
 const smooth = (mean, sample) => mean + (sample - mean) / 16;
@@ -96,6 +99,8 @@ export class SoundTrack {
   #format = null;
   #waiting = [];
   #decoding = []; // Timestamps. A decoder makes up its own by counting samples, and so drifts from the stream's.
+  #marginMs = SOUND_MARGIN_MS.least;
+  #wasDry = true;
 
   constructor(clock, speaker, error) {
     this.#clock = clock;
@@ -110,7 +115,7 @@ export class SoundTrack {
   add(now, sound) {
     this.#waiting.push(sound);
     const earliest = this.#speaker.earliest;
-    if (earliest !== null) this.#clock.noteSound(now, earliest + SOUND_MARGIN_MS - sound.pts);
+    if (earliest !== null) this.#clock.noteSound(now, earliest + this.#marginMs - sound.pts);
   }
 
   advance(now) {
@@ -132,7 +137,14 @@ export class SoundTrack {
   #take(sound) {
     const channels = Array.from({ length: sound.numberOfChannels }, () => new Float32Array(sound.numberOfFrames));
     channels.forEach((wave, planeIndex) => sound.copyTo(wave, { planeIndex, format: "f32-planar" }));
+    this.#adaptMargin(this.#speaker.ranDry && !this.#wasDry);
     this.#speaker.play(channels, sound.sampleRate, this.#decoding.shift() + this.#clock.soundOffset);
+    this.#wasDry = this.#speaker.ranDry || this.#speaker.earliest === null;
     sound.close();
+  }
+
+  #adaptMargin(hole) {
+    const { least, step, most } = SOUND_MARGIN_MS;
+    this.#marginMs = Math.max(least, Math.min(this.#marginMs + (hole ? step : -step / FRAMES_A_MINUTE), most));
   }
 }
