@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 
+#include "ingest/socket.h"
 #include "os/pipe.h"
 
 namespace mixcast::ingest {
@@ -128,6 +129,7 @@ std::optional<RtmpMessage> RtmpSession::read() {
     if (auto message = chunks_.poll_message()) return message;
     const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
     if (count <= 0) return std::nullopt;
+    acknowledge_at_once(socket_);
     received_ += count;
     if (!trusted_ && received_ > kMaxUntrustedBytes) return std::nullopt;
     // Some encoders stop unless their bytes are acknowledged.

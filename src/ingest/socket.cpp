@@ -1,5 +1,8 @@
 #include "ingest/socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 namespace mixcast::ingest {
 
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
@@ -22,6 +25,11 @@ void limit_silence(const Fd& socket, Duration span) {
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
   }
+}
+
+void acknowledge_at_once(const Fd& socket) {
+  const int yes = 1;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_QUICKACK, &yes, sizeof yes);
 }
 
 }  // namespace mixcast::ingest

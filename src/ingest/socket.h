@@ -16,4 +16,8 @@ Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
 // Makes reads and writes fail after this long.
 void limit_silence(const Fd& socket, Duration span);
 
+// Call it after each read. An encoder that uses Nagle's algorithm holds a frame's last bytes until the others
+// are acknowledged, which TCP may put off for 40 ms.
+void acknowledge_at_once(const Fd& socket);
+
 }  // namespace mixcast::ingest
