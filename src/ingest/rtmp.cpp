@@ -38,6 +38,7 @@ void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::stri
     tell_refusal(who, "wrong stream key");
     return session.refuse("Wrong stream key.");
   }
+  stage.wait_while_faltering();
   const auto turn = stage.claim(who, [&] { session.hang_up(); });
   if (!turn) return session.refuse("Another encoder is already publishing.");
   session.accept();

@@ -28,6 +28,7 @@ void tell_of_wrong_passphrase(void*, int, const char*, int, const char*, const c
 }
 
 void serve(SRTSOCKET socket, const std::string& who, Stage& stage) {
+  stage.wait_while_faltering();
   if (const auto turn = stage.claim(who, [socket] { srt_close(socket); })) {
     std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message{};
     for (int size = 0;

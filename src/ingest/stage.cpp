@@ -51,7 +51,13 @@ void Stage::Turn::write(ByteView bytes) {
   write_all(STDOUT_FILENO, take_whole_packets(partial_));
 }
 
-bool Stage::Turn::silent() const { return host_now() - heard_.load() >= kYieldAfterSilence; }
+Duration Stage::Turn::silence() const { return host_now() - heard_.load(); }
+
+void Stage::wait_while_faltering() {
+  std::unique_lock lock{mutex_};
+  while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())
+    freed_.wait_for(lock, 20ms);
+}
 
 std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
   std::unique_lock lock{mutex_};
@@ -70,7 +76,7 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
 
 bool Stage::turns_away(const std::string& who) {
   const std::lock_guard lock{mutex_};
-  const bool taken = turn_ != nullptr && !turn_->silent();
+  const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
   if (taken) tell_refusal(who, kTaken);
   return taken;
 }

@@ -15,6 +15,8 @@ namespace mixcast::ingest {
 // An encoder may be silent for seconds while its lookahead fills or its line stalls, so it is kept for long.
 // But one that reconnects must not be locked out by its own dead connection, so it is soon made to yield.
 inline constexpr Duration kYieldAfterSilence = 2s;
+// One that has been silent for this long may well have hung, so another is kept waiting instead of refused.
+inline constexpr Duration kFalteringAfterSilence = 500ms;
 inline constexpr Duration kDropAfterSilence = 15s;
 
 // One line on stderr, for the organizer.
@@ -33,10 +35,12 @@ class Stage {
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
-    [[nodiscard]] bool silent() const;
+    [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
     friend Stage;
+    [[nodiscard]] Duration silence() const;
+
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
@@ -47,7 +51,10 @@ class Stage {
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
   // must make the turn end soon.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
-  // Tells a refusal if so.
+  // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks or must
+  // yield.
+  void wait_while_faltering();
+  // Whether another publisher is on and well. Tells a refusal if so.
   [[nodiscard]] bool turns_away(const std::string& who);
 
  private:
