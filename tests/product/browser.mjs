@@ -1,20 +1,50 @@
 // Headless Chromium, and what a person would see in it.
 import { execSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
+import { join } from "node:path";
 
 import { until } from "./harness.mjs";
 import { installProbe, pictureAge } from "./probe.mjs";
 
 export { pictureAge };
 
-const { chromium } = createRequire(`${process.env.MIXCAST_BUILD}/product/`)("playwright-core");
+const require = createRequire(`${process.env.MIXCAST_BUILD}/product/`);
+const { chromium } = require("playwright-core");
 
-// `page.troubles` gathers script errors, and requests to anywhere but the page's own address.
-export async function openPage(show, url, { viewport = { width: 1160, height: 900 }, webCodecs = true } = {}) {
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+const pathOf = (program) => execSync(`command -v ${program}`).toString().trim();
+
+// `home`, from internet.mjs, is where it runs.
+export async function launchChromium(show, home) {
+  let executablePath = process.env.CHROMIUM ?? pathOf("chromium");
+  if (home) {
+    const script = `#!/bin/sh\nexec ${home.enter.join(" ")} ${executablePath} "$@"\n`;
+    writeFileSync((executablePath = join(show.folder, `chromium-${home.ip}`)), script, { mode: 0o755 });
+  }
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   show.atEnd(() => browser.close());
-  const page = await browser.newPage({ viewport });
+  return browser;
+}
+
+// Playwright drives only a Firefox of its own making. This page has the same evaluate() and textContent().
+export async function openInFirefox(show, url) {
+  const browser = await require("puppeteer-core").launch({
+    product: "firefox",
+    protocol: "webDriverBiDi",
+    executablePath: pathOf("firefox-esr"),
+  });
+  show.atEnd(() => browser.close());
+  const page = await browser.newPage();
+  await installProbe({ addInitScript: page.evaluateOnNewDocument.bind(page) });
+  await page.goto(url);
+  return Object.assign(page, { textContent: (selector) => page.$eval(selector, (element) => element.textContent) });
+}
+
+// `page.troubles` gathers script errors, and requests to anywhere but the page's own address.
+// Other options are those of Playwright's newPage().
+export async function openPage(show, url, { home, webCodecs = true, ...options } = {}) {
+  const browser = await launchChromium(show, home);
+  const page = await browser.newPage({ viewport: { width: 1160, height: 900 }, ...options });
   await installProbe(page);
   if (!webCodecs) await page.addInitScript(() => delete window.VideoDecoder);
   page.troubles = [];

@@ -66,6 +66,7 @@ export class Show {
   #hosts = 1;
   #cleanUps = [];
   origin = `${this.#network}.1`;
+  enter = []; // The command under which mixcast runs.
 
   // Runs `story` with a new Show, and leaves nothing behind.
   static async of(story) {
@@ -93,7 +94,8 @@ export class Show {
   }
 
   mixcast(...args) {
-    return this.run(MIXCAST, args);
+    const [command, ...rest] = [...this.enter, MIXCAST, ...args];
+    return this.run(command, rest);
   }
 
   ffmpeg(words, options) {

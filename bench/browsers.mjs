@@ -1,0 +1,130 @@
+// An audience of real Chromiums and no native viewer. Each is behind its own NAT, with an uplink of 1 to 8 Mbit/s,
+// 80 ms from all others and with 0.5% loss. The origin has 10 Mbit/s. Every minute a fifth of the audience is
+// replaced: half of those close the tab, and half crash. A viewer needs about a third of a core.
+//
+//   VIEWERS=40 RUN_S=120 [DELAY_MS=N] [OUT=FILE] tests/product/run build bench/browsers.mjs
+import { writeFileSync } from "node:fs";
+
+import { launchChromium, pictureAge } from "../tests/product/browser.mjs";
+import { Show, sleep, until } from "../tests/product/harness.mjs";
+import { Internet, isolate } from "../tests/product/internet.mjs";
+import { judge, percentile } from "./browsers/judge.mjs";
+import { cpuSeconds, processesIn, pssMegabytes } from "./browsers/usage.mjs";
+
+isolate();
+
+const { VIEWERS = 40, RUN_S = 120, DELAY_MS, OUT } = process.env;
+const SHOWING_EVERY = 5; // The others decode no video.
+const JOIN_INTERVAL_MS = 500;
+
+async function startOrigin(show, internet) {
+  const encode = "-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=6 -f lavfi -i sine -t 10 -c:v libx264 -preset veryfast";
+  await show.ffmpeg(`${encode} -tune zerolatency -g 60 -b:v 2200k -maxrate 2200k -bufsize 1100k -c:a aac clip.ts`).exited;
+  // The page is the same for every event, so another broadcast stands in for a web host.
+  const host = await internet.home({ nat: "none" });
+  show.enter = host.enter;
+  const page = await show.mixcast("broadcast", "--data", "web-host", "--public", host.ip).printed("Link to share");
+
+  const server = await internet.home({ nat: "none", uplinkKbps: 10_000 });
+  Object.assign(show, { origin: server.ip, enter: server.enter });
+  const origin = await show.broadcast("--input", "-", "--web-url", page.split("#")[0], ...(DELAY_MS ? ["--delay-ms", DELAY_MS] : []));
+  show.ffmpeg("-re -stream_loop -1 -i clip.ts -c copy -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
+  return server;
+}
+
+class Seat {
+  constructor(show, home, uplinkKbps) {
+    Object.assign(this, { show, home, uplinkKbps });
+  }
+
+  async prepare() {
+    this.browser ??= await launchChromium(this.show, this.home);
+    this.page = await this.browser.newPage();
+  }
+
+  async join(showing) {
+    const { page, show } = this;
+    const life = (this.life = { uplinkKbps: this.uplinkKbps, showing, openedAt: Date.now() });
+    const record = () => window.peer.addEventListener("event", ({ detail }) => (window.events ??= []).push(detail));
+    if (showing) {
+      await page.goto(`${show.page}?events`, { waitUntil: "domcontentloaded" });
+      await page.evaluate(record);
+      until("it shows a picture", async () => (await pictureAge(page)) !== null).then(() => (life.pictureAt = Date.now()), () => {});
+    } else {
+      await page.goto(new URL("style.css", show.page).href);
+      await page.evaluate(async (link) => {
+        const { parseLink, Peer } = await import("/peer.js");
+        window.peer = new Peer(parseLink(link), { logEvents: true });
+      }, show.page);
+      await page.evaluate(record);
+    }
+    life.cpuFrom = { at: Date.now(), seconds: cpuSeconds(processesIn(this.home)) };
+  }
+
+  async finish() {
+    const { life } = this;
+    const processes = processesIn(this.home);
+    life.endedAt = Date.now();
+    life.cpuPercent = (1e5 * (cpuSeconds(processes) - life.cpuFrom.seconds)) / (life.endedAt - life.cpuFrom.at);
+    Object.assign(life, await this.page.evaluate(() => ({ events: window.events ?? [], status: window.peer.status })));
+    life.pssMb = pssMegabytes(processes);
+    return life;
+  }
+
+  async leave(crashing) {
+    if (!crashing) return this.page.close();
+    for (const pid of processesIn(this.home, "chrom")) process.kill(pid, "SIGKILL");
+    this.browser = null;
+  }
+}
+
+const { lives, ...sent } = await Show.of(async (show) => {
+  const internet = await Internet.of(show, { roundTripMs: 80, loss: 0.005 });
+  const server = await startOrigin(show, internet);
+  const seats = [];
+  for (let i = 0; i < VIEWERS; ++i) {
+    const uplinkKbps = Math.round(1000 + 7000 * ((0.5 + i * 0.618) % 1)); // Even, and in no order.
+    seats.push(new Seat(show, await internet.home({ uplinkKbps }), uplinkKbps));
+    await seats[i].prepare();
+  }
+  let joined = 0;
+  const join = (seat) => seat.join(joined++ % SHOWING_EVERY === 0);
+  await Promise.all(seats.map((seat, i) => sleep(i * JOIN_INTERVAL_MS).then(() => join(seat))));
+
+  const lives = [];
+  const turns = Math.round((VIEWERS * RUN_S) / 300);
+  const from = Date.now();
+  const origin = -server.sentBytes();
+  const browsers = -seats.reduce((sum, { home }) => sum + home.sentBytes(), 0);
+  for (let turn = 0; turn < turns; ++turn) {
+    await sleep(from + ((turn + 0.5) * RUN_S * 1000) / turns - Date.now());
+    const seat = seats[Math.floor(Math.random() * seats.length)];
+    lives.push(await seat.finish());
+    await seat.leave(turn % 2 === 1);
+    await seat.prepare();
+    await join(seat);
+  }
+  await sleep(from + RUN_S * 1000 - Date.now());
+  return {
+    from,
+    origin: origin + server.sentBytes(),
+    browsers: seats.reduce((sum, { home }) => sum + home.sentBytes(), browsers),
+    lives: [...lives, ...(await Promise.all(seats.map((seat) => seat.finish())))],
+  };
+});
+
+if (OUT) writeFileSync(OUT, JSON.stringify(lives));
+const played = lives.flatMap(({ events }) => events).filter(({ event, at_ms }) => event === "played" && at_ms >= sent.from);
+const playedBytes = played.reduce((sum, { bytes }) => sum + bytes, 0);
+const median = (showing, of) => Math.round(percentile(lives.filter((life) => life.showing === showing).map(of), 0.5));
+const report = {
+  viewers: Number(VIEWERS),
+  ...judge(lives, Number(DELAY_MS ?? 5500)),
+  browser_share: Number((sent.browsers / (sent.browsers + sent.origin)).toFixed(3)),
+  overhead: Number(((sent.browsers + sent.origin) / playedBytes - 1).toFixed(3)),
+  first_picture_p50_ms: median(true, (life) => (life.pictureAt ?? Infinity) - life.openedAt),
+  cpu_percent: { relaying: median(false, (life) => life.cpuPercent), showing: median(true, (life) => life.cpuPercent) },
+  pss_mb: { relaying: median(false, (life) => life.pssMb), showing: median(true, (life) => life.pssMb) },
+};
+console.log(JSON.stringify(report));
+process.exit(Object.values(report.violations).some((count) => count > 0) ? 1 : 0);

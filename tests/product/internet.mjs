@@ -1,0 +1,88 @@
+// Homes behind real NATs, in network namespaces from which nothing leads out.
+//
+//   laptop (192.168.1.2) -- router (198.18.N.2) -- internet: delay and loss -- ...
+import { execFileSync, spawnSync } from "node:child_process";
+import { readlinkSync } from "node:fs";
+import { join } from "node:path";
+
+import { until } from "./harness.mjs";
+
+const shell = (enter, script) => execFileSync("env", [...enter, "sh", "-ec", `PATH=$PATH:/usr/sbin\n${script}`]).toString();
+
+// Runs this script again in a namespace of its own, and exits. Call it first.
+export function isolate() {
+  if (process.env.MIXCAST_ISOLATED) return;
+  const unshare = ["--net", ...(process.getuid() === 0 ? [] : ["--map-root-user"])];
+  if (spawnSync("unshare", [...unshare, "true"]).status !== 0) skip("no network namespace may be made here");
+  const env = { ...process.env, MIXCAST_ISOLATED: "1" };
+  process.exit(spawnSync("unshare", [...unshare, ...process.argv], { stdio: "inherit", env }).status ?? 1);
+}
+
+export function skip(reason) {
+  console.log(`Skipped: ${reason}.`);
+  process.exit(process.env.CI ? 1 : 77);
+}
+
+const firewall = (nat) => `nft 'table inet home {
+  chain input { type filter hook input priority filter; iif wan meta l4proto udp drop; }
+  chain forward { type filter hook forward priority filter; iif wan ct state new drop; }
+  chain leave { type nat hook postrouting priority srcnat; oif wan masquerade ${nat === "symmetric" ? "fully-random" : ""}; }
+}'`;
+
+export class Internet {
+  // Of what runs outside any home. Only what goes from home to home is delayed.
+  static OWN_IP = "198.18.0.2";
+  #show;
+  #homes = 0;
+
+  static async of(show, { roundTripMs, loss }) {
+    show.run(join(process.env.MIXCAST_BUILD, "tests/delay_line"), ["slow", roundTripMs / 2]);
+    await until("the delay line is there", () => shell([], "ip -brief link").includes("slow"));
+    shell([], `
+      ip link set lo up; ip link set slow up txqueuelen 10000
+      for flag in ip_forward=1 conf.all.rp_filter=0 conf.slow.rp_filter=0; do sysctl -qw net.ipv4.$flag; done
+      ip link add own up type veth peer name nowhere; ip link set nowhere up
+      ip address add ${Internet.OWN_IP}/24 dev own; ip route add default via 198.18.0.1
+      ip route add default dev slow table 1
+      nft 'table ip wan { chain lose { type filter hook forward priority filter;
+        iif slow numgen random mod 10000 < ${Math.round(loss * 10000)} drop; }; }'`);
+    return new Internet(show);
+  }
+
+  constructor(show) {
+    this.#show = show;
+  }
+
+  // `nat` is "none", "usual" (one outside port for all peers) or "symmetric" (another for each).
+  // `enter` is the command that runs what follows it on the home's laptop.
+  async home({ nat = "usual", uplinkKbps, udp = true } = {}) {
+    const number = ++this.#homes;
+    const ip = `198.18.${number}.2`;
+    const router = await this.#namespace();
+    const laptop = nat === "none" ? router : await this.#namespace();
+    shell([], `
+      ip link add home${number} up type veth peer name wan netns ${router.pid}
+      ip address add 198.18.${number}.1/24 dev home${number}
+      ip rule add iif home${number} table 1`);
+    shell(router.enter, `ip link set wan up; ip address add ${ip}/24 dev wan; ip route add default via 198.18.${number}.1`);
+    if (uplinkKbps) shell(router.enter, `tc qdisc add dev wan root tbf rate ${uplinkKbps}kbit burst 3200 latency 200ms`);
+    if (nat !== "none") {
+      shell(router.enter, `
+        sysctl -qw net.ipv4.ip_forward=1
+        ip link add lan up type veth peer name wifi netns ${laptop.pid}; ip address add 192.168.1.1/24 dev lan
+        ${firewall(nat)}`);
+      shell(laptop.enter, "ip link set wifi up; ip address add 192.168.1.2/24 dev wifi; ip route add default via 192.168.1.1");
+    }
+    if (!udp) shell(router.enter, "nft add rule inet home forward meta l4proto udp drop");
+    const sentBytes = () => JSON.parse(shell([], `ip -json -stats link show home${number}`))[0].stats64.rx.bytes;
+    return { ip, enter: laptop.enter, sentBytes };
+  }
+
+  async #namespace() {
+    const { pid } = this.#show.run("unshare", ["--net", "sleep", "infinity"]).child;
+    await until("the namespace is made", () => readlinkSync(`/proc/${pid}/ns/net`) !== readlinkSync("/proc/self/ns/net"));
+    const enter = ["nsenter", `--net=/proc/${pid}/ns/net`];
+    shell(enter, "ip link set lo up");
+    return { pid, enter };
+  }
+}

@@ -1,0 +1,96 @@
+// Real browsers join an event from its link alone, from homes that are 80 ms apart and lose 0.5%.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
+import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { gzipSync } from "node:zlib";
+
+import { openInFirefox, openPage, untilLive } from "./browser.mjs";
+import { MIXCAST, Show, until } from "./harness.mjs";
+import { Internet, isolate, skip } from "./internet.mjs";
+
+const DELAY_MS = 2000;
+const FOLDER = join(process.env.MIXCAST_BUILD, "watch-page");
+
+if (!existsSync(join(FOLDER, "viewer.wasm"))) skip("the viewer for browsers is not built; `make` builds it");
+isolate();
+
+const statusOf = (page) => page.evaluate(() => window.peer.status);
+const says = (page, selector, text) => until(`${selector} says ${text}`, async () => text.test(await page.textContent(selector)));
+
+// An origin on a public address. Its uplink is enough for one viewer and a half.
+async function stage(show) {
+  const internet = await Internet.of(show, { roundTripMs: 80, loss: 0.005 });
+  const server = await internet.home({ nat: "none" });
+  Object.assign(show, { origin: server.ip, enter: server.enter });
+  const broadcast = (...flags) => show.broadcast("--input", "test", "--upload-kbps", 4500, "--delay-ms", DELAY_MS, ...flags);
+  return { internet, broadcast };
+}
+
+// The next two seconds that reach the page's player are a run of the archive's segments.
+async function assertExact(show, page) {
+  const played = await page.evaluate(async () => {
+    const open = window.peer.openVideo.bind(window.peer);
+    const segments = [];
+    await new Promise((resolve) => {
+      window.peer.openVideo = () => {
+        segments.length = 0;
+        const transform = (segment, next) => {
+          if (segments.length < 60) segments.push(btoa(String.fromCharCode(...segment)));
+          else resolve();
+          next.enqueue(segment);
+        };
+        return open().pipeThrough(new TransformStream({ transform }));
+      };
+      open(); // This ends the player's stream, and it asks for another.
+    });
+    delete window.peer.openVideo;
+    return segments;
+  });
+  const hashes = played.map((text) => createHash("sha256").update(text, "base64").digest("hex"));
+  const lines = execFileSync(MIXCAST, ["archive", "list", "--data", show.data]).toString().trim().split("\n");
+  const stored = lines.map((line) => JSON.parse(line).sha256);
+  const first = stored.indexOf(hashes[0]);
+  assert.deepEqual(hashes, stored.slice(first, first + 60));
+}
+
+test("Chromium and Firefox watch and relay, through NATs and an origin's restart", () =>
+  Show.of(async (show) => {
+    const { internet, broadcast } = await stage(show);
+    let origin = await broadcast("--title", "Grand Final & More");
+    const pages = [
+      await openPage(show, show.page, { home: await internet.home() }),
+      await openPage(show, show.page, { home: await internet.home() }),
+      await openInFirefox(show, show.page),
+    ];
+    const [first, second, firefox] = pages;
+    const allLive = () => Promise.all(pages.map((page) => untilLive(page, DELAY_MS)));
+
+    await allLive();
+    assert.equal(await first.title(), "Grand Final & More");
+    assert.ok(await first.evaluate(() => document.querySelector("video").webkitAudioDecodedByteCount > 0));
+    assert.ok(await firefox.evaluate(() => document.querySelector("video").mozHasAudio));
+    for (const page of pages) await until("it is linked to all others", async () => (await statusOf(page)).neighbors === 3);
+    await until("browsers supply each other", async () => {
+      const all = await Promise.all(pages.map(statusOf));
+      return all.filter(({ suppliers }) => suppliers.some((address) => !address.startsWith(show.origin))).length >= 2;
+    });
+    await Promise.all([second, firefox].map((page) => assertExact(show, page)));
+
+    await origin.stop("SIGKILL");
+    await says(first, "#badge", /Waiting|Skipping/);
+    origin = await broadcast();
+    await allLive();
+    await Promise.all([first, firefox].map((page) => assertExact(show, page)));
+
+    execFileSync("env", [...show.enter, "node", "-e", `fetch("${show.control}end", { method: "POST" })`]);
+    for (const page of pages) await says(page, "#headline", /has ended/);
+    assert.deepEqual([...first.troubles, ...second.troubles], []);
+  }));
+
+test("the folder for a web host is under 1 MB compressed", () => {
+  const sizes = readdirSync(FOLDER).map((name) => gzipSync(readFileSync(join(FOLDER, name))).length);
+  assert.ok(sizes.reduce((sum, size) => sum + size) < 1e6);
+});
