@@ -1,5 +1,5 @@
-// delay_line DEVICE MS: makes a TUN device that gives every packet back after MS. It stands in for netem, which
-// some kernels lack.
+// delay_line DEVICE MS: makes a TUN device that gives every packet back after MS. It stands in for netem,
+// which some kernels lack.
 
 #include <fcntl.h>
 #include <linux/if_tun.h>

@@ -1,0 +1,162 @@
+#include "browser/switchboard.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "crypto/crypto.h"
+
+namespace mixcast::browser {
+namespace {
+
+using rtc::Signal;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Address kTracker = Address::v4(1, 7700);
+const Bytes kDatagram{0x40, 1};
+
+Address browser_at(std::uint32_t ip) { return {Address::v4(ip, 0).ip, 5000, true}; }
+
+std::string offer_of(const std::string& user) {
+  return "v=0\r\na=ice-ufrag:" + user +
+         "\r\na=ice-pwd:secret\r\na=fingerprint:sha-256 AB:CD\r\n"
+         "a=candidate:1 1 udp 2 name.local 4000 typ host\r\na=candidate:2 1 tcp 2 name.local 9 typ host\r\n"
+         "a=candidate:3 1 udp 1 203.0.113.9 4001 typ srflx raddr 0.0.0.0 rport 0\r\n";
+}
+
+// A switchboard whose channel to the tracker, the first, is open.
+struct Tab final : Connections {
+  struct Connection {
+    std::string answer;
+    std::vector<Bytes> sent;
+    bool closed = false;
+  };
+
+  explicit Tab(std::uint32_t ip) : name(browser_at(ip)) {
+    board.send(now, kTracker, kDatagram, {});
+    board.handle_open(now, ConnectionId{1});
+    made[1].sent.clear();
+  }
+
+  void create(ConnectionId id, bool) override { made[static_cast<int>(id)]; }
+  void connect(ConnectionId id, const std::string& answer) override {
+    EXPECT_EQ(std::exchange(made.at(static_cast<int>(id)).answer, answer), "");
+  }
+  void send(ConnectionId id, ByteView message) override {
+    made.at(static_cast<int>(id)).sent.emplace_back(message.begin(), message.end());
+  }
+  void close(ConnectionId id) override { made.at(static_cast<int>(id)).closed = true; }
+
+  void dial(const Tab& other) { board.send(now, other.name, kDatagram, kTracker); }
+  void offer(int id, const std::string& user) { board.handle_offer(now, ConnectionId{id}, offer_of(user)); }
+  // Does the tracker's part.
+  void pass_signals_to(Tab& other) {
+    for (const Bytes& message : std::exchange(made[1].sent, {})) {
+      const auto errand = rtc::serve_signal(name, message);
+      if (errand->to == other.name)
+        std::ignore = other.board.handle_message(other.now, ConnectionId{1}, errand->message);
+    }
+  }
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += 40ms) board.tick(now);
+  }
+
+  Instant now{1h};
+  Address name;
+  std::map<int, Connection> made;
+  Switchboard board{*this, {kTracker}};
+};
+
+TEST(Switchboard, ABrowserIsCalledThroughItsIntroducerDespiteLoss) {
+  Tab caller{2}, callee{3};
+  caller.dial(callee);
+  caller.offer(2, "aaaa");
+  caller.pass_signals_to(callee);
+  callee.offer(2, "bbbb");
+  callee.made[1].sent.clear();
+  caller.run_for(400ms);
+  caller.pass_signals_to(callee);
+  callee.pass_signals_to(caller);
+  EXPECT_THAT(caller.made[2].answer,
+              AllOf(HasSubstr("ufrag:bbbb"), HasSubstr("203.0.113.9 4001"), HasSubstr("passive")));
+  EXPECT_THAT(callee.made[2].answer, AllOf(HasSubstr("ufrag:aaaa"), HasSubstr("setup:active")));
+
+  caller.board.handle_open(caller.now, ConnectionId{2});
+  EXPECT_THAT(caller.made[2].sent, ElementsAre(kDatagram));
+  EXPECT_EQ(callee.board.handle_message(callee.now, ConnectionId{2}, kDatagram), caller.name);
+}
+
+TEST(Switchboard, TwoThatCallEachOtherAtOnceShareOneConnection) {
+  Tab one{2}, other{3};
+  one.dial(other);
+  other.dial(one);
+  one.offer(2, "aaaa");
+  other.offer(2, "bbbb");
+  for (int round = 0; round < 3; ++round) {
+    one.pass_signals_to(other);
+    other.pass_signals_to(one);
+  }
+  for (Tab* tab : {&one, &other}) {
+    EXPECT_EQ(tab->made.size(), 2);
+    EXPECT_NE(tab->made[2].answer, "");
+    EXPECT_THAT(tab->made[1].sent, IsEmpty());
+  }
+}
+
+TEST(Switchboard, ACallInANeighborsNameEndsNoChannelThatWorks) {
+  Tab callee{3}, caller{2}, impostor{2};
+  for (Tab* tab : {&caller, &impostor}) {
+    tab->dial(callee);
+    tab->offer(2, tab == &caller ? "aaaa" : "evil");
+    tab->pass_signals_to(callee);
+    callee.offer(2, "bbbb");
+    callee.board.handle_open(callee.now, ConnectionId{2});
+  }
+  EXPECT_FALSE(callee.made[2].closed);
+  EXPECT_EQ(callee.made.size(), 2);
+}
+
+TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {
+  Tab tab{2};
+  tab.board.send(tab.now, kTracker, kDatagram, {});
+  tab.run_for(1s);
+  EXPECT_EQ(tab.made[1].sent.back(), Bytes{static_cast<std::uint8_t>(Signal::kPing)});
+  std::ignore =
+      tab.board.handle_message(tab.now, ConnectionId{1}, Bytes{static_cast<std::uint8_t>(Signal::kPong)});
+  tab.run_for(60s);
+  EXPECT_FALSE(tab.made[1].closed);
+
+  tab.board.send(tab.now, kTracker, kDatagram, {});
+  tab.run_for(2s);
+  EXPECT_TRUE(tab.made[1].closed);
+  tab.board.send(tab.now, kTracker, kDatagram, {});
+  EXPECT_THAT(tab.made[2].answer, HasSubstr("0.0.0.1 7700"));
+}
+
+TEST(Switchboard, NobodyCanMakeItOpenConnectionsWithoutEnd) {
+  Tab tab{2};
+  for (std::uint32_t ip = 10; ip < 1510; ++ip) {
+    tab.board.send(tab.now, Address::v4(ip, 1), kDatagram, {});
+    const Bytes call = rtc::write_signal(Signal::kPassedOn, {browser_at(ip), bytes_of("Cuser secret AB")});
+    std::ignore = tab.board.handle_message(tab.now, ConnectionId{1}, call);
+    tab.run_for(40ms);
+  }
+  EXPECT_LT(tab.made.size(), 5 * 60);
+  tab.run_for(5s);
+  EXPECT_EQ(std::ranges::count(tab.made, false, [](const auto& each) { return each.second.closed; }), 1);
+}
+
+TEST(Endpoint, KeepsUdpCandidatesAndPutsThePublicOneFirst) {
+  EXPECT_EQ(Endpoint::from_offer(offer_of("user"))->to_string(),
+            "user secret AB:CD 203.0.113.9 4001 name.local 4000");
+}
+
+TEST(Endpoint, CannotWriteLinesIntoADescription) {
+  for (const char* text : {"user\r\na=x secret AB", "user secret", "user secret AB host", "user secret A=B"})
+    EXPECT_FALSE(Endpoint::parse(text)) << text;
+}
+
+}  // namespace
+}  // namespace mixcast::browser

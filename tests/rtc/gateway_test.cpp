@@ -1,0 +1,205 @@
+#include "rtc/gateway.h"
+
+#include <gmock/gmock.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include "rtc/host_identity.h"
+#include "rtc/signals.h"
+#include "tests/rtc/packets.h"
+
+namespace mixcast::rtc {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Echo final : public Node {
+ public:
+  void handle_datagram(Instant, const Datagram& datagram) override {
+    heard_from.push_back(datagram.from);
+    replies_.emplace_back(datagram.from, Bytes{datagram.bytes.begin(), datagram.bytes.end()});
+  }
+  void handle_wakeup(Instant) override {}
+  void handle_stop(Instant) override {}
+  std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
+    if (replies_.empty()) return std::nullopt;
+    const auto [to, bytes] = replies_.front();
+    replies_.pop_front();
+    copy_bytes(bytes, buffer);
+    return Transmit{.to = to, .size = bytes.size()};
+  }
+  Instant next_wakeup() const override { return kNever; }
+  bool finished() const override { return false; }
+
+  std::vector<Address> heard_from;
+
+ private:
+  std::deque<std::pair<Address, Bytes>> replies_;
+};
+
+// A DTLS client in a browser's place.
+struct Caller {
+  explicit Caller(const Address& from) : address(from) {
+    SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_options(ssl.get(), SSL_OP_NO_QUERY_MTU);
+    SSL_set_mtu(ssl.get(), 1200);
+    SSL_set_connect_state(ssl.get());
+    SSL_do_handshake(ssl.get());
+  }
+
+  Bytes take_output() {
+    Bytes datagram(BIO_pending(SSL_get_wbio(ssl.get())));
+    BIO_read(SSL_get_wbio(ssl.get()), datagram.data(), static_cast<int>(datagram.size()));
+    return datagram;
+  }
+  void receive(ByteView datagram) {
+    BIO_write(SSL_get_rbio(ssl.get()), datagram.data(), static_cast<int>(datagram.size()));
+    Bytes packet(kMaxDatagram);
+    const int size = SSL_read(ssl.get(), packet.data(), kMaxDatagram);
+    if (size <= 0) return;
+    for (const TestChunk& chunk : chunks_of(ByteView{packet}.first(size))) {
+      if (chunk.type == kDataChunk) messages.emplace_back(chunk.value.begin() + 12, chunk.value.end());
+    }
+  }
+  [[nodiscard]] Address as_browser() const { return {address.ip, address.port, true}; }
+
+  Address address;
+  std::shared_ptr<SSL_CTX> context{SSL_CTX_new(DTLS_client_method()), SSL_CTX_free};
+  std::shared_ptr<SSL> ssl{SSL_new(context.get()), SSL_free};
+  std::uint32_t tsn = 1;
+  std::vector<Bytes> messages;
+};
+
+class GatewayTest : public testing::Test {
+ protected:
+  static constexpr int kChannels = 12;
+
+  // Returns the bytes that go back to the sender.
+  std::size_t inject(const Address& from, Bytes datagram) {
+    gateway.handle_datagram(now, {from, datagram, now});
+    std::size_t replied = 0;
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    while (const auto transmit = gateway.poll_transmit(now, buffer)) {
+      EXPECT_FALSE(transmit->to.browser);
+      if (transmit->to == from) replied += transmit->size;
+      if (callers.contains(transmit->to))
+        callers.at(transmit->to).receive(ByteView{buffer}.first(transmit->size));
+    }
+    return replied;
+  }
+  void flush(Caller& caller) {
+    for (Bytes out; !(out = caller.take_output()).empty();) inject(caller.address, out);
+  }
+  void write(Caller& caller, const Bytes& packet) {
+    SSL_write(caller.ssl.get(), packet.data(), static_cast<int>(packet.size()));
+    flush(caller);
+  }
+  void say(Caller& caller, const Bytes& message) { write(caller, data_packet(caller.tsn++, message)); }
+  Caller& connect(const Address& from) {
+    Caller& caller = callers.insert_or_assign(from, Caller{from}).first->second;
+    flush(caller);
+    write(caller, init_packet(1));
+    return caller;
+  }
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += 10ms) {
+      if (now >= gateway.next_wakeup()) gateway.handle_wakeup(now);
+    }
+  }
+
+  Instant now{1h};
+  Echo node;
+  Gateway gateway{node, real_crypto(), kChannels, {}};
+  std::map<Address, Caller> callers;
+  const Bytes datagram{0x80, 1, 2};
+  const Bytes bare_stun{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+};
+
+TEST_F(GatewayTest, BrowsersAndNativeHostsShareThePort) {
+  EXPECT_EQ(inject(Address::v4(9, 9), datagram), datagram.size());
+  EXPECT_EQ(gateway.next_wakeup(), kNever);
+  Caller& caller = connect(Address::v4(1, 1));
+  say(caller, datagram);
+  EXPECT_THAT(caller.messages, ElementsAre(datagram));
+  EXPECT_THAT(node.heard_from, ElementsAre(Address::v4(9, 9), caller.as_browser()));
+}
+
+TEST_F(GatewayTest, ItsCertificateIsTheOneThatThePageExpects) {
+  Digest digest;
+  X509_digest(SSL_get0_peer_certificate(connect(Address::v4(1, 1)).ssl.get()), EVP_sha256(), digest.data(),
+              nullptr);
+  std::string text;
+  for (const std::uint8_t byte : digest) text += fmt::format(":{:02X}", byte);
+  EXPECT_EQ(text.substr(1), kHostFingerprint);
+}
+
+TEST_F(GatewayTest, AForgedAddressLeavesNoStateAndDrawsNoMoreThanItSent) {
+  const Address victim = Address::v4(7, 7);
+  Caller& attacker = callers.emplace(Address::v4(1, 1), Address::v4(1, 1)).first->second;
+  const Bytes hello = attacker.take_output();
+  inject(attacker.address, hello);
+  for (const Bytes& forged : {hello, attacker.take_output() /* with the attacker's own cookie */, bare_stun})
+    EXPECT_LE(inject(victim, forged), forged.size());
+  EXPECT_EQ(gateway.channels(), 0);
+}
+
+TEST_F(GatewayTest, ABrowserThatHasAChannelIsToldItsOtherPorts) {
+  EXPECT_EQ(inject(Address::v4(1, 2), bare_stun), 0);
+  connect(Address::v4(1, 1));
+  EXPECT_GT(inject(Address::v4(1, 2), bare_stun), 0);
+}
+
+TEST_F(GatewayTest, AForgedHelloOrRecordEndsNoChannel) {
+  Caller& caller = connect(Address::v4(1, 1));
+  Bytes hello = Caller{caller.address}.take_output();
+  gateway.handle_datagram(now, {caller.address, hello, now});
+  for (std::array<std::uint8_t, kMaxDatagram> buffer; gateway.poll_transmit(now, buffer);) continue;
+  for (const std::uint8_t type : {20, 21, 22, 23}) {
+    for (const std::uint8_t epoch : {0, 1, 2}) {
+      for (const std::uint8_t size : {0, 2, 23, 40}) {
+        Bytes record{type, 0xfe, 0xfd, 0, epoch, 0, 0, 0, 0, 0, 50, 0, size};
+        record.resize(record.size() + size, 2);
+        inject(caller.address, record);
+      }
+    }
+  }
+  say(caller, datagram);
+  EXPECT_THAT(caller.messages, ElementsAre(datagram));
+}
+
+TEST_F(GatewayTest, APortMayBeUsedAgain) {
+  connect(Address::v4(1, 1));
+  Caller& second = connect(Address::v4(1, 1));
+  say(second, datagram);
+  EXPECT_THAT(second.messages, ElementsAre(datagram));
+  EXPECT_EQ(gateway.channels(), 1);
+}
+
+TEST_F(GatewayTest, ChannelsAreBoundedAndSilentOnesExpire) {
+  for (int port = 1; port <= kChannels; ++port) connect(Address::v4(1, port));
+  EXPECT_EQ(gateway.channels(), 8);
+  for (int ip = 2; ip <= kChannels; ++ip) connect(Address::v4(ip, 1));
+  EXPECT_EQ(gateway.channels(), kChannels);
+  run_for(10s);
+  inject(Address::v4(1, 1), bare_stun);
+  run_for(10s);
+  EXPECT_EQ(gateway.channels(), 1);
+  run_for(10s);
+  EXPECT_EQ(gateway.next_wakeup(), kNever);
+}
+
+TEST_F(GatewayTest, SignalsGoOnlyToBrowsersThatHaveAChannelAndOnlySoOften) {
+  Caller& caller = connect(Address::v4(1, 1));
+  Caller& callee = connect(Address::v4(2, 2));
+  const Bytes text{'h', 'i'};
+  say(caller, write_signal(Signal::kPassOn, {callee.address, text}));
+  EXPECT_THAT(callee.messages, IsEmpty());
+  for (int i = 0; i < 1000; ++i) say(caller, write_signal(Signal::kPassOn, {callee.as_browser(), text}));
+  EXPECT_EQ(callee.messages.at(0), write_signal(Signal::kPassedOn, {caller.as_browser(), text}));
+  EXPECT_LE(callee.messages.size(), kSignalsPerSecond);
+  EXPECT_THAT(node.heard_from, IsEmpty());
+}
+
+}  // namespace
+}  // namespace mixcast::rtc
