@@ -63,8 +63,9 @@ mixcast_layer(mixcast_http src/http DEPENDS mixcast_base mixcast_web Threads::Th
 mixcast_layer(mixcast_monitor src/monitor DEPENDS mixcast_roles mixcast_http)
 mixcast_layer(mixcast_watch src/watch DEPENDS mixcast_monitor)
 mixcast_layer(mixcast_broadcast src/broadcast DEPENDS mixcast_monitor)
+mixcast_layer(mixcast_relay src/relay DEPENDS mixcast_roles mixcast_http)
 mixcast_layer(mixcast_doctor src/doctor DEPENDS mixcast_roles)
-mixcast_layer(mixcast_cli src/cli DEPENDS mixcast_broadcast mixcast_recording mixcast_watch mixcast_doctor)
+mixcast_layer(mixcast_cli src/cli DEPENDS mixcast_broadcast mixcast_recording mixcast_watch mixcast_relay mixcast_doctor)
 mixcast_layer(mixcast_ingest src/ingest DEPENDS mixcast_net mixcast_media sodium srt)
 set_property(SOURCE src/monitor/vitals.cpp PROPERTY COMPILE_DEFINITIONS MIXCAST_VERSION="${PROJECT_VERSION}")
 

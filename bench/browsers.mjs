@@ -8,6 +8,7 @@ import { writeFileSync } from "node:fs";
 import { launchChromium, pictureAge } from "../tests/product/browser.mjs";
 import { Show, sleep, until } from "../tests/product/harness.mjs";
 import { Internet, isolate } from "../tests/product/internet.mjs";
+import { installProbe } from "../tests/product/probe.mjs";
 import { judge, percentile } from "./browsers/judge.mjs";
 import { cpuSeconds, processesIn, pssMegabytes } from "./browsers/usage.mjs";
 
@@ -40,6 +41,7 @@ class Seat {
   async prepare() {
     this.browser ??= await launchChromium(this.show, this.home);
     this.page = await this.browser.newPage();
+    await installProbe(this.page);
   }
 
   async join(showing) {

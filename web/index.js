@@ -1,10 +1,12 @@
 // The watch page: it joins the event that its own address names, after the "#".
 
 import { byId, show } from "./page.js";
-import { canJoin, parseLink, Peer } from "./peer.js";
+import { canRun, parseLink, Peer } from "./peer.js";
+import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 
 const link = parseLink(location.hash);
+const route = new Route(link?.options.getAll("relay") ?? []);
 const sharing = byId("sharing");
 
 const screen = new Screen(() => window.peer.openVideo(), {
@@ -32,10 +34,18 @@ function withStorage(use) {
 
 function join() {
   window.peer?.leave();
+  const { relay } = route;
   const cap = link.options.has("upload_kbps") ? Number(link.options.get("upload_kbps")) : undefined;
-  const peer = new Peer(link, { maxUploadKbps: sharing.checked ? cap : 0, logEvents: link.options.has("events") });
-  peer.addEventListener("status", () => peer === window.peer && screen.update(peer.status));
+  const maxUploadKbps = sharing.checked && !relay ? cap : 0;
+  const peer = new Peer(link, { maxUploadKbps, relay, logEvents: link.options.has("events") });
+  peer.addEventListener("status", () => {
+    if (peer !== window.peer) return;
+    if (route.advance(peer.status, performance.now())) join();
+    else screen.update(peer.status);
+  });
   window.peer = peer;
+  sharing.disabled = Boolean(relay);
+  byId("tunneled").hidden = !relay;
 }
 
 sharing.checked = (withStorage((storage) => storage.getItem("sharing")) ?? String(sharesByDefault())) === "true";
@@ -49,5 +59,5 @@ const title = link?.options.get("title");
 if (title) show({ title: (document.title = title) });
 document.body.classList.toggle("embedded", window.top !== window);
 
-screen.update({ state: !link ? "link" : canJoin() ? "joining" : "unsupported" });
-if (link && canJoin()) join();
+screen.update({ state: !link ? "link" : canRun() ? "joining" : "unsupported" });
+if (link && canRun()) join();

@@ -20,11 +20,12 @@ export function parseLink(text) {
 // A validated module that holds one vector instruction.
 const SIMD_PROBE = [0, 97, 115, 109, 1, 0, 0, 0, 1, 5, 1, 96, 0, 1, 123, 3, 2, 1, 0, 10, 10, 1, 8, 0, 65, 0, 253, 15, 253, 98, 11];
 
-export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly?.validate(new Uint8Array(SIMD_PROBE)));
+export const canRun = () => Boolean(globalThis.WebAssembly?.validate(new Uint8Array(SIMD_PROBE)));
 
 // It dispatches "status" ten times a second, and with `logEvents` an "event" for each line of docs/contract.md.
 export class Peer extends EventTarget {
-  // As in status.json. Once it has failed, the state is "unsupported", "link" or "broken".
+  // As in status.json, and `connected` once any host has been reached.
+  // Once it has failed, the state is "unsupported", "link" or "broken".
   status = { state: "joining" };
   #worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
   #connections = new Map();
@@ -32,8 +33,8 @@ export class Peer extends EventTarget {
   #stun;
   #video = { stream: 0, controller: null };
 
-  // Without `maxUploadKbps` it gives what the line can spare.
-  constructor({ trackers, channel }, { maxUploadKbps, logEvents = false } = {}) {
+  // Without `maxUploadKbps` it gives what the line can spare. With `relay`, the URL of a relay's site, it uses no UDP.
+  constructor({ trackers, channel }, { maxUploadKbps, relay, logEvents = false } = {}) {
     super();
     this.#stun = trackers.slice(0, MOST_STUN_SERVERS).map((tracker) => ({ urls: `stun:${tracker}` }));
     this.#worker.onerror = () => this.#commands.failed("broken");
@@ -41,7 +42,7 @@ export class Peer extends EventTarget {
     fetch(new URL("viewer.wasm", import.meta.url))
       .then((response) => response.arrayBuffer())
       .then(WebAssembly.compile)
-      .then((module) => this.#tell("start", { module, trackers, channel, maxUploadKbps, logEvents }))
+      .then((module) => this.#tell("start", { module, trackers, relay, channel, maxUploadKbps, logEvents }))
       .catch(() => this.#commands.failed("broken"));
   }
 
@@ -109,7 +110,8 @@ export class Peer extends EventTarget {
       this.#connections.set(id, { connection, offered: connection.setLocalDescription() });
       if (gather) gathered(connection).then(() => this.#tell("offer", id, connection.localDescription?.sdp ?? ""));
     } catch (error) {
-      if (error.name === "DataCloneError") return this.#commands.failed("unsupported");
+      // It has no WebRTC, or cannot hand a channel to a worker.
+      if (["DataCloneError", "ReferenceError", "TypeError"].includes(error.name)) return this.#commands.failed("unsupported");
       this.#tell("lost", id);
     }
   }

@@ -24,7 +24,7 @@ PortForwarding forward_ports(const BroadcastOptions& options) {
   if (!options.port_mapping || !guess_own_address(listen).is_private() || !named.is_v4() ||
       named.is_private() || named.is_loopback())
     return {};
-  return {listen.port, options.page.listen.value_or(listen).port};
+  return {listen.port, options.page.web.listen.value_or(listen).port};
 }
 
 std::string public_name_of(const BroadcastOptions& options, const PortForwarding& mapping) {

@@ -6,10 +6,10 @@
 namespace mixcast {
 
 struct WatchPageOptions {
-  std::optional<Address> listen;  // TCP. By default the address and the number of the mesh's UDP port.
-  std::string url;                // Where the audience finds the page, if not here: a proxy, or any web host.
-  std::optional<http::Certificate> certificate;
+  http::PublicPort web;  // By default at the address and the number of the mesh's UDP port.
+  std::string url;       // Where the audience finds the page, if not here: a proxy, or any web host.
   std::string title;
+  std::vector<std::string> fallbacks;  // The URLs of relays' sites.
 };
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the

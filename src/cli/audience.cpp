@@ -3,8 +3,10 @@
 #include <thread>
 
 #include "cli/role.h"
+#include "cli/web.h"
 #include "doctor/diagnosis.h"
 #include "os/stop.h"
+#include "relay/relay_site.h"
 #include "roles/event_link.h"
 #include "roles/run_viewer.h"
 #include "watch/player_site.h"
@@ -22,6 +24,10 @@ struct JoinFlags {
   EventLink link;
   ViewerOptions options;
   ViewerConfig config;
+};
+
+struct RelayFlags : JoinFlags {
+  http::PublicPort web;
 };
 
 struct WatchFlags : JoinFlags {
@@ -102,6 +108,14 @@ Result<> watch(WatchFlags& flags, const Report& report) {
   });
 }
 
+Result<> relay(RelayFlags& flags, const Report& report) {
+  if (!flags.web.listen) return run_gauged_viewer(flags.options, flags.config, report);
+  auto site = RelaySite::open(*flags.web.listen, flags.web.certificate);
+  if (!site) return fail("--web: {}", site.error());
+  flags.options.tunnels = &site->connect_mail();
+  return run_gauged_viewer(flags.options, flags.config, report);
+}
+
 Result<> doctor(const EventLink& link) {
   const std::vector<Remark> remarks = diagnose(examine(link));
   for (const Remark& remark : remarks) fmt::print("{}\n", remark.to_string());
@@ -135,7 +149,7 @@ void add_watch_command(CLI::App& app) {
 }
 
 void add_relay_command(CLI::App& app) {
-  const auto flags = std::make_shared<JoinFlags>();
+  const auto flags = std::make_shared<RelayFlags>();
   CLI::App& command =
       *app.add_subcommand("relay", "Lend a server's uplink to an audience that is short of upload");
   add_join_flags(command, *flags);
@@ -143,14 +157,12 @@ void add_relay_command(CLI::App& app) {
       command, "--upload-kbps", [flags](Rate rate) { flags->config.relay_uplink = rate; },
       "How much of this host's uplink to give")
       ->required();
+  add_web(command, flags->web, "Also serve browsers that UDP cannot reach; see broadcast's --fallback");
   command.footer(
       "It earns its lanes within seconds. To serve it first, give its address to `mixcast broadcast "
       "--relay`.");
   make_role(command, {.check = [flags] { return check_join(*flags); },
-                      .run =
-                          [flags](const Report& report) {
-                            return run_gauged_viewer(flags->options, flags->config, report);
-                          },
+                      .run = [flags](const Report& report) { return relay(*flags, report); },
                       .when_well = "relaying the stream"});
 }
 

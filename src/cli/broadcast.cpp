@@ -4,6 +4,7 @@
 
 #include "broadcast/identity.h"
 #include "cli/role.h"
+#include "cli/web.h"
 
 namespace mixcast {
 namespace {
@@ -61,31 +62,15 @@ Result<> check(BroadcastFlags& flags) {
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
   command.add_option("--title", page.title, "The event's name, for the watch page")->type_name("TEXT");
-  const auto set_listen = [&](const std::string& text) {
-    const auto address = resolve(text);
-    if (!address) throw CLI::ValidationError{"--web", address.error()};
-    page.listen = *address;
-  };
-  command
-      .add_option_function<std::string>("--web", set_listen,
-                                        "Where the watch page is served; by default on --listen's TCP port")
-      ->type_name("IP:PORT");
+  add_web(command, page.web, "Where the watch page is served; by default on --listen's TCP port");
   command
       .add_option("--web-url", page.url,
                   "The page's address for the link, if a proxy or another web host serves it")
       ->type_name("URL");
-  const auto file = [&](const char* flag, std::string http::Certificate::*field, const char* help) {
-    const auto set = [&page, field](const std::string& path) {
-      if (!page.certificate) page.certificate.emplace();
-      (*page.certificate).*field = path;
-    };
-    return command.add_option_function<std::string>(flag, set, help)->type_name("FILE");
-  };
-  CLI::Option* chain =
-      file("--web-cert", &http::Certificate::chain, "A certificate chain, to serve it by HTTPS");
-  CLI::Option* key = file("--web-key", &http::Certificate::key, "That certificate's secret key");
-  chain->needs(key);
-  key->needs(chain);
+  command
+      .add_option("--fallback", page.fallbacks,
+                  "A relay's --web, as a URL, for browsers that UDP cannot reach; repeat it for each")
+      ->type_name("URL");
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 namespace mixcast::http {
 
 struct Request {
+  Address from;
   std::string method;
   std::string path;
   // The headers that tell who is asking. Empty when absent.
@@ -27,6 +28,13 @@ class Stream {
   virtual void end() = 0;
 };
 
+// Takes a WebSocket's messages, and is destroyed when it closes.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  virtual void receive(Bytes message) = 0;
+};
+
 struct Response {
   int status = 200;
   std::string type = "text/plain; charset=utf-8";
@@ -35,6 +43,8 @@ struct Response {
   std::string location;  // Of a redirection.
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
+  // If set, the request must be for a WebSocket. Each chunk is a binary message, and none may be long.
+  std::function<std::unique_ptr<Receiver>(std::weak_ptr<Stream>)> socket;
 };
 
 inline Response not_found() { return {.status = 404, .body = "not found\n"}; }

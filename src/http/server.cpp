@@ -5,6 +5,7 @@
 //
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -12,6 +13,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <boost/beast/websocket.hpp>
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -38,6 +40,7 @@ constexpr auto kChunkLimit = 2s;
 constexpr int kSendBufferBytes = 128 * 1024;
 constexpr std::size_t kMaxQueuedChunks = 1024;
 constexpr auto kPauseAfterError = 100ms;
+constexpr std::size_t kMaxSocketMessage = 2048;
 constexpr auto kFarewell = 200ms;
 
 using Header = std::pair<const char*, const char*>;
@@ -56,7 +59,8 @@ constexpr Header kPublicHeaders[] = {
     {"Access-Control-Allow-Origin", "*"},
     {"Cache-Control", "public, max-age=60"},
     {"Content-Security-Policy",
-     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data:; media-src blob:"},
+     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src * ws: wss:; "
+     "img-src 'self' data:; media-src blob:"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
 };
@@ -91,6 +95,17 @@ class ChunkQueue final : public Stream {
     }
   }
 
+  Task write_messages_to(auto& socket) {
+    while (!ended_) {
+      if (chunks_.empty()) {
+        co_await wait_for_bell();
+        continue;
+      }
+      co_await socket.async_write(asio::buffer(*chunks_.front()), use_awaitable);
+      chunks_.pop_front();
+    }
+  }
+
  private:
   // Wakes now and then without it: while there is no video, no failed write would tell of a client that left.
   Task wait_for_bell() {
@@ -111,8 +126,39 @@ class ChunkQueue final : public Stream {
 using BeastRequest = beast::http::request<beast::http::empty_body>;
 using BeastResponse = beast::http::response<beast::http::string_body>;
 
-Request from_beast(const BeastRequest& request) {
-  return {.method = request.method_string(),
+// Until the socket fails or closes.
+Task read_messages(auto& socket, Receiver& receiver) {
+  for (boost::system::error_code error; !error;) {
+    Bytes message;
+    auto buffer = asio::dynamic_buffer(message);
+    co_await socket.async_read(buffer, asio::redirect_error(use_awaitable, error));
+    if (!error) receiver.receive(std::move(message));
+  }
+}
+
+Task serve_socket(auto& connection, const BeastRequest& request, const Response& response) {
+  using namespace asio::experimental::awaitable_operators;
+  beast::get_lowest_layer(connection).expires_never();
+  beast::get_lowest_layer(connection).socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
+  beast::websocket::stream<decltype(connection), false> socket{connection};
+  socket.set_option(beast::websocket::stream_base::timeout{kRequestLimit, kResponseLimit, false});
+  socket.read_message_max(kMaxSocketMessage);
+  socket.binary(true);
+  co_await socket.async_accept(request, use_awaitable);
+  const auto queue = std::make_shared<ChunkQueue>(connection.get_executor());
+  const std::unique_ptr<Receiver> receiver = response.socket(queue);
+  co_await (read_messages(socket, *receiver) || queue->write_messages_to(socket));
+}
+
+Address to_address(const tcp::endpoint& endpoint) {
+  const asio::ip::address& ip = endpoint.address();
+  return ip.is_v4() ? Address::v4(ip.to_v4().to_uint(), endpoint.port())
+                    : Address{ip.to_v6().to_bytes(), endpoint.port()};
+}
+
+Request from_beast(const BeastRequest& request, const tcp::socket& socket) {
+  return {.from = to_address(socket.remote_endpoint()),
+          .method = request.method_string(),
           .path = request.target().substr(0, request.target().find('?')),
           .host = request["Host"],
           .origin = request["Origin"],
@@ -215,7 +261,8 @@ class Server::Worker {
       BeastRequest request;
       beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
-      const Response response = respond(from_beast(request));
+      const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
+      if (response.socket) co_return co_await serve_socket(connection, request, response);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
       beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
       co_await beast::http::async_write(connection, message, use_awaitable);

@@ -15,6 +15,12 @@ struct Certificate {
   std::string key;
 };
 
+// As an organizer names it.
+struct PublicPort {
+  std::optional<Address> listen;
+  std::optional<Certificate> certificate;
+};
+
 struct ServerOptions {
   // It holds nothing private: any site may fetch it or frame it. Otherwise other sites are refused.
   bool is_public = false;

@@ -31,6 +31,7 @@ class Viewer final : public Node {
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
+  [[nodiscard]] const TrackerClient& trackers() const { return trackers_; }
   [[nodiscard]] const Introducers& introducers() const { return introducers_; }
 
  private:

@@ -4,6 +4,7 @@
 #include "net/loop.h"
 #include "os/stop.h"
 #include "roles/playout.h"
+#include "roles/tunnels.h"
 #include "router/port_mapper.h"
 #include "rtc/gateway.h"
 
@@ -26,7 +27,9 @@ class ViewerHost {
         events_(events),
         mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
         viewer_(host_now(), real_crypto(), config, fresh_seed()),
-        gateway_(viewer_, real_crypto(), most_channels(config), fresh_seed()),
+        tunnels_(options.tunnels ? std::make_unique<Tunnels>(viewer_, *options.tunnels) : nullptr),
+        gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : viewer_, real_crypto(), most_channels(config),
+                 fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),
         playout_(std::move(output), events) {}
 
@@ -79,6 +82,7 @@ class ViewerHost {
   EventLog& events_;
   std::unique_ptr<PortMapper> mapper_;
   Viewer viewer_;
+  std::unique_ptr<Tunnels> tunnels_;
   rtc::Gateway gateway_;
   Loop loop_;
   Playout playout_;

@@ -7,11 +7,14 @@
 
 namespace mixcast {
 
+class TunnelMail;
+
 struct ViewerOptions {
   Address listen;
   Path output;  // "-" is stdout; empty is nowhere.
   Path events;  // Empty is nowhere.
   bool port_mapping = false;
+  TunnelMail* tunnels = nullptr;
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void(const ViewerEvent&)> on_event;
   std::function<void(const ViewerStats&)> on_stats;  // Once a second.

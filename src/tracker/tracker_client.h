@@ -56,6 +56,10 @@ class TrackerClient {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
+  // Answers a request as a tracker would, for one who can reach only us, at `self`. Returns the size, or 0.
+  [[nodiscard]] std::size_t stand_in(Instant now, ByteView datagram, const Address& self,
+                                     ByteSpan buffer) const;
+
   // Both are known before the first Candidates, and stay known.
   [[nodiscard]] const std::optional<Beacon>& beacon() const { return beacon_; }
   [[nodiscard]] std::optional<EventTime> event_time(Instant now) const {

@@ -72,6 +72,7 @@ class Peer {
       : viewer_(read_clock(), real_crypto(), config, seed),
         switchboard_(connections_, config.trackers),
         showing_(config.max_upload),
+        tunneled_(config.trackers.front() == rtc::tunnel_end()),
         logs_events_(logs_events) {}
 
   browser::Switchboard& switchboard() { return switchboard_; }
@@ -99,6 +100,7 @@ class Peer {
   void transmit(Instant now) {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
+      if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;
       // Only a dial is worth a new connection to a browser. One that dials us opens its own.
       const bool knocks = buffer[0] == linking::kFirstHandshake;
       switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size),
@@ -136,6 +138,7 @@ class Peer {
   browser::Switchboard switchboard_;
   Showing showing_;
   std::shared_ptr<WorkerStream> video_;
+  bool tunneled_;
   bool logs_events_;
   Instant next_tend_ = kLongAgo;
   Instant next_stats_ = kLongAgo;
@@ -158,15 +161,16 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
       .has_value();
 }
 
-// The input is the channel id and a seed. A negative limit is none.
+// The input is the channel id and a seed. A negative limit is none. Without trackers, it goes through a
+// tunnel.
 TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events) {
-  ViewerConfig config{.trackers = trackers};
+  ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
   if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
   Seed seed{};
   Reader in{ByteView{input}.first(size)};
   in.copy_to(config.channel);
   in.copy_to(seed);
-  MIXCAST_CHECK(in.ok() && !trackers.empty());
+  MIXCAST_CHECK(in.ok());
   peer.emplace(config, seed, logs_events);
 }
 

@@ -21,7 +21,7 @@ export async function launchChromium(show, home) {
     const script = `#!/bin/sh\nexec ${home.enter.join(" ")} ${executablePath} "$@"\n`;
     writeFileSync((executablePath = join(show.folder, `chromium-${home.ip}`)), script, { mode: 0o755 });
   }
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--ignore-certificate-errors"] });
   show.atEnd(() => browser.close());
   return browser;
 }

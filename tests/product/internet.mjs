@@ -33,7 +33,7 @@ export class Internet {
   // Of what runs outside any home. Only what goes from home to home is delayed.
   static OWN_IP = "198.18.0.2";
   #show;
-  #homes = 0;
+  static #homes = 0;
 
   static async of(show, { roundTripMs, loss }) {
     show.run(join(process.env.MIXCAST_BUILD, "tests/delay_line"), ["slow", roundTripMs / 2]);
@@ -46,6 +46,7 @@ export class Internet {
       ip route add default dev slow table 1
       nft 'table ip wan { chain lose { type filter hook forward priority filter;
         iif slow numgen random mod 10000 < ${Math.round(loss * 10000)} drop; }; }'`);
+    show.atEnd(() => shell([], "ip link delete own; nft flush ruleset"));
     return new Internet(show);
   }
 
@@ -56,7 +57,7 @@ export class Internet {
   // `nat` is "none", "usual" (one outside port for all peers) or "symmetric" (another for each).
   // `enter` is the command that runs what follows it on the home's laptop.
   async home({ nat = "usual", uplinkKbps, udp = true } = {}) {
-    const number = ++this.#homes;
+    const number = ++Internet.#homes;
     const ip = `198.18.${number}.2`;
     const router = await this.#namespace();
     const laptop = nat === "none" ? router : await this.#namespace();

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { gzipSync } from "node:zlib";
 
-import { openInFirefox, openPage, untilLive } from "./browser.mjs";
+import { openInFirefox, openPage, untilHeard, untilLive } from "./browser.mjs";
 import { MIXCAST, Show, until } from "./harness.mjs";
 import { Internet, isolate, skip } from "./internet.mjs";
 
@@ -70,7 +70,7 @@ test("Chromium and Firefox watch and relay, through NATs and an origin's restart
 
     await allLive();
     assert.equal(await first.title(), "Grand Final & More");
-    assert.ok(await first.evaluate(() => document.querySelector("video").webkitAudioDecodedByteCount > 0));
+    await untilHeard(first);
     assert.ok(await firefox.evaluate(() => document.querySelector("video").mozHasAudio));
     for (const page of pages) await until("it is linked to all others", async () => (await statusOf(page)).neighbors === 3);
     await until("browsers supply each other", async () => {
@@ -90,7 +90,36 @@ test("Chromium and Firefox watch and relay, through NATs and an origin's restart
     assert.deepEqual([...first.troubles, ...second.troubles], []);
   }));
 
+test("without UDP the page goes through a relay, over HTTPS; a phone uploads nothing; a cut link says so", () =>
+  Show.of(async (show) => {
+    const { internet, broadcast } = await stage(show);
+    const relay = await internet.home({ nat: "none" });
+    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout key.pem -out chain.pem";
+    await show.run("openssl", request.split(" ")).exited;
+    const tls = ["--web-cert", "chain.pem", "--web-key", "key.pem"];
+    await broadcast(...tls, "--fallback", `https://${relay.ip}:443`, "--relay", relay.ip);
+    show.enter = relay.enter;
+    show.mixcast("relay", show.page, "--listen", `${relay.ip}:7000`, "--upload-kbps", 50_000, "--web", `${relay.ip}:443`, ...tls);
+
+    const office = await openPage(show, show.page, { home: await internet.home({ udp: false }) });
+    const phone = await openPage(show, show.page, { home: await internet.home({ nat: "symmetric" }), userAgent: "iPhone" });
+    await Promise.all([office, phone].map((page) => untilLive(page, DELAY_MS)));
+    await untilHeard(office);
+    await assertExact(show, office);
+    assert.deepEqual([await office.isVisible("#tunneled"), await phone.isVisible("#tunneled")], [true, false]);
+
+    await says(phone, "#upload", /Off/);
+    await phone.getByRole("switch", { name: /Pass the video on/ }).press("Space");
+    await says(phone, "#upload", /bit/);
+    await untilLive(phone, DELAY_MS);
+
+    await phone.goto(show.page.split("?")[0].slice(0, -1));
+    await says(phone, "#headline", /names no event/);
+  }));
+
 test("the folder for a web host is under 1 MB compressed", () => {
-  const sizes = readdirSync(FOLDER).map((name) => gzipSync(readFileSync(join(FOLDER, name))).length);
+  const sizes = [FOLDER, join(FOLDER, "player")]
+    .flatMap((folder) => readdirSync(folder).filter((name) => name.includes(".")).map((name) => join(folder, name)))
+    .map((path) => gzipSync(readFileSync(path)).length);
   assert.ok(sizes.reduce((sum, size) => sum + size) < 1e6);
 });

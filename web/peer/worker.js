@@ -10,6 +10,8 @@ const channels = new Map();
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 let core;
+let tunnel; // The URL of a relay's WebSocket, if that takes the place of all data channels.
+let connected = false;
 let timer;
 let timerDue = Infinity;
 
@@ -41,16 +43,19 @@ const imports = {
   now: () => performance.now(),
   create(id, gather) {
     channels.set(id, null);
-    tell("create", id, Boolean(gather));
+    if (tunnel) commands.channel(id, new WebSocket(tunnel));
+    else tell("create", id, Boolean(gather));
   },
   connect: (id, answer, size) => tell("connect", id, text(answer, size)),
   send(id, message, size) {
     const channel = channels.get(id);
-    if (channel?.readyState === "open" && channel.bufferedAmount < MOST_BUFFERED_BYTES) channel.send(bytes(message, size));
+    const open = channel?.readyState === (tunnel ? WebSocket.OPEN : "open");
+    if (open && channel.bufferedAmount < MOST_BUFFERED_BYTES) channel.send(bytes(message, size));
   },
   close(id) {
     const channel = channels.get(id);
     if (channel) channel.onopen = channel.onclose = channel.onmessage = null;
+    if (tunnel) channel.close();
     channels.delete(id);
     tell("close", id);
   },
@@ -59,7 +64,7 @@ const imports = {
     postMessage(["video", stream, chunk], [chunk.buffer]);
   },
   videoEnd: (stream) => tell("videoEnd", stream),
-  status: (json, size) => tell("status", JSON.parse(text(json, size))),
+  status: (json, size) => tell("status", { ...JSON.parse(text(json, size)), connected }),
   event: (json, size) => tell("event", { ...JSON.parse(text(json, size)), at_ms: Date.now() }),
 };
 
@@ -85,11 +90,12 @@ const withTraps = (known) =>
   });
 
 const commands = {
-  async start({ module, trackers, channel, maxUploadKbps, logEvents }) {
+  async start({ module, trackers, relay, channel, maxUploadKbps, logEvents }) {
     const env = withTraps(await loadLibraries(bytes));
     core = (await WebAssembly.instantiate(module, { env, worker: imports, wasi_snapshot_preview1: withTraps(system) })).exports;
     core._initialize();
-    if (trackers.filter((tracker) => pass("addTracker", encoder.encode(tracker))).length === 0) return tell("failed", "link");
+    tunnel = relay && new URL("socket", relay.replace(/^http/, "ws").replace(/\/?$/, "/"));
+    if (!tunnel && trackers.filter((tracker) => pass("addTracker", encoder.encode(tracker))).length === 0) return tell("failed", "link");
     pass("start", [...channel, ...crypto.getRandomValues(new Uint8Array(32))], maxUploadKbps ?? -1, logEvents);
     turn();
   },
@@ -97,7 +103,10 @@ const commands = {
     if (!channels.has(id)) return;
     channels.set(id, channel);
     channel.binaryType = "arraybuffer";
-    channel.onopen = () => core.handleOpen(id);
+    channel.onopen = () => {
+      connected = true;
+      core.handleOpen(id);
+    };
     channel.onclose = () => core.handleClose(id);
     channel.onmessage = ({ data }) => {
       if (typeof data === "string") return;
@@ -109,6 +118,7 @@ const commands = {
   lost: (id) => core.handleClose(id),
   openVideo: (stream) => core.openVideo(stream),
   stop() {
+    if (!core) return tell("finished");
     core.stop();
     turn();
   },

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cli/command.h"
+#include "http/server.h"
+
+namespace mixcast {
+
+// --web, --web-cert and --web-key. What they fill must outlive the parsing.
+void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpose);
+
+}  // namespace mixcast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "http/server.h"
+#include "roles/tunnels.h"
+
+namespace mixcast {
+
+// What a relay serves over TCP, to those who cannot join the mesh: at /socket, a WebSocket that is a tunnel.
+class RelaySite {
+ public:
+  static Result<RelaySite> open(const Address& address, const std::optional<http::Certificate>& certificate);
+
+  // For the relay's loop, which must end before this object moves or goes.
+  [[nodiscard]] TunnelMail& connect_mail();
+
+ private:
+  struct Site;
+  RelaySite(std::shared_ptr<Site> site, http::Server server)
+      : site_(std::move(site)), server_(std::move(server)) {}
+
+  std::shared_ptr<Site> site_;
+  http::Server server_;
+};
+
+}  // namespace mixcast
