@@ -59,6 +59,7 @@ export class Peer extends EventTarget {
 
   // Goes on relaying for under a second, until its receivers have moved.
   leave() {
+    this.#commands.videoEnd(this.#video.stream);
     this.#tell("stop");
   }
 
