@@ -49,6 +49,9 @@ export async function openPage(show, url, { home, webCodecs = true, ...options }
   if (!webCodecs) await page.addInitScript(() => delete window.VideoDecoder);
   page.troubles = [];
   page.on("pageerror", (error) => page.troubles.push(error.message));
+  page.on("requestfailed", (request) => {
+    if (request.resourceType() === "script") console.error(`${request.url()}: ${request.failure().errorText}`);
+  });
   page.on("request", (request) => {
     if (!request.url().includes(new URL(url).host) && !request.url().startsWith("data:")) page.troubles.push(request.url());
   });

@@ -83,8 +83,7 @@ export class Internet {
     const { pid } = this.#show.run("unshare", ["--net", "sleep", "infinity"]).child;
     await until("the namespace is made", () => readlinkSync(`/proc/${pid}/ns/net`) !== readlinkSync("/proc/self/ns/net"));
     const enter = ["nsenter", `--net=/proc/${pid}/ns/net`];
-    // An IPv6 address that comes a moment later makes Chromium drop its requests.
-    shell(enter, "ip link set lo up; sysctl -qw net.ipv6.conf.default.disable_ipv6=1");
+    shell(enter, "ip link set lo up");
     return { pid, enter };
   }
 }
