@@ -67,7 +67,7 @@ compare: all
 
 demo: all
 	@tools/install-packages demo
-	@tools/demo $(BUILD)/bin/mixcast $(DURATION)
+	@STANDBY=$(STANDBY) tools/demo $(BUILD)/bin/mixcast $(DURATION)
 
 package: all
 	@tools/install-packages package

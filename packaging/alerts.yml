@@ -18,7 +18,7 @@ groups:
           summary: "{{ $labels.instance }} is not healthy. Its /healthz says why."
 
       - alert: MixcastNoInput
-        expr: rate(mixcast_origin_published_segments_total[30s]) == 0 and mixcast_audience_viewers > 0
+        expr: rate(mixcast_origin_published_segments_total[30s]) == 0 and mixcast_audience_viewers > 0 and mixcast_origin_acting == 1
         labels: { severity: critical }
         annotations:
           summary: Viewers are waiting, and the encoder sends nothing.
@@ -78,6 +78,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The audience cannot carry this bitrate. Lower it, or add a relay.
+
+      - alert: MixcastNoFailover
+        expr: mixcast_failover_missing == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: No standby could take over. The control room says why.
 
       - alert: MixcastKeyframesFarApart
         expr: mixcast_input_keyframe_interval_seconds > 3

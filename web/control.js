@@ -63,6 +63,15 @@ function noticeRow({ time_s, text }) {
   return element("li", element("small", new Date(time_s * 1000).toLocaleTimeString([], { hourCycle: "h23" })), text);
 }
 
+function showStandby({ acting, no_failover, partners }) {
+  const others = partners.map(({ address, state }) => `${address}: ${state}`).join(", ");
+  show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}. ${others}.`, handover: acting ? "Hand over" : "Take over" });
+  byId("handover").disabled = Boolean(no_failover);
+  byId("standby").hidden = false;
+}
+
+byId("handover").addEventListener("click", () => fetch("handover", { method: "POST" }));
+
 byId("end").addEventListener("click", () => {
   if (confirm("End the event for every viewer?")) fetch("end", { method: "POST" });
 });
@@ -75,6 +84,7 @@ poll("status.json", 1000, (status) => {
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
   byId("warnings").replaceChildren(...status.warnings.map((text) => Object.assign(element("li", text), { className: status.faults.includes(text) ? "fault" : "" })));
   byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
+  if (status.standby) showStandby(status.standby);
   showFigures(status, status.samples.at(-1));
   for (const draw of charts) draw(status.samples);
 });

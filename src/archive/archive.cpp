@@ -87,6 +87,14 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
   return true;
 }
 
+void Archive::end_chunk() {
+  cut_tail();
+  if (chunk_)
+    std::ignore = disk_.sync(chunk_);  // Or zeros that come back after a power cut would pass for damage.
+  full_at_ = 0;
+  last_segment_ = -1;
+}
+
 void Archive::cut_tail() {
   if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
 }
@@ -134,7 +142,9 @@ bool Archive::open_chunk(SegmentId first) {
 
 void Archive::note_stored(const Segment& segment) {
   last_segment_ = segment.id;
-  last_stored_ = std::max({last_stored_.value_or(segment.born), segment.born, EventTime{segment.id * 1ms}});
+  last_term_ = term_of(segment.id, segment.born);
+  last_stored_ =
+      std::max({last_stored_.value_or(segment.born), segment.born, time_of(segment.id, last_term_)});
 }
 
 }  // namespace mixcast

@@ -7,6 +7,7 @@
 #include "archive/archive_chunk.h"
 #include "archive/retention.h"
 #include "base/segment.h"
+#include "base/term.h"
 
 namespace mixcast {
 
@@ -21,10 +22,13 @@ class Archive {
 
   // They are durable when it returns.
   Result<> commit(std::span<const Segment> segments);
+  // The next commit goes to a new chunk, and may have any numbers.
+  void end_chunk();
 
   [[nodiscard]] const Path& folder() const { return folder_; }
-  // A time that neither the birth nor the number, read as milliseconds, of any stored segment is beyond.
+  // A time that neither the birth nor the number, read as a time, of any stored segment is beyond.
   [[nodiscard]] std::optional<EventTime> last_stored() const { return last_stored_; }
+  [[nodiscard]] Term last_term() const { return last_term_; }
 
  private:
   Archive(Path folder, Fd lock, Disk& disk, Retention retention)
@@ -48,6 +52,7 @@ class Archive {
   std::size_t end_ = 0;
   std::size_t zeros_end_ = 0;
   SegmentId last_segment_ = -1;
+  Term last_term_ = 0;
   std::optional<EventTime> last_stored_;
 };
 

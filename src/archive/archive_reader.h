@@ -16,9 +16,16 @@ struct SegmentRange {
   [[nodiscard]] bool contains(SegmentId id) const { return first <= id && id <= last; }
 };
 
-// Visits every stored segment in order, also while an origin is writing. Damage does not stop it: it visits
-// all that can be read, and then fails.
+// An origin that had been replaced, and did not know yet, has left a second version of what its successor
+// published.
+enum class Versions { kElected, kAll };
+
+// What an origin has copied from its partners is a second archive, inside its own.
+inline Path copies_in(const Path& folder) { return folder / "copies"; }
+
+// Visits every stored segment in order, copies too, also while an origin is writing. Damage does not stop it:
+// it visits all that can be read, and then fails.
 Result<> read_archive(const Path& folder, const std::function<Result<>(const Segment&)>& visit,
-                      SegmentRange range = {});
+                      SegmentRange range = {}, Versions versions = Versions::kElected);
 
 }  // namespace mixcast

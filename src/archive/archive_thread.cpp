@@ -7,7 +7,7 @@
 namespace mixcast {
 namespace {
 
-constexpr std::size_t kMaxBatch = 128;
+constexpr std::ptrdiff_t kMaxBatch = 128;
 
 }  // namespace
 
@@ -50,13 +50,18 @@ void ArchiveThread::run(const std::stop_token& stop) {
 std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   work_.wait(lock, stop, [&] { return !waiting_.empty(); });
-  const auto end = waiting_.begin() + static_cast<std::ptrdiff_t>(std::min(waiting_.size(), kMaxBatch));
+  if (waiting_.empty()) return {};
+  auto end = waiting_.begin() + 1;
+  while (end != waiting_.end() && end - waiting_.begin() < kMaxBatch && end->id == end[-1].id + 1) ++end;
   std::vector<Segment> batch{std::move_iterator{waiting_.begin()}, std::move_iterator{end}};
   waiting_.erase(waiting_.begin(), end);
   return batch;
 }
 
 Result<> ArchiveThread::commit(std::vector<Segment> batch) {
+  // Another origin's numbers may lie in between. Readers merge by chunk.
+  if (last_ && batch.front().id > *last_ + 1) archive_.end_chunk();
+  last_ = batch.back().id;
   if (auto committed = archive_.commit(batch); !committed) return committed;
   mark_.advance(*archive_.last_stored());
   for (Segment& segment : batch) {

@@ -40,6 +40,7 @@ class ArchiveThread {
   // The thread's own.
   Archive archive_;
   KeyMark mark_;
+  std::optional<SegmentId> last_;
   // The caller's own.
   std::size_t pending_bytes_ = 0;
   // Shared.

@@ -8,7 +8,7 @@
 namespace mixcast {
 
 // Rises by one within a run of the origin. A run begins at the event clock's reading in milliseconds, and no
-// number runs ahead of that clock, so none comes twice. It fits in 48 bits.
+// number runs ahead of that clock, so none comes twice. Elections add a lead (term.h). It fits in 48 bits.
 using SegmentId = std::int64_t;
 
 // The origin's Ed25519 public key.

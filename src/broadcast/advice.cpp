@@ -153,6 +153,21 @@ Finding about_relays(const Conditions& now) {
                             list_of(now.missing_relays))};
 }
 
+Finding about_standby(const Conditions& now) {
+  if (!now.standby) return std::nullopt;
+  const standby::Status& status = *now.standby;
+  const std::string why = status.no_failover.value_or("it cannot be told why");
+  if (!status.acting && !status.partner_acts)
+    return Advice{kStandby, kFault, "No acting origin", fmt::format("No origin has been elected: {}.", why)};
+  if (status.no_failover) {
+    return Advice{kStandby, status.acting ? kWarning : kDoubt, "No failover",
+                  fmt::format("There is no failover: {}.", why)};
+  }
+  if (!status.no_copies) return std::nullopt;
+  return Advice{kStandby, kWarning, "No copies",
+                fmt::format("The partner's recording is not being copied ({}).", *status.no_copies)};
+}
+
 Finding about_disk(const Conditions& now) {
   if (now.disk_lasts.value_or(kTimeToFreeDisk) >= kTimeToFreeDisk) return std::nullopt;
   return Advice{kDisk, kWarning, "Disk nearly full",
@@ -175,7 +190,9 @@ std::vector<Advice> advise(const Conditions& conditions) {
   }
   std::vector<Advice> advice;
   for (const auto about : {about_door, about_codecs, about_bitrate, about_keyframes, about_relays,
-                           about_trackers, about_disk, about_audience}) {
+                           about_trackers, about_standby, about_disk, about_audience}) {
+    // The show is the acting origin's to judge.
+    if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));
   }
   return advice;

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/units.h"
 #include "monitor/input_format.h"
+#include "standby/status.h"
 
 namespace mixcast {
 
@@ -35,9 +36,11 @@ struct Conditions {
   bool origin_has_neighbors = true;
   Door door;
   std::vector<Address> silent_trackers;
-  std::vector<Address> missing_relays;  // Of those that the organizer has named.
-  std::optional<Duration> disk_lasts;   // Nothing if it will not fill.
+  std::vector<Address> missing_relays;     // Of those that the organizer has named.
+  std::optional<Duration> disk_lasts;      // Nothing if it will not fill.
+  std::optional<standby::Status> standby;  // Nothing if this is the only origin.
 
+  [[nodiscard]] bool stands_by() const { return standby && !standby->acting; }
   // With headers, repairs and slack.
   [[nodiscard]] Rate one_copy() const { return stream * kNeedPerViewer; }
   // Nobody can pass on what the origin cannot send once.
@@ -51,7 +54,18 @@ struct Conditions {
 };
 
 struct Advice {
-  enum class Topic { kBitrate, kKeyframes, kRival, kCodec, kAudience, kDoor, kTrackers, kRelays, kDisk };
+  enum class Topic {
+    kBitrate,
+    kKeyframes,
+    kRival,
+    kCodec,
+    kAudience,
+    kDoor,
+    kTrackers,
+    kRelays,
+    kDisk,
+    kStandby
+  };
   enum class Severity {
     kWarning,  // Viewers get the show, or nearly all of it.
     kDoubt,    // Nothing shows that anybody can.

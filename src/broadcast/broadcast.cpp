@@ -34,6 +34,16 @@ class Director {
     origin.on_started = [&] { hand_out(handouts, origin.data); };
     origin.on_published = [&](const Segment& segment) { stocktaker_.note(host_now(), segment); };
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
+    origin.on_news = origin.on_warning;
+    origin.poll_wish = [&] {
+      return room_.end_requested()           ? Wish::kEnd
+             : room_.take_handover_request() ? Wish::kHandOver
+                                             : Wish::kNone;
+    };
+    origin.on_standby = [&](const standby::Status& status) {
+      stocktaker_.note(status);
+      room_.update(status);
+    };
     origin.on_own_tracker = [&](const Tracker& tracker) { tracker_ = &tracker; };
     origin.on_stats = [&](const OriginStats& stats) {
       tend_input();
@@ -62,8 +72,9 @@ class Director {
 
   void take_stock(Instant now, const OriginStats& stats) {
     Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_);
-    const Verdict verdict =
-        room_.end_requested() ? kEnded : judge_.weigh(advise(stock.conditions), stock.has_input);
+    const Verdict verdict = room_.end_requested() ? kEnded
+                                                  : judge_.weigh(advise(stock.conditions), stock.has_input,
+                                                                 stock.conditions.stands_by());
     for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
     if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
     if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
@@ -98,13 +109,28 @@ std::string with_hint(const std::string& error) {
          ". Is a broadcast running already? A second needs its own --data, --listen, --control and --input";
 }
 
+// One list of partners may serve all servers, so it may name this one too.
+void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
+  std::vector<Address>& trackers = options.config.event.trackers;
+  std::erase(options.origin.standby.partners, identity.address);
+  for (const Address& partner : options.origin.standby.partners) {
+    if (std::ranges::count(trackers, partner) > 0) continue;
+    trackers.push_back(partner);
+    identity.link.trackers.push_back(partner.to_string());
+  }
+}
+
 Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   if (options.origin.key_file.empty()) options.origin.key_file = options.origin.data / "event.key";
-  const auto identity = establish_identity(options);
+  if (!options.origin.standby.partners.empty() && !std::filesystem::exists(options.origin.key_file))
+    return fail("partners need one key. Make it with `mixcast keygen`, and copy it to {} on each",
+                options.origin.key_file.string());
+  auto identity = establish_identity(options);
   if (!identity) return fail("{}", identity.error());
   options.config.event.key = identity->key;
   options.config.event.trackers.push_back(identity->address);
   options.origin.own_tracker = identity->address;
+  add_partners_trackers(options, *identity);
 
   const auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
   if (!page) return fail("the watch page: {}", page.error());

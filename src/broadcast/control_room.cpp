@@ -33,6 +33,7 @@ struct ControlRoom::Site {
   const std::string folder;
   json status;
   std::atomic<bool> end_requested = false;
+  std::atomic<bool> handover_requested = false;
 
   http::Response respond(const http::Request& request) {
     const std::string path = request.path + "/";
@@ -48,6 +49,10 @@ struct ControlRoom::Site {
     }
     if (name == "end" && request.method == "POST") {
       end_requested = true;
+      return {};
+    }
+    if (name == "handover" && request.method == "POST") {
+      handover_requested = true;
       return {};
     }
     return http::serve_asset(name.empty() ? "control.html" : name);
@@ -84,6 +89,14 @@ void ControlRoom::update(Verdict verdict, Sample sample) {
   });
 }
 
+void ControlRoom::update(const standby::Status& status) {
+  json shown{
+      {"acting", status.acting}, {"term", status.term}, {"no_failover", status.no_failover.value_or("")}};
+  for (const auto& partner : status.partners)
+    shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
+  server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
+}
+
 void ControlRoom::notice(std::string text) {
   server_.post([site = site_, text = std::move(text)] {
     append(site->status["notices"], {{"text", text}}, kMaxNotices);
@@ -91,6 +104,8 @@ void ControlRoom::notice(std::string text) {
 }
 
 bool ControlRoom::end_requested() const { return site_->end_requested; }
+
+bool ControlRoom::take_handover_request() { return site_->handover_requested.exchange(false); }
 
 std::string ControlRoom::url() const { return "http://" + server_.address().to_string() + site_->folder; }
 

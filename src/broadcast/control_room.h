@@ -46,9 +46,11 @@ class ControlRoom {
   static Result<ControlRoom> open(Config config);
 
   void update(Verdict verdict, Sample sample);
+  void update(const standby::Status& status);
   void notice(std::string text);
 
   [[nodiscard]] bool end_requested() const;
+  [[nodiscard]] bool take_handover_request();
   [[nodiscard]] std::string url() const;
 
  private:

@@ -20,7 +20,11 @@ std::vector<Metric> metrics_of(const Conditions& now) {
           {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
            now.door.state == DoorState::kReached},
           {"missing_relays", "Relays that were named with --relay, and are not there.",
-           now.missing_relays.size()}};
+           now.missing_relays.size()},
+          {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !now.stands_by()},
+          {"origin_term", "How many elections this event has had.", now.standby ? now.standby->term : 0},
+          {"failover_missing", "1 if there should be a standby, and none could take over.",
+           now.standby && now.standby->no_failover}};
 }
 
 }  // namespace
@@ -41,6 +45,8 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
                                   const AudienceSummary& audience) const {
   std::vector<Address> missing_relays = options_.config.relays;
   std::erase_if(missing_relays, [&](const Address& relay) { return own.has_relay_at(relay); });
+  std::vector<Address> silent_trackers = stats.silent_trackers;
+  for (const Address& partner : options_.origin.standby.partners) std::erase(silent_trackers, partner);
   return {.stream = gauge_.input().rate(now),
           .keyframe_interval = gauge_.input().keyframe_interval(now),
           .uplink = options_.config.uplink,
@@ -53,9 +59,10 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .on_time_share = audience.on_time_share,
           .origin_has_neighbors = stats.neighbors > 0,
           .door = door(now, own),
-          .silent_trackers = stats.silent_trackers,
+          .silent_trackers = silent_trackers,
           .missing_relays = missing_relays,
-          .disk_lasts = gauge_.disk_lasts(now)};
+          .disk_lasts = gauge_.disk_lasts(now),
+          .standby = standby_};
 }
 
 Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {

@@ -20,6 +20,7 @@ class Stocktaker {
       : options_(options), identity_(identity), gauge_(options.origin, options.config) {}
 
   void note(Instant now, const Segment& published) { gauge_.note(now, published); }
+  void note(const standby::Status& status) { standby_ = status; }
   // Once a second.
   [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own);
 
@@ -33,6 +34,7 @@ class Stocktaker {
   const Identity& identity_;
   OriginGauge gauge_;
   RateMeter sent_;
+  std::optional<standby::Status> standby_;
 };
 
 }  // namespace mixcast

@@ -17,16 +17,16 @@ int seconds_to_confirm(Advice::Topic topic) {
 
 }  // namespace
 
-Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input) {
-  if (std::exchange(had_input_, has_input) != has_input)
+Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input, bool stands_by) {
+  if (!stands_by && std::exchange(had_input_, has_input) != has_input)
     news_.push_back({.text = has_input ? "video is coming in" : "waiting for video from the encoder"});
   Verdict verdict{.advice = confirm(advice)};
   const auto worst = std::ranges::max_element(verdict.advice, {}, &Advice::severity);
-  if (!has_input) {
+  if (!has_input && !stands_by) {
     verdict.ailment = "nothing is being published";
   } else if (worst == verdict.advice.end()) {
-    verdict.state = "live";
-    verdict.badge = "On air";
+    verdict.state = stands_by ? "standby" : "live";
+    verdict.badge = stands_by ? "Standing by" : "On air";
   } else {
     verdict.state = worst->severity == kFault ? "failing" : "impaired";
     verdict.badge = worst->headline;

@@ -9,7 +9,7 @@ namespace mixcast {
 // The one judgment behind the control room's badge, /healthz and the terminal, so that they cannot disagree.
 struct Verdict {
   std::string state =
-      "waiting";  // "live" (green), "waiting", "impaired" (amber), "failing" (red) or "ended".
+      "waiting";  // "live" (green), "standby", "waiting", "impaired" (amber), "failing" (red) or "ended".
   std::string badge = "Waiting for video";
   std::vector<Advice> advice;
   std::optional<std::string> ailment;  // Why /healthz is not 200.
@@ -24,7 +24,7 @@ class Judge {
   };
 
   // Once a second.
-  Verdict weigh(const std::vector<Advice>& advice, bool has_input);
+  Verdict weigh(const std::vector<Advice>& advice, bool has_input, bool stands_by = false);
   [[nodiscard]] std::vector<News> take_news() { return std::exchange(news_, {}); }
 
  private:

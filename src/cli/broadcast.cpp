@@ -55,9 +55,10 @@ Result<> check(BroadcastFlags& flags) {
   if (options.origin.data.empty()) options.origin.data = default_data();
   options.uplink_assumed = options.config.uplink == Rate{};
   if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
-  return check_writable(options.origin.data).and_then([&] { return look_up_names(options); }).and_then([&] {
-    return check_reachable(options.origin.listen, options.config.event.trackers);
-  });
+  return check_writable(options.origin.data)
+      .and_then([&] { return look_up_names(options); })
+      .and_then([&] { return check_standby(options.origin.standby); })
+      .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
 }
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
@@ -112,6 +113,7 @@ void add_broadcast_command(CLI::App& app) {
       .add_option("--tracker", options.tracker_names,
                   "Another tracker, to put in the link; repeat it for each")
       ->type_name("HOST:PORT");
+  add_standby_flags(command, options.origin.standby);
   add_port_mapping(command, options.port_mapping);
   add_events(command, options.origin.events);
   command.footer(

@@ -35,6 +35,11 @@ Path default_data();
 // Fails if a socket at `listen` could never reach one of them.
 Result<> check_reachable(const Address& listen, const std::vector<Address>& trackers);
 
+// --partner, --etcd and the like.
+void add_standby_flags(CLI::App& command, standby::Config& config);
+Result<> check_standby(const standby::Config& config);
+
+void add_handover_command(CLI::App& app);
 void add_broadcast_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_relay_command(CLI::App& app);

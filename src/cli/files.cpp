@@ -96,7 +96,7 @@ void add_archive_command(CLI::App& app) {
     return command;
   };
   set_action(add("list", "Print one JSON line for each segment"),
-             [flags] { return read_archive(flags->data, print_entry); });
+             [flags] { return read_archive(flags->data, print_entry, {}, Versions::kAll); });
   set_action(add("events", "List the events that it holds"), [flags] { return print_events(flags->data); });
   CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
   add_export_flags(exporter, *flags);

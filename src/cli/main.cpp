@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   add_watch_command(app);
   add_doctor_command(app);
   add_relay_command(app);
+  add_handover_command(app);
   add_keygen_command(app);
   add_tracker_command(app);
   add_origin_command(app);

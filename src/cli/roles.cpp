@@ -25,6 +25,7 @@ struct ViewFlags {
 
 Result<> check_origin(OriginFlags& flags) {
   return check_reachable(flags.options.listen, flags.config.event.trackers)
+      .and_then([&] { return check_standby(flags.options.standby); })
       .and_then([&] { return read_key_file(flags.options.key_file); })
       .map([&](const EventKey& key) { flags.config.event.key = key; });
 }
@@ -84,6 +85,7 @@ void add_origin_command(CLI::App& app) {
       ->check(CLI::IsMember({"-"}).description(""))
       ->required();
   add_port_mapping(command, flags->port_mapping);
+  add_standby_flags(command, flags->options.standby);
   add_events(command, flags->options.events);
   make_role(command, {.check = [flags] { return check_origin(*flags); },
                       .run = [flags](const Report& report) { return start_origin(*flags, report); }});

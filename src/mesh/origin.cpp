@@ -41,20 +41,30 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
 
 Instant Origin::next_number_at() const {
   if (!ready()) return kNever;
-  const EventTime next{(next_number() + 1) * 1ms};
+  const EventTime next = time_of(next_number() + 1, announcer_.term());
   return Instant{next - announcer_.event_time(Instant{})};
 }
 
 Segment Origin::number(Cut cut) {
   MIXCAST_CHECK(ready() && cut.size <= kMaxSegmentBytes);
   last_number_ = next_number();
-  return {last_number_, announcer_.event_time(cut.born), cut.keyframe, cut.size, std::move(cut.media)};
+  // The parts of one frame get births of their own, so that a takeover can be placed between them.
+  const EventTime born = announcer_.event_time(cut.born);
+  last_born_ = born <= last_born_ && last_born_ - born < 1ms ? last_born_ + 1us : born;
+  return {last_number_, last_born_, cut.keyframe, cut.size, std::move(cut.media)};
 }
 
 void Origin::publish(Instant now, const Segment& segment) {
   ++published_;
   stream_rate_ = measure_rate(segment);
-  if (announcer_.event_time(now) - segment.born < oldest_pushed(delay_)) spread(now, segment);
+  if (segment.keyframe && segment.born > withheld_until_) withheld_until_.reset();
+  if (!withheld_until_ && announcer_.event_time(now) - segment.born < oldest_pushed(delay_))
+    spread(now, segment);
+}
+
+void Origin::retire(Instant now) {
+  announcer_.retire();
+  next_knock_ = now;
 }
 
 void Origin::end_event(Instant now) {
@@ -93,6 +103,7 @@ void Origin::handle_wakeup(Instant now) {
 
   exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
+  if (now >= next_knock_) knock_at_roots(now);
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }
 
@@ -169,7 +180,9 @@ void Origin::spread(Instant now, const Segment& segment) {
   HeldSegment* held =
       exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
-  held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_));
+  const bool resumes =
+      segment.id > std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
+  held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_, resumes));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   exchange_.store.note_verified(now, *held);
   exchange_.pusher.release(now, *held);
@@ -182,6 +195,13 @@ bool Origin::has_stuck_segment(Instant now) const {
     return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
            is_stuck(entry.id, exchange_.neighbors.all());
   });
+}
+
+void Origin::knock_at_roots(Instant now) {
+  next_knock_ = now + 2 * tuning::kTick;
+  for (const Neighbor* root : exchange_.neighbors.all()) {
+    if (root->served_lanes != 0) announcer_.send_to_trackers(exchange_.neighbors.contact(*root).address);
+  }
 }
 
 void Origin::part_with_idlers(Instant now) {

@@ -40,6 +40,17 @@ class Origin final : public Node {
   [[nodiscard]] Segment number(Cut cut);
   // In the order of their numbers. What is too old to play is only for the archive.
   void publish(Instant now, const Segment& segment);
+  // For one that is elected. See Announcer.
+  void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
+  // Nothing is pushed before the first keyframe born after this.
+  void withhold_until(Instant birth) { withheld_until_ = announcer_.event_time(birth); }
+  // The highest that a successor must not use.
+  [[nodiscard]] SegmentId last_number() const {
+    return std::max(last_number_, announcer_.first_segment().value_or(0));
+  }
+  // After the last publish(): another has been elected. This one serves on while it sends its neighbors
+  // there.
+  void retire(Instant now);
   // After the last publish(). The origin serves what viewers still need, and is then finished().
   void end_event(Instant now);
 
@@ -61,6 +72,7 @@ class Origin final : public Node {
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment);
   [[nodiscard]] bool has_stuck_segment(Instant now) const;
+  void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);
 
   EventKey key_;
@@ -70,6 +82,9 @@ class Origin final : public Node {
   Announcer announcer_;
 
   SegmentId last_number_ = 0;
+  SegmentId last_spread_ = 0;
+  EventTime last_born_;
+  std::optional<EventTime> withheld_until_;
   std::uint64_t published_ = 0;
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
@@ -77,6 +92,7 @@ class Origin final : public Node {
 
   Instant next_tick_;
   Instant next_parting_ = kLongAgo;
+  Instant next_knock_ = kNever;
   Instant stop_at_ = kNever;
   bool recalled_rate_ = false;
   bool stopping_ = false;

@@ -312,8 +312,7 @@ std::optional<Instant> Viewer::birth_of(Instant now, const wire::SegmentHeader& 
   const std::int64_t clock_ms = clock->time_since_epoch() / 1ms;
   const Duration age = static_cast<std::int16_t>(clock_ms - header.born_ms) * 1ms;
   const Duration oldest = header.id < joiner_.live_edge() ? kMaxDelay : playback_.deadline();
-  if (age < -kClockSlack || age > oldest + 350ms || header.id > clock_ms + kClockSlack / 1ms)
-    return std::nullopt;
+  if (age < -kClockSlack || age > oldest + 350ms) return std::nullopt;
   return now - age;
 }
 

@@ -41,12 +41,21 @@ Result<> Ingest::advance(Instant now, bool readable) {
     release_doubted(now);
   Result<> outcome = readable ? read(now) : Result<>{};
   cutter_.handle_wakeup(now);
+  collect_cuts();
+  warn_of_oddities(now);
+  return outcome;
+}
+
+void Ingest::close(Instant now) {
+  std::ignore = end(now);
+  collect_cuts();
+}
+
+void Ingest::collect_cuts() {
   while (auto cut = cutter_.poll_cut()) {
     held_bytes_ += cut->size;
     cuts_.push_back(std::move(*cut));
   }
-  warn_of_oddities(now);
-  return outcome;
 }
 
 std::optional<Cut> Ingest::poll_cut() {

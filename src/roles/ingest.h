@@ -19,6 +19,8 @@ class Ingest {
 
   // After every sleep, with whether interest() was ready. It fails on input that is not MPEG-TS.
   Result<> advance(Instant now, bool readable);
+  // As if the input had ended.
+  void close(Instant now);
   [[nodiscard]] std::optional<Cut> poll_cut();
   // What the organizer should know of the input.
   [[nodiscard]] std::optional<std::string> poll_warning();
@@ -41,6 +43,7 @@ class Ingest {
   void take(Instant now, Instant read, const TsPacket& packet);
   void release_doubted(Instant now);
   Result<> end(Instant now);
+  void collect_cuts();
   void warn_of_oddities(Instant now);
 
   int fd_;

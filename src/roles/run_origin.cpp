@@ -6,6 +6,7 @@
 #include "net/loop.h"
 #include "roles/event_log.h"
 #include "roles/ingest.h"
+#include "roles/partnership.h"
 #include "roles/run_tracker.h"
 #include "roles/shared_port.h"
 #include "rtc/gateway.h"
@@ -36,27 +37,31 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
 class OriginHost {
  public:
   OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
-             Archive archive, KeyMark mark)
+             Archive archive, KeyMark mark, std::unique_ptr<standby::Member> member)
       : options_(options),
         events_(events),
-        origin_(host_now(), real_crypto(), config, fresh_seed()),
-        shared_port_(share_port(origin_, config.event, options.own_tracker)),
-        gateway_(shared_port_ ? static_cast<Node&>(*shared_port_) : origin_, real_crypto(),
+        config_(config),
+        origin_(std::in_place, host_now(), real_crypto(), config, fresh_seed()),
+        shared_port_(share_port(*origin_, config.event, options.own_tracker)),
+        gateway_(shared_port_ ? static_cast<Node&>(*shared_port_) : *origin_, real_crypto(),
                  shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed()),
-        loop_(socket, gateway_, {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         ingest_(host_now(), options.input),
+        partnership_(member ? std::make_unique<Partnership>(std::move(member), gateway_, *origin_, ingest_)
+                            : nullptr),
+        loop_(socket, partnership_ ? static_cast<Node&>(*partnership_) : gateway_,
+              {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         archive_(std::move(archive), std::move(mark)) {}
 
   Result<> run() {
     if (options_.on_started) options_.on_started();
-    while (!origin_.finished()) {
+    while (!origin_->finished()) {
       if (over_ || loop_.stopping()) {
         std::array others{events_.interest()};
         loop_.turn(ticker_.next(), others);
       } else {
         broadcast();
       }
-      while (const auto warning = origin_.poll_warning()) pass_on(*warning);
+      while (const auto warning = origin_->poll_warning()) pass_on(*warning);
       while (const auto warning = ingest_.poll_warning()) pass_on(*warning);
       if (ticker_.take(host_now())) report_stats();
       events_.flush();
@@ -73,34 +78,59 @@ class OriginHost {
     if (loop_.stopping()) return;
     if (others[1].revents != 0) publish();
     if (auto advanced = ingest_.advance(host_now(), others[0].revents != 0); !advanced) outcome_ = advanced;
+    if (partnership_) tend_partnership(host_now());
     number_cuts();
     const bool all_published =
         ingest_.ended() && next_segment_at() == kNever && archive_.pending_bytes() == 0;
-    if (!loop_.stopping() && (all_published || (!outcome_ && !origin_.ready()))) end();
+    if (!loop_.stopping() && (all_published || (!outcome_ && !origin_->ready()))) end();
+  }
+
+  void tend_partnership(Instant now) {
+    const Wish wish = options_.poll_wish ? options_.poll_wish() : Wish::kNone;
+    if (wish == Wish::kHandOver) partnership_->hand_over(now);
+    if (wish == Wish::kEnd) partnership_->wish_end();
+    partnership_->advance(now, gatherer_.next_wakeup() == kNever && archive_.pending_bytes() == 0);
+    loop_.transmit();
+    if (const auto news = partnership_->poll_news()) {
+      inform(*news);
+      if (options_.on_news) options_.on_news(*news);
+    }
+    if (partnership_->take_renewal(now)) renew_origin(now);
+    if (const auto last = partnership_->dismissal()) {
+      if (*last != 0) mark_event_end(options_.data, *last).or_else(warn);
+      loop_.stop();
+    }
+  }
+
+  void renew_origin(Instant now) {
+    earlier_ = stats();
+    config_.event.wall_clock = wall_clock();
+    origin_.emplace(now, real_crypto(), config_, fresh_seed());
   }
 
   void number_cuts() {
     for (const Instant now = host_now(); now >= next_numbering();) {
       auto cut = gather(now);
       if (!cut) return;
-      archive_.store(origin_.number(std::move(*cut)));
+      archive_.store(origin_->number(std::move(*cut)));
     }
   }
 
   std::optional<Cut> gather(Instant now) {
-    while (auto cut = ingest_.poll_cut()) {
+    while (auto cut = partnership_ ? partnership_->poll_cut() : ingest_.poll_cut()) {
       if (auto gathered = gatherer_.add(now, std::move(*cut))) return gathered;
     }
     return gatherer_.poll(now);
   }
 
   [[nodiscard]] Instant next_segment_at() const {
-    return ingest_.has_cut() ? kLongAgo : gatherer_.next_wakeup();
+    return (partnership_ ? partnership_->has_cut() : ingest_.has_cut()) ? kLongAgo : gatherer_.next_wakeup();
   }
 
   [[nodiscard]] Instant next_numbering() const {
-    return archive_.pending_bytes() < kMaxPendingBytes ? std::max(origin_.next_number_at(), next_segment_at())
-                                                       : kNever;
+    return archive_.pending_bytes() < kMaxPendingBytes
+               ? std::max(origin_->next_number_at(), next_segment_at())
+               : kNever;
   }
 
   void publish() {
@@ -113,7 +143,8 @@ class OriginHost {
     for (const auto& [segment, sha256] : *stored) {
       events_.published(segment, sha256);
       last_published_ = segment.id;
-      origin_.publish(host_now(), segment);
+      origin_->publish(host_now(), segment);
+      if (partnership_) partnership_->note_published(segment);
       if (options_.on_published) options_.on_published(segment);
     }
     events_.flush();
@@ -121,10 +152,12 @@ class OriginHost {
   }
 
   void end() {
-    if (outcome_ && origin_.ready()) {
+    if (outcome_ && partnership_ && !partnership_->may_end(host_now())) return;
+    if (outcome_ && origin_->ready()) {
+      if (partnership_) partnership_->end_event(host_now());
       over_ = true;
       if (last_published_) mark_event_end(options_.data, *last_published_).or_else(warn);
-      origin_.end_event(host_now());
+      origin_->end_event(host_now());
       loop_.transmit();
     } else if (!outcome_ || host_now() > started_ + kMaxWaitToEnd) {
       loop_.stop();
@@ -136,8 +169,17 @@ class OriginHost {
     if (options_.on_warning) options_.on_warning(warning);
   }
 
+  [[nodiscard]] OriginStats stats() const {
+    OriginStats all = origin_->stats();
+    for (const auto count :
+         {&OriginStats::published, &OriginStats::coded_sent, &OriginStats::bytes_sent, &OriginStats::dropped})
+      all.*count += earlier_.*count;
+    return all;
+  }
+
   void report_stats() {
-    const OriginStats stats = origin_.stats();
+    const OriginStats stats = this->stats();
+    if (partnership_ && options_.on_standby) options_.on_standby(partnership_->status(host_now()));
     events_.add(stats);
     if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
     if (options_.on_stats) options_.on_stats(stats);
@@ -145,17 +187,20 @@ class OriginHost {
 
   const OriginOptions& options_;
   EventLog& events_;
-  Origin origin_;
+  OriginConfig config_;
+  std::optional<Origin> origin_;  // One for each term, all in the same place.
   std::unique_ptr<SharedPort> shared_port_;
   rtc::Gateway gateway_;
-  Loop loop_;
   Ingest ingest_;
+  std::unique_ptr<Partnership> partnership_;
+  Loop loop_;
   Gatherer gatherer_;
   ArchiveThread archive_;
   SecondTicker ticker_;
   const Instant started_ = host_now();
 
   std::optional<SegmentId> last_published_;
+  OriginStats earlier_;  // Of past terms.
   bool over_ = false;
   Result<> outcome_;
 };
@@ -174,9 +219,17 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   if (!events) return fail("{}", events.error());
   KeyMark mark{options.key_file, config.event.key.channel};
   config.event.last_stored = std::max(archive->last_stored(), mark.found());
+  config.event.last_term = archive->last_term();
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
-  return OriginHost{options, config, *socket, *events, std::move(*archive), std::move(mark)}.run();
+  config.event.elected = !options.standby.partners.empty();
+  auto member = config.event.elected ? standby::Member::open(options.standby, config.event.key,
+                                                             options.listen, options.data, options.retention)
+                                     : nullptr;
+  if (!member) return fail("{}", member.error());
+  return OriginHost{options,           config, *socket, *events, std::move(*archive), std::move(mark),
+                    std::move(*member)}
+      .run();
 }
 
 }  // namespace mixcast

@@ -5,9 +5,12 @@
 #include "archive/retention.h"
 #include "mesh/origin.h"
 #include "os/system.h"
+#include "standby/member.h"
 #include "tracker/tracker.h"
 
 namespace mixcast {
+
+enum class Wish { kNone, kHandOver, kEnd };
 
 struct OriginOptions {
   Address listen;
@@ -18,12 +21,16 @@ struct OriginOptions {
   Path events;               // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
+  standby::Config standby;  // Without partners it is the only origin.
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void()> on_started;
   std::function<void(const Segment&)> on_published;
-  std::function<void(const std::string&)> on_warning;  // It is logged in any case.
-  std::function<void(const Tracker&)> on_own_tracker;  // Just before on_stats.
-  std::function<void(const OriginStats&)> on_stats;    // Once a second.
+  std::function<void(const std::string&)> on_warning;      // It is logged in any case.
+  std::function<void(const std::string&)> on_news;         // So is this.
+  std::function<Wish()> poll_wish;                         // The organizer's, for the partners.
+  std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
+  std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
+  std::function<void(const OriginStats&)> on_stats;        // Once a second.
 };
 
 // Runs an origin on this thread until the event ends, the input or the disk fails, or a stop is requested.

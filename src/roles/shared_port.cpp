@@ -7,8 +7,10 @@ SharedPort::SharedPort(Node& origin, Tracker tracker, const Address& self, std::
 
 void SharedPort::handle_datagram(Instant now, const Datagram& datagram) {
   if (datagram.from == self_) return;  // Forged: what we say to ourselves never leaves the process.
+  // A partner has both behind one port, too.
   const bool for_tracker =
-      is_tracker_datagram(datagram.bytes) && std::ranges::count(trackers_, datagram.from) == 0;
+      is_tracker_datagram(datagram.bytes) &&
+      (std::ranges::count(trackers_, datagram.from) == 0 || tracking::is_announce(datagram.bytes));
   (for_tracker ? tracker_ : origin_).handle_datagram(now, datagram);
 }
 

@@ -14,6 +14,7 @@ constexpr Duration kAskInterval = 100ms;
 constexpr Duration kWaitIfKnown = 30ms;
 constexpr Duration kWaitIfUnknown = 250ms;
 constexpr Duration kTrackerSilence = 4 * kAnnounceInterval;
+constexpr Duration kStaleTestimony = 1min;
 constexpr Duration kFirstWarning = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kAudienceGoesStale = 2s;
@@ -27,6 +28,7 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       self_(self),
       created_(now),
       last_resort_(now, crypto, config_.key.channel, config_.wall_clock),
+      highest_term_(config_.last_term),
       may_warn_(now + kFirstWarning) {
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
@@ -37,6 +39,19 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
 }
 
 void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
+
+void Announcer::appoint(Instant now, const Appointment& appointment) {
+  appointment_ = appointment;
+  highest_term_ = std::max(highest_term_, appointment.term);
+  try_to_start(now);
+  reschedule();
+}
+
+void Announcer::retire() {
+  retired_ = true;
+  sessions_.clear();
+  reschedule();
+}
 
 void Announcer::end_event(Instant now, SegmentId end) {
   if (!beacon_) return;
@@ -82,6 +97,11 @@ std::optional<std::string> Announcer::poll_warning() { return std::exchange(warn
 
 std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
   if (const auto answer = last_resort_.poll_transmit(buffer)) return answer;
+  if (!knocks_.empty()) {
+    const Transmit knock{.to = knocks_.back(), .size = encode(config_.key.channel, Knock{self_}, buffer)};
+    knocks_.pop_back();
+    return knock;
+  }
   if (now < next_wakeup_) return std::nullopt;
   const auto session = std::ranges::find_if(sessions_, [&](const Session& each) { return now >= each.due; });
   if (session == sessions_.end()) return std::nullopt;
@@ -94,6 +114,10 @@ std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
 std::optional<SegmentId> Announcer::first_segment() const {
   if (!beacon_) return std::nullopt;
   return beacon_->beacon.first_segment;
+}
+
+bool Announcer::can_begin(Instant now) const {
+  return !beacon_ && choose_run_start(now, recent_testimonies(), own_knowledge(now)).has_value();
 }
 
 EventTime Announcer::event_time(Instant now) const {
@@ -123,7 +147,7 @@ std::vector<Address> Announcer::silent_trackers(Instant now) const {
 
 bool Announcer::handle_viewer(Instant now, const Address& from, const Request& request) {
   const auto answers = [&](const Session& session) { return now - session.heard < kTrackerSilence; };
-  if (!request.retelling || std::ranges::any_of(sessions_, answers)) return false;
+  if (retired_ || !request.retelling || std::ranges::any_of(sessions_, answers)) return false;
   if (beacon_) {
     last_resort_.answer(now, from, request, *beacon_, event_time(now));
   } else {
@@ -143,6 +167,7 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   session.cookie = status.cookie;
   session.heard = arrived;
   session.audience = status.audience;
+  if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
   if (!beacon_) {
     take_testimony(now, *sent, session, status);
     return true;
@@ -166,35 +191,62 @@ void Announcer::take_testimony(Instant now, Instant sent, Session& session, cons
   try_to_start(now);
 }
 
-void Announcer::try_to_start(Instant now) {
+// A standby may wait for hours, in which the clock of a tracker that has gone would drift.
+std::vector<Testimony> Announcer::recent_testimonies() const {
+  Instant newest = kLongAgo;
+  for (const Session& session : sessions_) newest = std::max(newest, session.heard);
   std::vector<Testimony> testimonies;
   for (const Session& session : sessions_) {
-    if (session.testimony) testimonies.push_back(*session.testimony);
+    if (session.testimony && newest - session.heard < kStaleTestimony)
+      testimonies.push_back(*session.testimony);
   }
-  if (!testimonies.empty() && testimonies.size() < sessions_.size() && now < decide_at_) return;
+  return testimonies;
+}
+
+OwnKnowledge Announcer::own_knowledge(Instant now) const {
+  return {config_.wall_clock + (now - created_), config_.last_stored, config_.key_is_new};
+}
+
+void Announcer::try_to_start(Instant now) {
+  if (config_.elected && !appointment_) {
+    decide_at_ = kNever;
+    return;
+  }
+  std::vector<Testimony> testimonies = recent_testimonies();
+  if (!appointment_ && !testimonies.empty() && testimonies.size() < sessions_.size() && now < decide_at_)
+    return;
   decide_at_ = kNever;
   if (testimonies.empty() && now >= hearing_until_) {
     if (const auto told = last_resort_.testimony(now, config_.last_stored.has_value()))
       testimonies.push_back(*told);
   }
 
-  const EventTime wall_clock = config_.wall_clock + (now - created_);
-  const OwnKnowledge own{wall_clock, config_.last_stored, config_.key_is_new};
+  const OwnKnowledge own = own_knowledge(now);
   const Result<EventTime> start = choose_run_start(now, testimonies, own);
   if (!start) return warn(now, "waiting for a safe segment number: " + start.error());
-  begin_run(now, *start, first_number(*start, now - created_, testimonies, own));
+  if (appointment_)
+    return begin_run(now, *start,
+                     appointment_->first_segment.value_or(number_at(*start, appointment_->term)));
+  for (const Testimony& each : testimonies)
+    highest_term_ = std::max(highest_term_, each.beacon ? each.beacon->term : 0);
+  begin_run(now, *start, first_number(*start, now - created_, testimonies, own) + lead_of(highest_term_));
 }
 
 void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment) {
   clock_offset_ = start.time_since_epoch() - now.time_since_epoch();
   may_warn_ = now;
   superseded_since_.reset();
-  publish_beacon(now, {.first_segment = first_segment, .delay = config_.delay, .origin = self_});
+  publish_beacon(now, {.first_segment = first_segment,
+                       .delay = config_.delay,
+                       .origin = self_,
+                       .term = appointment_ ? appointment_->term : highest_term_});
 }
 
 void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status) {
   const bool superseded = status.beacon && status.beacon->beacon.origin != self_ &&
                           status.beacon->beacon.first_segment >= beacon_->beacon.first_segment;
+  // Among elected origins, the term decides. The others of this key are no rivals.
+  if (appointment_ && (!superseded || highest_term_ > appointment_->term)) return;
   if (superseded && !superseded_since_) superseded_since_ = now;
   if (status.rival) {
     rival_ = *status.rival;
@@ -213,9 +265,9 @@ void Announcer::take_audience_back(Instant now, Instant sent, const Status& stat
   const Beacon& other = status.beacon->beacon;
   const EventTime start =
       1ms +
-      std::max({event_time(now), EventTime{other.end.value_or(other.first_segment) * 1ms},
+      std::max({event_time(now), proved_by(other),
                 status.running_clock.value_or(status.retold_clock.value_or(EventTime{})) + (now - sent)});
-  begin_run(now, start, start.time_since_epoch() / 1ms);
+  begin_run(now, start, number_at(start, highest_term_));
   warning_ = "the other origin with this key has gone; this one takes the audience back";
 }
 

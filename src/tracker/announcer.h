@@ -21,6 +21,14 @@ struct AnnouncerConfig {
   EventTime wall_clock;                  // This host's wall clock at `now`. It may be wrong.
   std::optional<EventTime> last_stored;  // The birth of the newest segment on disk. The disk may be old.
   bool key_is_new = false;               // It is known never to have published.
+  Term last_term = 0;                    // On disk.
+  bool elected = false;                  // It begins only when it is appointed.
+};
+
+// The outcome of an election.
+struct Appointment {
+  Term term = 0;
+  std::optional<SegmentId> first_segment;  // Where a predecessor that has stopped for good left off.
 };
 
 // The origin's dealings with the trackers: it establishes the event clock and a safe first number, then keeps
@@ -32,6 +40,10 @@ class Announcer {
 
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
+  void appoint(Instant now, const Appointment& appointment);
+  // Another origin has been elected. This one announces no more, and can send its neighbors to ask about it.
+  void retire();
+  void send_to_trackers(const Address& neighbor) { knocks_.push_back(neighbor); }
   // `end` is one past the event's last segment.
   void end_event(Instant now, SegmentId end);
 
@@ -46,6 +58,11 @@ class Announcer {
 
   // Known once it is safe to publish.
   [[nodiscard]] std::optional<SegmentId> first_segment() const;
+  // Whether it would know one, if it were appointed now.
+  [[nodiscard]] bool can_begin(Instant now) const;
+  // Of all that it has heard of.
+  [[nodiscard]] Term highest_term() const { return highest_term_; }
+  [[nodiscard]] Term term() const { return beacon_ ? beacon_->beacon.term : 0; }
   // Only once first_segment() is known.
   [[nodiscard]] EventTime event_time(Instant now) const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
@@ -72,6 +89,8 @@ class Announcer {
                                    const tracking::Status& status);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
   void try_to_start(Instant now);
+  [[nodiscard]] std::vector<tracking::Testimony> recent_testimonies() const;
+  [[nodiscard]] tracking::OwnKnowledge own_knowledge(Instant now) const;
   void watch_for_rival(Instant now, Instant sent, const tracking::Status& status);
   void take_audience_back(Instant now, Instant sent, const tracking::Status& status);
   void begin_run(Instant now, EventTime start, SegmentId first_segment);
@@ -91,6 +110,10 @@ class Announcer {
   Instant hearing_until_ = kNever;  // The same, for viewers.
   std::optional<SignedBeacon> beacon_;
   Duration clock_offset_{};
+  Term highest_term_;
+  std::optional<Appointment> appointment_;
+  bool retired_ = false;
+  std::vector<Address> knocks_;
   Address rival_;
   Instant rival_heard_ = kLongAgo;
   std::optional<Instant> superseded_since_;  // Some tracker sends viewers to a later run than ours.

@@ -6,9 +6,11 @@ namespace mixcast {
 namespace {
 
 constexpr std::string_view kContext = "mixcast beacon";
+// A bit that no number has. An event without a standby spends nothing on terms.
+constexpr SegmentId kHasTerm = SegmentId{1} << 47;
 
 auto signed_bytes(const Beacon& beacon) {
-  std::array<std::uint8_t, 25> bytes{};
+  std::array<std::uint8_t, 29> bytes{};
   Writer out{bytes};
   out.u8(kProtocolVersion);
   write_beacon(out, beacon);
@@ -18,10 +20,11 @@ auto signed_bytes(const Beacon& beacon) {
 }  // namespace
 
 void write_beacon(Writer& out, const Beacon& beacon) {
-  out.u48(beacon.first_segment);
+  out.u48(beacon.first_segment | (beacon.term != 0 ? kHasTerm : 0));
   out.u32(beacon.delay.value_or(0ms).count());
   out.u64(static_cast<std::uint64_t>(beacon.origin));
   out.u48(beacon.end.value_or(0));
+  if (beacon.term != 0) out.u32(beacon.term);
 }
 
 Beacon read_beacon(Reader& in) {
@@ -29,6 +32,8 @@ Beacon read_beacon(Reader& in) {
   if (const Duration delay{in.u32()}; delay != 0ms) beacon.delay = delay;
   beacon.origin = PeerId{in.u64()};
   if (const SegmentId end = in.u48(); end != 0) beacon.end = end;
+  if ((beacon.first_segment & kHasTerm) != 0) beacon.term = in.u32();
+  beacon.first_segment &= ~kHasTerm;
   return beacon;
 }
 

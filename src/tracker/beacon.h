@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/term.h"
 #include "crypto/crypto.h"
 
 namespace mixcast {
@@ -12,6 +13,7 @@ struct Beacon {
   std::optional<Duration> delay;  // At which all play in step. None: each viewer chooses its own.
   PeerId origin{};
   std::optional<SegmentId> end;  // Once the event is over: one past its last segment.
+  Term term = 0;
 
   bool operator==(const Beacon&) const = default;
 };
@@ -30,6 +32,11 @@ constexpr Edition edition_of(const std::optional<SignedBeacon>& held) {
 }
 // The first segment of an edition's run.
 constexpr SegmentId run_of(Edition edition) { return edition / 2; }
+
+// A time that the event clock has reached.
+constexpr EventTime proved_by(const Beacon& beacon) {
+  return time_of(beacon.end.value_or(beacon.first_segment), beacon.term);
+}
 
 void write_beacon(Writer& out, const Beacon& beacon);
 [[nodiscard]] Beacon read_beacon(Reader& in);

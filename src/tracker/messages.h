@@ -79,6 +79,7 @@ struct Introduce {
 };
 
 // Joiner to a viewer that has never heard of it. If it gets through, that viewer is open.
+// From an origin to its neighbors, it says that there is a new one.
 struct Knock {
   PeerId caller{};
 };
@@ -121,6 +122,8 @@ struct Status {
 };
 
 using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status>;
+
+constexpr bool is_announce(ByteView datagram) { return datagram.front() == 0x84; }
 
 // Returns the datagram's size. `buffer` holds at least kPaddedBytes.
 [[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);

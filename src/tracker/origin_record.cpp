@@ -52,7 +52,7 @@ void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
   if (!beacon_ || told.beacon.first_segment != beacon_->beacon.first_segment) return;
 
   const Duration known =
-      std::max<Duration>(now.time_since_epoch() + wall_offset_, told.beacon.first_segment * 1ms);
+      std::max<Duration>(now.time_since_epoch() + wall_offset_, proved_by(told.beacon).time_since_epoch());
   if (retelling.latest.time_since_epoch() > known + kFurthestRetold) return;
   const Duration offset = retelling.latest.time_since_epoch() - now.time_since_epoch();
   retold_offset_ = std::max(offset, retold_offset_.value_or(offset));

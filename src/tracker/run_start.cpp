@@ -24,8 +24,7 @@ Reading advanced(Instant now, const Testimony& testimony, Reading reading) {
 EventTime proved_floor(std::span<const Testimony> testimonies, Reading last_stored) {
   EventTime floor = last_stored.value_or(EventTime{});
   for (const Testimony& each : testimonies) {
-    if (each.beacon)
-      floor = std::max(floor, EventTime{each.beacon->end.value_or(each.beacon->first_segment) * 1ms});
+    if (each.beacon) floor = std::max(floor, proved_by(*each.beacon));
   }
   return floor;
 }

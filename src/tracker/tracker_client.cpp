@@ -12,6 +12,7 @@ constexpr Duration kQuickRetry = 150ms;
 constexpr int kQuickAsks = 200;
 constexpr int kQuickAsksWhileFed = 3;
 constexpr int kAsksBeforeLastResort = 2;
+constexpr Duration kOriginCheck = 80ms;
 constexpr Duration kSlowRetry = 1s;
 constexpr Duration kFedFor = 500ms;
 constexpr std::size_t kMostNews = 64;
@@ -75,6 +76,13 @@ void TrackerClient::miss_origin(Instant now) {
   asking_origin_ = origin_ && clock_.known() && !leaving_ && asks_ >= kAsksBeforeLastResort &&
                    now - last_birth_ > kFedFor &&
                    std::ranges::count(sessions_, *origin_, &TrackerSession::address) == 0;
+  reschedule(now);
+}
+
+void TrackerClient::check_origin(Instant now) {
+  if (leaving_ || now - checked_origin_ < kOriginCheck) return;
+  checked_origin_ = now;
+  for (TrackerSession& session : sessions_) session.report_now();
   reschedule(now);
 }
 
@@ -163,7 +171,7 @@ std::optional<std::uint16_t> TrackerClient::mapped_port() const {
 
 bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Message& message) {
   if (const auto* knock = std::get_if<Knock>(&message)) {
-    note_knock(knock->caller);
+    beacon_ && knock->caller == beacon_->origin ? check_origin(now) : note_knock(knock->caller);
     return true;
   }
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);

@@ -45,6 +45,8 @@ class TrackerClient {
   // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
   // whether a new run has begun there (see LastResort).
   void miss_origin(Instant now);
+  // For one that the origin feeds: asks the trackers whether there is a new one. Safe to call at any rate.
+  void check_origin(Instant now);
   // A verified segment proves that the event clock has reached its birth.
   void note_birth(Instant now, EventTime born);
   // Tells the trackers to forget us.
@@ -106,6 +108,7 @@ class TrackerClient {
   std::optional<Address> origin_;
   tracking::Matcher with_origin_;
   bool asking_origin_ = false;
+  Instant checked_origin_ = kLongAgo;
   tracking::ClockBounds clock_;
   SegmentId clock_run_ = 0;
   Instant last_birth_ = kLongAgo;

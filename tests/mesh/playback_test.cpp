@@ -75,6 +75,26 @@ TEST(Playback, NeitherCountsNorWaitsForNumbersThatARestartedOriginJumpedOver) {
   EXPECT_LT(screen.ages.at(103), 1s);
 }
 
+TEST(Playback, DoesNotWaitForWhatTheOriginHasOnlyArchived) {
+  Screen screen;
+  screen.deliver(25, 75);
+  screen.resumes_at = 125;
+  screen.deliver(125, 200);
+  screen.run_until(12s);
+  EXPECT_LT(screen.ages.at(125), 1s);
+}
+
+TEST(Playback, NeverPlaysAMomentAgainThatAReplacedOriginHasShown) {
+  Screen screen{1800ms};
+  screen.deliver(25, 1000);
+  for (SegmentId frame = 995; frame < 1050; ++frame)
+    screen.deliver_as(kTermSpan + frame, frame * 40ms + 20ms, 200ms);
+  screen.run_until(45s);
+  EXPECT_TRUE(screen.ages.contains(999));
+  EXPECT_GT(screen.ages.upper_bound(999)->first, kTermSpan + 999);
+  EXPECT_TRUE(screen.ages.contains(kTermSpan + 1005));
+}
+
 TEST(Playback, BeforeItHearsOfARestartItCountsNoMoreThanCanHaveBeenBorn) {
   Screen screen;
   screen.deliver(25, 75);

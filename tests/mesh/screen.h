@@ -52,6 +52,7 @@ class Screen {
 
   Duration time{};
   SegmentId gop = 25;
+  SegmentId resumes_at = -1;  // The origin has only archived those just before it.
   bool trackers_answer = true;
   Store store;
   Neighbor neighbor{.opened = kLongAgo};
@@ -76,7 +77,7 @@ class Screen {
     const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
     store.drop_born_before(now() - 6s);
     HeldSegment& segment = *store.add(now(), channel, header, now() - time + born);
-    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {}));
+    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {}, id == resumes_at));
     store.note_verified(now(), segment);
     joiner.note_verified(now(), segment);
   }

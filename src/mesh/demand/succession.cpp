@@ -9,13 +9,15 @@ constexpr Duration kAnnouncePeriod = 500ms;
 constexpr Duration kTerm = 3 * kAnnouncePeriod;
 // Whatever killed a root may kill the next, so one that has no standby keeps looking.
 constexpr Duration kLookPeriod = 100ms;
+// No standby replaces an origin that has been silent for less.
+constexpr Duration kEarliestTakeover = 400ms;
 
 // It could serve all the others.
 constexpr int kStrongEnough = 120;
 
 }  // namespace
 
-Succession::Succession(Exchange& exchange, Lanes& lanes, const TrackerClient& trackers)
+Succession::Succession(Exchange& exchange, Lanes& lanes, TrackerClient& trackers)
     : exchange_(exchange), lanes_(lanes), trackers_(trackers) {}
 
 void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby& standby) {
@@ -31,6 +33,7 @@ void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby
 }
 
 void Succession::tick(Instant now) {
+  follow_origin(now);
   // So that the origin can tell at once when a place falls free.
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (Neighbor* origin = origin_in(lane)) exchange_.neighbors.keep_alive(now, *origin);
@@ -44,6 +47,20 @@ void Succession::tick(Instant now) {
   const Neighbor* standby = choose(lane);
   standby_ = standby != nullptr ? std::optional{standby->id} : std::nullopt;
   if (standby != nullptr) announce(lane, *standby, *origin);
+}
+
+void Succession::follow_origin(Instant now) {
+  const auto origin = trackers_.origin();
+  const bool has_standby = trackers_.beacon() && trackers_.beacon()->term != 0;
+  const bool replaced = origin && std::exchange(origin_, origin->id) != origin->id;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const Neighbor* supplier = origin_in(lane);
+    if (supplier == nullptr) continue;
+    if (has_standby && now - supplier->heard > kEarliestTakeover) trackers_.check_origin(now);
+    if (!replaced || supplier->peer == origin_) continue;
+    lanes_.set_fallback(lane, {origin_, now + kTerm, true});
+    exchange_.neighbors.dial(now, *origin);
+  }
 }
 
 void Succession::hand_over(wire::Lane lane, Neighbor& origin) {

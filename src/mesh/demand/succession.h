@@ -11,9 +11,10 @@ namespace mixcast {
 // only below leaves, and late. Instead each root names one strong receiver its *standby*. That one keeps its
 // uplink free and a link to the origin, and the other receivers keep a link to it. If the root fails, the
 // standby takes its place and they all order from the standby: one round trip, and the tree keeps its shape.
+// When the origin itself is replaced, the roots fall back on the new one in the same way.
 class Succession {
  public:
-  Succession(Exchange& exchange, Lanes& lanes, const TrackerClient& trackers);
+  Succession(Exchange& exchange, Lanes& lanes, TrackerClient& trackers);
 
   void handle_standby(Instant now, Neighbor& from, const wire::Standby& standby);
   void tick(Instant now);
@@ -22,6 +23,7 @@ class Succession {
   [[nodiscard]] std::optional<wire::Lane> duty(Instant now) const;
 
  private:
+  void follow_origin(Instant now);
   [[nodiscard]] Neighbor* origin_in(wire::Lane lane) const;
   [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
   void hand_over(wire::Lane lane, Neighbor& origin);
@@ -29,8 +31,9 @@ class Succession {
 
   Exchange& exchange_;
   Lanes& lanes_;
-  const TrackerClient& trackers_;
+  TrackerClient& trackers_;
   std::optional<NeighborId> standby_;  // Ours, while we are a root.
+  PeerId origin_{};
   Instant announced_ = kLongAgo;
 };
 

@@ -14,6 +14,8 @@ constexpr Duration kGrace = 160ms;
 // Later than this, a segment is old video.
 constexpr Duration kLatest = 300ms;
 static_assert(kMaxDelay + kLatest <= 6s - 200ms, "the clock may be off by a little");
+// Two origins may date one frame this differently.
+constexpr Duration kOriginSkew = 100ms;
 constexpr Duration kLongestSilence = 3600ms;
 
 }  // namespace
@@ -30,7 +32,7 @@ void Playback::set_beacon(Instant now, const Beacon& beacon) {
 
 void Playback::play_from(Instant now, SegmentId id, Instant hurry_until) {
   skip_to(now, id);
-  cursor_ = id;
+  cursor_ = last_played_ = id;
   moved_ = now;
   last_born_ = store_.find(id)->body()->born();
   delay_ = std::min(now - store_.find(id)->born(), deadline());
@@ -69,11 +71,17 @@ const HeldSegment* Playback::next_verified() const {
 
 Duration Playback::target() const { return std::clamp(jitter_buffer_.target(), least_delay(), deadline()); }
 
-// They do when the origin restarts, and its segments may reach us before the news does.
+// They do when the origin restarts, and its segments may reach us before the news does. They also do
+// over what it has only archived.
 bool Playback::numbers_jump(const HeldSegment& next) const {
   const SegmentId id = next.header().id;
-  return (cursor_ < run_ && run_ <= id) ||
+  return next.body()->resumes() || (cursor_ < run_ && run_ <= id) ||
          id - cursor_ > store_.segments_in(next.body()->born() - last_born_ + kMaxDelay);
+}
+
+// An origin that had been replaced may have gone on for a while, and have shown us this moment already.
+bool Playback::repeats(const HeldSegment& next) const {
+  return is_new_term(last_played_, next.header().id) && next.body()->born() < last_born_ + kOriginSkew;
 }
 
 // A small correction of the event clock must not jolt the picture.
@@ -102,7 +110,7 @@ bool Playback::step(Instant now, EventTime clock) {
   if (segment->header().size == 0) {
     skip_to(now, id);
     end();
-  } else if (age > oldest) {
+  } else if (age > oldest || repeats(*segment)) {
     skip_to(now, id + 1);
   } else {
     skip_to(now, id);
@@ -122,6 +130,7 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
   const Duration most = from_ms(to_ms(length) * kStretch);
   delay_ += std::clamp(target() - delay_, -most, most);
 
+  last_played_ = header.id;
   cursor_ = header.id + 1;
   moved_ = now;
   speak_by_ = now + kLongestSilence;

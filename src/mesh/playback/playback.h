@@ -59,6 +59,7 @@ class Playback {
  private:
   [[nodiscard]] const HeldSegment* next_verified() const;
   [[nodiscard]] Duration target() const;
+  [[nodiscard]] bool repeats(const HeldSegment& next) const;
   [[nodiscard]] bool numbers_jump(const HeldSegment& next) const;
   void follow_clock(Instant now, EventTime clock);
   void hurry(Instant now);
@@ -72,6 +73,7 @@ class Playback {
   JitterBuffer jitter_buffer_;
   std::optional<Duration> event_delay_;
   Duration least_delay_{};
+  SegmentId last_played_ = 0;
   SegmentId run_ = 0;  // Where the origin's present run begins.
   std::optional<std::pair<SegmentId, Instant>> end_;
 

@@ -3,6 +3,7 @@
 namespace mixcast {
 namespace {
 
+constexpr std::uint32_t kResumes = 1U << 31;  // In the stream rate's field.
 constexpr std::string_view kBodyContext = "segment";
 
 std::size_t divide_up(std::size_t total, std::size_t parts) { return (total + parts - 1) / parts; }
@@ -33,12 +34,12 @@ Body::Body(const Channel& channel, const wire::SegmentHeader& header)
 }
 
 Body Body::sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
-                const Segment& segment, Rate stream_rate) {
+                const Segment& segment, Rate stream_rate, bool resumes) {
   Body body{channel, header};
   MIXCAST_CHECK(segment.media.size() == body.media_bytes_ || (channel.omit_media && segment.media.empty()));
   Writer out{body.blocks()};
   out.u64(segment.born.time_since_epoch().count());
-  out.u32(stream_rate.bits_per_second);
+  out.u32((stream_rate.bits_per_second & ~kResumes) | (resumes ? kResumes : 0));
   out.bytes(segment.media);
   std::ranges::copy(channel.crypto.sign(key, kBodyContext, body.signed_part()),
                     body.blocks().last(sizeof(Signature)).begin());
@@ -60,8 +61,12 @@ EventTime Body::born() const {
   return EventTime{Duration{static_cast<std::int64_t>(in.u64())}};
 }
 
-Rate Body::stream_rate() const {
-  return {Reader{ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes + 8)}.u32()};
+Rate Body::stream_rate() const { return {rate_field() & ~kResumes}; }
+
+bool Body::resumes() const { return (rate_field() & kResumes) != 0; }
+
+std::uint32_t Body::rate_field() const {
+  return Reader{ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes + 8)}.u32();
 }
 
 ByteView Body::media() const {

@@ -65,17 +65,20 @@ struct Channel {
 class Body {
  public:
   static Body sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
-                   const Segment& segment, Rate stream_rate);
+                   const Segment& segment, Rate stream_rate, bool resumes = false);
   static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
                                     const coding::Generation& rows);
 
   [[nodiscard]] EventTime born() const;
   [[nodiscard]] Rate stream_rate() const;
+  // The segments just before it were never pushed, so nobody should wait for them.
+  [[nodiscard]] bool resumes() const;
   [[nodiscard]] ByteView media() const;
   [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
 
  private:
   Body(const Channel& channel, const wire::SegmentHeader& header);
+  [[nodiscard]] std::uint32_t rate_field() const;
   [[nodiscard]] ByteSpan blocks();
   [[nodiscard]] ByteView signed_part() const;
 

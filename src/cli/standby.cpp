@@ -1,0 +1,85 @@
+// The flags that give an origin a standby, and the command that hands over to it.
+
+#include "archive/key_file.h"
+#include "cli/command.h"
+#include "roles/event_link.h"
+#include "standby/handover.h"
+
+namespace mixcast {
+namespace {
+
+struct HandoverFlags {
+  Path key_file;
+  std::string origin = "127.0.0.1:7700";
+};
+
+void add_partners(CLI::App& command, std::vector<Address>& partners) {
+  const auto parse = [&](const std::vector<std::string>& names) {
+    partners.clear();
+    for (const std::string& name : names) {
+      const auto partner = resolve(name);
+      if (!partner || partner->port == 0)
+        throw CLI::ValidationError{"--partner", partner ? "it needs a port" : partner.error()};
+      partners.push_back(*partner);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--partner", parse, "Another server with this key, to stand by or to stand by for; needs --etcd")
+      ->type_name("HOST:PORT");
+}
+
+Result<> hand_over(const HandoverFlags& flags) {
+  const auto key = read_key_file(flags.key_file.empty() ? default_data() / "event.key" : flags.key_file);
+  if (!key) return fail("{}", key.error());
+  return resolve(flags.origin)
+      .and_then([&](const Address& origin) { return standby::request_handover(*key, origin); })
+      .map([](Term term) { inform(fmt::format("the standby has taken over (term {})", term)); });
+}
+
+}  // namespace
+
+void add_standby_flags(CLI::App& command, standby::Config& config) {
+  add_partners(command, config.partners);
+  standby::EtcdConfig& etcd = config.etcd;
+  command
+      .add_option("--etcd", etcd.urls,
+                  "A member of the etcd cluster that elects the acting origin; repeat it for each")
+      ->type_name("URL");
+  command.add_option("--etcd-user", etcd.user, "The user to log in to etcd as")->type_name("NAME");
+  command
+      .add_option("--etcd-password", etcd.password, "Its password; best given in the file or the environment")
+      ->type_name("SECRET");
+  command.add_option("--etcd-ca", etcd.tls.authority, "The authority that signed etcd's certificate")
+      ->type_name("FILE");
+  command.add_option("--etcd-cert", etcd.tls.certificate, "A client certificate, if etcd asks for one")
+      ->type_name("FILE");
+  command.add_option("--etcd-key", etcd.tls.key, "That certificate's secret key")->type_name("FILE");
+  add_kbps(
+      command, "--copy-kbps", [&](Rate rate) { config.copy_rate = rate; },
+      "How fast a partner may catch up on the recording, beside --upload-kbps")
+      ->default_str(fmt::format("{:.0f}", config.copy_rate.to_kbps()));
+}
+
+Result<> check_standby(const standby::Config& config) {
+  if (config.partners.empty() != config.etcd.urls.empty())
+    return fail("--partner and --etcd need each other");
+  if (const auto etcd = standby::Etcd::open(config.etcd); !etcd) return fail("--etcd: {}", etcd.error());
+  return {};
+}
+
+void add_handover_command(CLI::App& app) {
+  const auto flags = std::make_shared<HandoverFlags>();
+  CLI::App& command =
+      *app.add_subcommand("handover", "Have the standby origin take over, without a lost frame");
+  command.add_option("origin", flags->origin, "Either server's UDP port")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command
+      .add_option("--key", flags->key_file,
+                  "The event's secret key; by default ~/.local/state/mixcast/event.key")
+      ->type_name("FILE");
+  set_action(command, [flags] { return hand_over(*flags); });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,58 @@
+#include "standby/partners.h"
+
+namespace mixcast::standby {
+namespace {
+
+constexpr std::size_t kMostQueued = 64;
+
+}  // namespace
+
+Partners::Partners(const EventKey& event, MemberId self, const std::vector<Address>& addresses)
+    : key_(partner_key(event, "heartbeats")), self_(self) {
+  for (const Address& address : addresses) partners_.push_back({address});
+}
+
+void Partners::set_state(const State& state) {
+  if (state.role != state_.role || state.successor != state_.successor) next_round_ = kLongAgo;
+  state_ = state;
+}
+
+void Partners::handle_datagram(Instant now, const Datagram& datagram) {
+  const auto heartbeat = decode(key_, datagram.bytes);
+  if (!heartbeat || heartbeat->sender == self_) return;
+  if (!heartbeat->answer && outbox_.size() < kMostQueued)
+    outbox_.push_back({datagram.from, {.answer = true, .stamp = heartbeat->stamp}});
+  if (heartbeat->end_term != 0) request_ = heartbeat->end_term;
+
+  const bool fresh = heartbeat->answer && stamp_of(now) - heartbeat->stamp < std::uint64_t{kSilence.count()};
+  for (Partner& partner : partners_) {
+    if (fresh && partner.address == datagram.from) {
+      if (partner.id != heartbeat->sender) partner = {partner.address, heartbeat->sender};
+      partner.answered = now;
+    }
+    if (partner.id != heartbeat->sender || heartbeat->serial <= partner.serial) continue;
+    partner.serial = heartbeat->serial;
+    partner.state = heartbeat->state;
+  }
+}
+
+std::optional<Transmit> Partners::poll_transmit(Instant now, ByteSpan buffer) {
+  if (now >= next_round_) {
+    next_round_ = now + kHeartbeatPeriod;
+    for (const Partner& partner : partners_) outbox_.push_back({partner.address, {.stamp = stamp_of(now)}});
+  }
+  if (outbox_.empty()) return std::nullopt;
+  auto [to, heartbeat] = outbox_.front();
+  outbox_.pop_front();
+  heartbeat.sender = self_;
+  heartbeat.serial = ++serial_;
+  heartbeat.state = state_;
+  return Transmit{.to = to, .size = encode(key_, heartbeat, buffer)};
+}
+
+// The id makes it useless to any other process.
+std::uint64_t Partners::stamp_of(Instant time) const {
+  return static_cast<std::uint64_t>(self_) + static_cast<std::uint64_t>(time.time_since_epoch().count());
+}
+
+}  // namespace mixcast::standby

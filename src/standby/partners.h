@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "base/node.h"
+#include "standby/heartbeat.h"
+
+namespace mixcast::standby {
+
+inline constexpr Duration kHeartbeatPeriod = 50ms;
+// Ten heartbeats. A shorter hiccup costs viewers less than a takeover, which waits for a keyframe.
+inline constexpr Duration kSilence = 10 * kHeartbeatPeriod;
+
+struct Partner {
+  Address address;
+  MemberId id{};
+  State state;
+  std::uint64_t serial = 0;
+  Instant answered = kLongAgo;
+
+  [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
+};
+
+// The other members, as their heartbeats show them. Only a timely answer is a sign of life, so a replayed or
+// long delayed datagram is none. It owns no socket or clock.
+class Partners {
+ public:
+  Partners(const EventKey& event, MemberId self, const std::vector<Address>& addresses);
+
+  // Partners hear of a change of role at once.
+  void set_state(const State& state);
+  void handle_datagram(Instant now, const Datagram& datagram);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  // The term that `mixcast handover` has asked to end.
+  [[nodiscard]] std::optional<Term> take_request() { return std::exchange(request_, std::nullopt); }
+
+  [[nodiscard]] const std::vector<Partner>& all() const { return partners_; }
+
+ private:
+  [[nodiscard]] std::uint64_t stamp_of(Instant time) const;
+
+  Key key_;
+  MemberId self_;
+  std::vector<Partner> partners_;
+  State state_;
+  std::uint64_t serial_ = 0;
+  Instant next_round_ = kLongAgo;
+  std::deque<std::pair<Address, Heartbeat>> outbox_;
+  std::optional<Term> request_;
+};
+
+}  // namespace mixcast::standby

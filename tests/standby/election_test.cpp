@@ -1,0 +1,201 @@
+#include "standby/election.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast::standby {
+namespace {
+
+// Two members, their heartbeats, and a register that stands for etcd, in virtual time.
+class Electing : public ::testing::Test {
+ protected:
+  struct Server {
+    Server(Instant now, MemberId id, const EventKey& key, int port)
+        : id(id),
+          address(Address::v4(1, port)),
+          partners(key, id, {Address::v4(1, 3 - port)}),
+          election(now, id) {}
+
+    [[nodiscard]] bool acts() const { return election.state().role == Role::kActing; }
+
+    MemberId id;
+    Address address;
+    Partners partners;
+    Election election;
+    Fitness fitness{.can_begin = true};
+    Registry registry;
+    std::optional<Takeover> takeover;
+    Instant lease_until = kLongAgo;
+    bool running = true;
+    bool has_input = true;
+    bool reaches_etcd = true;
+  };
+
+  Electing() {
+    b.running = false;
+    run_for(1s);
+    b.running = true;
+    run_for(2s);
+    EXPECT_TRUE(a.acts() && !b.acts());
+  }
+
+  void run_for(Duration span) {
+    for (const Instant until = now + span; now < until; now += 10ms) {
+      turn(a, b);
+      turn(b, a);
+    }
+  }
+
+  void turn(Server& self, Server& other) {
+    if (!self.running) return;
+    if (self.has_input) self.fitness.last_input = now;
+    consult_etcd(self, other);
+    self.election.advance(now, self.registry, self.partners.all(), self.fitness);
+    if (const auto takeover = self.election.take_takeover()) self.takeover = takeover;
+    if (self.election.state().role == Role::kDeposed) self.election.step_down(kLast);
+    self.partners.set_state(self.election.state());
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    while (const auto sent = self.partners.poll_transmit(now, buffer)) {
+      if (connected && other.running)
+        other.partners.handle_datagram(now, {self.address, ByteSpan{buffer}.first(sent->size)});
+    }
+  }
+
+  void consult_etcd(Server& self, const Server& other) {
+    self.registry.up_since = self.reaches_etcd ? std::min(self.registry.up_since, now) : kNever;
+    if (!self.reaches_etcd) return;
+    const auto& proposal = self.election.proposal();
+    if (proposal && proposal->revision == record.revision)
+      record = {proposal->term, proposal->holder, ++revision};
+    self.lease_until = now + 3s;
+    self.registry.record = record;
+    self.registry.holder_has_lease = record.holder == other.id && now < other.lease_until;
+  }
+
+  static constexpr SegmentId kLast = 777;
+  Instant now{1h};
+  EventKey key = real_crypto().event_key({});
+  Server a{now, MemberId{11}, key, 1};
+  Server b{now, MemberId{22}, key, 2};
+  Record record;
+  std::int64_t revision = 0;
+  bool connected = true;
+};
+
+TEST_F(Electing, TheStandbyReplacesASilentOriginWhichThenStandsBy) {
+  a.running = false;
+  run_for(600ms);
+  ASSERT_TRUE(b.acts());
+  EXPECT_EQ(b.takeover->term, 2);
+  EXPECT_FALSE(b.takeover->after);
+
+  a.running = true;
+  run_for(10s);
+  EXPECT_TRUE(a.election.state().ready);
+  EXPECT_EQ(record.term, 2);
+}
+
+TEST_F(Electing, AShortHiccupOrAFrozenStandbyChangesNothing) {
+  a.running = false;
+  run_for(300ms);
+  a.running = true;
+  b.running = false;
+  run_for(5s);
+  b.running = true;
+  run_for(5s);
+  EXPECT_EQ(record.term, 1);
+}
+
+TEST_F(Electing, WithoutEtcdTheOriginGoesOnAndNobodyIsReady) {
+  a.reaches_etcd = b.reaches_etcd = false;
+  run_for(1min);
+  EXPECT_TRUE(a.acts());
+  EXPECT_FALSE(b.election.state().ready);
+}
+
+TEST_F(Electing, AnEtcdThatComesBackEmptyIsToldTheTermAgain) {
+  record = {};
+  run_for(5s);
+  EXPECT_EQ(record.holder, a.id);
+  a.running = false;
+  run_for(1s);
+  EXPECT_EQ(b.takeover->term, 2);
+}
+
+TEST_F(Electing, AnOriginThatIsCutOffGoesOnUntilItHearsOfItsSuccessor) {
+  connected = a.reaches_etcd = false;
+  run_for(5s);
+  EXPECT_TRUE(a.acts() && b.acts());
+  connected = true;
+  run_for(200ms);
+  EXPECT_TRUE(!a.acts() && b.acts());
+}
+
+TEST_F(Electing, AStandbyThatWasCutOffDeposesNobody) {
+  connected = b.reaches_etcd = false;
+  run_for(5s);
+  connected = b.reaches_etcd = true;
+  run_for(5s);
+  EXPECT_EQ(record.term, 1);
+}
+
+TEST_F(Electing, TwoThatReachOnlyEtcdDoNotDeposeEachOtherByTurns) {
+  connected = false;
+  run_for(1min);
+  EXPECT_EQ(record.term, 2);
+  b.running = false;
+  run_for(4s);
+  EXPECT_TRUE(a.acts());
+}
+
+TEST_F(Electing, TheOneThatHasTheEncoderActs) {
+  a.has_input = b.has_input = false;
+  run_for(5s);
+  a.has_input = b.has_input = true;
+  run_for(5s);
+  EXPECT_EQ(record.term, 1);
+
+  a.has_input = false;
+  run_for(900ms);
+  ASSERT_TRUE(b.acts());
+  EXPECT_EQ(b.takeover->after, kLast);
+}
+
+TEST_F(Electing, AHandoverGoesOnFromTheLastNumberAtEitherServersWish) {
+  a.election.hand_over(now);
+  run_for(2s);
+  EXPECT_EQ(b.takeover.value().after, kLast);
+  a.election.hand_over(now);
+  run_for(5s);
+  EXPECT_TRUE(a.acts());
+  EXPECT_EQ(record.term, 3);
+}
+
+TEST_F(Electing, AStandbyThatIsStillCatchingUpDoesNotStand) {
+  b.fitness.catching_up = true;
+  a.has_input = false;
+  a.election.hand_over(now);
+  run_for(5s);
+  EXPECT_EQ(record.term, 1);
+}
+
+TEST_F(Electing, AReplayedOrForgedAnswerIsNoSignOfLife) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  while (a.partners.poll_transmit(now, buffer)) continue;
+  now += kHeartbeatPeriod;
+  std::size_t size = 0;
+  while (const auto sent = b.partners.poll_transmit(now, buffer)) size = sent->size;
+  a.partners.handle_datagram(now, {b.address, ByteSpan{buffer}.first(size)});
+  size = a.partners.poll_transmit(now, buffer)->size;
+  const auto answer = decode(partner_key(key, "heartbeats"), ByteSpan{buffer}.first(size));
+  ASSERT_TRUE(answer && answer->answer);
+
+  now += 1s;
+  b.partners.handle_datagram(now, {a.address, ByteSpan{buffer}.first(size)});
+  Heartbeat forged = *answer;
+  forged.stamp += Duration{1s}.count();
+  b.partners.handle_datagram(now, {a.address, ByteSpan{buffer}.first(encode({}, forged, buffer))});
+  EXPECT_FALSE(b.partners.all()[0].alive(now));
+}
+
+}  // namespace
+}  // namespace mixcast::standby
