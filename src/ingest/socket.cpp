@@ -3,7 +3,14 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "net/route.h"
+
 namespace mixcast::ingest {
+namespace {
+
+void allow_sharing(const Fd& port, int allowed) { setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed); }
+
+}  // namespace
 
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   const SocketAddress local = to_socket_address(address, address.is_v4());
@@ -18,6 +25,22 @@ Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
     return fail_errno("cannot listen for encoders on {}", address.to_string());
   }
   return port;
+}
+
+Result<std::vector<Fd>> open_port_at_each_address(const Address& address) {
+  return open_port(SOCK_DGRAM, address).map([&](const std::shared_ptr<Fd>& first) {
+    std::vector<Fd> ports;
+    allow_sharing(ports.emplace_back(std::move(*first)), 1);
+    for (const Address& own : address.is_wildcard() ? own_addresses() : std::vector<Address>{}) {
+      if (address.is_v4() && !own.is_v4()) continue;
+      const SocketAddress local = to_socket_address({own.ip, address.port}, own.is_v4());
+      Fd port{socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+      allow_sharing(port, 1);
+      if (bind(port.get(), &local.any, sizeof local) == 0) ports.push_back(std::move(port));
+    }
+    for (const Fd& port : ports) allow_sharing(port, 0);  // Not with other programs.
+    return ports;
+  });
 }
 
 void limit_silence(const Fd& socket, Duration span) {

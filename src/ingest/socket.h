@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <memory>
+#include <vector>
 
 #include "base/address.h"
 #include "net/socket_address.h"
@@ -12,6 +13,10 @@ namespace mixcast::ingest {
 
 // A blocking socket, SOCK_STREAM or SOCK_DGRAM, that encoders can reach.
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
+
+// For a library that cannot choose the address that it answers from. A wildcard gets a further UDP socket for
+// each address that the host has now, which the kernel prefers.
+Result<std::vector<Fd>> open_port_at_each_address(const Address& address);
 
 // Makes reads and writes fail after this long.
 void limit_silence(const Fd& socket, Duration span);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <srt/access_control.h>
 #include <srt/srt.h>
 
@@ -48,23 +49,35 @@ void serve(SRTSOCKET socket, const std::string& who, Stage& stage) {
   }
 }
 
+Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Stage& stage) {
+  const SRTSOCKET port = srt_create_socket();
+  const int silence_ms = static_cast<int>(to_ms(kDropAfterSilence));
+  const bool listening =
+      srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
+      srt_setsockflag(port, SRTO_RCVTIMEO, &silence_ms, sizeof silence_ms) == 0 &&
+      srt_listen_callback(port, screen_caller, &stage) == 0 &&
+      srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
+  if (!listening) return fail("{}", srt_getlasterror_str());
+  return port;
+}
+
 }  // namespace
 
 Result<Listener> listen_srt(const Address& address, const std::string& passphrase, Stage& stage) {
   srt_startup();
   srt_setloghandler(nullptr, tell_of_wrong_passphrase);
-  const SRTSOCKET port = srt_create_socket();
-  const int silence_ms = static_cast<int>(to_ms(kDropAfterSilence));
-  const int no = 0;
-  const SocketAddress local = to_socket_address(address, address.is_v4());
-  const bool listening =
-      srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
-      srt_setsockflag(port, SRTO_RCVTIMEO, &silence_ms, sizeof silence_ms) == 0 &&
-      (address.is_v4() || srt_setsockflag(port, SRTO_IPV6ONLY, &no, sizeof no) == 0) &&
-      srt_listen_callback(port, screen_caller, &stage) == 0 &&
-      srt_bind(port, &local.any, sizeof local) == 0 && srt_listen(port, 4) == 0;
-  if (!listening) return fail("cannot listen for SRT on {}: {}", address.to_string(), srt_getlasterror_str());
-  return [port, &stage] { accept_encoders(port, stage); };
+  const auto sockets = open_port_at_each_address(address);
+  if (!sockets) return fail("{}", sockets.error());
+  std::vector<SRTSOCKET> ports;
+  for (const Fd& udp : *sockets) {
+    const auto port = listen_on(udp, passphrase, stage);
+    if (!port) return fail("cannot listen for SRT on {}: {}", address.to_string(), port.error());
+    ports.push_back(*port);
+  }
+  return [ports, &stage] {
+    std::vector<std::jthread> threads;
+    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(stage));
+  };
 }
 
 }  // namespace mixcast::ingest
