@@ -8,7 +8,9 @@
 namespace mixcast::ingest {
 namespace {
 
-void allow_sharing(const Fd& port, int allowed) { setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed); }
+void allow_sharing(const Fd& port, int allowed) {
+  setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed);
+}
 
 }  // namespace
 

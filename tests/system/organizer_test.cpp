@@ -84,7 +84,9 @@ TEST_F(Homes, AnEncoderReachesSrtAtTheServersSecondAddress) {
   const Home& home = add_home();
   Program broadcast{{"broadcast", "--data", data, "--public", "203.0.113.1", "--stream-key", "0123456789"}};
   ASSERT_TRUE(run_until([&] { return broadcast.errors().find("waiting for video") != std::string::npos; }));
-  home.laptop.run("ffmpeg -v error -re -f lavfi -i testsrc2=s=160x90:d=1 -f mpegts srt://203.0.113.1:8890?passphrase=0123456789");
+  home.laptop.run(
+      "ffmpeg -v error -re -f lavfi -i testsrc2=s=160x90:d=1 -f mpegts "
+      "srt://203.0.113.1:8890?passphrase=0123456789");
   EXPECT_TRUE(run_until([&] { return broadcast.errors().find("is publishing") != std::string::npos; }));
 }
 
