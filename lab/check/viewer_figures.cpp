@@ -41,6 +41,7 @@ void ViewerFigures::changed(const Moment& now, Change change) {
 }
 
 void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
+  count_uplink(now, stats);
   Counts& second = now.tally.second(now.at);
   for (const auto& [count, field] : kSampled) {
     const auto total = static_cast<std::int64_t>(stats.*field);
@@ -48,6 +49,15 @@ void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
     second[count] += total < before ? total : total - before;  // A hostile viewer may start itself again.
   }
   for (const Duration time : stats.schedule_times) now.tally.schedule.add(time);
+}
+
+// Only of a viewer that is asked for all it has: its standing orders leave a fifth free, and an odd lane.
+void ViewerFigures::count_uplink(const Moment& now, const ViewerStats& stats) {
+  const Duration span = now.at - std::exchange(sampled_at_, now.at);
+  const std::int64_t sent = static_cast<std::int64_t>(stats.bytes_sent) - sampled_[Count::kBytesSent];
+  if (!now.viewer.honest || now.viewer.uplink == Rate{} || stats.uplink == Rate{}) return;
+  if (2 * sent > stats.uplink.bytes_in(span))
+    now.tally.uplink_estimate.add(now.viewer.uplink.time_for(stats.uplink.bytes_in(1s)));
 }
 
 void ViewerFigures::count_life(const Moment& now, std::optional<Duration> first_picture_at) const {

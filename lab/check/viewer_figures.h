@@ -17,7 +17,10 @@ class ViewerFigures {
   void count_life(const Moment& now, std::optional<Duration> first_picture_at) const;
 
  private:
+  void count_uplink(const Moment& now, const ViewerStats& stats);
+
   Duration started_;
+  Duration sampled_at_ = started_;
   std::optional<Duration> first_played_at_;
   bool hit_early_ = false;
   bool retried_ = false;

@@ -51,6 +51,7 @@ struct ViewerFacts {
   int region = 0;
   int audience_class = 0;  // An index into RunFacts::classes.
   bool honest = true;      // Nothing is owed to the others.
+  Rate uplink;             // While it is not throttled.
 };
 
 }  // namespace mixcast::lab

@@ -21,6 +21,7 @@ void Tally::merge(const Tally& other) {
   start.merge(other.start);
   first_play.merge(other.first_play);
   schedule.merge(other.schedule);
+  uplink_estimate.merge(other.uplink_estimate);
   play_age_max = std::max(play_age_max, other.play_age_max);
   most_missed = std::max(most_missed, other.most_missed);
   slowest_decode = std::max(slowest_decode, other.slowest_decode);

@@ -82,6 +82,8 @@ struct alignas(64) Tally {
   Histogram start{1ms, 60s};
   Histogram first_play{1ms, 60s};
   Histogram schedule{1us, 100ms};
+  // How long the line takes for what a viewer believes that it can send in a second.
+  Histogram uplink_estimate{1ms, 4s};
   Duration play_age_max{};
   WorstStretch most_missed;     // The share not played on time.
   WorstStretch slowest_decode;  // The 99th percentile of decode age, in ms.

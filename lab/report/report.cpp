@@ -95,6 +95,15 @@ Json costs(const Tally& tally, const Counts& total) {
           {"honest_banned", total[Count::kHonestBanned]}};
 }
 
+// Estimate over truth.
+Json uplinks(const Histogram& ratios) {
+  return {
+      {"uplink_ratio_p05", to_seconds(ratios.percentile(0.05))},
+      {"uplink_ratio_p50", to_seconds(ratios.percentile(0.5))},
+      {"uplink_ratio_p95", to_seconds(ratios.percentile(0.95))},
+      {"uplink_right_share", ratio(ratios.count_from(800ms) - ratios.count_from(1101ms), ratios.count())}};
+}
+
 Json from_driver(const Record& record) {
   Json figures{{"victims_left_out", record.victims_left_out}, {"warnings", record.warnings}};
   if (record.usage) {
@@ -124,6 +133,7 @@ Json make_report(const Record& record, const Tally& tally) {
   report.update(playback(tally, total));
   report.update(glitches(tally, total));
   report.update(costs(tally, total));
+  report.update(uplinks(tally.uplink_estimate));
   report.update(from_driver(record));
   report.update(details(record.facts, tally));
   return report;

@@ -14,7 +14,8 @@ ViewerStats stats_in(const Event& event) {
                     .control_bytes = count("control_bytes"),
                     .dropped = count("dropped"),
                     .poisoned = count("poisoned"),
-                    .banned = count("banned")};
+                    .banned = count("banned"),
+                    .uplink = Rate::kbps(event.value("uplink_kbps", 0.0))};
   for (const auto us : event.value("schedule_us", std::vector<std::int64_t>{}))
     stats.schedule_times.emplace_back(us);
   for (const auto& text : event.value("convicts", std::vector<std::string>{}))

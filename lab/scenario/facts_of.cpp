@@ -53,7 +53,8 @@ ViewerFacts facts_of(HostId id, const Host& viewer) {
   return {.number = id,
           .region = viewer.region,
           .audience_class = viewer.viewer_class,
-          .honest = viewer.behavior == Behavior::kHonest};
+          .honest = viewer.behavior == Behavior::kHonest,
+          .uplink = viewer.upload};
 }
 
 std::optional<Change> change_of(Step::Kind kind) {
