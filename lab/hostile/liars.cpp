@@ -90,13 +90,16 @@ void Glutton::amend(Instant /*now*/, Bytes& notes) {
 
 bool FalseWitness::amend(Instant now, PeerId /*to*/, wire::Status& status) {
   // A queue that fills for two seconds, again and again.
-  if (status.echo) status.echo->received += (now.time_since_epoch() % 2s) / 4 / wire::kStampStep;
+  if (!status.echo) return true;
+  status.echo->received += (now.time_since_epoch() % 2s) / 4 / wire::kStampStep;
+  status.echo->lost += now.time_since_epoch() / 20ms;
   return true;
 }
 
 void FalseWitness::amend(Instant /*now*/, Bytes& notes) {
   rewrite<wire::ProbeReport>(notes, [&](wire::ProbeReport& report) {
-    report.span = random_.chance(0.5) ? report.span * 20 : report.span / 20;
+    report.echo.received += random_.below(2'000);
+    report.echo.lost += random_.below(8);
   });
   append(notes, wire::Missing{static_cast<std::uint16_t>(random_.below(8) * UINT8_MAX), UINT8_MAX});
 }

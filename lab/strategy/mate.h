@@ -64,8 +64,6 @@ struct Mate {
   Instant tell_by = kNever;
   Instant status_due = kLongAgo;
   wire::Echo echo;
-  BaseDelay base_delay;
-  std::optional<std::pair<wire::Probe, Instant>> first_probe;
 
   Instant busy_until = kLongAgo;  // After a refusal.
   double credit = 0;              // Packets of a blind push that it is owed.

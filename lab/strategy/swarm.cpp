@@ -23,6 +23,10 @@ std::uint64_t get_varint(Reader& in) {
   return value;
 }
 
+NeighborId id_of(const Mate& mate) {
+  return {static_cast<std::uint16_t>(mate.link), path_tag(mate.contact.id)};
+}
+
 }  // namespace
 
 Swarm::Swarm(const Channel& channel, const Strategy& strategy, std::optional<Rate> origin_uplink,
@@ -57,7 +61,7 @@ void Swarm::handle_datagram(Instant now, const Datagram& datagram, std::optional
 
   if (packet.messages.empty()) return;
   const auto* coded = std::get_if<wire::Coded>(&packet.messages.front());
-  if (coded == nullptr) return handle_message(now, datagram.arrived, *from, packet.messages[0]);
+  if (coded == nullptr) return handle_message(now, *from, packet.messages[0]);
   if (clock && !notes.empty()) handle_coded(now, *from, *coded, notes.front(), *clock);
 }
 
@@ -76,7 +80,7 @@ void Swarm::tick(Instant now, Duration delay) {
     }
   }
   policy->tick(now);
-  probe(now);
+  uplink.tick(now);
 }
 
 void Swarm::note_complete(Instant now, const HeldSegment& segment) {
@@ -98,12 +102,14 @@ std::optional<Transmit> Swarm::poll_transmit(Instant now, ByteSpan buffer) {
     sealed_.pop_front();
     return transmit;
   }
+  if (const auto ping = poll_ping(now, buffer)) return ping;
   while (!jobs.empty() && uplink.may_send(now)) {
     const auto job = std::ranges::min_element(jobs, {}, &Job::turn);
     const auto transmit = push(now, *job, buffer);
     if (!transmit || job->slots == 0) jobs.erase(job);
     if (transmit) return transmit;
   }
+  if (uplink.wants_load() && uplink.may_send(now)) return poll_padding(now, buffer);
   const auto due = std::ranges::find_if(mates, [&](const Mate& mate) { return mate.tell_by <= now; });
   return due == mates.end() ? std::nullopt : std::optional{seal(now, *due, buffer, nullptr, 0)};
 }
@@ -137,8 +143,7 @@ void Swarm::handle_note(Instant now, Instant arrived, Mate& from, const Note& no
   if (note.kind == Note::kEcho) {
     const wire::Echo echo{static_cast<wire::Stamp>(note.value >> 16), static_cast<wire::Stamp>(note.value)};
     const Duration elapsed = static_cast<wire::Stamp>(wire::stamp_of(arrived) - echo.sent) * wire::kStampStep;
-    uplink.note_delay(now, {static_cast<std::uint16_t>(from.link)}, arrived - elapsed,
-                      from.base_delay.excess(now, echo), static_cast<int>(mates.size()));
+    uplink.handle_feedback(now, {id_of(from), echo, arrived - elapsed}, static_cast<int>(mates.size()));
   } else if (note.kind == Note::kUplink) {
     from.uplink = Rate::kbps(static_cast<double>(note.value));
     from.floor = note.segment;
@@ -173,17 +178,11 @@ void Swarm::handle_coded(Instant now, Mate& from, const wire::Coded& packet, con
   if (useful) policy->handle_gain(now, *segment, 1, &from);
 }
 
-void Swarm::handle_message(Instant now, Instant arrived, Mate& from, const wire::Message& message) {
+void Swarm::handle_message(Instant now, Mate& from, const wire::Message& message) {
   if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
-    const auto bytes = static_cast<std::int64_t>(kMaxDatagram) + from.contact.address.header_bytes();
-    uplink.note_probe(now, Rate::of(report->gaps * bytes, std::max<Duration>(report->span, 1us)));
-    next_probe_ = now + (uplink.settled() ? 30s : 200ms);
+    uplink.handle_report(now, id_of(from), *report);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
-    if (!from.first_probe || from.first_probe->first.train != probe->train)
-      from.first_probe = {*probe, arrived};
-    const auto [first, since] = *from.first_probe;
-    if (probe->left == 0 && first.left > 0)
-      send_now(now, from, wire::ProbeReport{first.train, first.left, arrived - since});
+    if (probe->ping) send_now(now, from, wire::ProbeReport{*probe->ping, from.echo});
   } else {
     forget(from);
   }
@@ -205,16 +204,28 @@ void Swarm::post_status(Instant now, Mate& to) {
   policy->describe(now, to);
 }
 
-// The same packet trains as the product's Prober sends.
-void Swarm::probe(Instant now) {
-  if (!uplink.settled()) next_probe_ = std::min(next_probe_, now + 500ms);
-  if (now < next_probe_ || !uplink.worth_probing() || mates.empty()) return;
-  next_probe_ = now + 500ms;
-  Mate& to = *std::next(mates.begin(), random.below(mates.size()));
-  const auto train = static_cast<std::uint8_t>(random.next());
-  for (auto left = std::clamp<std::int64_t>(uplink.capacity().bytes_in(30ms) / kMaxDatagram, 6, 48);
-       left-- > 0;)
-    send_now(now, to, wire::Probe{train, static_cast<std::uint8_t>(left), kMaxPlaintext - 6}, kMaxPlaintext);
+// The same probes as the product sends.
+std::optional<Transmit> Swarm::poll_ping(Instant now, ByteSpan buffer) {
+  if (uplink.probe_due(now) && !mates.empty()) {
+    std::vector<NeighborId> witnesses;
+    std::ranges::transform(mates, std::back_inserter(witnesses), id_of);
+    uplink.start_probe(now, witnesses);
+  }
+  while (const auto ping = uplink.poll_ping(now)) {
+    const wire::Message message = wire::Probe{ping->id};
+    if (const auto to = std::ranges::find(mates, ping->to, id_of); to != mates.end())
+      return seal(now, *to, buffer, &message, 16);
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmit> Swarm::poll_padding(Instant now, ByteSpan buffer) {
+  if (mates.empty()) {
+    uplink.abandon_probe(now);
+    return std::nullopt;
+  }
+  const wire::Message padding = wire::Probe{.padding = kMaxPlaintext - 6};
+  return seal(now, *std::next(mates.begin(), random.below(mates.size())), buffer, &padding, kMaxPlaintext);
 }
 
 std::optional<Transmit> Swarm::push(Instant now, Job& job, ByteSpan buffer) {

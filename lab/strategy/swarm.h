@@ -35,7 +35,9 @@ class Swarm {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_sent(Instant now, const Transmit& transmit);
   [[nodiscard]] bool cut_off(Instant now) const { return now - heard_ > 1s; }
-  [[nodiscard]] Instant next_push() const { return jobs.empty() ? kNever : uplink.resume_at(); }
+  [[nodiscard]] Instant next_push() const {
+    return jobs.empty() && !uplink.wants_load() ? kNever : uplink.resume_at();
+  }
 
   [[nodiscard]] Rate stream_rate() const {
     return store.stream_rate() > Rate{} ? store.stream_rate() : Rate::kbps(2500);
@@ -62,11 +64,12 @@ class Swarm {
  private:
   void open(Instant now, const LinkOpened& link);
   void forget(Mate& mate);
-  void handle_message(Instant now, Instant arrived, Mate& from, const wire::Message& message);
+  void handle_message(Instant now, Mate& from, const wire::Message& message);
   void handle_note(Instant now, Instant arrived, Mate& from, const Note& note);
   void handle_coded(Instant now, Mate& from, const wire::Coded& packet, const Note& tag, EventTime clock);
   void post_status(Instant now, Mate& to);
-  void probe(Instant now);
+  [[nodiscard]] std::optional<Transmit> poll_ping(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_padding(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> push(Instant now, Job& job, ByteSpan buffer);
   Transmit seal(Instant now, Mate& to, ByteSpan buffer, const wire::Message* message, std::size_t bytes);
   void send_now(Instant now, Mate& to, const wire::Message& message, std::size_t bytes = 16);
@@ -74,9 +77,8 @@ class Swarm {
   Held held_;
   SegmentId newest_ = 0;
   Instant heard_ = kLongAgo;
-  Instant next_probe_ = kLongAgo;
   std::deque<Instant> cooling_;                    // Seats of neighbors that have gone, by their last use.
-  std::deque<std::pair<Transmit, Bytes>> sealed_;  // Probes, their reports and goodbyes.
+  std::deque<std::pair<Transmit, Bytes>> sealed_;  // Reports of probes, and goodbyes.
 };
 
 }  // namespace mixcast::lab

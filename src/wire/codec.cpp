@@ -43,6 +43,13 @@ void get(Reader& in, Coded& m) {
   m.row = in.bytes(in.remaining());
 }
 
+void put(Writer& out, const Echo& m) {
+  out.u16(m.sent);
+  out.u16(m.received);
+  out.u8(m.lost);
+}
+void get(Reader& in, Echo& m) { m = {.sent = in.u16(), .received = in.u16(), .lost = in.u8()}; }
+
 void put(Writer& out, const Offer& m) {
   for (const auto& lane : m.lanes) {
     lane.age ? put_steps(out, *lane.age, kAgeStep) : out.u8(kNoAge);
@@ -110,10 +117,7 @@ void get(Reader& in, Grant& m) {
 void put(Writer& out, const Status& m) {
   out.u8(m.orders.size() | m.grants.size() << 3 | m.echo.has_value() << 6 | (m.alarm >= kAlarmStep) << 7);
   if (m.alarm >= kAlarmStep) out.u8(m.alarm / kAlarmStep);
-  if (m.echo) {
-    out.u16(m.echo->sent);
-    out.u16(m.echo->received);
-  }
+  if (m.echo) put(out, *m.echo);
   out.u48(m.holdings.newest);
   out.u64(m.holdings.bits);
   out.u8(m.holdings.since_keyframe);
@@ -127,7 +131,7 @@ void get(Reader& in, Status& m) {
   const int grants = flags >> 3 & 7;
   if (orders > kLanes || grants > kLanes) return in.reject();
   if (flags >> 7) m.alarm = in.u8() * kAlarmStep;
-  if (flags >> 6 & 1) m.echo = Echo{.sent = in.u16(), .received = in.u16()};
+  if (flags >> 6 & 1) get(in, m.echo.emplace());
   m.holdings = {.newest = in.u48(), .bits = in.u64(), .since_keyframe = in.u8()};
   get(in, m.offer);
   for (int i = 0; i < orders; ++i) get(in, m.orders.emplace_back());
@@ -187,20 +191,24 @@ void put(Writer& out, const Introduction& m) { out.contact(m.caller); }
 void get(Reader& in, Introduction& m) { m.caller = in.contact(); }
 
 void put(Writer& out, const Probe& m) {
-  out.u8(m.train);
-  out.u8(m.left);
+  out.u8(m.ping.has_value());
+  out.u8(m.ping.value_or(0));
   std::ranges::fill(out.reserve(m.padding), 0);
 }
 void get(Reader& in, Probe& m) {
-  m = {.train = in.u8(), .left = in.u8(), .padding = in.bytes(in.remaining()).size()};
+  const bool is_ping = in.u8() != 0;
+  if (const std::uint8_t ping = in.u8(); is_ping) m.ping = ping;
+  m.padding = in.bytes(in.remaining()).size();
 }
 
 void put(Writer& out, const ProbeReport& m) {
-  out.u8(m.train);
-  out.u8(m.gaps);
-  out.u32(m.span.count());
+  out.u8(m.ping);
+  put(out, m.echo);
 }
-void get(Reader& in, ProbeReport& m) { m = {.train = in.u8(), .gaps = in.u8(), .span = Duration{in.u32()}}; }
+void get(Reader& in, ProbeReport& m) {
+  m.ping = in.u8();
+  get(in, m.echo);
+}
 
 void put(Writer& /*out*/, const Goodbye& /*m*/) {}
 void get(Reader& /*in*/, Goodbye& /*m*/) {}

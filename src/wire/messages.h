@@ -80,6 +80,7 @@ struct Coded {
 struct Echo {
   Stamp sent = 0;
   Stamp received = 0;
+  std::uint8_t lost = 0;  // The low bits of how many before it have not come, as in RTCP.
 };
 
 // The verified segments among the 64 numbers up to `newest`.
@@ -210,18 +211,16 @@ struct Introduction {
   Contact caller;
 };
 
-// One of a train of padded datagrams, sent back to back. Their spacing on arrival shows the uplink's rate.
+// For measuring the sender's uplink: a ping, which is answered at once, or else padding.
 struct Probe {
   static constexpr Kind kKind = 9;
-  std::uint8_t train = 0;
-  std::uint8_t left = 0;  // How many more follow.
+  std::optional<std::uint8_t> ping;
   std::size_t padding = 0;
 };
 struct ProbeReport {
   static constexpr Kind kKind = 10;
-  std::uint8_t train = 0;
-  std::uint8_t gaps = 0;  // Between the first and the last datagram that came.
-  Duration span{};
+  std::uint8_t ping = 0;
+  Echo echo;
 };
 
 struct Goodbye {

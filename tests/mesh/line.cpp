@@ -1,5 +1,7 @@
 #include "tests/mesh/line.h"
 
+#include <cmath>
+
 #include "lab/stand_in_crypto.h"
 #include "mesh/tuning.h"
 
@@ -13,15 +15,15 @@ int host_at(const Address& address) { return static_cast<int>(address.v4_ip() >>
 
 }  // namespace
 
-Line::Line(Rate rate, std::uint64_t seed) : rate(rate), random_(seed) {
-  for (int host = 0; host <= kNeighbors; ++host) {
+Line::Line(Rate rate, std::uint64_t seed, int neighbors) : rate(rate), random_(seed) {
+  for (int host = 0; host <= neighbors; ++host) {
     Seed own{};
     Writer{own}.u64(random_.next());
-    ExchangeConfig config{.max_links = kNeighbors};
+    ExchangeConfig config{.max_links = neighbors};
     if (host > 0) config.known_uplink = Rate::kbps(10'000);
     hosts_.emplace_back(Channel{lab::stand_in_crypto()}, config, own);
     if (host == 0) continue;
-    paths.push_back({host * 10ms});
+    paths.push_back({((host - 1) % 5 + 1) * 10ms});
     hosts_[0].neighbors.dial(now_, {address_of(host), hosts_[host].neighbors.self()});
   }
 }
@@ -41,7 +43,7 @@ void Line::step() {
     auto flight = flights_.extract(flights_.begin());
     deliver(flight.key(), flight.mapped());
   }
-  for (int host = 0; host <= kNeighbors; ++host) {
+  for (int host = 0; host < std::ssize(hosts_); ++host) {
     Exchange& exchange = hosts_[host];
     // As between hosts that have an order between them.
     for (Neighbor* neighbor : exchange.neighbors.all()) {
@@ -55,9 +57,8 @@ void Line::step() {
 }
 
 void Line::deliver(Instant arrived, Flight& flight) {
-  // Only probes are that large.
-  const bool lying = flight.to > 0 && paths[flight.to - 1].lies && flight.bytes.size() == kMaxDatagram;
-  if (lying) arrived -= arrived.time_since_epoch() % 1s;
+  if (flight.to > 0 && paths[flight.to - 1].lies) arrived -= arrived.time_since_epoch() % 1s;
+  if (flight.to > 0 && paths[flight.to - 1].hides_queue) arrived = flight.sent + paths[flight.to - 1].delay;
   wire::Packet packet;
   std::ignore = hosts_[flight.to].receive(now_, {address_of(flight.from), flight.bytes, arrived}, packet);
 }
@@ -65,7 +66,7 @@ void Line::deliver(Instant arrived, Flight& flight) {
 void Line::push_filler() {
   Exchange& viewer = hosts_[0];
   next_filler_ = std::max(next_filler_, now_ - 10ms);
-  while (estimate() > Rate{} && next_filler_ <= now_ && viewer.uplink.may_send(now_)) {
+  while (load > 0 && estimate() > Rate{} && next_filler_ <= now_ && viewer.uplink.may_send(now_)) {
     Neighbor& to = *viewer.neighbors.all().at(random_.below(viewer.neighbors.size()));
     Transmit transmit = viewer.neighbors.finish(now_, to, scratch_, Neighborhood::begin(now_, scratch_));
     transmit.omitted = kMaxDatagram - transmit.size;
@@ -77,15 +78,27 @@ void Line::push_filler() {
 
 void Line::send(int from, const Transmit& transmit) {
   const int to = host_at(transmit.to);
-  Flight flight{from, to, Bytes(scratch_.data(), scratch_.data() + transmit.size)};
+  Flight flight{from, to, Bytes(scratch_.data(), scratch_.data() + transmit.size), now_};
   if (from > 0) {
     flights_.emplace(now_ + paths[from - 1].delay, std::move(flight));
   } else if (const auto left = leave_buffer(transmit.size + transmit.omitted + transmit.to.header_bytes())) {
-    if (loss > 0 && random_.chance(loss)) return;
-    Path& path = paths[to - 1];
-    path.last_arrival = std::max(path.last_arrival, *left + path.delay + random_.between(0ms, kJitter));
-    flights_.emplace(path.last_arrival, std::move(flight));
+    if (!loses(paths[to - 1])) flights_.emplace(cross(paths[to - 1], *left), std::move(flight));
   }
+}
+
+bool Line::loses(const Path& path) {
+  if (losing_ == 0 && loss > 0 && random_.chance(loss / loss_burst)) losing_ = loss_burst;
+  return losing_ > 0 ? losing_-- > 0 : path.loss > 0 && random_.chance(path.loss);
+}
+
+Instant Line::cross(Path& path, Instant left) {
+  Instant time = left + path.delay + random_.between(0ms, kJitter);
+  for (Instant& last : path.last_passed) {
+    if (jitter > 0ms) time += from_ms(-to_ms(jitter) * std::log(1 - random_.unit()));
+    time = last = std::max(last, time);
+  }
+  if (reorder > 0 && random_.chance(reorder)) time += 10ms;
+  return time + (batch - 1us - time.time_since_epoch() % batch);
 }
 
 std::optional<Instant> Line::leave_buffer(std::size_t bytes) {

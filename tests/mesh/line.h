@@ -7,30 +7,39 @@
 
 namespace mixcast {
 
-// A viewer's uplink with a drop-tail buffer, and five neighbors 10 to 50 ms beyond it. All are real
+// A viewer's uplink with a drop-tail buffer, and its neighbors 10 to 50 ms beyond it. All are real
 // Exchanges, so probes, reports and echoes go as they do in a mesh; only the stream is filler.
 class Line {
  public:
-  static constexpr int kNeighbors = 5;
-
   struct Path {
     Duration delay;
-    bool lies = false;  // Says that every train came in an instant.
-    Instant last_arrival = kLongAgo;
+    bool lies = false;         // Says that all of a second's datagrams came in one instant.
+    bool hides_queue = false;  // Says that none has waited anywhere.
+    double loss = 0;
+    std::array<Instant, 2> last_passed{kLongAgo, kLongAgo};  // At each end.
   };
 
-  Line(Rate rate, std::uint64_t seed);
+  Line(Rate rate, std::uint64_t seed, int neighbors = 5);
 
   void run_for(Duration span);
   [[nodiscard]] Rate estimate() const { return hosts_[0].uplink.capacity(); }
   // Of the waits in the buffer since the last call.
   [[nodiscard]] Duration take_queue_p95();
+  [[nodiscard]] std::int64_t bytes_sent() const {
+    return static_cast<std::int64_t>(hosts_[0].counters.bytes_sent);
+  }
+  // The line carries nothing for so long, and its buffer keeps what it is handed.
+  void hiccup(Duration length) { idle_at_ = std::max(idle_at_, now_) + length; }
 
   Rate rate;
   Duration buffer = 300ms;
   double load = 0.9;        // The share of its estimate that the viewer would send.
   Duration others_queue{};  // Another program keeps the buffer this full.
-  double loss = 0;          // At random, after the buffer.
+  double loss = 0;          // At random, after the buffer,
+  int loss_burst = 1;       // so many in a row.
+  Duration jitter{};        // The mean of an exponential extra at each end. A path keeps its order,
+  double reorder = 0;       // but for this share, which is held for 10 ms.
+  Duration batch = 1us;     // Neighbors read this often, and have no stamps from the kernel.
   std::vector<Path> paths;
 
  private:
@@ -38,12 +47,15 @@ class Line {
     int from;
     int to;
     Bytes bytes;
+    Instant sent;
   };
 
   void step();
   void deliver(Instant arrived, Flight& flight);
   void push_filler();
   void send(int from, const Transmit& transmit);
+  [[nodiscard]] bool loses(const Path& path);
+  [[nodiscard]] Instant cross(Path& path, Instant left);
   [[nodiscard]] std::optional<Instant> leave_buffer(std::size_t bytes);
 
   Random random_;
@@ -52,6 +64,7 @@ class Line {
   Instant idle_at_ = now_;
   Instant next_filler_ = now_;
   std::multimap<Instant, Flight> flights_;
+  int losing_ = 0;
   std::vector<Duration> waits_;
   std::array<std::uint8_t, kMaxDatagram> scratch_{};
 };

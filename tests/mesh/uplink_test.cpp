@@ -20,13 +20,23 @@ Duration time_to_find(Line& line, Duration span) {
   return found;
 }
 
+// The share of the time in which the estimate is between 0.8 and 1.1 of the rate.
+double share_right(Line& line, Duration span) {
+  int right = 0;
+  for (Duration time{}; time < span; time += 100ms) {
+    line.run_for(100ms);
+    right += ratio(line) >= 0.8 && ratio(line) <= 1.1 ? 1 : 0;
+  }
+  return right / static_cast<double>(span / 100ms);
+}
+
 // Runs a story on every seed. What it notes is printed, for journal/uplink.md.
 class Estimate : public testing::Test {
  protected:
-  void on_every_seed(double kbps, const std::function<void(Line&)>& story) {
+  void on_every_seed(double kbps, const std::function<void(Line&)>& story, int neighbors = 5) {
     for (int seed = 1; seed <= kSeeds; ++seed) {
       SCOPED_TRACE(seed);
-      Line line{Rate::kbps(kbps), static_cast<std::uint64_t>(seed)};
+      Line line{Rate::kbps(kbps), static_cast<std::uint64_t>(seed), neighbors};
       story(line);
     }
     for (auto& [name, values] : std::exchange(notes_, {})) {
@@ -128,61 +138,93 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
   });
 }
 
-// A line of 4 Mbit/s whose buffer overflows.
-class ShortQueue : public ::testing::Test {
- protected:
-  ShortQueue() {
-    for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
+TEST_F(Estimate, IsRightNineTimesInTenOnBusyWifi) {
+  for (const double kbps : {1'500, 8'000}) {
+    double sum = 0;
+    on_every_seed(
+        kbps,
+        [&](Line& line) {
+          line.jitter = 20ms;
+          line.load = 0.78;
+          line.run_for(5s);
+          sum += note("share right", share_right(line, 15s));
+          EXPECT_GT(note("estimate / rate", ratio(line)), 0.7);
+        },
+        12);
+    EXPECT_GT(sum / kSeeds, 0.9);
   }
-  // From three neighbors in turn.
-  void hear(std::initializer_list<Duration> delays, int times = 1) {
-    for (int i = 0; i < times; ++i) {
-      for (const Duration queued : delays) {
-        uplink.note_lost(now += 50ms, 50);
-        uplink.note_delay(now, NeighborId{static_cast<std::uint16_t>(++heard % 3)}, now - 20ms, queued, 3);
-      }
+}
+
+TEST_F(Estimate, NeedsNoStampsFromTheKernel) {
+  on_every_seed(8'000, [&](Line& line) {
+    line.batch = 5ms;
+    EXPECT_LT(note("found after ms", time_to_find(line, 10s)), 2'000);
+  });
+}
+
+TEST_F(Estimate, IgnoresReorderingAndBurstsOfLoss) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.run_for(5s);
+    line.reorder = 0.2;
+    line.loss = 0.03;
+    line.loss_burst = 4;
+    EXPECT_EQ(time_to_find(line, 20s), 0ms);
+  });
+}
+
+TEST_F(Estimate, IgnoresHiccups) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.buffer = 2s;
+    line.load = 0.78;
+    line.run_for(5s);
+    for (const Duration length : {60ms, 150ms, 400ms, 1000ms}) {
+      line.hiccup(length);
+      EXPECT_EQ(time_to_find(line, 6s), 0ms) << to_ms(length);
     }
+  });
+}
+
+TEST_F(Estimate, FollowsAThrottleThoughOneNeighborHidesEveryQueue) {
+  on_every_seed(8'000, [&](Line& line) {
+    line.paths[0].hides_queue = true;
+    line.run_for(5s);
+    line.rate = Rate::kbps(2'000);
+    EXPECT_LT(note("down after ms", time_to_find(line, 10s)), 3'000);
+  });
+}
+
+TEST_F(Estimate, DoesNotTakeOneNeighborsLossForAShortBuffer) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.run_for(5s);
+    line.others_queue = 12ms;
+    line.paths[0].loss = 0.7;
+    EXPECT_EQ(time_to_find(line, 10s), 0ms);
+  });
+}
+
+TEST_F(Estimate, FollowsAThrottleInAShortBuffer) {
+  on_every_seed(8'000, [&](Line& line) {
+    line.buffer = 20ms;
+    EXPECT_LT(note("found after ms", time_to_find(line, 5s)), 2'000);
+    line.rate = Rate::kbps(3'000);
+    line.run_for(2s);
+    EXPECT_LT(note("estimate / rate, 2 s after", ratio(line)), 1.15);
+    EXPECT_LT(note("right after 2 s and ms", time_to_find(line, 20s)), 10'000);
+  });
+}
+
+// Statuses take 16 kbit/s of this.
+TEST_F(Estimate, CostsAViewerWithNobodyToServeNextToNothing) {
+  for (const double kbps : {4'000, 500'000}) {
+    on_every_seed(kbps, [&](Line& line) {
+      line.load = 0;
+      line.run_for(5s);
+      const std::int64_t at_first = line.bytes_sent();
+      EXPECT_LT(note("kB in the first 5 s", static_cast<double>(at_first) / 1e3), 500);
+      line.run_for(30s);
+      EXPECT_LT(note("kbit/s after", Rate::of(line.bytes_sent() - at_first, 30s).to_kbps()), 25);
+    });
   }
-
-  Uplink uplink{std::nullopt, std::nullopt};
-  Instant now{1h};
-  int heard = 0;
-};
-
-TEST_F(ShortQueue, CountsThoughEveryFourthDatagramFindsItEmpty) {
-  hear({18ms, 18ms, 18ms, 1ms}, 6);
-  EXPECT_LT(uplink.capacity(), Rate::kbps(2'500));
-}
-
-TEST_F(ShortQueue, KeepsUsDownThoughItShowsOnlyNowAndThen) {
-  while (!uplink.diminished() && heard < 20) hear({18ms});
-  hear({0ms, 0ms, 0ms, 0ms, 0ms, 0ms, 20ms, 20ms}, 20);
-  uplink.note_probe(now, Rate::kbps(4'000));
-  EXPECT_LT(uplink.capacity(), Rate::kbps(1'100));
-}
-
-TEST_F(ShortQueue, IsNotBelievedOnOneNeighborsWord) {
-  for (int i = 0; i < 30; ++i) {
-    for (int lie = 0; lie < 10; ++lie) uplink.note_delay(now, NeighborId{0}, now - 20ms, 24ms, 3);
-    hear({0ms});
-  }
-  EXPECT_FALSE(uplink.diminished());
-}
-
-TEST_F(ShortQueue, IsNotProlongedOnOneNeighborsWord) {
-  hear({18ms}, 12);
-  ASSERT_TRUE(uplink.diminished());
-  hear({30ms, 0ms, 0ms}, 50);
-  for (int i = 0; i < 6; ++i) uplink.note_probe(now, Rate::kbps(4'000));
-  EXPECT_FALSE(uplink.diminished());
-}
-
-TEST_F(ShortQueue, IsNotTakenForALongOneAfterAHiccup) {
-  hear({24ms, 24ms, 24ms, 90ms});
-  hear({0ms}, 20);
-  for (int i = 0; i < 3; ++i) uplink.note_probe(now, Rate::kbps(4'000));
-  hear({18ms}, 20);
-  EXPECT_LT(uplink.capacity(), Rate::kbps(1'100));
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ const SegmentHeader kHeader{
     .id = 0x010203040506, .size = 9000, .born_ms = 513, .first_lane = 5, .spares = 2, .keyframe = true};
 
 Status status() {
-  Status status{.echo = Echo{1, 2}, .holdings = {.newest = 300, .bits = 5, .since_keyframe = 3}, .alarm = 8s};
+  Status status{
+      .echo = Echo{1, 2, 3}, .holdings = {.newest = 300, .bits = 5, .since_keyframe = 3}, .alarm = 8s};
   status.offer = {.room = 1,
                   .urgent_room = 2,
                   .repair_room = 3,
@@ -42,7 +43,7 @@ const std::vector<Golden> kGoldens{
     {Coded{.header = kHeader, .lane = 4, .verified = true, .holdup = Holdup::kLoss, .row = kRow},
      "002c0605040302012823010295a1a2a3"},
     {status(),
-     "413dc902010002002c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a2909"
+     "413ec90201000200032c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a2909"
      "506400000000006c00000000000a0701efbe"},
     {RepairOrder{.segment = 300, .count = 4, .pressing = true}, "42082c01000000000401"},
     {RepairRefusal{.segment = 300}, "43062c0100000000"},
@@ -52,8 +53,8 @@ const std::vector<Golden> kGoldens{
      "46120204c0000201581b88776655443322111e0a"},
     {Introduce{.callee = kContact.id}, "47088877665544332211"},
     {Introduction{.caller = kContact}, "480f04c0000201581b8877665544332211"},
-    {Probe{.train = 1, .left = 2, .padding = 3}, "090102000000"},
-    {ProbeReport{.train = 1, .gaps = 2, .span = 513us}, "4a06010201020000"},
+    {Probe{.ping = 2, .padding = 3}, "090102000000"},
+    {ProbeReport{.ping = 1, .echo = {2, 3, 4}}, "4a06010200030004"},
     {Goodbye{}, "4b00"},
     {Sources{.roots = {1, 2, 3, 4, 5, 6}}, "4c0c010002000300040005000600"},
     {BacklogOrder{.segment = 0x010203040506, .count = 8}, "540706050403020108"},

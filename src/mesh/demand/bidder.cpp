@@ -52,8 +52,8 @@ void Bidder::set_bids(const Situation& situation) {
 
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
-  const bool unmeasured = exchange_.uplink.capacity() == Rate{} && exchange_.uplink.worth_probing();
-  const double bookable = unmeasured ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
+  const double bookable =
+      exchange_.uplink.unmeasured() ? tuning::kGuessedLanes : exchange_.supplier.bookable_lanes();
 
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
 

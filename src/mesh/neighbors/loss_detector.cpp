@@ -5,6 +5,7 @@
 namespace mixcast {
 
 void LossDetector::note_arrival(Instant arrived, std::uint64_t counter) {
+  ++arrivals_;
   if (counter < next_) {
     window_ = std::clamp<Duration>((arrived - last_gap_) * 5 / 4, window_, kWidestWindow);
     const auto hole = std::ranges::find(holes_, counter, &Hole::counter);

@@ -16,6 +16,8 @@ class LossDetector {
   void note_arrival(Instant arrived, std::uint64_t counter);
   // Each loss is given out once.
   [[nodiscard]] std::optional<wire::Missing> poll_lost(Instant now);
+  // How many datagrams before the newest have not come, ever.
+  [[nodiscard]] std::uint64_t missing() const { return next_ - arrivals_; }
 
  private:
   // A longer gap is an outage, and what fell into it is better repaired than replaced.
@@ -29,6 +31,7 @@ class LossDetector {
   };
 
   std::uint64_t next_ = 0;
+  std::uint64_t arrivals_ = 0;
   wire::Few<Hole, kLongestGap> holes_;  // Ascending, and not yet reported.
   Instant last_gap_ = kLongAgo;
   Duration window_{};

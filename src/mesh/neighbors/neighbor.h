@@ -50,9 +50,6 @@ struct Neighbor {
   bool queued = false;          // For a control datagram.
   Bytes notes;                  // Encoded messages that wait for one,
   std::uint8_t note_count = 0;  // and how many they are.
-  std::uint16_t missed = 0;     // How many of our datagrams it has reported missing.
-  BaseDelay base_delay;
-  Instant probed = kLongAgo;
   BaseDelay inbound_delay;
   Instant favors_from = kLongAgo;
 

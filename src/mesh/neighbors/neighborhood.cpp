@@ -115,9 +115,10 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
     ++malformed_;
     return nullptr;
   }
-  neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived)};
-  note_arrival(now, datagram.arrived, *neighbor);
   neighbor->losses.note_arrival(datagram.arrived, message->counter);
+  neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived),
+                    static_cast<std::uint8_t>(neighbor->losses.missing())};
+  note_arrival(now, datagram.arrived, *neighbor);
   report_losses(now, *neighbor);
   drop_stale_status(*neighbor, message->counter, packet);
   return neighbor;

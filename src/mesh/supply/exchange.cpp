@@ -53,7 +53,7 @@ void Exchange::tick(Instant now, Duration delay) {
   if (audit_) audit_->tick(now, neighbors, store.flowing(now));
   supplier.tick(now, uplink.capacity(), control);
   pusher.tick(now);
-  prober_.tick(now, neighbors, uplink);
+  uplink.tick(now);
 }
 
 void Exchange::leave() {
@@ -61,17 +61,26 @@ void Exchange::leave() {
 }
 
 std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
-  const auto transmit = compose(now, buffer);
-  if (transmit) note_sent(now, *transmit);
-  return transmit;
+  if (const auto transmit = compose(now, buffer)) {
+    note_sent(now, *transmit);
+    return transmit;
+  }
+  // Padding fills only what nothing else wants, so it is no part of the control load.
+  const auto padding = prober_.poll_padding(now, buffer);
+  if (padding) count_sent(now, *padding);
+  return padding;
 }
 
 void Exchange::note_sent(Instant now, const Transmit& transmit) {
+  count_sent(now, transmit);
+  if (!transmit.coded) control_.note_sent(transmit.size + transmit.to.header_bytes());
+}
+
+void Exchange::count_sent(Instant now, const Transmit& transmit) {
   const std::size_t bytes = transmit.size + transmit.omitted + transmit.to.header_bytes();
   uplink.note_sent(now, bytes);
   counters.bytes_sent += bytes;
   transmit.coded ? ++counters.coded_sent : counters.control_bytes += bytes;
-  if (!transmit.coded) control_.note_sent(bytes);
 }
 
 bool Exchange::stream_in_reach(Instant now) const {
@@ -86,11 +95,6 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   } else if (const auto* backlog = std::get_if<wire::BacklogOrder>(&message)) {
     pusher.handle_backlog(now, from, *backlog);
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
-    // A neighbor cannot have missed more than it was sent in all.
-    const std::uint16_t sent = neighbors.next_counter(from) - from.missed;
-    const int lost = std::min<int>(missing->count, sent);
-    from.missed += lost;
-    uplink.note_lost(now, lost);
     pusher.handle_missing(now, from, *missing);
   } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
     if (from.grant_favor(now)) handle_wish(from, *wish);
@@ -99,11 +103,9 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   } else if (const auto* introduction = std::get_if<wire::Introduction>(&message)) {
     if (from.grant_favor(now)) neighbors.punch(now, introduction->caller);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
-    prober_.handle_probe(arrived, from, *probe, neighbors);
+    prober_.handle_probe(arrived, from, *probe);
   } else if (const auto* report = std::get_if<wire::ProbeReport>(&message)) {
-    const int datagram_bytes =
-        static_cast<int>(kMaxDatagram) + neighbors.contact(from).address.header_bytes();
-    prober_.handle_report(now, from, *report, datagram_bytes, uplink);
+    uplink.handle_report(now, from.id, *report);
   }
 }
 
@@ -126,8 +128,8 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
                                                                 : std::min<Duration>(change / 8, 30ms);
     // With few neighbors, a burst of losses falls on one of them, and could cost us its lease.
     from.missing_us = neighbors.size() <= 3 && elapsed > from.round_trip + tuning::kIdleStatusPeriod + 100ms;
-    uplink.note_delay(now, from.id, arrived - elapsed, from.base_delay.excess(now, *status.echo),
-                      neighbors.size());
+    uplink.handle_feedback(now, {from.id, *status.echo, arrived - elapsed, neighbors.next_counter(from)},
+                           neighbors.size());
   }
   for (const wire::StandingOrder& order :
        supplier.handle_orders(now, from, believed_orders(now, from, status)))
@@ -161,7 +163,7 @@ void Exchange::handle_introduce(const Neighbor& from, const wire::Introduce& req
 std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
   if (const auto transmit = neighbors.poll_transmit(now, buffer)) return transmit;
   if (const auto transmit = poll_control(now, buffer)) return transmit;
-  if (const auto transmit = poll_probe(now, buffer)) return transmit;
+  if (const auto transmit = prober_.poll_ping(now, buffer)) return transmit;
   return poll_push(now, buffer);
 }
 
@@ -175,18 +177,6 @@ std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {
   to->notes.clear();
   to->note_count = 0;
   return neighbors.finish(now, *to, buffer, out);
-}
-
-std::optional<Transmit> Exchange::poll_probe(Instant now, ByteSpan buffer) {
-  while (auto next = prober_.poll_probe()) {
-    Neighbor* to = neighbors.find(next->first);
-    if (to == nullptr) continue;
-    Writer out = Neighborhood::begin(now, buffer);
-    next->second.padding = out.room() - wire::kProbeOverhead;
-    wire::write(out, next->second);
-    return neighbors.finish(now, *to, buffer, out);
-  }
-  return std::nullopt;
 }
 
 std::optional<Transmit> Exchange::poll_push(Instant now, ByteSpan buffer) {

@@ -43,7 +43,9 @@ class Exchange {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   // For a datagram that the host sends by other ways.
   void note_sent(Instant now, const Transmit& transmit);
-  [[nodiscard]] Instant next_push() const { return pusher.queue().empty() ? kNever : uplink.resume_at(); }
+  [[nodiscard]] Instant next_push() const {
+    return pusher.queue().empty() && !uplink.wants_load() ? kNever : uplink.resume_at();
+  }
 
   [[nodiscard]] bool stream_in_reach(Instant now) const;
   // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
@@ -64,13 +66,13 @@ class Exchange {
 
  private:
   void handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message);
+  void count_sent(Instant now, const Transmit& transmit);
   void handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status);
   void handle_wish(Neighbor& from, const wire::Wish& wish);
   void handle_introduce(const Neighbor& from, const wire::Introduce& request);
 
   [[nodiscard]] std::optional<Transmit> compose(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
-  [[nodiscard]] std::optional<Transmit> poll_probe(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> send_push(Instant now, const Push& push, ByteSpan buffer);
   void write_status(Instant now, Neighbor& to, Writer& out, std::size_t room);
@@ -78,7 +80,7 @@ class Exchange {
   ExchangeConfig config_;
   Random random_;
   std::optional<Audit> audit_;  // At the origin.
-  Prober prober_;
+  Prober prober_{neighbors, uplink};
   ControlLoad control_;
   bool hushed_ = false;
 };

@@ -5,39 +5,25 @@
 
 namespace mixcast {
 
-// Measures the uplink with short trains of padded datagrams, sent back to back: they arrive as far apart as
-// the line spaced them. A viewer knows its rate a few round trips after joining, before anyone depends on it.
+// Finds the neighbors for the uplink's probes, and writes their datagrams.
 class Prober {
  public:
-  void tick(Instant now, Neighborhood& neighbors, const Uplink& uplink);
-  // The next datagram of a train under way, and whom it is for.
-  [[nodiscard]] std::optional<std::pair<NeighborId, wire::Probe>> poll_probe();
-  void handle_report(Instant now, const Neighbor& from, const wire::ProbeReport& report, int datagram_bytes,
-                     Uplink& uplink);
+  Prober(Neighborhood& neighbors, Uplink& uplink) : neighbors_(neighbors), uplink_(uplink) {}
 
-  // Times a neighbor's train, and reports at its end.
-  void handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe, Neighborhood& neighbors);
+  // Ahead of coded packets. It starts a probe if one is due.
+  [[nodiscard]] std::optional<Transmit> poll_ping(Instant now, ByteSpan buffer);
+  // When there is no coded packet to send.
+  [[nodiscard]] std::optional<Transmit> poll_padding(Instant now, ByteSpan buffer);
+  void handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe);
 
  private:
-  struct Incoming {
-    NeighborId from;
-    std::uint8_t train = 0;
-    Instant arrived;
-    Instant latest;
-    std::uint8_t gaps = 0;
-    Duration sum{};     // Of the later arrivals, since the first,
-    Duration moment{};  // and of each times its place.
+  void start(Instant now);
+  [[nodiscard]] Transmit send(Instant now, Neighbor& to, wire::Probe probe, ByteSpan buffer);
 
-    [[nodiscard]] wire::ProbeReport report() const;
-  };
-
-  void report_ended(Instant now, Neighborhood& neighbors);
-
-  Instant next_train_ = kLongAgo;
-  std::optional<NeighborId> target_;
-  std::uint8_t train_ = 0;
-  int unsent_ = 0;
-  wire::Few<Incoming, 4> incoming_;
+  Neighborhood& neighbors_;
+  Uplink& uplink_;
+  wire::Few<NeighborId, Probe::kMostWitnesses> sinks_;  // Who may be sent padding.
+  std::size_t padded_ = 0;
 };
 
 }  // namespace mixcast

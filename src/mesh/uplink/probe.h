@@ -1,0 +1,81 @@
+#pragma once
+
+#include <span>
+
+#include "mesh/neighbors/neighbor_id.h"
+#include "wire/messages.h"
+
+namespace mixcast {
+
+// One measurement of the uplink: a load, sent faster than we believe the line to be, between two volleys of
+// small pings.
+//
+//   lead-in | ping ping ping | load, to anyone: coded packets if any wait, or else padding | ping ping ping
+//
+// The lead-in uses up a shaper's burst allowance. The second ping to a neighbor takes longer than the first
+// by as much as the load made our queue grow. So
+//
+//   delivery rate = bytes between the volleys / (time between the volleys + growth of the queue)
+//
+// which is the line's rate if the queue grew, and less than it otherwise. A packet train to one neighbor
+// times that one path, with its jitter, its downlink and its honesty. Here each neighbor times the same queue
+// over a path of its own: the median cancels them out, and their spread tells how good the result is.
+class Probe {
+ public:
+  static constexpr std::size_t kMostWitnesses = 12;
+
+  struct Ping {
+    NeighborId to;
+    std::uint8_t id = 0;
+  };
+
+  struct Result {
+    std::int64_t bytes = 0;
+    std::int64_t lost_bytes = 0;
+    Duration sending{};  // Between the volleys.
+    Duration growth{};   // Of the queue.
+    Duration error{};    // The standard error of that.
+    std::size_t witnesses = 0;
+  };
+
+  Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::int64_t load, Rate pace);
+
+  [[nodiscard]] Rate pace() const { return pace_; }
+  [[nodiscard]] bool loading() const {
+    return pings_ == 0 ? lead_in_ > 0 : pings_ == witnesses_.size() && sent_ < load_;
+  }
+  [[nodiscard]] bool all_sent() const { return pings_ == 2 * witnesses_.size(); }
+
+  [[nodiscard]] std::optional<Ping> poll_ping(Instant now);
+  // Every datagram, whatever it holds.
+  void note_sent(std::size_t bytes);
+  void handle_report(Instant now, NeighborId from, const wire::ProbeReport& report);
+
+  [[nodiscard]] bool over(Instant now) const { return now >= over_at_; }
+  // None if too few have answered. The usual loss happens beyond the line, and is not counted.
+  [[nodiscard]] std::optional<Result> result(double usual_loss) const;
+  // Whether the buffer dropped much of the load, or of the second volley.
+  [[nodiscard]] bool overflowed() const;
+
+ private:
+  struct Witness {
+    NeighborId id;
+    std::array<std::optional<wire::Echo>, 2> echoes;  // Of each volley.
+
+    [[nodiscard]] bool answered() const { return echoes[0] && echoes[1]; }
+  };
+
+  [[nodiscard]] std::uint8_t ping_id(std::size_t volley) const { return 2 * number_ + volley; }
+
+  std::uint8_t number_;
+  wire::Few<Witness, kMostWitnesses> witnesses_;
+  std::int64_t load_;
+  std::int64_t lead_in_;  // What is left of it.
+  Rate pace_;
+  std::size_t pings_ = 0;
+  std::int64_t sent_ = 0;
+  std::array<Instant, 2> volleys_;
+  Instant over_at_ = kNever;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,139 @@
+#include "mesh/uplink/rate_estimator.h"
+
+#include "base/node.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Rate kLeast = Rate::kbps(200);
+// What the first probe is sized for.
+constexpr Rate kModest = Rate::kbps(1'250);
+constexpr double kHeadroom = 0.97;
+// Rates that differ by more than this factor differ by more than noise.
+constexpr double kClearly = 1.2;
+// With each probe, so that a line that has become slower for good is not probed for ever.
+constexpr double kForgetting = 0.97;
+
+// Above our own bursts.
+constexpr Duration kQueue = 25ms;
+constexpr Duration kShortQueue = 4ms;
+// A line that delivers less than this share of what we send is overloaded.
+constexpr double kKeptUp = 0.9;
+
+// What we keep beside another program, and for how long after its queue was last seen. In a short buffer our
+// bursts also cost it packets, and its queue shows only now and then.
+struct Yield {
+  double share;
+  Duration hold;
+};
+constexpr Yield yield_for(bool short_buffer) {
+  return short_buffer ? Yield{0.2, 5s} : Yield{1.0 / 3, 1500ms};
+}
+
+}  // namespace
+
+bool RateEstimator::diminished() const {
+  return rate_ * kClearly < (state_ == State::kYielding ? ceiling() : best_);
+}
+
+bool RateEstimator::confirmed() const {
+  if (results_.size() != 2) return results_.size() > 2;
+  return std::min(results_[0], results_[1]) * 1.1 > rate_;
+}
+
+bool RateEstimator::congested() const {
+  if (provisional()) return false;
+  return state_ == State::kYielding ? !diminished() : state_ == State::kDraining || anchor_.has_value();
+}
+
+void RateEstimator::note_probe(const Probe::Result& result) {
+  const Duration span = std::max(result.sending + std::max<Duration>(result.growth, 0ms), wire::kStampStep);
+  // A probe is sized for the rate that we believe. Far beyond that, it shows noise, a burst allowance or a
+  // lie.
+  const Rate credible = std::min(std::max(rate_, kModest) * (result.witnesses > 2 ? 4 : 1.5), ceiling());
+  const auto rate_over = [&](Duration time) {
+    return std::clamp(Rate::of(result.bytes - result.lost_bytes, time) * kHeadroom, kLeast, credible);
+  };
+  grew_ = rate_over(span) > rate_ * kClearly;
+  grew_ ? replace(std::max(rate_, rate_over(span + result.error))) : add_result(rate_over(span));
+}
+
+void RateEstimator::add_result(Rate rate) {
+  if (results_.size() == results_.capacity()) results_.erase(results_.begin());
+  results_.push_back(rate);
+  auto sorted = results_;
+  std::ranges::sort(sorted);
+  rate_ = sorted[sorted.size() / 2];
+  if (state_ != State::kYielding) best_ = std::max(best_ * kForgetting, rate_);
+}
+
+void RateEstimator::replace(Rate rate) {
+  rate_ = rate;
+  results_.clear();
+}
+
+std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge::Reading& reading,
+                                                   const QueueGauge& gauge, const SendHistory& history) {
+  if (rate_ == Rate{} || reading.queue < threshold(gauge)) {
+    note_no_queue(reading.sent);
+    return std::nullopt;
+  }
+  queued_at_ = reading.sent;
+  if (!anchor_) anchor_ = reading;
+  const Duration sending = reading.sent - anchor_->sent;
+  const Duration growth = reading.queue - anchor_->queue;
+  if (sending + std::abs(growth.count()) * 1us < 4 * (kQueue + gauge.jitter())) return std::nullopt;
+
+  const QueueGauge::Reading first = *std::exchange(anchor_, reading);
+  if (growth < -sending / 20 - kShortQueue * 2) return std::nullopt;
+  const bool short_buffer =
+      std::max(first.queue, reading.queue) < QueueGauge::kLongQueue && gauge.overflowing();
+  const Rate sent = Rate::of(history.between(first.sent, reading.sent), std::max<Duration>(sending, 1ms));
+  const double kept_up =
+      (1 - reading.loss) * to_ms(sending) / to_ms(sending + std::max<Duration>(growth, 0ms));
+  // Another program's queue rises and falls too, so while we yield to one it takes more to blame ourselves.
+  const bool overloaded = sent > kLeast && kept_up < (state_ == State::kYielding ? 1 / kClearly : kKeptUp);
+  if (short_buffer ? kept_up > 0.5 || !overloaded : state_ != State::kClear && !overloaded) {
+    yield(short_buffer);
+    return std::nullopt;
+  }
+
+  const Rate delivered =
+      std::max(overloaded ? sent * kept_up : std::max(sent * kept_up, rate_ * (1 / kClearly)), kLeast);
+  lower_to(delivered * kHeadroom);
+  if (state_ == State::kClear) state_ = State::kDraining;
+  anchor_.reset();
+  // A buffer that overflows holds no more than it did.
+  if (reading.loss > 1 - kKeptUp) return now + reading.queue;
+  return reading.sent + reading.queue + rate_.time_for(history.since(reading.sent));
+}
+
+Rate RateEstimator::ceiling() const {
+  return state_ == State::kYielding ? std::max(best_ * yield_for(short_buffer_).share, kLeast)
+                                    : Rate::kbps(1e6);
+}
+
+Duration RateEstimator::threshold(const QueueGauge& gauge) const {
+  const Duration usual = kQueue + 2 * gauge.jitter();
+  if (!gauge.overflowing() && !(state_ == State::kYielding && short_buffer_)) return usual;
+  return std::min(usual, kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram) + gauge.jitter());
+}
+
+void RateEstimator::note_no_queue(Instant time) {
+  anchor_.reset();
+  if (state_ != State::kYielding || time - queued_at_ > yield_for(short_buffer_).hold) state_ = State::kClear;
+}
+
+void RateEstimator::yield(bool short_buffer) {
+  short_buffer_ = short_buffer || (short_buffer_ && state_ == State::kYielding);
+  state_ = State::kYielding;
+  lower_to(ceiling());
+}
+
+void RateEstimator::lower_to(Rate rate) {
+  if (rate >= rate_) return;
+  replace(std::max(rate, kLeast));
+  grew_ = false;
+}
+
+}  // namespace mixcast
