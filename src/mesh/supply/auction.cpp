@@ -30,7 +30,7 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, i
 }
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
-  if (normal_room(bidder) > 0) return 0;
+  if (normal_room(bidder) > 0) return contested_ && bidder.credit < reserve_ ? reserve_ : 0;
   return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
 }
 
@@ -85,6 +85,15 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
     if (standing == Standing::kGranted)
       to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
   }
+  note_contest(now);
+}
+
+// A place that relays have just been competing for is not left to a bidder that has failed its audit.
+void Auction::note_contest(Instant now) {
+  const auto relays =
+      std::ranges::count_if(places_, [&](const Place& place) { return place.order.bid >= reserve_; });
+  if (relays >= normal_.places) contested_until_ = now + 2 * tuning::kSearchPeriod;
+  contested_ = now < contested_until_;
 }
 
 void Auction::end_grace(Instant now, Neighborhood& neighbors) {

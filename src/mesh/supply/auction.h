@@ -67,6 +67,7 @@ class Auction {
 
  private:
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
+  void note_contest(Instant now);
   void drop_lapsed(Instant now, Neighborhood& neighbors);
 
   Cadence cadence_;
@@ -74,6 +75,8 @@ class Auction {
   wire::Bid least_price_ = 1;
   Instant last_loss_ = kLongAgo;
   Instant reserved_until_ = kLongAgo;
+  Instant contested_until_ = kLongAgo;
+  bool contested_ = false;
   Room normal_;
   Room urgent_;
   Room taken_;
