@@ -209,7 +209,7 @@ std::optional<Transmit> Swarm::poll_ping(Instant now, ByteSpan buffer) {
   if (uplink.probe_due(now) && !mates.empty()) {
     std::vector<NeighborId> witnesses;
     std::ranges::transform(mates, std::back_inserter(witnesses), id_of);
-    uplink.start_probe(now, witnesses);
+    uplink.start_probe(now, witnesses, witnesses.size());
   }
   while (const auto ping = uplink.poll_ping(now)) {
     const wire::Message message = wire::Probe{ping->id};

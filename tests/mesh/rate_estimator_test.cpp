@@ -14,7 +14,7 @@ wire::Echo echo_of(Instant sent, Duration queued, int lost = 0) {
 TEST(Probe, TakesTheMedianOfWhatItsWitnessesSaw) {
   const std::array<NeighborId, 5> witnesses{{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 1}}};
   const std::array<Duration, 5> growths{-500ms, 19ms, 20ms, 21ms, 900ms};
-  Probe probe(1, witnesses, 25'000, kLine);
+  Probe probe(1, witnesses, 5, 25'000, kLine);
   Instant now{1h};
   while (probe.loading()) probe.note_sent(1'000);
   while (const auto ping = probe.poll_ping(now))

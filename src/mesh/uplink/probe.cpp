@@ -17,10 +17,11 @@ Duration growth_between(const wire::Echo& first, const wire::Echo& second) {
 
 }  // namespace
 
-Probe::Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::int64_t load, Rate pace)
+Probe::Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::size_t sinks, std::int64_t load,
+             Rate pace)
     : number_(number), load_(load), lead_in_(load / 16 + 1), pace_(pace) {
   for (const NeighborId id : witnesses.first(std::min(witnesses.size(), kMostWitnesses)))
-    witnesses_.push_back({id});
+    witnesses_.push_back({id, witnesses_.size() < sinks});
 }
 
 std::optional<Probe::Ping> Probe::poll_ping(Instant now) {
@@ -51,31 +52,38 @@ void Probe::handle_report(Instant now, NeighborId from, const wire::ProbeReport&
 
 std::optional<Probe::Result> Probe::result(double usual_loss) const {
   wire::Few<Duration, kMostWitnesses> growths;
-  std::int64_t lost = 0;
   for (const Witness& witness : witnesses_) {
-    if (!witness.answered()) continue;
-    growths.push_back(growth_between(*witness.echoes[0], *witness.echoes[1]));
-    lost += std::max<int>(static_cast<std::int8_t>(witness.echoes[1]->lost - witness.echoes[0]->lost), 0);
+    if (witness.answered()) growths.push_back(growth_between(*witness.echoes[0], *witness.echoes[1]));
   }
   const std::size_t count = growths.size();
-  if (count < std::min<std::size_t>(witnesses_.size(), 2)) return std::nullopt;
+  const auto lost = lost_bytes();
+  if (!lost || count < std::min<std::size_t>(witnesses_.size(), 2)) return std::nullopt;
   std::ranges::sort(growths);
   const Duration median = growths[count / 2];
   for (Duration& growth : growths) growth = abs(growth - median);
   std::ranges::sort(growths);
   // For normal noise, a median's standard error is 1.86 median deviations over the root of the count.
   const Duration error = from_ms(1.86 * to_ms(growths[count / 2]) / std::sqrt(count));
-  const auto lost_bytes =
-      static_cast<std::int64_t>(lost * kMaxDatagram * witnesses_.size() / count - usual_loss * sent_);
-  return Result{
-      sent_, std::clamp<std::int64_t>(lost_bytes, 0, sent_), volleys_[1] - volleys_[0], median, error, count};
+  const auto dropped = std::max<std::int64_t>(*lost - std::llround(usual_loss * sent_), 0);
+  return Result{sent_, dropped, volleys_[1] - volleys_[0], median, error, count};
 }
 
 bool Probe::overflowed() const {
-  if (const auto found = result(0); found && 4 * found->lost_bytes > found->bytes) return true;
-  const auto at_first =
-      std::ranges::count_if(witnesses_, [](const Witness& each) { return each.echoes[0].has_value(); });
-  return 2 * std::ranges::count_if(witnesses_, &Witness::answered) < at_first;
+  if (const auto lost = lost_bytes()) return 4 * *lost > sent_;
+  return std::ranges::any_of(witnesses_, [](const Witness& each) { return each.sink && each.echoes[0]; });
+}
+
+std::optional<std::int64_t> Probe::lost_bytes() const {
+  std::int64_t answered = 0;
+  std::int64_t lost = 0;
+  for (const Witness& witness : witnesses_) {
+    if (!witness.sink || !witness.answered()) continue;
+    ++answered;
+    lost += std::max<int>(static_cast<std::int8_t>(witness.echoes[1]->lost - witness.echoes[0]->lost), 0);
+  }
+  if (answered == 0) return std::nullopt;
+  const std::int64_t sinks = std::ranges::count(witnesses_, true, &Witness::sink);
+  return std::min(lost * std::int64_t{kMaxDatagram} * sinks / answered, sent_);
 }
 
 }  // namespace mixcast

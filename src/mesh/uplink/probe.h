@@ -38,7 +38,8 @@ class Probe {
     std::size_t witnesses = 0;
   };
 
-  Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::int64_t load, Rate pace);
+  Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::size_t sinks, std::int64_t load,
+        Rate pace);
 
   [[nodiscard]] Rate pace() const { return pace_; }
   [[nodiscard]] bool loading() const {
@@ -60,12 +61,16 @@ class Probe {
  private:
   struct Witness {
     NeighborId id;
+    bool sink = false;                                // Of the load.
     std::array<std::optional<wire::Echo>, 2> echoes;  // Of each volley.
 
     [[nodiscard]] bool answered() const { return echoes[0] && echoes[1]; }
   };
 
   [[nodiscard]] std::uint8_t ping_id(std::size_t volley) const { return 2 * number_ + volley; }
+
+  // What the sinks have lost of the load. None if none has answered.
+  [[nodiscard]] std::optional<std::int64_t> lost_bytes() const;
 
   std::uint8_t number_;
   wire::Few<Witness, kMostWitnesses> witnesses_;

@@ -50,7 +50,7 @@ void Prober::start(Instant now) {
     if (!takes_padding(now, neighbors_.seats(), neighbor->id) && witnesses.size() < witnesses.capacity())
       witnesses.push_back(neighbor->id);
   }
-  uplink_.start_probe(now, {witnesses.data(), witnesses.size()});
+  uplink_.start_probe(now, {witnesses.data(), witnesses.size()}, sinks_.size());
 }
 
 Transmit Prober::send(Instant now, Neighbor& to, wire::Probe probe, ByteSpan buffer) {

@@ -86,14 +86,17 @@ std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge
 
   const QueueGauge::Reading first = *std::exchange(anchor_, reading);
   if (growth < -sending / 20 - kShortQueue * 2) return std::nullopt;
-  const bool short_buffer =
-      std::max(first.queue, reading.queue) < QueueGauge::kLongQueue && gauge.overflowing();
+  const bool short_buffer = std::min(first.queue, reading.queue) < kQueue && gauge.overflowing();
   const Rate sent = Rate::of(history.between(first.sent, reading.sent), std::max<Duration>(sending, 1ms));
   const double kept_up =
       (1 - reading.loss) * to_ms(sending) / to_ms(sending + std::max<Duration>(growth, 0ms));
   // Another program's queue rises and falls too, so while we yield to one it takes more to blame ourselves.
   const bool overloaded = sent > kLeast && kept_up < (state_ == State::kYielding ? 1 / kClearly : kKeptUp);
-  if (short_buffer ? kept_up > 0.5 || !overloaded : state_ != State::kClear && !overloaded) {
+  // A short buffer cannot show whose queue it holds. Within a measured rate we do not overflow it by
+  // ourselves.
+  const bool foreign = short_buffer ? !provisional() && (kept_up > 0.5 || !overloaded)
+                                    : state_ != State::kClear && !overloaded;
+  if (foreign) {
     yield(short_buffer);
     return std::nullopt;
   }
@@ -116,7 +119,9 @@ Rate RateEstimator::ceiling() const {
 Duration RateEstimator::threshold(const QueueGauge& gauge) const {
   const Duration usual = kQueue + 2 * gauge.jitter();
   if (!gauge.overflowing() && !(state_ == State::kYielding && short_buffer_)) return usual;
-  return std::min(usual, kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram) + gauge.jitter());
+  // On a slow line, a short buffer holds so few datagrams that our own bursts fill it.
+  const Duration least = kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram) + gauge.jitter();
+  return least < kQueue * 3 / 4 ? least : usual;
 }
 
 void RateEstimator::note_no_queue(Instant time) {
@@ -127,6 +132,7 @@ void RateEstimator::note_no_queue(Instant time) {
 void RateEstimator::yield(bool short_buffer) {
   short_buffer_ = short_buffer || (short_buffer_ && state_ == State::kYielding);
   state_ = State::kYielding;
+  best_ = std::max(best_, rate_);
   lower_to(ceiling());
 }
 

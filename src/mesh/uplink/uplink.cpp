@@ -19,13 +19,15 @@ constexpr std::int64_t kMostLoad = 200 * kMaxDatagram;
 // How much faster than the estimate it is sent. If the estimate is right, a third of the load queues.
 constexpr double kGain = 1.5;
 constexpr double kGrowingGain = 3;
-constexpr double kGainIfShort = 1.33;
+constexpr double kGainIfShort = 1.4;
 
 // Between probes while the estimate is in doubt,
 constexpr Duration kRest = 1500ms;
-// and after that, what they may take on average: as padding, or riding on a burst.
-constexpr Rate kPaddingBudget = Rate::kbps(2.5);
-constexpr Rate kRidingBudget = Rate::kbps(10);
+// and after that: this long, and the time that the load takes at this rate. Padding waits so many times as
+// long.
+constexpr Duration kSettledRest = 12s;
+constexpr Rate kProbeBudget = Rate::kbps(20);
+constexpr int kPaddedRests = 4;
 
 constexpr Duration kLongestPause = 1s;
 
@@ -63,8 +65,8 @@ bool Uplink::probe_due(Instant now) const {
   return now - probed_ >= rest(pacer_.busy_for(now) > kShortestProbe);
 }
 
-void Uplink::start_probe(Instant now, std::span<const NeighborId> witnesses) {
-  probe_.emplace(++probes_, witnesses, probe_load(), probe_pace());
+void Uplink::start_probe(Instant now, std::span<const NeighborId> witnesses, std::size_t sinks) {
+  probe_.emplace(++probes_, witnesses, sinks, probe_load(), probe_pace());
   probe_pacer_ = pacer_;
   probe_pacer_.note_drained_at(gauge_.seems_short() ? now + pacer_.burst() / 2 : now);
 }
@@ -97,7 +99,7 @@ Duration Uplink::rest(bool riding) const {
     if (estimator_.provisional()) return 0ms;
     if (!estimator_.confirmed() || estimator_.diminished()) return kRest;
   }
-  return (riding ? kRidingBudget : kPaddingBudget).time_for(probe_load());
+  return (kSettledRest + kProbeBudget.time_for(probe_load())) * (riding ? 1 : kPaddedRests);
 }
 
 void Uplink::abandon_probe(Instant now) {

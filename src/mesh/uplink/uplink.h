@@ -32,8 +32,8 @@ class Uplink {
   void handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors);
 
   [[nodiscard]] bool probe_due(Instant now) const;
-  // The witnesses include all who may be sent much. There is at least one.
-  void start_probe(Instant now, std::span<const NeighborId> witnesses);
+  // The first `sinks` of the witnesses are those who will be sent the load. There is at least one.
+  void start_probe(Instant now, std::span<const NeighborId> witnesses, std::size_t sinks);
   // It is to be sent at once.
   [[nodiscard]] std::optional<Probe::Ping> poll_ping(Instant now);
   // Whether every chance to send must be taken, with padding if there is nothing else.
