@@ -97,7 +97,8 @@ std::int64_t Uplink::probe_load() const {
 Duration Uplink::rest(bool riding) const {
   if (capacity() < std::min(cap_, riding ? kMost : kMostPadded)) {
     if (estimator_.provisional()) return 0ms;
-    if (!estimator_.confirmed() || estimator_.diminished()) return kRest;
+    if (!estimator_.confirmed()) return kRest;
+    if (estimator_.diminished()) return 2 * kRest;
   }
   return (kSettledRest + kProbeBudget.time_for(probe_load())) * (riding ? 1 : kPaddedRests);
 }
