@@ -64,8 +64,6 @@ inline constexpr int kDials = 2;  // In one search.
 inline constexpr int kUrgentDials = 3;
 
 // Repair.
-inline constexpr Duration kLateMargin = 80ms;    // It begins when a packet is this much later than usual,
-inline constexpr Duration kStillMargin = 50ms;   // and the lane has been still for this long.
 inline constexpr Duration kRepairMargin = 50ms;  // An order that is this late is placed elsewhere.
 // This long past a neighbor's usual time, we wait for its advert.
 inline constexpr Duration kSpeculation = 350ms;
@@ -77,8 +75,9 @@ inline constexpr int kBlocksPerSpare = 30;  // Only large segments get spares: t
 // crowd would swamp the mesh.
 constexpr Duration horizon(Duration delay) { return std::min<Duration>(delay, 1800ms); }
 
-// A repair is pressing if a playing viewer still needs it at this age. It goes ahead of live packets, which
-// can wait for a second more. The delays that this causes add up along a lane, so it gets only a little time.
+// A repair is pressing from this age on, or sooner if playback is that near. It goes ahead of live packets,
+// which can wait for a second more. The delays that this causes add up along a lane, so it gets only a little
+// time.
 inline constexpr Duration kPressingAge = 650ms;
 inline constexpr Duration kPressingBurst = 120ms;     // Of an uplink's time at once,
 inline constexpr double kPressingShare = 0.08;        // and of all its time.

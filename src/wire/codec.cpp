@@ -142,9 +142,11 @@ void put(Writer& out, const RepairOrder& m) {
   out.u48(m.segment);
   out.u8(m.count);
   out.u8(m.pressing);
+  out.u8(m.lanes);
+  out.u8(m.held);
 }
 void get(Reader& in, RepairOrder& m) {
-  m = {.segment = in.u48(), .count = in.u8(), .pressing = in.u8() != 0};
+  m = {.segment = in.u48(), .count = in.u8(), .pressing = in.u8() != 0, .lanes = in.u8(), .held = in.u8()};
 }
 
 void put(Writer& out, const BacklogOrder& m) {

@@ -167,6 +167,9 @@ struct RepairOrder {
   SegmentId segment = 0;
   std::uint8_t count = 0;
   bool pressing = false;  // The receiver is playing, and the segment is soon due.
+  // "Or sooner: one for each packet beyond `held` that reaches you in these lanes." One bit for each.
+  std::uint8_t lanes = 0;
+  std::uint8_t held = 0;
 };
 // "Push me `count` packets of this segment, or all its blocks if they are fewer, when you have nothing else
 // to send." It is refused like a repair.

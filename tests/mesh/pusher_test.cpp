@@ -37,5 +37,27 @@ TEST(Pusher, AHostThatIsBehindTakesNoRepairs) {
   EXPECT_EQ(repairs_at(HostKind::kViewer, 250ms), std::pair(0, 0));
 }
 
+TEST(Pusher, RepairsFromUndecodedRowsOnlyWhatIsSureToBeNew) {
+  const Channel channel{lab::stand_in_crypto(), {}, true};
+  Exchange host{channel, {.max_links = 8, .known_uplink = Rate::kbps(10'000)}, {}};
+  const wire::SegmentHeader header{.id = 10, .size = 40'000};
+  HeldSegment& segment = *host.store.add(kNow, channel, header, kNow);
+  host.tick(kNow, 1800ms);
+  const Bytes row(channel.stored_shape(header).row_bytes(), 1);
+  const auto pushes_after = [&](wire::Lane lane) {
+    segment.add({.header = header, .lane = lane, .row = row}, {});
+    host.pusher.release(kNow, segment);
+    return host.pusher.queue().size(SendClass::kRepair);
+  };
+
+  Neighbor asker;
+  host.pusher.handle_repair(kNow, asker, {.segment = 10, .count = 2, .lanes = 1 << 3, .held = 1});
+  EXPECT_EQ(pushes_after(0), 0);
+  EXPECT_EQ(pushes_after(3), 0);
+  EXPECT_EQ(pushes_after(3), 1);
+  EXPECT_EQ(pushes_after(3), 2);
+  EXPECT_EQ(pushes_after(3), 2);
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -45,7 +45,8 @@ const std::vector<Golden> kGoldens{
     {status(),
      "413ec90201000200032c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a2909"
      "506400000000006c00000000000a0701efbe"},
-    {RepairOrder{.segment = 300, .count = 4, .pressing = true}, "42082c01000000000401"},
+    {RepairOrder{.segment = 300, .count = 4, .pressing = true, .lanes = 5, .held = 2},
+     "420a2c010000000004010502"},
     {RepairRefusal{.segment = 300}, "43062c0100000000"},
     {Missing{.first = 513, .count = 3}, "4403010203"},
     {Wish{.lane = 2, .bid = 40, .urgent = true}, "45020a28"},

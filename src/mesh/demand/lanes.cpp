@@ -27,7 +27,7 @@ void Lanes::handle_status(Instant now, Neighbor& from, const wire::Status& statu
 void Lanes::note_segment(const HeldSegment& segment) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const bool coming = segment.header().id > lanes_[lane].last_segment();
-    if (coming && segment.owed(lane) > 0) lanes_[lane].note_owed(segment.born());
+    if (coming && segment.owed(lane) > 0) lanes_[lane].note_owed(segment.born() + segment.burst().queued);
   }
 }
 

@@ -8,8 +8,10 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kMaxOpen = 256;
-// However busy a lane is, we wait no longer than this past its usual age.
-constexpr Duration kLongestWait = 350ms;
+// A neighbor is asked no longer than this before it is expected to have what we lack.
+constexpr Duration kEarliest = 80ms;
+// A repair is pressing once its segment is due to play within the time of two tries.
+constexpr Duration kTwoTries = 250ms;
 // What it costs to ask a neighbor that may not have the segment yet, and one that probably lacks what we
 // lack.
 constexpr Duration kUnsure = 20ms;
@@ -46,6 +48,7 @@ void Repairs::note_packet(Instant now, NeighborId from, const wire::Coded& packe
     const auto order = std::ranges::find_if(
         open->orders, [&](const Order& each) { return each.supplier == from && each.count > 0; });
     if (order == open->orders.end()) return;
+    ++open->repairs_received;
     order->expires = std::max(order->expires, now + tuning::kRepairMargin);
     if (--order->count == 0) open->orders.erase(order);
   }
@@ -99,7 +102,7 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
 
 bool Repairs::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
-  patience_ -= std::min(patience_, (now - std::exchange(planned_, now)) / 100);
+  timer_.advance(now, exchange_.neighbors.jitter());
   const Duration delay = situation.delay;
   const SegmentId first = std::max(situation.live_edge, situation.playing ? 0 : situation.first_wanted);
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
@@ -120,7 +123,8 @@ bool Repairs::plan(Instant now, const Situation& situation) {
         shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
     if (packets <= 0) continue;
     open.pressing = presses(now, open, situation);
-    add_options(now, open, late_lanes, snapshot);
+    open.late_lanes = late_lanes;
+    add_options(now, open, snapshot);
     snapshot.deficits.push_back({packets, open.born + delay + 200ms - now});
     short_of.push_back(&open);
   }
@@ -165,13 +169,12 @@ void Repairs::open(SegmentId id, Instant born) {
 }
 
 bool Repairs::presses(Instant now, const Open& open, const Situation& situation) const {
-  if (situation.playing) return now - open.born > tuning::kPressingAge;
+  if (situation.playing)
+    return now - open.born > std::min(tuning::kPressingAge, situation.playout - kTwoTries);
   // One whole keyframe is all that a joiner needs to get its turn.
   const HeldSegment* segment = exchange_.store.find(open.id);
   return segment != nullptr && segment->header().keyframe && situation.overdue() > 0ms;
 }
-
-Duration Repairs::margin() const { return patience_ + 4 * exchange_.neighbors.jitter(); }
 
 bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
   const Placed* placed = lanes_[lane].covering(open.id);
@@ -180,8 +183,8 @@ bool Repairs::counts_on(Instant now, const Open& open, wire::Lane lane) const {
   const Duration age = std::min<Duration>(
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), 500ms);
   const Instant due = std::max(open.born + age, placed->placed + supplier->round_trip);
-  const Instant overdue = std::max(due + tuning::kLateMargin, open.stirred[lane] + tuning::kStillMargin);
-  return now < std::min(overdue, due + kLongestWait) + margin();
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  return now < timer_.overdue_at({due, open.stirred[lane]}, segment != nullptr ? segment->burst() : Burst{});
 }
 
 Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
@@ -199,8 +202,7 @@ Repairs::Shortfall Repairs::shortfall(Instant now, const Open& open) const {
   return result;
 }
 
-std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor, const Open& open,
-                                          unsigned late_lanes) const {
+std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor, const Open& open) const {
   const auto failed = [&](const Order& order) {
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
@@ -213,31 +215,51 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
   }
   const Duration wait = neighbor.round_trip + neighbor.offer.packet_time + neighbor.doubt;
   if (neighbor.holdings.has(open.id)) return wait;
-  const HeldSegment* segment = exchange_.store.find(open.id);
-  if (segment == nullptr) return std::nullopt;
-  if (beyond_advert) return wait + kUnsure;
+  if (exchange_.store.find(open.id) == nullptr) return std::nullopt;
+  const auto more = beyond_advert ? kUnsure : guess_wait(now, neighbor, open);
+  return more ? std::optional{wait + *more} : std::nullopt;
+}
 
-  // Its last advert is older than the segment, so go by when it usually has one of this size.
-  const Instant usually = open.born + neighbor.offer.decode_age + segment->blocks() * 2ms;
-  if (now > usually + tuning::kSpeculation || exchange_.hushed()) return std::nullopt;
-  bool unlikely = *neighbor.status_heard - neighbor.one_way() > usually + 50ms;
+// For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
+// it.
+std::optional<Duration> Repairs::guess_wait(Instant now, const Neighbor& neighbor, const Open& open) const {
+  const Instant paced = open.born + exchange_.store.find(open.id)->burst().total() * 3 / 4;
+  const Instant decodes = paced + neighbor.offer.decode_age;
+  if (now > decodes + tuning::kSpeculation || exchange_.hushed()) return std::nullopt;
+  bool unlikely = *neighbor.status_heard - neighbor.one_way() > decodes + 50ms;
+  Duration lanes_age{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if ((late_lanes >> lane & 1) == 0) continue;
-    unlikely = unlikely || !neighbor.offer.lanes[lane].age || lanes_[lane].uses(neighbor.id);
+    if ((open.late_lanes >> lane & 1) == 0) continue;
+    const auto& age = neighbor.offer.lanes[lane].age;
+    unlikely = unlikely || !age || lanes_[lane].uses(neighbor.id);
+    lanes_age = std::max(lanes_age, age.value_or(kMaxDelay));
   }
-  return wait + std::max<Duration>(usually - now - neighbor.one_way(), 0ms) +
-         (unlikely ? kUnlikely : kUnsure);
+  const bool early = open.late_lanes != 0 && assembler_.takes_mixes(now);
+  const Duration left = (early ? std::min(decodes, paced + lanes_age) : decodes) - now - neighbor.one_way();
+  if (left > kEarliest) return std::nullopt;
+  return std::max<Duration>(left, 0ms) + (unlikely ? kUnlikely : kUnsure);
 }
 
 // For the deficit that is added next.
-void Repairs::add_options(Instant now, const Open& open, unsigned late_lanes,
-                          schedule::RepairSnapshot& snapshot) const {
+void Repairs::add_options(Instant now, const Open& open, schedule::RepairSnapshot& snapshot) const {
   const auto& neighbors = exchange_.neighbors.all();
   for (int i = 0; i < std::ssize(neighbors); ++i) {
     if (!exchange_.neighbors.seats().available(now, neighbors[i]->id, open.seat_use())) continue;
-    if (const auto wait = wait_for(now, *neighbors[i], open, late_lanes))
+    if (const auto wait = wait_for(now, *neighbors[i], open))
       snapshot.options.push_back({static_cast<int>(snapshot.deficits.size()), i, *wait});
   }
+}
+
+wire::RepairOrder Repairs::compose(Instant now, const Open& open, int count) const {
+  wire::RepairOrder message{open.id, static_cast<std::uint8_t>(count), open.pressing};
+  const HeldSegment* segment = exchange_.store.find(open.id);
+  if (segment == nullptr || !assembler_.takes_mixes(now)) return message;
+  message.lanes = open.late_lanes;
+  // Earlier repairs may have stood in for the same packets, and so may those that are still to come.
+  int held = segment->arrived_in(open.late_lanes) + open.repairs_received;
+  for (const Order& order : open.orders) held += now < order.expires ? order.count : 0;
+  message.held = std::min(held, coding::kMaxBlocks);
+  return message;
 }
 
 void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait) {
@@ -249,10 +271,9 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
     if (now < oldest->expires) return;
     open.orders.erase(oldest);
   }
-  const wire::RepairOrder message{open.id, static_cast<std::uint8_t>(count), open.pressing};
-  if (!exchange_.neighbors.post(supplier, message)) return;
+  if (!exchange_.neighbors.post(supplier, compose(now, open, count))) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
-  const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + margin();
+  const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + timer_.margin();
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.repairs_asked += count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/demand/lanes.h"
+#include "mesh/demand/repair_timer.h"
 #include "mesh/poison/assembler.h"
 #include "schedule/repair_plan.h"
 
@@ -9,8 +10,8 @@ namespace mixcast {
 // Orders whatever the lanes fail to bring. With no lanes at all, it carries the whole stream, slowly.
 //
 // For each segment under way it counts on the packets that lanes still owe, until they are overdue, and on
-// repair orders, until they run out. What the deficit exceeds that count by is ordered. Giving up on a packet
-// too soon costs a redundant one; too late, and the segment joins the slowest hundredth.
+// repair orders, until they run out. What the deficit exceeds that count by is ordered. A neighbor need not
+// have decoded: whatever it has of the lanes that we lack is new to us.
 class Repairs {
  public:
   Repairs(Exchange& exchange, const Lanes& lanes, const Assembler& assembler);
@@ -22,7 +23,7 @@ class Repairs {
   void note_verified(Instant now, const HeldSegment& segment);
   // Learns of segments from `first` on of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
-  void note_needless() { patience_ = std::min<Duration>(patience_ + 3ms, 300ms); }
+  void note_needless() { timer_.note_needless(); }
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
@@ -42,8 +43,10 @@ class Repairs {
     // here.
     std::array<Instant, wire::kLanes> stirred{};
     wire::Few<Order, 8> orders;
+    int repairs_received = 0;
     bool repaired = false;
     bool pressing = false;
+    unsigned late_lanes = 0;  // One bit for each that we no longer count on.
 
     [[nodiscard]] SeatUse seat_use() const { return pressing ? SeatUse::kOwnRescue : SeatUse::kRepair; }
   };
@@ -56,13 +59,14 @@ class Repairs {
   void announce(Instant now, SegmentId id);
   void open(SegmentId id, Instant born);
   [[nodiscard]] bool presses(Instant now, const Open& open, const Situation& situation) const;
-  [[nodiscard]] Duration margin() const;
   [[nodiscard]] bool counts_on(Instant now, const Open& open, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant now, const Open& open) const;
-  [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, const Open& open,
-                                                 unsigned late_lanes) const;
-  void add_options(Instant now, const Open& open, unsigned late_lanes,
-                   schedule::RepairSnapshot& snapshot) const;
+  [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor,
+                                                 const Open& open) const;
+  [[nodiscard]] std::optional<Duration> guess_wait(Instant now, const Neighbor& neighbor,
+                                                   const Open& open) const;
+  [[nodiscard]] wire::RepairOrder compose(Instant now, const Open& open, int count) const;
+  void add_options(Instant now, const Open& open, schedule::RepairSnapshot& snapshot) const;
   void order(Instant now, Neighbor& supplier, Open& open, int count, Duration wait);
 
   Exchange& exchange_;
@@ -70,8 +74,7 @@ class Repairs {
   const Assembler& assembler_;
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
-  Duration patience_{};
-  Instant planned_ = kLongAgo;
+  RepairTimer timer_;
   Instant next_plan_ = kLongAgo;
 };
 

@@ -87,6 +87,13 @@ int HeldSegment::gate(wire::Lane lane, bool sealed) const {
   return sealed ? sealed_count_[lane] : arrived_[lane];
 }
 
+int HeldSegment::arrived_in(unsigned lanes) const {
+  int packets = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
+    packets += (lanes >> lane & 1) != 0 ? arrived_[lane] : 0;
+  return packets;
+}
+
 int HeldSegment::deficit() const {
   if (body_) return 0;
   return partial_ ? partial_->rows.deficit() : shape_.blocks;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "mesh/segments/burst.h"
 #include "mesh/segments/seals.h"
 
 namespace mixcast {
@@ -49,6 +50,8 @@ class HeldSegment {
   [[nodiscard]] wire::Holdup holdup(wire::Lane lane, int index) const {
     return index < arrived_[lane] ? holdups_[lane] : wire::Holdup::kRank;
   }
+  // The packets that have come in these lanes, one bit for each.
+  [[nodiscard]] int arrived_in(unsigned lanes) const;
   // The lane's packets that have not come.
   [[nodiscard]] int owed(wire::Lane lane) const { return quota_[lane] - arrived_[lane]; }
 
@@ -58,6 +61,8 @@ class HeldSegment {
 
   [[nodiscard]] const wire::SegmentHeader& header() const { return header_; }
   [[nodiscard]] Instant born() const { return born_; }
+  [[nodiscard]] const Burst& burst() const { return burst_; }
+  void set_burst(const Burst& burst) { burst_ = burst; }
   [[nodiscard]] int blocks() const { return shape_.blocks; }
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
@@ -88,6 +93,7 @@ class HeldSegment {
 
   wire::SegmentHeader header_;
   Instant born_;
+  Burst burst_;
   Instant repair_by_ = kLongAgo;
   coding::Shape shape_;
   std::size_t omitted_bytes_;

@@ -24,6 +24,10 @@ HeldSegment* Store::add(Instant now, const Channel& channel, const wire::Segment
     at = entries_.insert(at, Entry{.id = header.id});
   }
   at->segment = std::make_unique<HeldSegment>(channel, header, born);
+  const HeldSegment* before = at == entries_.begin() ? nullptr : std::prev(at)->segment.get();
+  at->segment->set_burst(before != nullptr
+                             ? before->burst().next(born - before->born(), header.size, stream_rate_)
+                             : Burst{}.next(0ms, header.size, stream_rate_));
   return at->segment.get();
 }
 
@@ -36,9 +40,10 @@ void Store::note_verified(Instant now, const HeldSegment& segment) {
 
   // It falls fast and rises slowly, so that keyframes and repairs do not count as typical.
   const Duration change = now - segment.born() - decode_age_;
-  decode_age_ += last_verified_ == kLongAgo ? change
-                 : change < 0ms             ? change / 4
-                                            : std::min<Duration>(change / 8, 6ms);
+  if (segment.burst().calm() || last_verified_ == kLongAgo)
+    decode_age_ += last_verified_ == kLongAgo ? change
+                   : change < 0ms             ? change / 4
+                                              : std::min<Duration>(change / 8, 6ms);
   last_verified_ = now;
 }
 

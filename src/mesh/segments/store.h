@@ -29,7 +29,10 @@ class Store {
   [[nodiscard]] Instant keyframe_born(Instant since) const;
   [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
   // Whether new segments keep appearing, verified or not.
-  [[nodiscard]] bool flowing(Instant now) const { return now - last_new_ < 150ms + 2 * interval_; }
+  [[nodiscard]] bool flowing(Instant now) const {
+    return now - last_new_ <
+           150ms + 2 * interval_ + (entries_.empty() ? 0ms : entries_.back().segment->burst().own);
+  }
   [[nodiscard]] Instant last_verified() const { return last_verified_; }
   // A supplier's word will do until a segment has been verified.
   void hear_pace(Rate rate, Duration interval);

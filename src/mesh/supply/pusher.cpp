@@ -57,13 +57,21 @@ void Pusher::release(Instant now, HeldSegment& segment) {
       }
     }
   }
-  if (!segment.body()) return;
-  std::erase_if(waiting_, [&](const Waiting& waiting) {
-    if (waiting.order.segment != id) return false;
-    waiting_packets_ -= waiting.order.count;
-    push_repair(now, waiting.neighbor, segment, waiting.order.count, SendClass::kRepair);
-    return true;
-  });
+  serve_waiting(now, segment);
+}
+
+void Pusher::serve_waiting(Instant now, const HeldSegment& segment) {
+  for (auto& [neighbor, order, until] : waiting_) {
+    if (order.segment != segment.header().id) continue;
+    const int ready = segment.body()
+                          ? order.count
+                          : std::clamp<int>(segment.arrived_in(order.lanes) - order.held, 0, order.count);
+    push_repair(now, neighbor, segment, ready, SendClass::kRepair);
+    order.count -= ready;
+    order.held += ready;
+    waiting_packets_ -= ready;
+  }
+  std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.order.count == 0; });
 }
 
 void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order) {
@@ -93,10 +101,9 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
   }
 
   neighbors_.seats().keep(from.id, now + kRepairSeatHold);
-  if (segment != nullptr && segment->body())
-    return push_repair(now, from.id, *segment, order.count, SendClass::kRepair);
   waiting_packets_ += order.count;
   waiting_.push_back({from.id, order, now + kRepairWait});
+  if (segment != nullptr) serve_waiting(now, *segment);
 }
 
 void Pusher::handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order) {

@@ -43,6 +43,8 @@ class Pusher {
   [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
   [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);
+  // Pushes as much of the waiting orders for this segment as is sure to be new to their receivers.
+  void serve_waiting(Instant now, const HeldSegment& segment);
   void push_repair(Instant now, NeighborId to, const HeldSegment& segment, int count, SendClass send_class);
 
   Neighborhood& neighbors_;
