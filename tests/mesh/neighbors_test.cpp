@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "mesh/neighbors/failure_detector.h"
 #include "mesh/neighbors/loss_detector.h"
+#include "mesh/neighbors/receive_clock.h"
 #include "mesh/neighbors/seats.h"
 
 namespace mixcast {
@@ -47,6 +48,24 @@ TEST(FailureDetector, TakesAChokedSupplierForSilent) {
   Instant now = kStart;
   for (Duration queued{}; queued < 400ms; queued += 5ms) detector.note_arrival(now += 20ms, queued);
   EXPECT_TRUE(detector.suspect(now, Cadence::kKeepalive));
+}
+
+TEST(ReceiveClock, RunsLateWhileEverythingQueues) {
+  ReceiveClock clock;
+  clock.note(kStart, {{1}, kStart, 300ms});
+  EXPECT_EQ(clock.now(), kStart - 300ms);
+  clock.note(kStart, {{2}, kStart, 0ms});
+  EXPECT_EQ(clock.now(), kStart);
+}
+
+TEST(ReceiveClock, OneNeighborsHiccupIsNoStallButTwoAtOnceAre) {
+  ReceiveClock clock;
+  EXPECT_FALSE(clock.note(kStart, {{1}, kStart, 130ms, 110ms}));
+  EXPECT_FALSE(clock.note(kStart, {{1}, kStart, 130ms, 110ms}));
+  EXPECT_EQ(clock.note(kStart, {{2}, kStart, 130ms, 110ms}), 130ms);
+  EXPECT_GT(clock.held_back(), 100ms);
+  for (Duration t{}; t < 1300ms; t += tuning::kTick) clock.tick();
+  EXPECT_EQ(clock.held_back(), 0ms);
 }
 
 TEST(LossDetector, ReportsAGapAtOnceAndOnlyOnce) {

@@ -59,6 +59,7 @@ void Repairs::note_verified(Instant now, const HeldSegment& segment) {
   if (now - segment.born() > exchange_.store.decode_age() + tuning::kSpeculation) announce(now, id);
   Open* open = find(id);
   if (open == nullptr) return;
+  if (open->repaired) MIXCAST_TRACE("repair.done", {"segment", id}, {"age_ms", now - segment.born()});
   const auto tell = [&](NeighborId supplier) {
     if (Neighbor* neighbor = exchange_.neighbors.find(supplier)) exchange_.neighbors.send_status(*neighbor);
   };
@@ -91,6 +92,7 @@ void Repairs::note_holdings(Instant now, const Neighbor& from, SegmentId first, 
 }
 
 void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal) {
+  MIXCAST_TRACE("repair.refused", {"segment", refusal.segment}, {"peer", from.peer});
   Open* open = find(refusal.segment);
   if (open == nullptr) return;
   for (Order& order : open->orders) {
@@ -274,6 +276,7 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   if (!exchange_.neighbors.post(supplier, compose(now, open, count))) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
   const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + timer_.margin();
+  MIXCAST_TRACE("repair.ordered", {"segment", open.id}, {"peer", supplier.peer}, {"count", count}, {"age_ms", now - open.born}, {"lanes", open.late_lanes}, {"pressing", open.pressing});
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.repairs_asked += count;

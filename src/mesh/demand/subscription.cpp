@@ -28,6 +28,10 @@ bool unanswered(const Placed& placed, const Neighbor& supplier, const Neighborho
          supplier.round_trip + retry + kAnswerWait + supplier.liveness.margin();
 }
 
+std::string_view name_of(Standing standing) {
+  return std::array{"granted", "crowded", "evicted", "refused"}[static_cast<std::size_t>(standing)];
+}
+
 std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.front(); }
 
 }  // namespace
@@ -71,6 +75,8 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& 
   for (std::optional<Placed>* placed : {&next_, &current_}) {
     if (!answers(*placed)) continue;
     const bool loops = std::ranges::count(grant.path, path_tag(neighbors.self())) > 0;
+    if ((*placed)->standing != grant.standing)
+      MIXCAST_TRACE("lane.answered", {"lane", grant.lane}, {"peer", from.peer}, {"standing", name_of(grant.standing)}, {"hops", grant.path.size()});
     if (grant.standing == Standing::kRefused || loops || grant.path.size() == grant.path.capacity()) {
       if (placed == &current_) changed_ = now;
       return withdraw(*placed, now + kRefusalRest, neighbors);
@@ -110,6 +116,7 @@ void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store
 
     const bool failed = supplier == nullptr || (placed == &next_ && unanswered(*next_, *supplier, neighbors));
     if (failed) {
+      MIXCAST_TRACE("lane.failed", {"lane", (*placed)->order.lane}, {"link_lost", supplier == nullptr});
       if (supplier != nullptr) supplier->failed = now;
       if (placed == &current_) changed_ = now;
       withdraw(*placed, now + kRefusalRest, neighbors);
@@ -186,7 +193,8 @@ void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const St
   }
 
   if (supplier != nullptr && neighbors.suspects(*supplier, Cadence::kKeepalive)) {
-    if (!silent_since_) silent_since_ = now;
+    if (!silent_since_) MIXCAST_TRACE("lane.silent", {"lane", current_->order.lane}, {"peer", supplier->peer});
+    silent_since_ = silent_since_.value_or(now);
     supplier->failed = now;
   } else if (std::exchange(silent_since_, std::nullopt) && supplier != nullptr) {
     withdraw(next_, now, neighbors);

@@ -20,7 +20,7 @@ enum class Cadence {
 // only moves orders elsewhere, and ends with the next timely datagram. The link itself lasts until
 // kLinkTimeout.
 //
-// Time is the *receive clock* (see Neighborhood::heard_until), so our own hiccups blame nobody.
+// Time is the receive clock (see ReceiveClock), so our own hiccups blame nobody.
 class FailureDetector {
  public:
   FailureDetector() = default;
@@ -37,6 +37,8 @@ class FailureDetector {
   [[nodiscard]] Duration jitter() const { return jitter_; }
   // A delay with an exponential tail exceeds this once in several thousand datagrams.
   [[nodiscard]] Duration margin() const { return std::min<Duration>(7 * jitter_, kWidestMargin); }
+  // By how much a datagram that queued this long exceeds the last one and the margin.
+  [[nodiscard]] Duration spike(Duration queued) const { return queued - queued_ - margin(); }
   [[nodiscard]] bool suspect(Instant clock, Cadence cadence) const {
     const Duration period = cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick
                                                            : tuning::kIdleStatusPeriod + tuning::kKeepalive;

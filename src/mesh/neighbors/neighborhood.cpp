@@ -14,13 +14,6 @@ constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;
 // Keys cost nothing, so an address is refused too. Not for long: others may share it.
 constexpr Duration kLongestSiteBan = 5min;
-// Anything shorter passes for jitter.
-constexpr Duration kOutage = 2 * tuning::kKeepalive;
-
-// Stalls that many hosts share are short. The grace for one fades until all offers have been renewed twice.
-constexpr Duration kLongestGrace = 120ms;
-constexpr Duration kGraceFade =
-    kLongestGrace * tuning::kTick.count() / (2 * tuning::kIdleStatusPeriod).count();
 
 // A datagram that was overtaken may hold an older status than one that we have acted on.
 void drop_stale_status(Neighbor& from, std::uint64_t counter, wire::Packet& packet) {
@@ -128,7 +121,7 @@ void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
   wake_up(now);
   ticked_ = now;
-  stall_ -= std::min(stall_, kGraceFade);
+  clock_.tick();
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = *open_[i];
     report_losses(now, neighbor);
@@ -207,18 +200,12 @@ void Neighborhood::forget(Neighbor& neighbor) {
 
 void Neighborhood::note_arrival(Instant now, Instant arrived, Neighbor& neighbor) {
   const Duration queued = neighbor.inbound_delay.excess(now, *neighbor.echo);
-  // A silence was an outage if what ends it was held up. Otherwise nobody had anything to send.
-  const Duration outage = std::max(std::min(arrived - heard_, queued + tuning::kKeepalive), now - arrived);
-  if (outage > kOutage && outage < tuning::kLinkTimeout) {
-    seats_.note_outage(now - outage, now);
-    stall_ = std::clamp(outage, stall_, kLongestGrace);
-  }
+  if (const auto stall = clock_.note(now, {neighbor.id, arrived, queued, neighbor.liveness.spike(queued)}))
+    seats_.note_outage(now - *stall, now);
   neighbor.heard = std::max(neighbor.heard, arrived);
   neighbor.liveness.note_arrival(arrived, queued);
   heard_ = std::max(heard_, arrived);
-  heard_until_ = std::max(heard_until_, arrived - queued);
   jitter_ += (neighbor.liveness.jitter() - jitter_) / 64;
-  lag_.note(now, arrived);
 }
 
 // After a long pause, all that waits in the socket is stale, and its senders may have closed their links

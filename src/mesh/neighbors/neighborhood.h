@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/trace.h"
-#include "mesh/neighbors/lag.h"
 #include "mesh/neighbors/neighbor.h"
+#include "mesh/neighbors/receive_clock.h"
 #include "mesh/neighbors/seats.h"
 #include "wire/codec.h"
 
@@ -35,10 +35,8 @@ class Neighborhood {
 
   // When anything last came from anyone.
   [[nodiscard]] Instant heard() const { return heard_; }
-  // The *receive clock*: all that was due to arrive before this time has had its chance. It stands still
-  // while our own link has a hiccup, and runs late while our downlink has a queue or we are short of CPU.
-  // Whoever is overdue by this clock is to blame for it.
-  [[nodiscard]] Instant heard_until() const { return heard_until_ - grace(); }
+  // See ReceiveClock.
+  [[nodiscard]] Instant heard_until() const { return clock_.now(); }
   [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
     return neighbor.liveness.suspect(heard_until(), cadence);
   }
@@ -49,11 +47,11 @@ class Neighborhood {
   }
   // Typical of all our paths.
   [[nodiscard]] Duration jitter() const { return jitter_; }
-  [[nodiscard]] Duration lag() const { return lag_.worst(); }
-  [[nodiscard]] Duration strain() const { return lag_.strain(); }
+  [[nodiscard]] Duration lag() const { return clock_.lag().worst(); }
+  [[nodiscard]] Duration strain() const { return clock_.lag().strain(); }
   // Whether everything has just been late at once. Then other suppliers only look better: their offers are
   // older.
-  [[nodiscard]] bool shaken() const { return grace() > 0ms; }
+  [[nodiscard]] bool shaken() const { return clock_.held_back() > 0ms; }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 
@@ -95,8 +93,6 @@ class Neighborhood {
     Instant site_until = kLongAgo;
   };
 
-  // After a stall that others may have shared, or on a busy host, everyone is a little late.
-  [[nodiscard]] Duration grace() const { return stall_ + lag_.strain(); }
   void open(Instant now, const LinkOpened& link);
   void forget(Neighbor& neighbor);
   void wake_up(Instant now);
@@ -118,10 +114,8 @@ class Neighborhood {
   std::vector<Avoided> avoided_;
   std::optional<PeerId> origin_;
   Instant heard_ = kLongAgo;
-  Instant heard_until_ = kLongAgo;
-  Duration stall_{};  // The length of our last outage, fading.
   Duration jitter_{};
-  Lag lag_;
+  ReceiveClock clock_;
   Instant ticked_ = kLongAgo;
   std::uint64_t malformed_ = 0;
 };
