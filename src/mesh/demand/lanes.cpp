@@ -220,7 +220,9 @@ void Lanes::order(Instant now, Neighbor& supplier, wire::Lane lane, const Situat
       .sealed = now < sealed_until_[lane],
       .from = start_point(now, exchange_, supplier, lane, lanes_[lane], situation)};
   const Duration promised = *supplier.offer.lanes[lane].age + supplier.one_way();
-  MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", supplier.peer}, {"urgent", order.urgent}, {"bid", order.bid}, {"from", order.from}, {"promised_ms", promised}, {"age_ms", lanes_[lane].age(now)});
+  MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", supplier.peer}, {"urgent", order.urgent},
+                {"bid", order.bid}, {"from", order.from}, {"promised_ms", promised},
+                {"age_ms", lanes_[lane].age(now)});
   if (!order.urgent) moved_until_ = std::max(moved_until_, now) + tuning::kMovePeriod;
   lanes_[lane].place(now, supplier, order, promised, exchange_.neighbors);
 }

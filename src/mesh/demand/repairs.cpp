@@ -276,7 +276,8 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
   if (!exchange_.neighbors.post(supplier, compose(now, open, count))) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
   const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + timer_.margin();
-  MIXCAST_TRACE("repair.ordered", {"segment", open.id}, {"peer", supplier.peer}, {"count", count}, {"age_ms", now - open.born}, {"lanes", open.late_lanes}, {"pressing", open.pressing});
+  MIXCAST_TRACE("repair.ordered", {"segment", open.id}, {"peer", supplier.peer}, {"count", count},
+                {"age_ms", now - open.born}, {"lanes", open.late_lanes}, {"pressing", open.pressing});
   open.repaired = true;
   open.orders.push_back({supplier.id, count, expires});
   supplier.repairs_asked += count;

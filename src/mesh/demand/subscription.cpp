@@ -76,7 +76,8 @@ void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& 
     if (!answers(*placed)) continue;
     const bool loops = std::ranges::count(grant.path, path_tag(neighbors.self())) > 0;
     if ((*placed)->standing != grant.standing)
-      MIXCAST_TRACE("lane.answered", {"lane", grant.lane}, {"peer", from.peer}, {"standing", name_of(grant.standing)}, {"hops", grant.path.size()});
+      MIXCAST_TRACE("lane.answered", {"lane", grant.lane}, {"peer", from.peer},
+                    {"standing", name_of(grant.standing)}, {"hops", grant.path.size()});
     if (grant.standing == Standing::kRefused || loops || grant.path.size() == grant.path.capacity()) {
       if (placed == &current_) changed_ = now;
       return withdraw(*placed, now + kRefusalRest, neighbors);
@@ -193,7 +194,8 @@ void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const St
   }
 
   if (supplier != nullptr && neighbors.suspects(*supplier, Cadence::kKeepalive)) {
-    if (!silent_since_) MIXCAST_TRACE("lane.silent", {"lane", current_->order.lane}, {"peer", supplier->peer});
+    if (!silent_since_)
+      MIXCAST_TRACE("lane.silent", {"lane", current_->order.lane}, {"peer", supplier->peer});
     silent_since_ = silent_since_.value_or(now);
     supplier->failed = now;
   } else if (std::exchange(silent_since_, std::nullopt) && supplier != nullptr) {

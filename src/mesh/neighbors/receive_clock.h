@@ -8,13 +8,13 @@
 
 namespace mixcast {
 
-// The time up to which all that was sent to us has had its chance to arrive. Whoever is overdue by this clock is
-// to blame for it.
+// The time up to which all that was sent to us has had its chance to arrive. Whoever is overdue by this clock
+// is to blame for it.
 //
-// It is the latest time at which any datagram would have come, had it not queued. So it stands still while our
-// own link has a hiccup, and runs late while our downlink has a queue. After a *stall*, a sudden delay on several
-// paths at once, it is held back for a moment: others may have shared the stall, and are a little late too. So
-// it is on a host that is short of CPU.
+// It is the latest time at which any datagram would have come, had it not queued. So it stands still while
+// our own link has a hiccup, and runs late while our downlink has a queue. After a *stall*, a sudden delay on
+// several paths at once, it is held back for a moment: others may have shared the stall, and are a little
+// late too. So it is on a host that is short of CPU.
 class ReceiveClock {
  public:
   struct Arrival {

@@ -195,8 +195,12 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
       !neighbors.seats().held_by(now, to->id))
     return std::nullopt;
 
-  // Whoever takes over from the dead needs the time more.
-  if (push.lane && now - push.queued > kHurried && supplier.takes_for_dead(*to)) return std::nullopt;
+  // Whoever takes over from the dead needs the time more. Suspicion may be wrong, so the push is only put
+  // off.
+  if (push.lane && now - push.queued > kHurried && supplier.takes_for_dead(*to)) {
+    if (push.send_class == SendClass::kLive) pusher.put_off(push);
+    return std::nullopt;
+  }
 
   wire::Coded packet{.header = segment->header(), .lane = push.lane, .holdup = push.holdup};
   std::array<std::uint8_t, kMaxRowBytes> row;

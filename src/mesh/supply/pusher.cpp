@@ -128,6 +128,11 @@ void Pusher::handle_missing(Instant now, Neighbor& from, const wire::Missing& mi
   }
 }
 
+void Pusher::put_off(Push push) {
+  push.send_class = SendClass::kBacklog;
+  queue_.add(push);
+}
+
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
   if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);

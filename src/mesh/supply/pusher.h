@@ -23,6 +23,9 @@ class Pusher {
   void handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 
+  // Queues it again, to leave when nothing else waits.
+  void put_off(Push push);
+
   // Adds the room for repairs.
   void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
   [[nodiscard]] PushQueue& queue() { return queue_; }
