@@ -196,8 +196,10 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
       promising = promising || *age + margin(lane) + sharing < to_beat;
     }
   }
-  room += added_room;
-  return promising;
+  // Its offer knows nothing of the orders that are still on their way.
+  const auto unanswered = [&](const Subscription& lane) { return lane.awaits(neighbor.id); };
+  room += std::max<int>(added_room - std::ranges::count_if(lanes_, unanswered), 0);
+  return promising && room > 0;
 }
 
 Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const {

@@ -47,6 +47,7 @@ class Subscription {
   [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
   [[nodiscard]] bool from_origin() const { return current_ && current_->path.empty(); }
   [[nodiscard]] bool changing() const { return next_.has_value(); }
+  [[nodiscard]] bool awaits(NeighborId neighbor) const { return next_ && next_->supplier == neighbor; }
   [[nodiscard]] bool uses(NeighborId neighbor) const;
   // The order that should bring this segment's packets, if any.
   [[nodiscard]] const Placed* covering(SegmentId id) const;
