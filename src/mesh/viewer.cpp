@@ -181,7 +181,7 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
     repairs_.note_segment(segment);
   }
   if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
-  backlog ? backlog_.note_packet(from.id, packet.header.id) : repairs_.note_packet(now, from.id, packet);
+  backlog ? backlog_.note_packet(now, from.id, packet.header.id) : repairs_.note_packet(now, from.id, packet);
   exchange_.pusher.release(now, segment);
   if (outcome.verified) handle_verified(now, segment, packet);
   schedule_due_ =
@@ -195,8 +195,7 @@ void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& stat
   if (!status.grants.empty() || from.has_stream())
     exchange_.store.hear_pace(status.offer.stream_rate, status.offer.interval);
   joiner_.note_holdings(now, from);
-  repairs_.note_holdings(now, from, std::max(joiner_.first_wanted(), joiner_.live_edge()),
-                         playback_.deadline());
+  repairs_.note_holdings(now, from, std::max(playback_.cursor(), joiner_.live_edge()), playback_.deadline());
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now) || joiner_.first_wanted() < joiner_.live_edge();
 }
 
@@ -212,6 +211,7 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire
 
 void Viewer::add_orders(Instant now, NeighborId to, wire::Status& status) const {
   lanes_.add_orders(to, status);
+  status.offer.peak_age = playback_.jitter_buffer().peak();
   status.alarm = assembler_.alarm().left(now);
 }
 
@@ -274,7 +274,8 @@ void Viewer::schedule(Instant now, const Situation& situation) {
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, situation);
   const bool repaired = repairs_.plan(now, situation);
-  backlog_.plan(now, {situation.first_wanted, situation.live_edge, !situation.playing});
+  backlog_.plan(
+      now, {joiner_.first_wanted(), situation.live_edge, joiner_.pressing_until(now), !situation.playing});
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
@@ -300,7 +301,6 @@ Situation Viewer::situation(Instant now) const {
           .playing = playback_.playing(),
           .waited = joiner_.waited(),
           .wary = assembler_.alarm().on(now),
-          .first_wanted = joiner_.first_wanted(),
           .live_edge = joiner_.live_edge(),
           .duty = succession_.duty(now)};
 }

@@ -62,6 +62,8 @@ void put(Writer& out, const Offer& m) {
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
   put_steps(out, m.interval, kIntervalStep);
   put_steps(out, m.decode_age, kDecodeAgeStep);
+  put_steps(out, m.peak_age, kDecodeAgeStep);
+  out.u8(m.backlog_room);
 }
 void get(Reader& in, Offer& m) {
   for (auto& lane : m.lanes) {
@@ -77,6 +79,8 @@ void get(Reader& in, Offer& m) {
   m.stream_rate = Rate::kbps(in.u16());
   m.interval = in.u8() * kIntervalStep;
   m.decode_age = in.u8() * kDecodeAgeStep;
+  m.peak_age = in.u8() * kDecodeAgeStep;
+  m.backlog_room = in.u8();
 }
 
 void put(Writer& out, const StandingOrder& m) {

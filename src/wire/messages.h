@@ -94,9 +94,12 @@ struct Holdings {
   }
   // Beyond the bits, a host that has the oldest of them probably has what came before.
   [[nodiscard]] bool may_have(SegmentId id) const {
-    return has(id) || (newest - id >= 64 && newest - id <= UINT8_MAX && bits >> 63 != 0);
+    return has(id) ||
+           (newest - id >= 64 && newest - id < UINT8_MAX && since_keyframe != UINT8_MAX && bits >> 63 != 0);
   }
 };
+
+inline constexpr Duration kRoomSpan = 200ms;
 
 // What the sender of a Status could do for its receiver.
 struct Offer {
@@ -111,10 +114,12 @@ struct Offer {
   std::uint8_t urgent_room = 0;    // Free places for urgent orders.
   std::uint8_t repair_room = 0;    // Packets of repair that it would take on now.
   std::uint8_t pressing_room = 0;  // And of pressing repair, beside those.
+  std::uint8_t backlog_room = 0;   // Packets of backlog that it could send within kRoomSpan.
   Duration packet_time{};          // How long one full packet takes on its uplink.
   Rate stream_rate;                // So that a joiner can book its uplink before it has verified anything.
   Duration interval{};    // Between segments, so that a joiner can tell how old an advertised keyframe is.
   Duration decode_age{};  // When it typically has a segment verified.
+  Duration peak_age{};    // And at the latest, lately. Zero if it does not play.
 };
 
 // "For each packet of this lane that reaches you, push me a mix of all that you hold of that segment."

@@ -138,6 +138,43 @@ TEST(Joiner, AfterAPausePlaysNothingStale) {
   EXPECT_EQ(screen.ages.size(), played);
 }
 
+TEST(Joiner, AfterAPauseHeedsNoAdvertThatHasWaitedInTheSocket) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.neighbor.status_heard = screen.now() + 500ms;
+  screen.neighbor.holdings = {.newest = 112, .bits = ~std::uint64_t{0}};
+  screen.neighbor.offer.lanes[0].age = 100ms;
+  screen.time += 5s;
+  screen.joiner.advance(screen.now());
+  screen.joiner.note_holdings(screen.now(), screen.neighbor);
+  screen.advertise();
+  EXPECT_GT(screen.joiner.first_wanted(), 200);
+}
+
+TEST(Joiner, InStepPlaysWhatIsOnTimeAfterAnEarlyFaultThoughSomeIsMissing) {
+  Screen screen{1800ms};
+  lose_the_stream(screen, false);
+  const SegmentId first = screen.joiner.first_wanted();
+  screen.deliver(first, first + 2, 1500ms);
+  screen.deliver(first + 3, 300, 1500ms);
+  screen.run_until(12s);
+  EXPECT_EQ(screen.ages.count(first) + screen.ages.count(first + 1), 2);
+}
+
+TEST(Joiner, ExpectsThePeaksThatItsNeighborsHaveSeen) {
+  Screen screen;
+  screen.run_until(3900ms);
+  screen.advertise();
+  screen.neighbor.offer.peak_age = 900ms;
+  screen.deliver(75, 150);
+  screen.deliver(150, 151, 900ms);
+  screen.deliver(151, 200);
+  screen.run_until(10s);
+  EXPECT_EQ(screen.ages.size(), 125);
+  EXPECT_EQ(screen.glitches, 0);
+}
+
 TEST(Joiner, AfterASuspensionStartsAtAKeyframeAndReportsTheGap) {
   Screen screen;
   screen.deliver(25, 300);

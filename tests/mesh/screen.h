@@ -31,6 +31,7 @@ class Screen {
     neighbor.holdings = {newest, ~std::uint64_t{0}, static_cast<std::uint8_t>(newest % gop)};
     neighbor.offer = {.interval = frame_, .decode_age = 200ms};
     neighbor.offer.lanes[0].age = 100ms;
+    neighbor.status_heard = now();
     joiner.note_holdings(now(), neighbor);
   }
 

@@ -29,10 +29,12 @@ Status status() {
                   .urgent_room = 2,
                   .repair_room = 3,
                   .pressing_room = 4,
+                  .backlog_room = 5,
                   .packet_time = 2ms,
                   .stream_rate = Rate::kbps(2500),
                   .interval = 34ms,
-                  .decode_age = 160ms};
+                  .decode_age = 160ms,
+                  .peak_age = 320ms};
   status.offer.lanes[2] = {120ms, 44};
   status.orders.push_back({.lane = 1, .serial = 9, .bid = 80, .urgent = true, .from = 100, .until = 108});
   status.grants.push_back({2, 7, Standing::kCrowded, {0xbeef}});
@@ -43,7 +45,7 @@ const std::vector<Golden> kGoldens{
     {Coded{.header = kHeader, .lane = 4, .verified = true, .holdup = Holdup::kLoss, .row = kRow},
      "002c0605040302012823010295a1a2a3"},
     {status(),
-     "413ec90201000200032c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a2909"
+     "4140c90201000200032c0100000000050000000000000003ff00ff001e2cff00ff00ff0021030408c409110a14052909"
      "506400000000006c00000000000a0701efbe"},
     {RepairOrder{.segment = 300, .count = 4, .pressing = true, .lanes = 5, .held = 2},
      "420a2c010000000004010502"},

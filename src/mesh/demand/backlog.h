@@ -13,14 +13,15 @@ class Backlog {
  public:
   struct Range {
     SegmentId from = 0;
-    SegmentId until = 0;    // Exclusive.
-    bool keyframe = false;  // It begins with one.
+    SegmentId until = 0;           // Exclusive.
+    SegmentId pressing_until = 0;  // A viewer that is owed a picture will soon be without.
+    bool keyframe = false;         // It begins with one.
   };
 
   Backlog(Neighborhood& neighbors, const Store& store) : neighbors_(neighbors), store_(store) {}
 
   void plan(Instant now, const Range& range);
-  void note_packet(NeighborId from, SegmentId id);
+  void note_packet(Instant now, NeighborId from, SegmentId id);
   void handle_refusal(Instant now, NeighborId from, SegmentId id);
   [[nodiscard]] bool ordered(SegmentId id, NeighborId from) const;
 
@@ -36,14 +37,19 @@ class Backlog {
   template <typename Predicate>
   [[nodiscard]] int expected(Instant now, Predicate matches) const;
   [[nodiscard]] int deficit(SegmentId id, const Range& range) const;
+  [[nodiscard]] int packets_in(Duration span) const;
+  [[nodiscard]] bool can_ask(Instant now, const Neighbor& neighbor, SegmentId id, SeatUse use) const;
   // How long so many more packets would take, if the neighbor can be asked for them.
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor, SegmentId id,
                                                  int count) const;
+  bool press(Instant now, SegmentId id, int count);
+  void book(Instant now, const Neighbor& supplier, SegmentId id, int count, Duration wait);
   bool order(Instant now, SegmentId id, int count);
 
   Neighborhood& neighbors_;
   const Store& store_;
   std::vector<Order> orders_;
+  std::deque<Instant> arrivals_;
 };
 
 }  // namespace mixcast

@@ -106,7 +106,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
   timer_.advance(now, exchange_.neighbors.jitter());
   const Duration delay = situation.delay;
-  const SegmentId first = std::max(situation.live_edge, situation.playing ? 0 : situation.first_wanted);
+  const SegmentId first = situation.live_edge;
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
   // A join or a fault opens ten times as many as are usual.
   if (open_.capacity() > 4 * open_.size() + 16) open_.shrink_to_fit();

@@ -12,7 +12,6 @@ struct Situation {
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
   bool wary = false;
-  SegmentId first_wanted = 0;
   SegmentId live_edge = 0;         // What lies before it is Backlog's to fetch.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
 

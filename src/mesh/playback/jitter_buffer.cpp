@@ -4,13 +4,21 @@
 #include <utility>
 
 namespace mixcast {
+namespace {
+
+constexpr Duration kMemory = 60s;
+constexpr double kHeadroom = 1.25;
+// About one more round of repair.
+constexpr Duration kMargin = 100ms;
+
+}  // namespace
 
 void JitterBuffer::note_decoded(Instant now, Duration age) {
-  if (first_ == kNever) first_ = noted_ = now;
-  peak_ -= from_ms(to_ms(peak_) * std::min(to_seconds(now - std::exchange(noted_, now)) / 100, 1.0));
-  peak_ = std::max(peak_, age);
+  // Time in which nothing came is no evidence that all is well.
+  const Duration passed = std::min<Duration>(now - std::exchange(noted_, now), 1s);
+  peak_ = std::max(age, peak_ - (peak_ - age) * passed.count() / kMemory.count());
 }
 
-Duration JitterBuffer::target() const { return peak_ * 6 / 5 + 50ms; }
+Duration JitterBuffer::target() const { return from_ms(to_ms(peak_) * kHeadroom) + kMargin; }
 
 }  // namespace mixcast

@@ -18,6 +18,8 @@ Joiner::Joiner(Instant now, const Store& store, const std::vector<Neighbor*>& ne
     : store_(store), neighbors_(neighbors), playback_(playback), contact_(now), advanced_(now) {}
 
 void Joiner::note_holdings(Instant now, const Neighbor& from) {
+  // After a pause, adverts that have waited in the socket are old news.
+  if (from.status_heard && now - *from.status_heard > kUnnoticed) return;
   if (!from.has_stream() || from.holdings.newest <= store_.holdings().newest) return;
   note_contact(now, std::max(from.opened - from.round_trip, from.opened > contact_ ? contact_ : now));
   if (state_ == State::kPlaying || state_ == State::kSuspended) return;
@@ -30,7 +32,8 @@ void Joiner::note_holdings(Instant now, const Neighbor& from) {
 
 void Joiner::note_verified(Instant now, const HeldSegment& segment) {
   note_contact(now, now);
-  if (state_ == State::kPlaying && segment.born() > began_) playback_.note_decoded(now, now - segment.born());
+  if (state_ == State::kPlaying && segment.born() > began_)
+    playback_.jitter_buffer().note_decoded(now, now - segment.born());
   if (state_ == State::kResuming && !target_) aim(now, playback_.cursor());
   // The neighbor that told us of the edge was lying.
   if (const SegmentId id = segment.header().id;
@@ -58,6 +61,7 @@ void Joiner::advance(Instant now) {
   }
   state_ == State::kResuming ? pass_lost_segments() : choose_keyframe(now);
   if (!ready(now)) return;
+  if (!playback_.playing()) playback_.jitter_buffer().assume_peak(neighbors_peak());
   playback_.play_from(now, *target_, (state_ == State::kResuming ? back_ : now) + kHurry);
   state_ = State::kPlaying;
   began_ = now;
@@ -73,6 +77,14 @@ void Joiner::suspend(bool suspended) {
 
 SegmentId Joiner::first_wanted() const {
   return std::max(playback_.cursor(), target_.value_or(playback_.playing() ? 0 : wire::kNoEnd));
+}
+
+SegmentId Joiner::pressing_until(Instant now) const {
+  const HeldSegment* newest = store_.find(store_.holdings().newest);
+  if (!playback_.playing() || newest == nullptr) return 0;
+  const Duration due =
+      state_ == State::kPlaying ? playback_.delay() - Playback::kCushion : playback_.deadline() - kFetchTime;
+  return newest->header().id - store_.segments_in(due - (now - newest->born()));
 }
 
 // Trackers answer a viewer that has merely lost its suppliers. If they too were silent, the fault was our
@@ -96,7 +108,8 @@ void Joiner::aim_at_keyframe(Instant now, const Neighbor& from) {
   if (held.since_keyframe == UINT8_MAX || age > kMaxDelay - kFetchTime ||
       held.newest - held.since_keyframe < playback_.cursor())
     return;
-  if (!target_ || store_.find(*target_) == nullptr) aim(now, held.newest - held.since_keyframe);
+  const SegmentId keyframe = held.newest - held.since_keyframe;
+  if (!target_ || (store_.find(*target_) == nullptr && keyframe > *target_)) aim(now, keyframe);
   state_ = State::kFetching;
 }
 
@@ -110,11 +123,12 @@ void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
   aim(now, owed >= born_since(playback_.deadline()) ? owed : born_since(kAbsence));
 }
 
-// The newest that is verified, or else the oldest that is under way.
+// The newest that is verified and could have a cushion behind it, or else the oldest that is under way.
 void Joiner::choose_keyframe(Instant now) {
   std::optional<SegmentId> best;
   for (const auto& [id, segment] : store_.from(playback_.cursor())) {
-    if (segment->header().keyframe && now - segment->born() < kMaxDelay && (!best || segment->body()))
+    if (segment->header().keyframe && now - segment->born() < kMaxDelay &&
+        (!best || (segment->body() && now - segment->born() > 2 * Playback::kCushion)))
       best = id;
   }
   // One that has been advertised may be on its way, while the next comes by the lanes.
@@ -137,6 +151,16 @@ void Joiner::pass_lost_segments() {
   if (store_.holdings().newest > edge_ + store_.segments_in(Playback::kCushion)) target_ = later.front().id;
 }
 
+// The median, which no single liar moves. Joiners and the origin have none.
+Duration Joiner::neighbors_peak() const {
+  std::vector<Duration> peaks;
+  for (const Neighbor* neighbor : neighbors_) {
+    if (neighbor->offer.peak_age > 0ms) peaks.push_back(neighbor->offer.peak_age);
+  }
+  std::ranges::sort(peaks);
+  return peaks.empty() ? 0ms : peaks[(peaks.size() - 1) / 2];
+}
+
 // Whether playback can go on from the target without a stumble.
 bool Joiner::ready(Instant now) const {
   const HeldSegment* last = target_ ? store_.last_in_row(*target_) : nullptr;
@@ -149,9 +173,11 @@ bool Joiner::ready(Instant now) const {
   if (now - last->born() > playback_.deadline() - (hole ? kFetchTime : 0ms)) return false;
   // Repair can carry a lane, but only as a last resort.
   if (state_ != State::kResuming && !supplied_ && waited_ < tuning::kLongWait) return false;
-  // The rest of a backlog must be coming faster than it plays.
   const Duration held = last->born() - born;
-  return held >= Playback::kCushion && (last->header().id + 1 >= edge_ || held >= now - aimed_);
+  const SegmentId to_come = edge_ - 1 - last->header().id;
+  // With a third in hand, the rest of a backlog stays ahead if it comes at two thirds of the stream's pace.
+  const bool ahead = to_come <= 2 * store_.segments_in(held) && 3 * held >= 2 * (now - aimed_);
+  return held >= Playback::kCushion && (to_come <= 0 || ahead);
 }
 
 }  // namespace mixcast

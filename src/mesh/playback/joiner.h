@@ -36,6 +36,8 @@ class Joiner {
   // The first segment that is of use. wire::kNoEnd: none is, before the next keyframe.
   [[nodiscard]] SegmentId first_wanted() const;
   [[nodiscard]] SegmentId live_edge() const { return edge_; }
+  // The backlog before this segment is nearly due, and playback has begun.
+  [[nodiscard]] SegmentId pressing_until(Instant now) const;
   // For how long a lack of upload has kept a joiner from playing. Waiting for a keyframe does not count.
   [[nodiscard]] Duration waited() const { return playback_.playing() ? 0ms : waited_; }
 
@@ -46,6 +48,7 @@ class Joiner {
   void aim_at_gap(Instant now, const Neighbor& from);
   void choose_keyframe(Instant now);
   void pass_lost_segments();
+  [[nodiscard]] Duration neighbors_peak() const;
   [[nodiscard]] bool ready(Instant now) const;
 
   const Store& store_;

@@ -41,6 +41,11 @@ void Playback::play_from(Instant now, SegmentId id, Instant hurry_until) {
   interrupted_ = false;
 }
 
+void Playback::interrupt() {
+  interrupted_ = true;
+  delay_ = std::max(delay_, least_delay());
+}
+
 void Playback::advance(Instant now, EventTime clock) {
   follow_clock(now, clock);
   if (now < hurry_until_) hurry(now);

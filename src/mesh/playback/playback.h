@@ -20,19 +20,20 @@ namespace mixcast {
 class Playback {
  public:
   // What is kept in hand while starting: time to order a lost packet again from another neighbor.
-  static constexpr Duration kCushion = 250ms;
+  static constexpr Duration kCushion = 200ms;
 
   Playback(Instant silent_since, const Store& store, std::deque<ViewerEvent>& events);
 
   void set_beacon(Instant now, const Beacon& beacon);
   // Trades delay for fewer glitches. An event that plays in step overrides it.
   void set_least_delay(Duration least) { least_delay_ = std::min(least, kMaxDelay); }
-  void note_decoded(Instant now, Duration age) { jitter_buffer_.note_decoded(now, age); }
+  [[nodiscard]] JitterBuffer& jitter_buffer() { return jitter_buffer_; }
+  [[nodiscard]] const JitterBuffer& jitter_buffer() const { return jitter_buffer_; }
 
   // Goes on with this segment, which must be held.
   void play_from(Instant now, SegmentId id, Instant hurry_until);
   // Until the next play_from(), nothing is played late: it may be from before a fault.
-  void interrupt() { interrupted_ = true; }
+  void interrupt();
   // Until the next play_from(), nothing is played at all.
   void stop() { playing_ = false; }
   void advance(Instant now, EventTime clock);

@@ -109,7 +109,7 @@ void Pusher::handle_repair(Instant now, Neighbor& from, const wire::RepairOrder&
 void Pusher::handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order) {
   const HeldSegment* segment = store_.find(order.segment);
   const int count = segment != nullptr && segment->body() ? std::min<int>(order.count, segment->blocks()) : 0;
-  if (count == 0 || repair_room(now) == 0 || !has_repair_seat(now, from) || !allow_extras(now, from, count)) {
+  if (count == 0 || backlog_room(now, from) == 0 || !allow_extras(now, from, count)) {
     neighbors_.post(from, wire::RepairRefusal{order.segment});
     return;
   }
@@ -135,6 +135,7 @@ void Pusher::put_off(Push push) {
 
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
   if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
+  offer.backlog_room = std::min(backlog_room(now, to), UINT8_MAX);
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
 }
 
@@ -165,6 +166,13 @@ int Pusher::repair_room(Instant now) const {
   return std::max(
       static_cast<int>(kRepairHorizon / spare_spacing()) - queue_.size(SendClass::kRepair) - waiting_packets_,
       0);
+}
+
+// A keyframe that is passing through is no reason to refuse: the backlog waits for it.
+int Pusher::backlog_room(Instant now, const Neighbor& to) const {
+  if (supplier_.capacity() == Rate{} || !has_repair_seat(now, to)) return 0;
+  const auto room = static_cast<int>(wire::kRoomSpan / spare_spacing());
+  return std::clamp(3 * room - queue_.size(SendClass::kBacklog), 0, room);
 }
 
 double Pusher::pressing_share() const {

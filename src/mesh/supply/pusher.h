@@ -42,6 +42,7 @@ class Pusher {
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
   [[nodiscard]] int repair_room(Instant now) const;
+  [[nodiscard]] int backlog_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] double pressing_share() const;
   [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
