@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/uplink/uplink.h"
+
 namespace mixcast {
 namespace {
 
@@ -28,6 +30,20 @@ TEST(Probe, TakesTheMedianOfWhatItsWitnessesSaw) {
   RateEstimator estimator;
   estimator.note_probe(probe.result(0).value());
   EXPECT_NEAR(estimator.rate().to_kbps(), 3'850, 150);
+}
+
+TEST(Probe, IsRepeatedEverMoreSeldomIfNobodyAnswers) {
+  Uplink uplink(std::nullopt, std::nullopt);
+  const std::array<NeighborId, 1> witness{{{0, 1}}};
+  int probes = 0;
+  for (Instant now{1h}; now < Instant{1h + 60s}; now += 20ms) {
+    uplink.tick(now);
+    if (!uplink.probe_due(now)) continue;
+    ++probes;
+    uplink.start_probe(now, witness, 1);
+    while (uplink.wants_load() || uplink.poll_ping(now)) uplink.note_sent(now, 1'000);
+  }
+  EXPECT_LT(probes, 15);
 }
 
 // A line of 4 Mbit/s whose buffer overflows, and three neighbors.

@@ -1,6 +1,7 @@
 #include "mesh/uplink/rate_estimator.h"
 
 #include "base/node.h"
+#include "base/trace.h"
 
 namespace mixcast {
 namespace {
@@ -56,6 +57,9 @@ void RateEstimator::note_probe(const Probe::Result& result) {
   };
   grew_ = rate_over(span) > rate_ * kClearly;
   grew_ ? replace(std::max(rate_, rate_over(span + result.error))) : add_result(rate_over(span));
+  MIXCAST_TRACE("uplink.probed", {"rate_kbps", rate_}, {"bytes", result.bytes},
+                {"lost_bytes", result.lost_bytes}, {"growth_ms", result.growth}, {"error_ms", result.error},
+                {"witnesses", result.witnesses});
 }
 
 void RateEstimator::add_result(Rate rate) {
@@ -79,36 +83,54 @@ std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge
     return std::nullopt;
   }
   queued_at_ = reading.sent;
-  if (!anchor_) anchor_ = reading;
-  const Duration sending = reading.sent - anchor_->sent;
-  const Duration growth = reading.queue - anchor_->queue;
-  if (sending + std::abs(growth.count()) * 1us < 4 * (kQueue + gauge.jitter())) return std::nullopt;
-
-  const QueueGauge::Reading first = *std::exchange(anchor_, reading);
-  if (growth < -sending / 20 - kShortQueue * 2) return std::nullopt;
-  const bool short_buffer = std::min(first.queue, reading.queue) < kQueue && gauge.overflowing();
-  const Rate sent = Rate::of(history.between(first.sent, reading.sent), std::max<Duration>(sending, 1ms));
-  const double kept_up =
-      (1 - reading.loss) * to_ms(sending) / to_ms(sending + std::max<Duration>(growth, 0ms));
-  // Another program's queue rises and falls too, so while we yield to one it takes more to blame ourselves.
-  const bool overloaded = sent > kLeast && kept_up < (state_ == State::kYielding ? 1 / kClearly : kKeptUp);
-  // A short buffer cannot show whose queue it holds. Within a measured rate we do not overflow it by
-  // ourselves.
-  const bool foreign = short_buffer ? !provisional() && (kept_up > 0.5 || !overloaded)
-                                    : state_ != State::kClear && !overloaded;
-  if (foreign) {
-    yield(short_buffer);
+  const auto episode = judge(reading, gauge, history);
+  if (!episode) return std::nullopt;
+  if (is_foreign(*episode)) {
+    yield(episode->short_buffer);
     return std::nullopt;
   }
-
-  const Rate delivered =
-      std::max(overloaded ? sent * kept_up : std::max(sent * kept_up, rate_ * (1 / kClearly)), kLeast);
-  lower_to(delivered * kHeadroom);
-  if (state_ == State::kClear) state_ = State::kDraining;
-  anchor_.reset();
+  cut(*episode);
   // A buffer that overflows holds no more than it did.
   if (reading.loss > 1 - kKeptUp) return now + reading.queue;
   return reading.sent + reading.queue + rate_.time_for(history.since(reading.sent));
+}
+
+// None until the readings are far enough apart for a rate, and none if the queue is shrinking.
+std::optional<RateEstimator::Episode> RateEstimator::judge(const QueueGauge::Reading& reading,
+                                                           const QueueGauge& gauge,
+                                                           const SendHistory& history) {
+  if (!anchor_) anchor_ = reading;
+  const Duration sending = std::max<Duration>(reading.sent - anchor_->sent, 1us);
+  const Duration growth = reading.queue - anchor_->queue;
+  if (sending + abs(growth) < 4 * (kQueue + gauge.jitter())) return std::nullopt;
+  const QueueGauge::Reading first = *std::exchange(anchor_, reading);
+  if (growth < -sending / 20 - kShortQueue * 2) return std::nullopt;
+  return Episode{
+      .sent = Rate::of(history.between(first.sent, reading.sent), std::max<Duration>(sending, 1ms)),
+      .kept_up = (1 - reading.loss) * to_ms(sending) / to_ms(sending + std::max<Duration>(growth, 0ms)),
+      .short_buffer = std::min(first.queue, reading.queue) < kQueue && gauge.overflowing()};
+}
+
+// Another program's queue rises and falls too, so while we yield to one it takes more to blame ourselves.
+bool RateEstimator::overloads(const Episode& episode) const {
+  return episode.sent > kLeast && episode.kept_up < (state_ == State::kYielding ? 1 / kClearly : kKeptUp);
+}
+
+bool RateEstimator::is_foreign(const Episode& episode) const {
+  if (!episode.short_buffer) return state_ != State::kClear && !overloads(episode);
+  // A short buffer drains too fast to show whose queue it holds. But at a measured rate we do not overflow it
+  // by ourselves, unless the line has shrunk to less than half.
+  return !provisional() && (episode.kept_up > 0.5 || !overloads(episode));
+}
+
+// While the line keeps up, the delivery rate is only what we chose to send.
+void RateEstimator::cut(const Episode& episode) {
+  const Rate least = overloads(episode) ? kLeast : std::max(rate_ * (1 / kClearly), kLeast);
+  lower_to(std::max(episode.sent * episode.kept_up, least) * kHeadroom);
+  MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"sent_kbps", episode.sent},
+                {"kept_up", episode.kept_up});
+  if (state_ == State::kClear) state_ = State::kDraining;
+  anchor_.reset();
 }
 
 Rate RateEstimator::ceiling() const {
@@ -130,6 +152,7 @@ void RateEstimator::note_no_queue(Instant time) {
 }
 
 void RateEstimator::yield(bool short_buffer) {
+  if (state_ != State::kYielding) MIXCAST_TRACE("uplink.yielded", {"short_buffer", short_buffer});
   short_buffer_ = short_buffer || (short_buffer_ && state_ == State::kYielding);
   state_ = State::kYielding;
   best_ = std::max(best_, rate_);

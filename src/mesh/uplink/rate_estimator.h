@@ -48,8 +48,20 @@ class RateEstimator {
  private:
   enum class State { kClear, kDraining, kYielding };
 
+  // The time between two readings that both found a queue.
+  struct Episode {
+    Rate sent;
+    double kept_up = 0;  // The share of that which the line delivered.
+    bool short_buffer = false;
+  };
+
   [[nodiscard]] Rate ceiling() const;
   [[nodiscard]] Duration threshold(const QueueGauge& gauge) const;
+  [[nodiscard]] std::optional<Episode> judge(const QueueGauge::Reading& reading, const QueueGauge& gauge,
+                                             const SendHistory& history);
+  [[nodiscard]] bool overloads(const Episode& episode) const;
+  [[nodiscard]] bool is_foreign(const Episode& episode) const;
+  void cut(const Episode& episode);
   void add_result(Rate rate);
   void replace(Rate rate);
   void note_no_queue(Instant time);

@@ -95,6 +95,8 @@ std::int64_t Uplink::probe_load() const {
 }
 
 Duration Uplink::rest(bool riding) const {
+  // Neighbors that never answer must not keep us padding.
+  if (failures_ > 2) return kRest * std::min(failures_ - 2, 30);
   if (capacity() < std::min(cap_, riding ? kMost : kMostPadded)) {
     if (estimator_.provisional()) return 0ms;
     if (!estimator_.confirmed()) return kRest;
@@ -112,7 +114,9 @@ void Uplink::end_probe(Instant now) {
   const auto result = probe_->result(gauge_.loss());
   if (probe_->overflowed()) gauge_.note_overflow();
   abandon_probe(now);
-  if (!result || (2 * result->lost_bytes > result->bytes && !unmeasured())) return;
+  const bool usable = result && (2 * result->lost_bytes <= result->bytes || unmeasured());
+  failures_ = usable ? 0 : failures_ + 1;
+  if (!usable) return;
   probe_error_ = probe_error_ == 0ms ? result->error : (probe_error_ + result->error) / 2;
   estimator_.note_probe(*result);
 }

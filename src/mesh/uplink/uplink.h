@@ -60,6 +60,7 @@ class Uplink {
   std::optional<Probe> probe_;
   Pacer probe_pacer_;
   std::uint8_t probes_ = 0;
+  int failures_ = 0;  // Of probes, in a row.
   Instant probed_ = kLongAgo;
   Duration probe_error_{};
 };

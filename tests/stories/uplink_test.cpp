@@ -1,0 +1,27 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+TEST(BusyWifi, ViewersKnowTheirUplinksAndAllPlay) {
+  Mesh mesh({.viewers = 60, .toml = "audience.class = [{jitter_ms = 20}]", .options = {.delay = 3000ms}});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_GE(mesh.figure("uplink_right_share"), 0.9);
+}
+
+// The origin has places for both, and their lines are fast.
+TEST(Idle, AViewerWithNobodyToServeSendsLittle) {
+  Mesh mesh({.viewers = 2, .duration = 70s, .toml = R"(origin.min_upload_kbps = 100000
+    audience.class = [{upload_kbps = [500000, 500000]}])"});
+  mesh.run_for(5s);
+  const ViewerStats before = mesh.stats(0);
+
+  mesh.run_for(60s);
+
+  const auto sent = static_cast<std::int64_t>(mesh.stats(0).control_bytes - before.control_bytes);
+  EXPECT_LT(Rate::of(sent, 60s).to_kbps(), 50);
+}
+
+}  // namespace
+}  // namespace mixcast::lab
