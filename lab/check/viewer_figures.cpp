@@ -22,7 +22,18 @@ constexpr std::pair<Count, std::uint64_t ViewerStats::*> kSampled[] = {
 
 void ViewerFigures::played(const Moment& now, const Output& output) {
   first_played_at_ = first_played_at_.value_or(now.at);
+  newest_played_ = output.segment;
   now.tally.second(now.at)[Count::kBytesPlayed] += static_cast<std::int64_t>(output.size);
+}
+
+void ViewerFigures::cut_short(const Moment& now) const {
+  const auto played = now.record.publications.find(newest_played_);
+  const auto decoded = now.record.publications.find(newest_decoded_);
+  if (!played || !decoded) return;
+  const auto all = now.record.publications.all();
+  for (auto index = *decoded;
+       index > *played && all[*decoded].born - all[index].born < now.record.facts.delay; --index)
+    now.tally.second(now.at)[Count::kBytesLeftToPlay] += static_cast<std::int64_t>(all[index].size);
 }
 
 void ViewerFigures::retried(const Moment& now) {

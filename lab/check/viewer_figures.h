@@ -9,10 +9,13 @@ class ViewerFigures {
  public:
   explicit ViewerFigures(Duration started) : started_(started) {}
 
+  void decoded(const Decoded& decoded) { newest_decoded_ = std::max(newest_decoded_, decoded.segment); }
   void played(const Moment& now, const Output& output);
   void retried(const Moment& now);
   void changed(const Moment& now, Change change);
   void sampled(const Moment& now, const ViewerStats& stats);
+  // A simulation ends with the source, where a process would go on to play what it holds.
+  void cut_short(const Moment& now) const;
   // Once, when the viewer has gone.
   void count_life(const Moment& now, std::optional<Duration> first_picture_at) const;
 
@@ -20,6 +23,8 @@ class ViewerFigures {
   void count_uplink(const Moment& now, const ViewerStats& stats);
 
   Duration started_;
+  SegmentId newest_decoded_ = 0;
+  SegmentId newest_played_ = 0;
   Duration sampled_at_ = started_;
   std::optional<Duration> first_played_at_;
   bool hit_early_ = false;

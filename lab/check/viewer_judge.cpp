@@ -28,10 +28,13 @@ void ViewerJudge::observe_ban(Tally& tally, Duration at, int host) {
 }
 
 void ViewerJudge::finish(Tally& tally, Duration at) {
+  if (running_ && at >= record_->facts.duration && record_->facts.mode == Mode::kSimulation)
+    figures_.cut_short({*record_, viewer_, tally, at});
   observe(tally, std::min(at, record_->facts.duration), Change::kStopped);
 }
 
 void ViewerJudge::see(const Moment& now, const Decoded& decoded) {
+  figures_.decoded(decoded);
   if (!is_owed_service()) return;
   if (const auto index = record_->publications.find(decoded.segment)) smooth_.decoded(now, *index, decoded);
 }

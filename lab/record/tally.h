@@ -25,7 +25,8 @@ enum class Count {
   kSkips,  // Reports, not segments.
   kRetries,
   kBytesPlayed,
-  kJoiners,  // Honest ones, and those of them told to retry before they played,
+  kBytesLeftToPlay,  // When a simulation ended.
+  kJoiners,          // Honest ones, and those of them told to retry before they played,
   kJoinersRetried,
   kJoinersRetriedInCalm,  // ... outside overload and outages.
   kCodedReceived,         // From here on, by the viewers' own statistics.

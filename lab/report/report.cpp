@@ -80,7 +80,7 @@ Json costs(const Tally& tally, const Counts& total) {
     sent.viewer_bytes += second.viewer_bytes;
     sent.server_bytes += second.server_bytes;
   }
-  const std::int64_t played = total[Count::kBytesPlayed];
+  const std::int64_t played = total[Count::kBytesPlayed] + total[Count::kBytesLeftToPlay];
   return {{"redundant_share", ratio(total[Count::kCodedRedundant], total[Count::kCodedReceived])},
           {"repair_share", ratio(total[Count::kCodedRepairs], total[Count::kCodedReceived])},
           {"control_share", ratio(total[Count::kControlBytes], total[Count::kBytesSent])},

@@ -20,6 +20,15 @@ TEST_P(AnySize, PlaysWithoutTuning) {
 INSTANTIATE_TEST_SUITE_P(Mesh, AnySize,
                          testing::Combine(testing::Values(1, 3, 20), testing::Values(500, 2500, 8000)));
 
+// Processes play on after the source has ended, so what a simulated viewer still holds then is no overhead.
+TEST(Overhead, DoesNotGrowWithTheDelay) {
+  const auto overhead_at = [](Duration delay) {
+    return Mesh({.viewers = 3, .options = {.delay = delay}}).figure("overhead");
+  };
+
+  EXPECT_NEAR(overhead_at(5000ms), overhead_at(1000ms), 0.02);
+}
+
 // With up to 20 viewers, nobody could have too many neighbors.
 TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
   for (const double kbps : {500, 2500}) {
