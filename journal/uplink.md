@@ -3,99 +3,85 @@
 **Problem.** A viewer books standing orders against its uplink within a second of joining. Too high a guess queues everyone below
 it; too low a guess wastes the upload that the event lives on. And it is somebody's home line, with other programs on it.
 
-All figures are from a shared 32-core AMD EPYC VM, at the commit that added this file; the second table is from its last change.
+The first estimator timed trains of 30 ms to one neighbor, and cut on single delays above 25 ms. On steady links it was right to 4%.
+With 20 ms of jitter at both ends it believed 0.30 of the truth, and 1.4% of segments played on time. Told their true uplinks, the same
+viewers played 100%. So the estimator was the fault, and being told is the yardstick.
 
-## Probes, or delay alone
+## Four designs
 
-**Simulated**: `build/tests/mesh_tests --gtest_filter='Estimate.*'` prints these. One line with a 300 ms buffer, five neighbors 10 to
-50 ms away, 3 ms of jitter, 20 seeds; median (worst). For comparison we turned probes off, started at 1 Mbit/s, and grew by a tenth
-each 250 ms while nothing queued, for 30 s.
+A path that keeps its order turns jitter into bunching: behind two exponential delays of 20 ms, the last packet of a dense train is
+about 70 ms later than the first, whatever the line. No statistic of one train removes that. But the queue in our modem is common to
+all paths, and their noise is not.
 
-| 8 Mbit/s line | Time to find it | Highest estimate ÷ rate | The same, if only 30% is asked for | Queue p95 |
+**Simulated**, 300 viewers, seeds 11 to 13, at 78207fe (the losers were patches on it): `mixcast-lab sim scenarios/X.toml --viewers 300
+--delay-ms D`. *Right* is the share of busy seconds in which estimate ÷ truth was 0.8 to 1.1. Then `decode_p99_ms`.
+
+| | finals, 1,800 ms | homes, 3,000 ms | jitter, 3,000 ms |
+| --- | --- | --- | --- |
+| Told the truth × 0.97 | 338 to 346 | 841 to 924 | 755 to 800 |
+| Short trains (before; 400 or 300 viewers, seeds 1 and 2) | 100% right | 80% right | 5% right, 1.4% on time |
+| Longer trains to one neighbor in turn, sized by the jitter | 100%; 336 to 357 | 93 to 95%; 861 to 953 | 55 to 58%; 94 to 96% on time (two seeds) |
+| No probes: grow while there is no queue, cut to the delivery rate, as GCC does | 30%; 517 to 525 | 45%; 1,010 to 1,088 | 31 to 35%; 1,209 to 1,428 |
+| **A load between two volleys of pings to twelve neighbors** | 100%; 342 to 350 | 100%; 837 to 910 | 99%; 886 to 913 |
+
+Growing until a queue shows overshoots by design: lanes book only 78%, so the queue comes at 1.3 times the line, and keyframes then wait in
+the modem (60 ms at p95, against 8). We did not tune that rival. Per-packet acknowledgements, as in RFC 8888, were weighed and not built:
+they need a record of every datagram sent, and the pings give the same two points of the queue's curve.
+
+Probing costs 0.4 to 0.5 points of `overhead` on finals and homes, and 2 on jitter. Pacing 6% above the estimate took 5 to 15 ms off the
+median, did nothing for the 99th percentile, and raised the modem's queue from 9 to 24 ms on homes. We left it.
+
+## Real processes
+
+150 processes on one 8-core VM against the simulator, seed 1, 3,000 ms, at 78207fe:
+
+| Processes / simulated | Estimate ÷ truth, p5 and p95 | `decode_p50_ms` | `decode_p99_ms` | `start_p50_ms` |
 | --- | --- | --- | --- | --- |
-| Delay alone | 4.8 s (4.9) | 1.36 (1.38) | 4.1 (4.1) | 62 ms (66) |
-| **Trains of 30 ms up, delay down** | 0.17 s (0.17) | 1.00 (1.06) | 0.99 (1.06) | 0.5 ms (0.5) |
+| finals | 0.96, 0.98 / 0.96, 0.98 | 184 / 174 | 350 / 333 | 815 / 767 |
+| homes | 0.93, 1.00 / 0.93, 1.00 | 295 / 286 | 896 / 880 | 1,420 / 1,409 |
+| jitter | 0.90, 1.02 / 0.88, 1.02 | 433 / 431 | 840 / 780 | 2,230 / 2,007 |
 
-Delay alone learns only by causing the queue that we want to avoid, and nothing while the line is not full. With probes:
+Simulated `overhead` was 2.5 to 3.6 points higher. That was the lab: processes play out their last 3 s, and the simulation stopped before.
 
-| | |
-| --- | --- |
-| 1 Mbit/s | found in 0.13 s; estimate 0.94 to 1.02 of the rate; queue p95 10 ms (14) |
-| 8 Mbit/s cut to a quarter | 0.91 to 1.03 of the new rate 3 s later; then queue p95 4 ms (8) |
-| and restored | found in 2.5 s (6.9) |
-| cut to a tenth | found in 2.6 s (4.9) |
-| one path 200 ms slower | no change |
-| one neighbor reports every train as instant | found in 0.4 s (2.8) |
+## One line alone
 
-## What the first version got wrong
+`build/tests/mesh_tests --gtest_filter='Estimate.*'` prints these: simulated, 20 seeds, median (worst).
 
-- **It believed one report.** A liar's reading overloaded the line so far that the next probes were dropped too: on no seed was the
-  estimate right after 100 s. Now a reading at most doubles the estimate, the first counts for 5 Mbit/s at most, and neighbors take turns.
-- **It came back slowly**: 21 s after a throttle, and on some seeds not in 40. Now it probes every 5 s while it is well below its best.
-- **It timed a train by its ends**: up to 10% off. A least-squares line through all arrivals gives 6%.
-- **It yielded everything.** Behind TCP's standing queue no cut helps, so it fell to 200 kbit/s and the event lost that supplier. A train
-  crosses that queue at the line's own rate, which tells a shared line from a slow one.
-
-Simulated `finals.toml` with 400 viewers, seeds 1 to 3, before and after these: `decode_p99_ms` 333, 358, 342 and 339, 347, 337;
-`start_p99_ms` 3502, 3402, 3354 and 3853, 3762, 3371.
-
-Then we shortened trains on slow lines, where four datagrams took 240 ms, and stopped judging the queue that a train makes, which had
-caused needless cuts. With 20 viewers at 500 kbit/s, the slowest start fell from 4.2 s to 4.0 s, as a mean of 40 seeds.
+| | Now | Short trains |
+| --- | --- | --- |
+| 8 Mbit/s is found after | 0.23 s (0.26) | 0.17 s (0.17) |
+| cut to a tenth | 1.3 s (2.5) | 2.6 s (4.9) |
+| cut to a quarter, and restored | 3.1 s (3.2) | 2.5 s (6.9) |
+| cut to a quarter, while one neighbor hides every queue | 0.7 s (1.6) | |
+| 1 Mbit/s, while one neighbor reports every datagram as instant | 0.26 s (0.6) | 0.4 s (2.8) |
+| neighbors read every 5 ms, without the kernel's stamps | 0.24 s (0.28) | |
+| hiccups of up to 1 s; 20% reordering with bursts of loss | stays within 0.75 to 1.15 | |
+| nobody to serve on 500 Mbit/s, statuses included | 108 kB in 5 s, then 15 kbit/s | |
 
 ## Beside real TCP
 
-`tests/system/sharing_test.cpp`: a 4 Mbit/s `tbf`, and two neighbors who want all of it. TCP's share of the line, one run each:
+`tests/system/sharing_test.cpp`: a 4 Mbit/s `tbf`, and two neighbors who want all of it. A queue that outlasts our pause is another
+program's, and we keep a third of the line. A buffer of 20 ms shows no long queue, only a short one together with loss; there we keep a fifth,
+since with a quarter BBR once got less than half. BBR in that buffer is the hard case: it backs off so far that we lose only 2 to 7%.
 
-| | CUBIC | BBR | The viewer |
-| --- | --- | --- | --- |
-| 200 ms buffer, first 10 s | 0.67 | 0.65 | 1.3 Mbit/s, no skip |
-| 200 ms buffer, 100 s | 0.69 | 0.68 | no skip |
-| 20 ms buffer, 30 s, by delay alone | **0.16** | **0.16** | no skip |
-| 20 ms buffer, first 10 s, with the rule below | 0.66 to 0.68 (5 runs) | 0.52 to 0.65 (15 runs) | no skip |
-
-Our first test let those neighbors bid at the origin. Once TCP took its share, that event had 6.3 Mbit/s of upload for 7.5 of demand,
-and the viewer skipped when the others got their turn. It measured overload, so now they cannot reach the origin.
-
-## A short buffer
-
-Behind 20 ms no queue reaches our 25 ms, so nothing was cut. A trace showed 10 to 20 ms of standing queue together with 10 to 30% loss. Either
-alone is ordinary: our own bursts make the first, and a radio the second. So after 8% loss, 5 ms beyond a datagram's own time counts as a queue (`overflow.h`).
-
-| A cut there | CUBIC | BBR |
-| --- | --- | --- |
-| takes a tenth, as elsewhere | 0.53 | 0.45 |
-| takes 30% | 0.57 to 0.76 | 0.43 to 0.51: it lets the queue empty, and our next probe undid the cut |
-| and holds for 3 s, or 5 s | 0.62 to 0.71 | 0.43 to 0.69, or 0.49 to 0.64: two cuts left us with just half |
-| **takes 40%, and holds for 5 s** | 0.66 to 0.68 | 0.52 to 0.65 |
-
-At first the rule also fired after a throttle had overflowed a long buffer, and the estimate then took 8 s to settle where it needs 1.6. Now a long queue explains the loss.
-
-**Simulated**, 400 viewers, seeds 1 to 3, `decode_p99_ms` without and with the rule (at 253389a, with cuts of 30%): `finals.toml` 354, 367, 341 and 355, 364, 347;
-`uneven.toml` 461, 454, 450 and 455, 474, 457. `start_p99_ms` in finals was 3,020, 2,660, 2,660 and 3,260, 2,900, 2,760. One run of each with 300 viewers counted no such cut at all.
-With the final rule and 300 viewers in finals, seeds 1 and 2 gave the same figures as without it; with every buffer at 20 ms, 377, 372, 372 became 392, 366, 361.
-
-## A short buffer on a busy machine
-
-CI then failed `cubic_20ms` under the sanitizers. We ran the two 20 ms cases 24 at a time beside a full load of simulations, and found four causes.
-
-| Found | Now |
+| BBR's share behind 20 ms, 12 runs at a time on a busy machine | Under half |
 | --- | --- |
-| The buffer runs empty several times a second, and each prompt datagram acquitted it. The first cut came after 2 s. | Each neighbor's mean of the last few delays counts. |
-| At half the line the queue showed only now and then, so the second cut came 3 s late. | A queue that outlasts the first cut takes us to a fifth of the line, and keeps us there, on the word of three neighbors. |
-| One delay of over 50 ms, a host's hiccup, passed for a long buffer for 5 s. | It takes two. |
-| The test built homes and connected in the thread that feeds the origin, so the source stood still for 1 to 3 s. | It does that first. A reader who had not written it found it as strict; without yielding it fails 8 times of 8. |
+| Cut to the delivery rate first, and yield if the queue stays | 3 of 6: after our pause BBR had left no queue |
+| Yield at once; 4% loss makes a short queue count | 6 of 36: the shaper's burst made probes read 13% high, and we overflowed the buffer ourselves |
+| A lead-in before the first volley | 1 of 36 |
+| **1% is enough once a probe has overflowed the buffer** | 0 of 12 |
 
-Before, CUBIC's least share in 72 runs was 0.52. With only the first row, BBR's was 0.49. With all four and a quarter of the line, BBR
-failed once in 120 runs (0.48). With a fifth, at 532f7ed, its least in 180 was 0.55 and its median 0.68.
-A review found that our first mean, over all neighbors, let one liar start a yield and keep it up for ever.
-One run on the way, on a badly overloaded machine, gave BBR 0.06; we do not know why.
+## What we got wrong on the way
 
-The stalled source showed a weakness of its own. After a stall of 1.2 s, the burst put an origin with one viewer's worth of upload 800 ms behind,
-where it drops pushes, and a few segments were lost. That is not mended.
+- **Smaller probes for a short buffer.** Two datagrams measure nothing. The load now stays, and is sent more gently.
+- **Scaling loss by who answered.** A full buffer drops the second ping to the very neighbor that lost the load: 1,431 kbit/s were read on a line of 850.
+- **Short-buffer rules on slow lines.** At 700 kbit/s, 50 ms are three datagrams, which our own bursts fill. With that and the last mistake,
+  `hard/seed-488.toml` failed in 19 of 24 shuffles, against none before; without them, in 1 of 18.
 
 ## What it does not do
 
-- It does not yield to loss alone, which looks the same on Wi-Fi, where yielding would give the uplink away for nothing.
-- The short buffer was tried without path delay. A distant TCP keeps less of a standing queue and causes less loss, and may go unnoticed.
-- A neighbor that always reports no delay stops every cut, and a liar that is the only one probed is believed.
-- A false first report overloads a slow line until the next probe gets through, and can cost it a few seconds.
+- It does not yield to loss alone, which looks the same on Wi-Fi. A distant TCP in a short buffer may go unnoticed.
+- With fewer than three neighbors, one can hide a queue, or raise the estimate by half with each probe.
+- A route that gets 25 ms longer toward nearly everyone passes for another program's queue, for up to a minute.
+- A ping that overtakes the load sees no queue. That happens behind per-flow queues (fq_codel, CAKE) and a browser's SCTP window, where we have not
+  measured it. Pings to the neighbors that carry the load do wait behind it.
