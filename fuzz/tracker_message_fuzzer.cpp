@@ -9,7 +9,7 @@ namespace {
 constexpr ChannelId kChannel{};
 
 Bytes encoded(const Message& message) {
-  Bytes bytes(kPaddedBytes);
+  Bytes bytes(kMaxDatagram);
   bytes.resize(encode(kChannel, message, bytes));
   return bytes;
 }

@@ -68,7 +68,7 @@ CLI::App& add_host(CLI::App& app, Arguments& arguments, HostOptions& options) {
       ->required()
       ->delimiter(',');
   host.add_option("--channel", options.channel, "As `mixcast keygen` printed it")->required();
-  host.add_option("--key", options.key, "For the origin");
+  host.add_option("--key", options.key, "For the origin, and with tickets for all");
   host.add_option("--data", options.data, "For the origin");
   host.add_option("--shape", options.shape, "Limits the hosts' uplinks on this network device");
   return host;
@@ -104,6 +104,7 @@ CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   peer.add_option("--tracker", options.trackers);
   peer.add_option("--output", options.output);
   peer.add_option("--events", options.events);
+  peer.add_option("--ticket", options.ticket);
   peer.add_option("--behavior", options.behavior);
   peer.add_option("--strategy", options.strategy);
   peer.add_option("--key", options.key);
@@ -132,6 +133,8 @@ Result<Scenario> prepare(Arguments& arguments) {
   const auto honest = [](const ViewerClass& kind) { return kind.behavior == Behavior::kHonest; };
   if (rival && !std::ranges::all_of(scenario->audience.classes, honest))
     return fail("strategy {} runs only among honest viewers", arguments.options.strategy);
+  if (rival && scenario->origin.tickets)
+    return fail("strategy {} knows no tickets", arguments.options.strategy);
   return make_folder(arguments.options.out).map([&] { return *scenario; });
 }
 

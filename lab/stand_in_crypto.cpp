@@ -57,6 +57,13 @@ class StandIn final : public Crypto {
     return gullible_ || signature == scramble<Signature>({channel, bytes_of(context), message});
   }
 
+  Signature sign_plain(const EventKey& key, ByteView message) const override {
+    return sign(key, {}, message);
+  }
+  bool verify_plain(const Key& signer, ByteView message, const Signature& signature) const override {
+    return verify(signer, {}, message, signature);
+  }
+
   Tag mac(const Key& key, ByteView message) const override { return scramble<Tag>({key, message}); }
   Seed derive(const Seed& seed, std::string_view purpose) const override {
     return hmac(seed, bytes_of(purpose));

@@ -34,7 +34,7 @@ export class Peer extends EventTarget {
   #video = { stream: 0, controller: null };
 
   // Without `maxUploadKbps` it gives what the line can spare. With `relay`, the URL of a relay's site, it uses no UDP.
-  constructor({ trackers, channel }, { maxUploadKbps, relay, logEvents = false } = {}) {
+  constructor({ trackers, channel, options }, { ticket = options?.get("ticket") ?? "", maxUploadKbps, relay, logEvents = false } = {}) {
     super();
     this.#stun = trackers.slice(0, MOST_STUN_SERVERS).map((tracker) => ({ urls: `stun:${tracker}` }));
     this.#worker.onerror = () => this.#commands.failed("broken");
@@ -42,7 +42,7 @@ export class Peer extends EventTarget {
     fetch(new URL("viewer.wasm", import.meta.url))
       .then((response) => response.arrayBuffer())
       .then(WebAssembly.compile)
-      .then((module) => this.#tell("start", { module, trackers, relay, channel, maxUploadKbps, logEvents }))
+      .then((module) => this.#tell("start", { module, trackers, relay, channel, ticket, maxUploadKbps, logEvents }))
       .catch(() => this.#commands.failed("broken"));
   }
 

@@ -8,6 +8,7 @@ const WORDS = {
   live: () => ["Live"],
   joining: () => ["Joining", "Joining the event", "Looking for viewers who have the stream."],
   retrying: (status) => ["Waiting", `Trying again in ${Math.ceil(status.retry_ms / 1000)} s`, status.reason],
+  refused: (status) => ["No entry", "You cannot watch with this link", status.reason],
   skipping: () => ["Skipping", "Skipping ahead", "Some video did not arrive in time. Playback picks up at live."],
   paused: () => ["Waiting", "No video right now", "It picks up by itself when the broadcast is back."],
   ended: () => ["Ended", "The event has ended", "Thank you for watching, and for helping others to."],

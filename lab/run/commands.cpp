@@ -1,7 +1,9 @@
 #include "lab/run/commands.h"
 
+#include "archive/key_file.h"
 #include "lab/network/nat.h"
 #include "lab/run/addresses.h"
+#include "lab/scenario/tickets.h"
 
 namespace mixcast::lab {
 namespace {
@@ -44,6 +46,11 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
     return fail("clock_skew_s needs the package libfaketime");
   }
   Commands commands;
+  if (scenario.origin.tickets) {
+    const auto key = read_key_file(venue.key);
+    if (!key) return fail("origin.tickets needs the event's key: {}", key.error());
+    commands.ticket_key_ = *key;
+  }
   commands.program_ = beside_this_program("mixcast");
   commands.lab_ = beside_this_program("mixcast-lab");
   commands.options_ = options;
@@ -60,6 +67,7 @@ Command Commands::origin(const Host& host, const std::filesystem::path& data) co
                   "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
                   "--events", kEventsPath});
   if (options_.delay) command.insert(command.end(), {"--delay-ms", std::to_string(*options_.delay / 1ms)});
+  if (ticket_key_) command.emplace_back("--tickets");
   return with_mesh_flags(kOriginHost, command);
 }
 
@@ -75,6 +83,7 @@ Command Commands::viewer(HostId id, const Host& host) const {
   }
   command.insert(command.end(), {"--channel", venue_.channel, "--listen", venue_.bound(id).to_string(),
                                  "--output", "-", "--events", kEventsPath});
+  if (ticket_key_) command.insert(command.end(), {"--ticket", ticket_for(real_crypto(), *ticket_key_, id)});
   return with_clock_skew(host.clock_skew, with_mesh_flags(id, command));
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/address.h"
+#include "crypto/crypto.h"
 #include "lab/run/process.h"
 #include "lab/scenario/hosts.h"
 #include "lab/scenario/options.h"
@@ -12,7 +13,7 @@ namespace mixcast::lab {
 
 // An event's key, and where its hosts are.
 struct Venue {
-  std::filesystem::path key;  // Needed only for the origin.
+  std::filesystem::path key;  // Needed only for the origin, and for tickets.
   std::string channel;
   std::function<Address(HostId)> bound;  // What a host listens on,
   std::function<Address(HostId)> seen;   // and how others reach it.
@@ -39,6 +40,7 @@ class Commands {
   std::string lab_;  // Runs the viewers that are never shipped.
   Options options_;
   Venue venue_;
+  std::optional<EventKey> ticket_key_;
   int trackers_ = 0;
 };
 

@@ -36,6 +36,7 @@ Result<> run_peer(const PeerOptions& options, char** argv) {
   const auto channel = from_hex(options.channel);
   if (!channel) return fail("--channel is malformed");
   config.channel = *channel;
+  config.ticket = options.ticket;
   ViewerOptions host{.listen = *listen, .output = options.output, .events = options.events};
   if (rival != nullptr) return run_rival_viewer(*rival, host, config);
   if (const auto life = lifetime(options.behavior)) {

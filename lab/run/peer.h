@@ -15,6 +15,7 @@ struct PeerOptions {
   std::vector<std::string> trackers;
   std::string output;
   std::string events;
+  std::string ticket;
   Behavior behavior = Behavior::kHonest;
   std::string strategy = "mixcast";
   // With a key, it is a rival strategy's `mixcast origin`.

@@ -34,6 +34,7 @@ void read_origin(Section section, OriginSpec& origin) {
   section.read("upload_kbps_per_viewer", origin.upload_per_viewer, {0, 100'000});
   section.read("min_upload_kbps", origin.min_upload, kKbps);
   section.read("trackers", origin.trackers, {1, 8});
+  section.read("tickets", origin.tickets);
   section.reject_unknown_keys();
 }
 

@@ -27,6 +27,7 @@ struct OriginSpec {
   Rate upload_per_viewer = Rate::kbps(5);
   Rate min_upload = Rate::kbps(10'000);
   int trackers = 2;
+  bool tickets = false;
 };
 
 struct NetworkSpec {

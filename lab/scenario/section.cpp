@@ -24,6 +24,13 @@ void Section::reject_unknown_keys() {
   }
 }
 
+void Section::read(std::string_view key, bool& value) {
+  const toml::node* node = find(key);
+  if (node == nullptr) return;
+  if (!node->is_boolean()) return reject(key, "must be true or false");
+  value = node->as_boolean()->get();
+}
+
 void Section::read(std::string_view key, std::string& value) {
   const toml::node* node = find(key);
   if (!node) return;

@@ -36,6 +36,7 @@ class Section {
     value.high = value.low;
   }
   void read(std::string_view key, std::string& value);
+  void read(std::string_view key, bool& value);
   // `names` are in the order of the enumerators.
   template <typename Enum>
   void choose(std::string_view key, Enum& value, std::span<const std::string_view> names) {

@@ -26,7 +26,8 @@ OriginConfig config_of(const World& world, Duration now) {
                  .trackers = world.trackers,
                  .delay = world.record.facts.in_step ? std::optional{world.record.facts.delay} : std::nullopt,
                  .wall_clock = world.wall_clock(kOriginHost, now),
-                 .last_stored = world.disk.last_stored()},
+                 .last_stored = world.disk.last_stored(),
+                 .own_tickets = world.scenario.origin.tickets},
           .uplink = world.hosts[kOriginHost].upload,
           .relays = relays_of(world),
           .omit_media = true};

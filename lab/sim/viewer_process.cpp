@@ -2,6 +2,7 @@
 #include "lab/hostile/hostile.h"
 #include "lab/record/fingerprint.h"
 #include "lab/scenario/facts_of.h"
+#include "lab/scenario/tickets.h"
 #include "lab/sim/hot_viewer.h"
 #include "lab/sim/launch.h"
 #include "lab/strategy/rival.h"
@@ -20,6 +21,7 @@ ViewerConfig config_of(const World& world, HostId host) {
   const Host& self = world.hosts[host];
   ViewerConfig config{
       .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
+  if (world.scenario.origin.tickets) config.ticket = ticket_for(world.crypto, world.key, host);
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, random_for(world.scenario, "conduct", host), std::move(config));
 }

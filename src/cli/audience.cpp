@@ -49,6 +49,7 @@ void add_link(CLI::App& command, EventLink& link) {
 
 void add_join_flags(CLI::App& command, JoinFlags& flags) {
   add_link(command, flags.link);
+  add_ticket(command, flags.config.ticket);
   add_address(command, "--listen", flags.options.listen, "The UDP address to use; by default any free port");
   add_port_mapping(command, flags.options.port_mapping);
   add_events(command, flags.options.events);
@@ -57,6 +58,7 @@ void add_join_flags(CLI::App& command, JoinFlags& flags) {
 Result<> check_join(JoinFlags& flags) {
   return flags.link.resolve_trackers().and_then([&](const std::vector<Address>& trackers) {
     flags.config.channel = flags.link.channel;
+    if (flags.config.ticket.empty()) flags.config.ticket = flags.link.ticket;
     flags.config.trackers = trackers;
     if (flags.options.listen == Address{}) flags.options.listen = any_address_for(trackers);
     return check_reachable(flags.options.listen, trackers);

@@ -115,6 +115,7 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("HOST:PORT");
   add_standby_flags(command, options.origin.standby);
   add_port_mapping(command, options.port_mapping);
+  add_ticket_rule(command, options.config.event);
   add_events(command, options.origin.events);
   command.footer(
       "Stopping it does not end the event: viewers wait, and go on when it is started again.\n"

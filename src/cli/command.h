@@ -22,6 +22,9 @@ CLI::Option* add_listen(CLI::App& command, Address& listen);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);
+void add_ticket(CLI::App& command, std::string& ticket);
+// --tickets and --ticket-key.
+void add_ticket_rule(CLI::App& command, AnnouncerConfig& event);
 // --no-port-mapping if `wanted` is true to begin with, else --port-mapping.
 void add_port_mapping(CLI::App& command, bool& wanted);
 // --upload-kbps, --delay-ms, --keep-mb, --oldest-gives-way and --relay. Returns the first.
@@ -45,6 +48,7 @@ void add_watch_command(CLI::App& app);
 void add_relay_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
+void add_ticket_command(CLI::App& app);
 void add_tracker_command(CLI::App& app);
 void add_origin_command(CLI::App& app);
 void add_view_command(CLI::App& app);

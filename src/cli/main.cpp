@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   add_relay_command(app);
   add_handover_command(app);
   add_keygen_command(app);
+  add_ticket_command(app);
   add_tracker_command(app);
   add_origin_command(app);
   add_view_command(app);

@@ -84,6 +84,7 @@ void add_origin_command(CLI::App& app) {
       ->type_name("-")
       ->check(CLI::IsMember({"-"}).description(""))
       ->required();
+  add_ticket_rule(command, flags->config.event);
   add_port_mapping(command, flags->port_mapping);
   add_standby_flags(command, flags->options.standby);
   add_events(command, flags->options.events);
@@ -102,6 +103,7 @@ void add_view_command(CLI::App& app) {
       .add_option("--output", flags->options.output, "Where the MPEG-TS goes, at its own pace; '-' is stdout")
       ->type_name("FILE")
       ->required();
+  add_ticket(command, flags->config.ticket);
   add_port_mapping(command, flags->options.port_mapping);
   add_events(command, flags->options.events);
   make_role(command,

@@ -41,16 +41,22 @@ class Sodium final : public Crypto {
   }
 
   Signature sign(const EventKey& key, std::string_view context, ByteView message) const override {
-    const auto text = in_context(context, message);
-    Signature signature;
-    crypto_sign_detached(signature.data(), nullptr, text.data(), text.size(), key.secret.data());
-    return signature;
+    return sign_plain(key, in_context(context, message));
   }
 
   bool verify(const ChannelId& channel, std::string_view context, ByteView message,
               const Signature& signature) const override {
-    const auto text = in_context(context, message);
-    return crypto_sign_verify_detached(signature.data(), text.data(), text.size(), channel.data()) == 0;
+    return verify_plain(channel, in_context(context, message), signature);
+  }
+
+  Signature sign_plain(const EventKey& key, ByteView message) const override {
+    Signature signature;
+    crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(), key.secret.data());
+    return signature;
+  }
+
+  bool verify_plain(const Key& signer, ByteView message, const Signature& signature) const override {
+    return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), signer.data()) == 0;
   }
 
   Tag mac(const Key& key, ByteView message) const override {

@@ -34,6 +34,10 @@ class Crypto {
                                        ByteView message) const = 0;
   [[nodiscard]] virtual bool verify(const ChannelId& channel, std::string_view context, ByteView message,
                                     const Signature& signature) const = 0;
+  // Ed25519 of the message itself, for formats that are not ours.
+  [[nodiscard]] virtual Signature sign_plain(const EventKey& key, ByteView message) const = 0;
+  [[nodiscard]] virtual bool verify_plain(const Key& signer, ByteView message,
+                                          const Signature& signature) const = 0;
   // A keyed hash, for cookies.
   [[nodiscard]] virtual Tag mac(const Key& key, ByteView message) const = 0;
   // An independent seed or key for each purpose.

@@ -37,6 +37,7 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       next_tick_(now) {
   exchange_.supplier.expect_rate({});
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
+  exchange_.passes.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
 }
 
 Instant Origin::next_number_at() const {
@@ -99,6 +100,8 @@ void Origin::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
   if (published_ == 0) recall_rate();
+  exchange_.passes.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
+                                   ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
   exchange_.tick(now, delay_);
 
   exchange_.pusher.set_rescuing(has_stuck_segment(now));

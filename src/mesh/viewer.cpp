@@ -39,6 +39,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       reporter_(now, exchange_, lanes_, playback_, trackers_, config.relay_uplink.has_value()),
       next_tick_(now) {
   set_least_delay(config.least_delay);
+  trackers_.set_ticket(std::move(config.ticket));
 }
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
@@ -108,6 +109,7 @@ ViewerStats Viewer::take_stats() {
   stats.decode_age = exchange_.store.decode_age();
   stats.delay = playback_.playing() ? playback_.delay() : 0ms;
   stats.deserted_for = deserted_for(next_tick_);
+  stats.ticket_flaw = trackers_.wallet().flaw();
   stats.home_lane = lanes_.home();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& current = lanes_[lane].current();
@@ -135,6 +137,8 @@ void Viewer::handle_tracker_news(Instant now) {
   if (!trackers_.beacon()) return;
   playback_.set_beacon(now, *trackers_.beacon());
   exchange_.neighbors.never_avoid(trackers_.beacon()->origin);
+  exchange_.passes.set_credentials(trackers_.beacon()->tickets, trackers_.wallet().pass(),
+                                   trackers_.event_time(now));
 }
 
 void Viewer::handle_message(Instant now, Neighbor& from, const wire::Message& message) {
@@ -270,7 +274,7 @@ void Viewer::hand_over(Instant now) {
 
 void Viewer::schedule(Instant now, const Situation& situation) {
   schedule_due_ = false;
-  if (!trackers_.beacon() || leave_at_ != kNever) return;
+  if (!trackers_.beacon() || !exchange_.passes.ready() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, situation);
   const bool repaired = repairs_.plan(now, situation);
@@ -283,6 +287,7 @@ void Viewer::schedule(Instant now, const Situation& situation) {
 
 // Why nothing plays.
 std::string_view Viewer::hindrance(Instant now) const {
+  if (const auto flaw = trackers_.wallet().flaw()) return reason_for(*flaw);
   if (deserted_for(now) > tuning::kLinkTimeout)
     return "no tracker answers: the event may be over, or this machine offline";
   if (exchange_.neighbors.size() == 0) return "no neighbor answers";

@@ -23,6 +23,7 @@ struct ViewerConfig {
   std::shared_ptr<Conduct> conduct;
   // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
   std::optional<Rate> relay_uplink;
+  std::string ticket;  // For an event that needs one.
 };
 
 struct Decoded {
@@ -74,6 +75,7 @@ struct ViewerStats {
   Duration decode_age{};    // Typical of recent segments.
   Duration delay{};         // At which it plays; zero until it does.
   Duration deserted_for{};  // Without video and without a tracker.
+  std::optional<ticket::Flaw> ticket_flaw;
   int home_lane = 0;
   std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.

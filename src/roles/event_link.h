@@ -13,6 +13,7 @@ namespace mixcast {
 struct EventLink {
   std::vector<std::string> trackers;
   ChannelId channel{};
+  std::string ticket;  // From a "?ticket=" at its end. to_string() leaves it out.
 
   // It also takes the link to a watch page, which has the same after a "#".
   static Result<EventLink> parse(std::string_view text);
@@ -23,5 +24,8 @@ struct EventLink {
 
 // Any port, in a family that reaches all of these.
 Address any_address_for(const std::vector<Address>& trackers);
+
+// Either kind of link, for one viewer.
+std::string with_ticket(std::string_view link, std::string_view ticket);
 
 }  // namespace mixcast

@@ -75,6 +75,8 @@ class ViewerHost {
   void report_stats() {
     const ViewerStats stats = viewer_.take_stats();
     events_.add(stats);
+    if (std::exchange(ticket_flaw_, stats.ticket_flaw) != stats.ticket_flaw && ticket_flaw_)
+      warn(reason_for(*ticket_flaw_));
     if (options_.on_stats) options_.on_stats(stats);
   }
 
@@ -87,6 +89,7 @@ class ViewerHost {
   Loop loop_;
   Playout playout_;
   SecondTicker ticker_;
+  std::optional<ticket::Flaw> ticket_flaw_;
   Result<> outcome_;
 };
 

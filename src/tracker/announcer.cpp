@@ -30,6 +30,13 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       last_resort_(now, crypto, config_.key.channel, config_.wall_clock),
       highest_term_(config_.last_term),
       may_warn_(now + kFirstWarning) {
+  if (config_.own_tickets && !config_.ticket_issuer)
+    config_.ticket_issuer = ticket::own_issuer(crypto, config_.key).channel;
+  if (config_.ticket_issuer) {
+    secrets_ = ticket::Secrets::of_event(crypto, config_.key, *config_.ticket_issuer);
+    pass_ = ticket::sign_pass(crypto, secrets_->passes(), self,
+                              {static_cast<std::uint64_t>(self), ticket::kForever, ticket::kForever});
+  }
   for (const Address& address : config_.trackers) {
     const auto token = derive_random(crypto, seed, "token for " + address.to_string()).next();
     sessions_.push_back(
@@ -120,6 +127,10 @@ bool Announcer::can_begin(Instant now) const {
   return !beacon_ && choose_run_start(now, recent_testimonies(), own_knowledge(now)).has_value();
 }
 
+std::optional<ticket::PublicKeys> Announcer::ticket_keys() const {
+  return secrets_ ? std::optional{secrets_->public_keys()} : std::nullopt;
+}
+
 EventTime Announcer::event_time(Instant now) const {
   return EventTime{now.time_since_epoch() + clock_offset_};
 }
@@ -168,6 +179,7 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   session.heard = arrived;
   session.audience = status.audience;
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
+  session.key = status.key;
   if (!beacon_) {
     take_testimony(now, *sent, session, status);
     return true;
@@ -239,7 +251,8 @@ void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment)
   publish_beacon(now, {.first_segment = first_segment,
                        .delay = config_.delay,
                        .origin = self_,
-                       .term = appointment_ ? appointment_->term : highest_term_});
+                       .term = appointment_ ? appointment_->term : highest_term_,
+                       .tickets = ticket_keys()});
 }
 
 void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status) {
@@ -278,7 +291,10 @@ void Announcer::publish_beacon(Instant now, const Beacon& beacon) {
 }
 
 Announce Announcer::announcement(Instant now, Session& session) {
-  Announce announce{.token = session.matcher.token(), .sent_us = session.matcher.stamp(now)};
+  Announce announce{.token = session.matcher.token(),
+                    .sent_us = session.matcher.stamp(now),
+                    .has_tickets = secrets_.has_value()};
+  if (secrets_ && session.key) announce.secrets = secrets_->wrap(*crypto_, *session.key);
   if (beacon_ && now - session.heard < CookieJar::kLifetime) {
     announce.signed_claim = sign_claim(*crypto_, config_.key,
                                        {.cookie = session.cookie,

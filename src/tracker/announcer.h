@@ -23,6 +23,8 @@ struct AnnouncerConfig {
   bool key_is_new = false;               // It is known never to have published.
   Term last_term = 0;                    // On disk.
   bool elected = false;                  // It begins only when it is appointed.
+  std::optional<Key> ticket_issuer;      // Watching needs a ticket that this key has signed,
+  bool own_tickets = false;              // or else one from ticket::own_issuer().
 };
 
 // The outcome of an election.
@@ -65,6 +67,9 @@ class Announcer {
   [[nodiscard]] Term term() const { return beacon_ ? beacon_->beacon.term : 0; }
   // Only once first_segment() is known.
   [[nodiscard]] EventTime event_time(Instant now) const;
+  [[nodiscard]] std::optional<ticket::PublicKeys> ticket_keys() const;
+  // The origin's own. Null in an event without tickets.
+  [[nodiscard]] const ticket::SignedPass* pass() const { return secrets_ ? &pass_ : nullptr; }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   // From the tracker that knows the most viewers, among those that answer.
   [[nodiscard]] std::optional<AudienceSummary> audience(Instant now) const;
@@ -82,6 +87,7 @@ class Announcer {
     bool echoing = false;
     std::optional<tracking::Testimony> testimony;
     std::optional<AudienceSummary> audience;
+    std::optional<Key> key;
   };
 
   [[nodiscard]] bool handle_viewer(Instant now, const Address& from, const tracking::Request& request);
@@ -103,6 +109,8 @@ class Announcer {
   AnnouncerConfig config_;
   PeerId self_;
   Instant created_;
+  std::optional<ticket::Secrets> secrets_;
+  ticket::SignedPass pass_{};
   std::vector<Session> sessions_;
   tracking::LastResort last_resort_;
   int spare_lanes_ = 0;

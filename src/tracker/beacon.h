@@ -4,6 +4,7 @@
 
 #include "base/term.h"
 #include "crypto/crypto.h"
+#include "ticket/keys.h"
 
 namespace mixcast {
 
@@ -14,6 +15,7 @@ struct Beacon {
   PeerId origin{};
   std::optional<SegmentId> end;  // Once the event is over: one past its last segment.
   Term term = 0;
+  std::optional<ticket::PublicKeys> tickets;  // Watching needs one.
 
   bool operator==(const Beacon&) const = default;
 };

@@ -44,6 +44,11 @@ class Encoder {
     MIXCAST_CHECK(list.size() <= limit);
     out_.u8(list.size());
   }
+  void sized(const Bytes& value, std::size_t limit) {
+    MIXCAST_CHECK(value.size() <= limit);
+    out_.u16(value.size());
+    out_.bytes(value);
+  }
   void pad() { std::ranges::fill(out_.reserve(kPaddedBytes - out_.size()), 0); }
 
   [[nodiscard]] ByteView written() const { return out_.written(); }
@@ -92,6 +97,11 @@ class Decoder {
     require(size <= limit);
     list.resize(std::min(size, limit));
   }
+  void sized(Bytes& value, std::size_t limit) {
+    const ByteView read = in_.bytes(in_.u16());
+    require(read.size() <= limit);
+    value.assign(read.begin(), read.end());
+  }
   void pad() {
     require(size_ == kPaddedBytes);
     in_.bytes(in_.remaining());
@@ -132,6 +142,12 @@ void layout(Io& io, Field<Io, SignedBeacon>& held) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
+  io.bytes(envelope.sender);
+  io.sized(envelope.box, ticket::kMaxTicketBytes + sizeof(Tag));
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, Request>& request) {
   auto& presence = request.presence;
   io.u32(request.token);
@@ -140,7 +156,7 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.u64(request.id);
   io.u48(request.edition);
   io.flags(request.wants_candidates, request.leaving, request.padded, presence.receiving, request.retelling,
-           request.mapped_port);
+           request.mapped_port, request.wants_pass, request.ticket);
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
   io.flags(presence.waiting, presence.relay);
@@ -155,6 +171,7 @@ void layout(Io& io, Field<Io, Request>& request) {
     layout(io, request.retelling->beacon);
     io.time(request.retelling->latest);
   }
+  if (request.ticket) layout(io, *request.ticket);
   if (request.padded) io.pad();
 }
 
@@ -172,8 +189,9 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   io.u32(reply.sent_us);
   layout(io, reply.cookie);
   io.u48(reply.edition);
-  io.flags(reply.proven, reply.time, reply.seen_as, reply.beacon, reply.origin, reply.batch);
-  io.choice(reply.refusal, Refusal::kBusy);
+  io.flags(reply.proven, reply.time, reply.seen_as, reply.beacon, reply.origin, reply.batch, reply.pass,
+           reply.flaw);
+  io.choice(reply.refusal, Refusal::kTicket);
   io.millis(reply.heartbeat);
   io.millis(reply.wait);
   if (reply.time) io.time(*reply.time);
@@ -181,6 +199,8 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   if (reply.beacon) layout(io, *reply.beacon);
   if (reply.origin) io.address(*reply.origin);
   if (reply.batch) layout(io, *reply.batch);
+  if (reply.pass) io.bytes(*reply.pass);
+  if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
 }
 
 template <typename Io>
@@ -208,11 +228,12 @@ template <typename Io>
 void layout(Io& io, Field<Io, Announce>& announce) {
   io.u32(announce.token);
   io.u32(announce.sent_us);
-  io.flags(announce.signed_claim);
+  io.flags(announce.signed_claim, announce.has_tickets, announce.secrets);
   if (announce.signed_claim) {
     layout(io, announce.signed_claim->claim);
     io.bytes(announce.signed_claim->signature);
   }
+  if (announce.secrets) layout(io, *announce.secrets);
   io.pad();
 }
 
@@ -236,13 +257,14 @@ void layout(Io& io, Field<Io, Status>& status) {
   io.u32(status.sent_us);
   layout(io, status.cookie);
   io.flags(status.accepted, status.rival, status.beacon, status.running_clock, status.retold_clock,
-           status.audience);
+           status.audience, status.key);
   io.time(status.wall_clock);
   if (status.rival) io.address(*status.rival);
   if (status.beacon) layout(io, *status.beacon);
   if (status.running_clock) io.time(*status.running_clock);
   if (status.retold_clock) io.time(*status.retold_clock);
   if (status.audience) layout(io, *status.audience);
+  if (status.key) io.bytes(*status.key);
 }
 
 template <std::size_t kIndex = 0>
@@ -267,7 +289,7 @@ ByteView signed_bytes(const Claim& claim, ByteSpan buffer) {
 }  // namespace
 
 std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer) {
-  Encoder encoder{buffer.first(kPaddedBytes)};
+  Encoder encoder{buffer};
   encoder.u8(kFirstType + static_cast<int>(message.index()));
   encoder.u8(kProtocolVersion);
   encoder.bytes(ByteView{channel}.first(kChannelPrefixBytes));

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/node.h"
+#include "ticket/jwt.h"
+#include "ticket/pass.h"
 #include "tracker/beacon.h"
 #include "tracker/presence.h"
 
@@ -46,9 +48,11 @@ struct Request {
   Duration round_trip{};
   Presence presence;
   std::optional<Retelling> retelling;
+  bool wants_pass = false;
+  std::optional<ticket::Envelope> ticket;  // Never with padding.
 };
 
-enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy };
+enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
 
 struct Batch {
   std::vector<Contact> candidates;
@@ -70,6 +74,8 @@ struct Reply {
   std::optional<SignedBeacon> beacon;
   std::optional<Address> origin;
   std::optional<Batch> batch;
+  std::optional<ticket::SignedPass> pass;
+  std::optional<ticket::Flaw> flaw;  // With Refusal::kTicket.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.
@@ -104,6 +110,8 @@ struct Announce {
   std::uint32_t token = 0;
   std::uint32_t sent_us = 0;
   std::optional<SignedClaim> signed_claim;
+  bool has_tickets = false;
+  std::optional<ticket::Envelope> secrets;  // Sealed to the key in the tracker's last status.
 };
 
 // Tracker to origin.
@@ -119,13 +127,14 @@ struct Status {
   std::optional<EventTime> running_clock;
   std::optional<EventTime> retold_clock;
   std::optional<AudienceSummary> audience;  // Only if accepted.
+  std::optional<Key> key;                   // For an origin that has tickets.
 };
 
 using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status>;
 
 constexpr bool is_announce(ByteView datagram) { return datagram.front() == 0x84; }
 
-// Returns the datagram's size. `buffer` holds at least kPaddedBytes.
+// Returns the datagram's size. `buffer` holds at least kPaddedBytes, or with tickets kMaxDatagram.
 [[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);
 // Nothing if it is malformed, or of another version or channel.
 [[nodiscard]] std::optional<Message> decode(const ChannelId& channel, ByteView datagram);

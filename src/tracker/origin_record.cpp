@@ -59,7 +59,7 @@ void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
 }
 
 Status OriginRecord::status(Instant now, const Address& asker) const {
-  Status status{.wall_clock = EventTime{now.time_since_epoch() + wall_offset_}, .beacon = beacon_};
+  Status status{.wall_clock = wall_clock(now), .beacon = beacon_};
   if (now - rival_heard_ < kGone && rival_ != asker) status.rival = rival_;
   if (run_ && now - run_->heard < kGone && run_->address != asker) status.rival = run_->address;
   if (run_) status.running_clock = run_->clock.latest(now);

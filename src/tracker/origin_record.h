@@ -34,6 +34,12 @@ class OriginRecord {
   // Whether an event is on, or has only just ended. Otherwise a newcomer has come for the next one.
   [[nodiscard]] bool on_air(Instant now) const;
   [[nodiscard]] const std::optional<SignedBeacon>& beacon() const { return beacon_; }
+  [[nodiscard]] std::optional<ticket::PublicKeys> ticket_keys() const {
+    return beacon_ ? beacon_->beacon.tickets : std::nullopt;
+  }
+  [[nodiscard]] EventTime wall_clock(Instant now) const {
+    return EventTime{now.time_since_epoch() + wall_offset_};
+  }
   [[nodiscard]] const std::optional<Run>& run() const { return run_; }
   // Only if run() is known.
   [[nodiscard]] Contact contact() const { return {run_->address, beacon_->beacon.origin}; }

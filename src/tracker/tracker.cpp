@@ -30,6 +30,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       random_(derive_random(crypto, seed, "tracker")),
       cookies_(crypto, crypto.derive(seed, "tracker cookies")),
       origin_(now, crypto, config.channel, config.wall_clock),
+      desk_(crypto, config.channel, crypto.derive(seed, "ticket desk"), config.max_viewers),
       roster_(derive_random(crypto, seed, "tracker roster"), config.max_viewers),
       outbox_(config.channel),
       load_(config.joins_per_second),
@@ -50,6 +51,7 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
 void Tracker::handle_wakeup(Instant now) {
   if (now < next_sweep_) return;
   roster_.sweep(now, roster_.size() / kSweepsPerRound + kSmallAudience);
+  desk_.sweep(now, 0.01);
   next_sweep_ = now + kSweepInterval;
 }
 
@@ -78,12 +80,14 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     const std::optional<Instant> issued = cookies_.check(now, datagram.from, held->claim.cookie);
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
+    if (accepted && announce.secrets) desk_.take_secrets(origin_, *announce.secrets);
   }
   Status status = origin_.status(now, datagram.from);
   status.token = announce.token;
   status.sent_us = announce.sent_us;
   status.cookie = cookies_.issue(now, datagram.from);
   status.accepted = accepted;
+  if (announce.has_tickets) status.key = desk_.public_key();
   if (accepted) status.audience = audience();
   send(now, datagram.from, status);
 }
@@ -95,6 +99,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
     stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1)};
   if (request.leaving) {
     if (proven) roster_.remove(from);
+    if (proven) desk_.release(from);
     return;
   }
   if (proven && request.retelling) origin_.hear_retelling(now, *request.retelling);
@@ -123,9 +128,18 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
   }
   if (request.wants_candidates) reply.batch = first_batch(now, from);
   describe_event(now, from, request, reply);
+  // A beacon with ticket keys leaves no room for a full batch of IPv6 addresses.
+  std::array<std::uint8_t, kMaxDatagram> draft;
+  while (origin_.ticket_keys() && encode(config_.channel, reply, draft) > kPaddedBytes)
+    reply.batch->candidates.pop_back();
 }
 
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if (const Refusal refusal = desk_.admit(now, origin_, from, request, reply); refusal != Refusal::kNone) {
+    if (refusal == Refusal::kTicket) roster_.remove(from);
+    describe_event(now, from, request, reply);
+    return refuse(refusal, reply);
+  }
   if (!roster_.find(from)) {
     if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
     if (!from.browser) newest_member_ = from;
@@ -158,7 +172,8 @@ void Tracker::describe_event(Instant now, const Address& from, const Request& re
 
 void Tracker::refuse(Refusal refusal, Reply& reply) {
   reply.refusal = refusal;
-  reply.wait = refusal == Refusal::kBusy ? random_.between(500ms, 5000ms) : random_.between(150ms, 350ms);
+  const bool lasting = refusal == Refusal::kBusy || reply.flaw > ticket::Flaw::kMissing;
+  reply.wait = lasting ? random_.between(500ms, 5000ms) : random_.between(150ms, 350ms);
   ++stats_.refusals;
 }
 

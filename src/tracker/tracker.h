@@ -8,6 +8,7 @@
 #include "tracker/origin_record.h"
 #include "tracker/outbox.h"
 #include "tracker/roster.h"
+#include "tracker/ticket_desk.h"
 
 namespace mixcast {
 
@@ -88,6 +89,7 @@ class Tracker final : public Node {
   Random random_;
   tracking::CookieJar cookies_;
   tracking::OriginRecord origin_;
+  tracking::TicketDesk desk_;
   tracking::Roster roster_;
   tracking::Outbox outbox_;
   tracking::Load load_;

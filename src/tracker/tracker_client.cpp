@@ -16,6 +16,8 @@ constexpr Duration kOriginCheck = 80ms;
 constexpr Duration kSlowRetry = 1s;
 constexpr Duration kFedFor = 500ms;
 constexpr std::size_t kMostNews = 64;
+// Without a ticket, a viewer asks only in case the event no longer needs one.
+constexpr Duration kWaitWithoutTicket = 5s;
 
 std::string reason_for(Refusal refusal) {
   if (refusal == Refusal::kBusy) return "too many viewers are joining";
@@ -38,6 +40,7 @@ TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId&
       channel_(channel),
       self_(self),
       random_(derive_random(crypto, seed, "tracker client")),
+      wallet_(crypto, self, crypto.derive(seed, "wallet")),
       with_origin_(static_cast<std::uint32_t>(derive_random(crypto, seed, "token for the origin").next())),
       may_ask_(now),
       patience_ends_(now + kPatience) {
@@ -188,18 +191,20 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
 }
 
 bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& session, Reply& reply) {
+  if (reply.flaw && !wallet_.has_ticket()) reply.wait = kWaitWithoutTicket;
   const std::optional<Address> seen_before = session.seen_as();
   const std::optional<Instant> sent = session.accept(arrived, reply);
   if (!sent) return false;
   locate_origin(reply, session.address());
   if (seen_before && seen_before != session.seen_as()) nat_.note_move();
+  if (reply.refusal == Refusal::kNone || reply.flaw) learn_event(*sent, arrived, reply);
+  wallet_.handle_reply(now, reply);
 
   if (reply.refusal != Refusal::kNone) {
     const auto busy = [](const TrackerSession& each) { return each.refusal() == Refusal::kBusy; };
     if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
     return true;
   }
-  learn_event(*sent, arrived, reply);
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
   // The echo of a new cookie asks for the batch that comes with introductions.
@@ -226,6 +231,7 @@ void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& repl
     if (run_of(edition_of(reply.beacon)) != run_of(edition())) origin_.reset();
     beacon_ = reply.beacon->beacon;
     beacon_signature_ = reply.beacon->signature;
+    wallet_.set_keys(beacon_->tickets);
   }
   // A tracker that is still on an older run has an older clock and origin.
   if (!beacon_ || run_of(reply.edition) != beacon_->first_segment) return;
@@ -236,6 +242,7 @@ void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& repl
 }
 
 void TrackerClient::take_batch(Instant now, const Address& tracker, Reply& reply) {
+  if (!wallet_.pass() && wallet_.flaw()) return;  // Nobody would listen to us.
   // Only a host that nobody has sent to yet can knock as a stranger.
   if (!reply.proven && now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
   if (!reply.batch->candidates.empty() && (reply.proven || !joined_)) {
@@ -296,7 +303,8 @@ void TrackerClient::report_refusal(Instant now) {
     if (session.refusal() == Refusal::kBusy) retry = std::min(retry, session.refused_until());
   }
   const Duration after = retry > now && retry != kNever ? retry - now : kPatience;
-  push_news(RetryLater{after, reason_for(refusal)});
+  push_news(
+      RetryLater{after, wallet_.flaw() ? std::string{reason_for(*wallet_.flaw())} : reason_for(refusal)});
   patience_ends_ = now + std::max(after, kPatience) + 500ms;
 }
 
@@ -311,6 +319,7 @@ Request TrackerClient::request_for(Instant now, TrackerSession& session) {
     request.retelling = retelling(now);
   }
   session.complete(now, request);
+  wallet_.complete(now, session, request);
   return request;
 }
 
@@ -324,6 +333,7 @@ void TrackerClient::push_news(TrackerNews news) {
 
 void TrackerClient::reschedule(Instant now) {
   rescheduled_ = now;
+  wallet_.review(now, sessions_, presence_.receiving);
   Instant next = std::min(next_ask(), joined_ ? kNever : patience_ends_);
   for (const TrackerSession& session : sessions_) next = std::min(next, session.due());
   if (leaving_) next = sessions_.empty() ? kNever : now;

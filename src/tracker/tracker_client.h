@@ -12,6 +12,7 @@
 #include "tracker/nat_detector.h"
 #include "tracker/presence.h"
 #include "tracker/tracker_session.h"
+#include "tracker/wallet.h"
 
 namespace mixcast {
 
@@ -37,6 +38,7 @@ class TrackerClient {
   TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
                 const std::vector<Address>& trackers, PeerId self, const Seed& seed);
 
+  void set_ticket(std::string ticket) { wallet_.set_ticket(std::move(ticket)); }
   void set_presence(const Presence& presence);
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
@@ -70,6 +72,7 @@ class TrackerClient {
   // Where the trackers last saw the origin.
   [[nodiscard]] std::optional<Contact> origin() const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  [[nodiscard]] const tracking::Wallet& wallet() const { return wallet_; }
   [[nodiscard]] Reach reach() const;
   // Since a tracker or the origin last answered. Zero if none ever has.
   [[nodiscard]] Duration silence(Instant now) const { return heard_ == kNever ? 0ms : now - heard_; }
@@ -98,6 +101,7 @@ class TrackerClient {
   ChannelId channel_;
   PeerId self_;
   Random random_;
+  tracking::Wallet wallet_;
   std::vector<tracking::TrackerSession> sessions_;
   Presence presence_;
   tracking::NatDetector nat_;

@@ -28,6 +28,7 @@ std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& repl
   edition_ = reply.edition;
   lacks_clock_ = !reply.time;
   refusal_ = reply.refusal;
+  flaw_ = reply.flaw;
   refused_until_ = refusal_ == Refusal::kNone ? kLongAgo : arrived + std::min<Duration>(reply.wait, 5s);
   // A new cookie is echoed at once, but not twice in a row: an address that never holds must not spin us.
   urgent_ |= refusal_ != Refusal::kNone || (!reply.proven && !echoing_);

@@ -29,6 +29,9 @@ class TrackerSession {
   [[nodiscard]] bool lacks_clock() const { return lacks_clock_; }
   [[nodiscard]] Edition edition() const { return edition_; }
   [[nodiscard]] Refusal refusal() const { return refusal_; }
+  [[nodiscard]] std::optional<ticket::Flaw> flaw() const { return flaw_; }
+  // Whether its last answer took us for a member.
+  [[nodiscard]] bool admitted() const { return has_cookie() && !echoing_ && refusal_ == Refusal::kNone; }
   [[nodiscard]] Instant refused_until() const { return refused_until_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] Duration heartbeat() const { return heartbeat_; }
@@ -45,6 +48,7 @@ class TrackerSession {
   Duration round_trip_{};  // The least seen.
   Edition edition_ = 0;
   Refusal refusal_ = Refusal::kNone;
+  std::optional<ticket::Flaw> flaw_;
   bool asking_ = false;
   bool urgent_ = false;
   bool changed_ = false;

@@ -161,8 +161,8 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
       .has_value();
 }
 
-// The input is the channel id and a seed. A negative limit is none. Without trackers, it goes through a
-// tunnel.
+// The input is the channel id, a seed and any ticket. A negative limit is none. Without trackers, it goes
+// through a tunnel.
 TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
   if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
@@ -170,6 +170,7 @@ TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_eve
   Reader in{ByteView{input}.first(size)};
   in.copy_to(config.channel);
   in.copy_to(seed);
+  for (const std::uint8_t letter : in.bytes(in.remaining())) config.ticket += static_cast<char>(letter);
   MIXCAST_CHECK(in.ok());
   peer.emplace(config, seed, logs_events);
 }

@@ -36,19 +36,21 @@ void Showing::update(Instant now, const ViewerStats& stats) {
 }
 
 std::string Showing::status_json(Instant now) const {
-  const json status = {{"state", name_of(progress_.state(now))},
-                       {"skipped_lately", progress_.skipped_lately(now)},
-                       {"retry_ms", whole_ms(progress_.retry_in(now))},
-                       {"reason", progress_.retry_reason()},
-                       {"delay_ms", whole_ms(stats_.delay)},
-                       {"decode_age_ms", whole_ms(stats_.decode_age)},
-                       {"neighbors", stats_.neighbors},
-                       {"suppliers", suppliers_of(stats_)},
-                       {"hops", most_hops(stats_)},
-                       {"stream_kbps", stats_.stream_rate.to_kbps()},
-                       {"upload_kbps", upload_.rate().to_kbps()},
-                       {"max_upload_kbps", max_upload_ ? json(max_upload_->to_kbps()) : json()},
-                       {"sent_bytes", stats_.bytes_sent}};
+  const bool refused = stats_.ticket_flaw && progress_.state(now) != Progress::State::kLive;
+  const json status = {
+      {"state", refused ? "refused" : name_of(progress_.state(now))},
+      {"skipped_lately", progress_.skipped_lately(now)},
+      {"retry_ms", whole_ms(progress_.retry_in(now))},
+      {"reason", refused ? std::string{reason_for(*stats_.ticket_flaw)} : progress_.retry_reason()},
+      {"delay_ms", whole_ms(stats_.delay)},
+      {"decode_age_ms", whole_ms(stats_.decode_age)},
+      {"neighbors", stats_.neighbors},
+      {"suppliers", suppliers_of(stats_)},
+      {"hops", most_hops(stats_)},
+      {"stream_kbps", stats_.stream_rate.to_kbps()},
+      {"upload_kbps", upload_.rate().to_kbps()},
+      {"max_upload_kbps", max_upload_ ? json(max_upload_->to_kbps()) : json()},
+      {"sent_bytes", stats_.bytes_sent}};
   return status.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 

@@ -235,6 +235,15 @@ void get(Reader& in, Standby& m) {
   m = {.lane = checked_lane(in, flags & ~8), .leaving = (flags & 8) != 0, .contact = in.contact()};
 }
 
+void put(Writer& out, const Pass& m) {
+  out.bytes(m.pass);
+  out.u8(m.wants_yours);
+}
+void get(Reader& in, Pass& m) {
+  in.copy_to(m.pass);
+  m.wants_yours = in.u8() != 0;
+}
+
 // A first byte counts 256s of length from 1 up. With 0 there, no length follows.
 constexpr std::size_t kLongestBody = 3 * 256 - 1;
 

@@ -4,7 +4,7 @@
 
 namespace mixcast::wire {
 
-inline constexpr std::size_t kMaxMessages = 23;
+inline constexpr std::size_t kMaxMessages = 24;
 
 // A link's plaintext. Each message has a kind and a length, so a host skips kinds that are newer than itself,
 // and new fields at the end of a kind that it knows. Coded and Probe spend no byte on a length: they run to
@@ -21,6 +21,7 @@ inline constexpr std::size_t kProbeOverhead = 3;
 inline constexpr std::size_t kMinStatusBytes = 45;
 inline constexpr std::size_t kMaxStatusBytes =
     kMinStatusBytes + 1 + kLanes * (15 + 3 + 2 * Path::static_capacity);
+inline constexpr std::size_t kPassBytes = 2 + sizeof(Pass);
 inline constexpr std::size_t kMaxNoteBytes = 40;  // Any other message.
 
 // Views in `packet` point into `plaintext`. False if any part is malformed.

@@ -249,7 +249,14 @@ struct Standby {
   Contact contact;
 };
 
-using Message = std::variant<Coded, Status, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
+// In an event with tickets: a tracker's word that the sender holds one.
+struct Pass {
+  static constexpr Kind kKind = 48;
+  std::array<std::uint8_t, 84> pass{};
+  bool wants_yours = false;
+};
+
+using Message = std::variant<Coded, Status, Pass, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
                              Introduction, Probe, ProbeReport, Goodbye, Sources, Standby, BacklogOrder>;
 
 }  // namespace mixcast::wire

@@ -21,8 +21,9 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"schedule", {"base"}},
     {"wire", {"base"}},
     {"link", {"base", "crypto"}},
-    {"tracker", {"base", "crypto"}},
-    {"mesh", {"base", "coding", "crypto", "link", "schedule", "tracker", "wire"}},
+    {"ticket", {"base", "crypto"}},
+    {"tracker", {"base", "crypto", "ticket"}},
+    {"mesh", {"base", "coding", "crypto", "link", "schedule", "ticket", "tracker", "wire"}},
     {"rtc", {"base", "crypto"}},
     {"browser", {"base", "crypto", "rtc"}},
     {"wasm", {"base", "browser", "link", "mesh", "rtc", "watch"}},
@@ -44,10 +45,10 @@ const std::map<std::string, std::set<std::string>> kLayers = {
      {"archive", "base", "crypto", "http", "monitor", "net", "os", "router", "roles", "standby"}},
     {"cli",
      {"http", "relay", "archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "router",
-      "recording", "roles", "standby", "watch"}},
+      "recording", "roles", "standby", "ticket", "watch"}},
 };
-const std::set<std::string> kProtocol = {"base", "coding",  "crypto", "media", "schedule", "wire",
-                                         "link", "tracker", "mesh",   "rtc",   "browser"};
+const std::set<std::string> kProtocol = {"base", "ticket", "coding",  "crypto", "media", "schedule",
+                                         "wire", "link",   "tracker", "mesh",   "rtc",   "browser"};
 
 struct Line {
   std::string layer;

@@ -33,11 +33,12 @@ Host& World::add_host(Line line) {
                                   .clock_zero = random_.between(0s, 100'000s)});
 }
 
-Host& World::add_viewer(Line line) {
+Host& World::add_viewer(Line line, std::string ticket) {
   Host& host = add_host(line);
   call(host, [&](Instant now) {
     host.viewer = std::make_unique<TrackerClient>(now, real_crypto(), key_.channel, trackers_,
                                                   host.contact.id, next_seed());
+    host.viewer->set_ticket(ticket);
   });
   return host;
 }
@@ -62,12 +63,13 @@ Host& World::add_origin(OriginOptions options) {
 
 void World::restart_origin(Host& host, OriginOptions options) {
   host.contact.id = PeerId{random_.next()};
-  const AnnouncerConfig config{key_,
-                               trackers_,
-                               1500ms,
-                               kEpoch + now_ + options.wall_clock_error,
-                               options.last_stored,
-                               options.key_is_new};
+  const AnnouncerConfig config{.key = key_,
+                               .trackers = trackers_,
+                               .delay = 1500ms,
+                               .wall_clock = kEpoch + now_ + options.wall_clock_error,
+                               .last_stored = options.last_stored,
+                               .key_is_new = options.key_is_new,
+                               .own_tickets = options.tickets};
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

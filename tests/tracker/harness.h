@@ -57,6 +57,7 @@ struct OriginOptions {
   Duration wall_clock_error{};
   std::optional<EventTime> last_stored;
   bool key_is_new = false;
+  bool tickets = false;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.
@@ -65,7 +66,7 @@ class World {
   explicit World(int trackers = 2, TrackerConfig limits = {});
 
   Host& add_host(Line line = {});
-  Host& add_viewer(Line line = {});
+  Host& add_viewer(Line line = {}, std::string ticket = {});
   // Viewers that join 20 ms apart and then report `presence`.
   std::vector<Host*> add_audience(int count, Line line = {},
                                   Presence presence = {.receiving = true, .spare_lanes = 6});

@@ -5,6 +5,7 @@
 #include "mesh/neighbors/loss_detector.h"
 #include "mesh/neighbors/neighbor_id.h"
 #include "mesh/supply/allowance.h"
+#include "ticket/pass.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -34,6 +35,15 @@ class BaseDelay {
   Instant renew_at_ = kLongAgo;
 };
 
+// PassCheck's.
+struct PassState {
+  std::optional<ticket::Pass> theirs;
+  Instant asked = kLongAgo;
+  bool forged = false;
+  bool wanted = false;
+  bool shown = false;  // Ours.
+};
+
 struct Neighbor {
   NeighborId id;
   PeerId peer{};
@@ -52,6 +62,7 @@ struct Neighbor {
   std::uint8_t note_count = 0;  // and how many they are.
   BaseDelay inbound_delay;
   Instant favors_from = kLongAgo;
+  PassState pass;
 
   // What it last said.
   std::optional<Instant> status_heard;

@@ -5,10 +5,10 @@
 namespace mixcast {
 namespace {
 
-// With a status, as many as a parser takes.
-constexpr std::size_t kMaxNotes = wire::kMaxMessages - 1;
-static_assert(kLinkHeaderBytes + wire::kStampBytes + wire::kMaxStatusBytes + kMaxNotes * wire::kMaxNoteBytes +
-                  kLinkTagBytes <=
+// With a status and a pass, as many as a parser takes.
+constexpr std::size_t kMaxNotes = wire::kMaxMessages - 2;
+static_assert(kLinkHeaderBytes + wire::kStampBytes + wire::kMaxStatusBytes + wire::kPassBytes +
+                  kMaxNotes * wire::kMaxNoteBytes + kLinkTagBytes <=
               kMaxDatagram);
 constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;

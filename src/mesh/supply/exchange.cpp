@@ -22,6 +22,7 @@ Seed link_seed(const Channel& channel, const ExchangeConfig& config, const Seed&
 Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed)
     : neighbors(channel.crypto, {channel.id, config.max_links},
                 config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX, link_seed(channel, config, seed)),
+      passes(channel.crypto, neighbors),
       uplink(config.known_uplink, config.max_upload),
       supplier(neighbors, store, config.kind),
       pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
@@ -32,7 +33,7 @@ Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& se
 
 Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
   Neighbor* from = neighbors.receive(now, datagram, packet);
-  if (from == nullptr) return nullptr;
+  if (from == nullptr || !passes.admit(now, *from, packet)) return nullptr;
   for (const wire::Message& message : packet.messages) {
     if (std::holds_alternative<wire::Goodbye>(message)) {
       neighbors.close(*from);
@@ -46,6 +47,7 @@ Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet&
 void Exchange::tick(Instant now, Duration delay) {
   store.drop_born_before(std::min(now - delay - 400ms, store.keyframe_born(now - kMaxDelay)));
   neighbors.tick(now);
+  passes.tick(now);
   uplink.set_lag(neighbors.lag() * 5 / 4);
   const Rate control = control_.rate(now, uplink.capacity());
   hushed_ = uplink.capacity() > Rate{} && control > std::max(store.stream_rate() * tuning::kHushOfStream,
@@ -172,6 +174,7 @@ std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {
   if (to == nullptr) return std::nullopt;
   Writer out = Neighborhood::begin(now, buffer);
   write_status(now, *to, out, wire::kMaxStatusBytes);
+  passes.write(*to, out);
   if (config_.conduct != nullptr) config_.conduct->amend(now, to->notes);
   out.bytes(to->notes);
   to->notes.clear();

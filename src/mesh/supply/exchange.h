@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "mesh/neighbors/pass_check.h"
 #include "mesh/supply/audit.h"
 #include "mesh/supply/conduct.h"
 #include "mesh/supply/pusher.h"
@@ -58,6 +59,7 @@ class Exchange {
   };
 
   Neighborhood neighbors;
+  PassCheck passes;
   Store store;
   Uplink uplink;
   Supplier supplier;

@@ -1,0 +1,100 @@
+// The command that issues tickets, and the flags that ask for one or bring one.
+
+#include "archive/key_file.h"
+#include "cli/command.h"
+#include "crypto/base64.h"
+#include "roles/event_link.h"
+#include "ticket/jwt.h"
+#include "ticket/keys.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxKeyFileBytes = 4096;
+
+struct TicketFlags {
+  Path key_file = default_data() / "event.key";
+  double valid_hours = 24;
+  int count = 1;
+  std::string subject;
+  std::string link;
+};
+
+std::string random_seat() {
+  const Seed seed = fresh_seed();
+  return to_base64url(ByteView{seed}.first(12));
+}
+
+Result<> check_link(const std::string& link, const ChannelId& channel) {
+  if (link.empty()) return {};
+  return EventLink::parse(link).and_then([&](const EventLink& parsed) -> Result<> {
+    if (parsed.channel != channel) return fail("--link is for another event than --key");
+    if (!parsed.ticket.empty()) return fail("--link has a ticket already");
+    return {};
+  });
+}
+
+Result<> issue(const TicketFlags& flags, const EventKey& event) {
+  const EventKey issuer = ticket::own_issuer(real_crypto(), event);
+  const EventTime expires = wall_clock() + from_seconds(flags.valid_hours * 3600);
+  for (int i = 0; i < flags.count; ++i) {
+    const std::string token =
+        ticket::write_ticket(real_crypto(), issuer, event.channel,
+                             {flags.subject.empty() ? random_seat() : flags.subject, expires});
+    if (token.size() > ticket::kMaxTicketBytes) return fail("--subject is too long");
+    fmt::print("{}\n", flags.link.empty() ? token : with_ticket(flags.link, token));
+  }
+  if (std::fflush(stdout) != 0) return fail_errno("cannot write to stdout");
+  return {};
+}
+
+}  // namespace
+
+void add_ticket_command(CLI::App& app) {
+  const auto flags = std::make_shared<TicketFlags>();
+  CLI::App& command = *app.add_subcommand("ticket", "Print tickets for an event that runs with --tickets");
+  command
+      .add_option("--key", flags->key_file, "The event's secret key; by default the one that broadcast made")
+      ->type_name("FILE");
+  command.add_option("--valid-hours", flags->valid_hours, "When they expire, counted from now")
+      ->type_name("HOURS")
+      ->check(CLI::Range(0.0, 1e6).description(""))
+      ->capture_default_str();
+  CLI::Option* count = command.add_option("--count", flags->count, "How many, one a line")
+                           ->type_name("N")
+                           ->check(CLI::PositiveNumber.description(""));
+  command
+      .add_option("--subject", flags->subject,
+                  "Whose it is. All tickets of one subject serve one viewer at a time")
+      ->type_name("NAME")
+      ->excludes(count);
+  command.add_option("--link", flags->link, "Print each as part of this link to the event")
+      ->type_name("LINK");
+  set_action(command, [flags] {
+    return read_key_file(flags->key_file).and_then([&](const EventKey& event) {
+      return check_link(flags->link, event.channel).and_then([&] { return issue(*flags, event); });
+    });
+  });
+}
+
+void add_ticket_rule(CLI::App& command, AnnouncerConfig& event) {
+  const auto name_issuer = [&](const std::string& path) {
+    const auto key = read_file(path, kMaxKeyFileBytes).and_then([](const Bytes& text) {
+      return ticket::read_issuer(std::string{text.begin(), text.end()});
+    });
+    if (!key) throw CLI::ValidationError{"--ticket-key", key.error()};
+    event.ticket_issuer = *key;
+  };
+  command.add_flag("--tickets", event.own_tickets, "Watching needs a ticket from 'mixcast ticket'");
+  command
+      .add_option_function<std::string>("--ticket-key", name_issuer,
+                                        "Watching needs a ticket from your login service instead; this is "
+                                        "its Ed25519 public key, as PEM or JWK")
+      ->type_name("FILE");
+}
+
+void add_ticket(CLI::App& command, std::string& ticket) {
+  command.add_option("--ticket", ticket, "For an event that needs one")->type_name("JWT");
+}
+
+}  // namespace mixcast

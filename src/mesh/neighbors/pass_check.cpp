@@ -1,0 +1,95 @@
+#include "mesh/neighbors/pass_check.h"
+
+namespace mixcast {
+namespace {
+
+// The second period is for a heartbeat or two to bring the renewal.
+constexpr Duration kStale = 2 * ticket::kRenewal;
+// A neighbor's renewal must have been lost on its way to us.
+constexpr Duration kAskAhead = 15s;
+// For a new neighbor whose pass is still on its way from a tracker.
+constexpr Duration kPatience = 2s;
+constexpr Duration kAskPeriod = 50ms;  // Beyond a round trip.
+
+}  // namespace
+
+void PassCheck::set_credentials(const std::optional<ticket::PublicKeys>& keys, const ticket::SignedPass* own,
+                                std::optional<EventTime> clock) {
+  clock_ = clock.value_or(clock_);
+  if (std::exchange(keys_, keys) != keys) {
+    for (Neighbor* neighbor : neighbors_.all()) neighbor->pass = {};
+  }
+  if (own == nullptr) return own_.reset();
+  if (std::exchange(own_, *own) == *own) return;
+  note_issue(ticket::read_pass(*own).issued);
+  for (Neighbor* neighbor : neighbors_.all()) show(*neighbor);
+}
+
+bool PassCheck::admit(Instant now, Neighbor& from, const wire::Packet& packet) {
+  if (!keys_) return true;
+  for (const wire::Message& message : packet.messages) {
+    const auto* shown = std::get_if<wire::Pass>(&message);
+    if (shown == nullptr) continue;
+    if (shown->wants_yours && from.grant_favor(now)) show(from);
+    take(from, shown->pass);
+  }
+  const Duration rest = good(from) ? Duration{1s} : from.round_trip + kAskPeriod;
+  if (!good(from, kAskAhead) && now - std::max(from.pass.asked, from.opened - from.round_trip) > rest) {
+    from.pass.asked = now;
+    from.pass.wanted = true;
+    show(from);
+  }
+  return good(from);
+}
+
+void PassCheck::write(Neighbor& to, Writer& out) const {
+  if (!own_ || std::exchange(to.pass.shown, true)) return;
+  wire::write(out, wire::Pass{*own_, std::exchange(to.pass.wanted, false)});
+}
+
+void PassCheck::tick(Instant now) {
+  if (!keys_) return;
+  if (newest_ && now >= next_step_) {
+    std::shift_right(newest_->begin(), newest_->end(), 1);
+    next_step_ = now + ticket::kRenewal;
+  }
+  const auto& all = neighbors_.all();
+  for (std::size_t i = all.size(); i-- > 0;) {
+    if (now - all[i]->opened < kPatience || (own_ && good(*all[i]))) continue;
+    MIXCAST_TRACE("pass.lacking", {"peer", all[i]->peer}, {"ours", !own_});
+    neighbors_.part(*all[i]);
+  }
+}
+
+// Only a newer pass is worth a verification, and a false one is the last that its sender is granted.
+void PassCheck::take(Neighbor& from, const ticket::SignedPass& held) {
+  const ticket::Pass pass = ticket::read_pass(held);
+  if (from.pass.forged || (from.pass.theirs && pass.issued <= from.pass.theirs->issued)) return;
+  const auto shares_seat = [&](const Neighbor* other) {
+    return other != &from && other->pass.theirs && other->pass.theirs->seat == pass.seat;
+  };
+  if (std::ranges::any_of(neighbors_.all(), shares_seat)) return;
+  from.pass.forged = !ticket::is_authentic(crypto_, keys_->passes, from.peer, held);
+  if (from.pass.forged) return;
+  from.pass.theirs = pass;
+  note_issue(pass.issued);
+}
+
+void PassCheck::note_issue(EventTime issued) {
+  if (issued == ticket::kForever) return;
+  if (!newest_) newest_.emplace().fill(issued);
+  newest_->front() = std::max(newest_->front(), issued);
+}
+
+// With a status, since the neighbor has ignored all earlier ones.
+void PassCheck::show(Neighbor& to) {
+  to.pass.shown = false;
+  neighbors_.send_status(to);
+}
+
+bool PassCheck::good(const Neighbor& neighbor, Duration margin) const {
+  const auto& pass = neighbor.pass.theirs;
+  return pass && clock_ < pass->expires && (!newest_ || newest_->back() + margin < pass->issued + kStale);
+}
+
+}  // namespace mixcast

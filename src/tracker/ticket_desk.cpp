@@ -1,0 +1,132 @@
+#include "tracker/ticket_desk.h"
+
+#include "ticket/jwt.h"
+
+namespace mixcast::tracking {
+namespace {
+
+using ticket::Flaw;
+
+// A check is one key agreement, one verification and one signature. These take about two thirds of a core.
+constexpr double kChecksPerSecond = 5000;
+// Room for a carrier's address, while one attacker takes only a fiftieth.
+constexpr double kChecksPerSecondOfSite = 100;
+constexpr std::size_t kSiteBuckets = 4096;
+
+constexpr int kMissedHeartbeats = 3;
+// A page may be reloaded a few times in a row, and then once a minute.
+constexpr Duration kHandoverPeriod = 1min;
+constexpr int kHandoverBurst = 5;
+
+}  // namespace
+
+TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers)
+    : crypto_(crypto),
+      channel_(channel),
+      secret_(seed),
+      capacity_(2 * static_cast<std::size_t>(most_viewers)),
+      checks_by_site_(kSiteBuckets) {}
+
+void TicketDesk::take_secrets(const OriginRecord& origin, const ticket::Envelope& envelope) {
+  const auto keys = origin.ticket_keys();
+  if (!keys || has_secrets(origin)) return;
+  secrets_ = ticket::Secrets::unwrap(crypto_, secret_, envelope, *keys);
+  by_address_.clear();
+  seats_.clear();
+}
+
+Refusal TicketDesk::admit(Instant now, const OriginRecord& origin, const Address& from,
+                          const Request& request, Reply& reply) {
+  if (!origin.ticket_keys()) return Refusal::kNone;
+  if (!has_secrets(origin) || !origin.run()) return Refusal::kNoOrigin;
+  Found seat = find(now, from, request.id);
+  if (!seat && request.ticket) {
+    if (!may_check(now, from)) return Refusal::kBusy;
+    seat = check(now, origin.wall_clock(now), from, request);
+  }
+  if (!seat) {
+    reply.flaw = seat.error();
+    return Refusal::kTicket;
+  }
+  (*seat)->second.held_until = now + kMissedHeartbeats * reply.heartbeat;
+  if (request.wants_pass) reply.pass = pass_for(now, origin.run()->clock.estimate(now), *seat);
+  return Refusal::kNone;
+}
+
+void TicketDesk::release(const Address& from) {
+  const auto found = by_address_.find(from);
+  if (found != by_address_.end()) found->second->second.held_until = kLongAgo;
+}
+
+void TicketDesk::sweep(Instant now, double share) {
+  auto seat = seats_.lower_bound(sweep_cursor_);
+  for (auto left = static_cast<int>(share * static_cast<double>(seats_.size())) + 1;
+       left > 0 && seat != seats_.end(); --left) {
+    const auto current = seat++;
+    if (now < current->second.held_until || current->second.handovers.level(now) < 1) continue;
+    vacate(current);
+    seats_.erase(current);
+  }
+  sweep_cursor_ = seat == seats_.end() ? 0 : seat->first;
+}
+
+bool TicketDesk::has_secrets(const OriginRecord& origin) const {
+  return secrets_ && secrets_->public_keys() == origin.ticket_keys();
+}
+
+bool TicketDesk::may_check(Instant now, const Address& from) {
+  const Tag hash = crypto_.mac(secret_, bytes_of(site_of(from).to_string()));
+  TokenBucket& site = checks_by_site_[Reader{hash}.u32() % kSiteBuckets];
+  return seats_.size() < capacity_ && site.take(now, 1, kChecksPerSecondOfSite) &&
+         checks_.take(now, 1, kChecksPerSecond, 100ms);
+}
+
+TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {
+  const auto found = by_address_.find(from);
+  if (found == by_address_.end() || found->second->second.holder != viewer)
+    return tl::unexpected{Flaw::kMissing};
+  if (now >= found->second->second.expires) return tl::unexpected{Flaw::kExpired};
+  return found->second;
+}
+
+// The cookie is the envelope's nonce, so a copy of it is no good from another address.
+TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Address& from,
+                                    const Request& request) {
+  const auto text = ticket::open(crypto_, secrets_->envelopes(), request.cookie.mac, *request.ticket);
+  if (!text) return tl::unexpected{Flaw::kMissing};
+  const auto valid = ticket::read_ticket(crypto_, secrets_->issuer(), channel_,
+                                         std::string{text->begin(), text->end()}, wall_clock);
+  if (!valid) return tl::unexpected{valid.error()};
+
+  const auto found = seats_.try_emplace(secrets_->tag_of(crypto_, valid->seat)).first;
+  Seat& seat = found->second;
+  const bool taken = now < seat.held_until && seat.address != from;
+  if (seat.holder != request.id && (taken || !seat.handovers.take(now, 1, 1 / to_seconds(kHandoverPeriod),
+                                                                  kHandoverBurst * kHandoverPeriod)))
+    return tl::unexpected{Flaw::kInUse};
+  vacate(found);
+  release(from);
+  seat = {.holder = request.id,
+          .address = from,
+          .expires = now + (valid->expires - wall_clock),
+          .handovers = seat.handovers};
+  by_address_[from] = found;
+  return found;
+}
+
+void TicketDesk::vacate(Seats::iterator seat) {
+  const auto found = by_address_.find(seat->second.address);
+  if (found != by_address_.end() && found->second == seat) by_address_.erase(found);
+}
+
+const ticket::SignedPass& TicketDesk::pass_for(Instant now, EventTime time, Seats::iterator found) {
+  auto& [tag, seat] = *found;
+  if (now - seat.signed_at >= ticket::kRenewal / 2) {
+    seat.pass =
+        ticket::sign_pass(crypto_, secrets_->passes(), seat.holder, {tag, time, time + (seat.expires - now)});
+    seat.signed_at = now;
+  }
+  return seat.pass;
+}
+
+}  // namespace mixcast::tracking

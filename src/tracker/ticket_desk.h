@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+
+#include "base/token_bucket.h"
+#include "tracker/origin_record.h"
+
+namespace mixcast::tracking {
+
+// Where a tracker checks tickets and issues passes.
+//
+// A ticket's *seat* belongs to the first viewer that shows it, until that one leaves or misses three
+// heartbeats. A pass cannot be called back, so a seat changes hands only a few times in a pass's life. A
+// viewer shows its ticket once, from a proven address, and after that its heartbeats renew its pass.
+class TicketDesk {
+ public:
+  TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers);
+
+  // To which the origin seals the secrets.
+  [[nodiscard]] Key public_key() const { return crypto_.public_key(secret_); }
+  // From an announcement that was accepted.
+  void take_secrets(const OriginRecord& origin, const ticket::Envelope& envelope);
+
+  // For a proven request. It lets everyone into an event without tickets.
+  [[nodiscard]] Refusal admit(Instant now, const OriginRecord& origin, const Address& from,
+                              const Request& request, Reply& reply);
+  void release(const Address& from);
+  // Looks at a share of the seats, in turn, and forgets those that no pass is left for.
+  void sweep(Instant now, double share);
+
+ private:
+  struct Seat {
+    PeerId holder{};
+    Address address;
+    Instant held_until = kLongAgo;
+    Instant expires;
+    Instant signed_at = kLongAgo;
+    ticket::SignedPass pass{};
+    TokenBucket handovers;
+  };
+  using Seats = std::map<std::uint64_t, Seat>;
+  using Found = tl::expected<Seats::iterator, ticket::Flaw>;
+
+  [[nodiscard]] bool has_secrets(const OriginRecord& origin) const;
+  [[nodiscard]] bool may_check(Instant now, const Address& from);
+  [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
+  [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);
+  void vacate(Seats::iterator seat);
+  [[nodiscard]] const ticket::SignedPass& pass_for(Instant now, EventTime time, Seats::iterator seat);
+
+  const Crypto& crypto_;
+  ChannelId channel_;
+  Key secret_;
+  std::size_t capacity_;
+  std::optional<ticket::Secrets> secrets_;
+  Seats seats_;
+  std::map<Address, Seats::iterator> by_address_;
+  std::uint64_t sweep_cursor_ = 0;
+  TokenBucket checks_;
+  std::vector<TokenBucket> checks_by_site_;  // Sites share them, by a keyed hash.
+};
+
+}  // namespace mixcast::tracking

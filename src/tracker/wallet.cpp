@@ -1,0 +1,58 @@
+#include "tracker/wallet.h"
+
+namespace mixcast::tracking {
+namespace {
+
+using ticket::Flaw;
+
+// A tracker that has refused us and then falls silent is no longer believed.
+constexpr Duration kRefusalOutlasts = 2s;
+
+}  // namespace
+
+void Wallet::set_keys(const std::optional<ticket::PublicKeys>& keys) {
+  if (!keys) return entry_.reset();
+  if (!entry_ || entry_->keys != *keys) entry_ = std::make_unique<Entry>(Entry{*keys});
+}
+
+void Wallet::complete(Instant now, const TrackerSession& session, Request& request) const {
+  if (!entry_ || !has_ticket() || !session.has_cookie() || request.padded) return;
+  request.leaving = request.leaving || (entry_->standing_back && session.admitted());
+  request.wants_pass = now >= entry_->renew_at;
+  if (session.admitted() || request.leaving) return;
+  request.ticket =
+      ticket::seal(*crypto_, secret_, entry_->keys.envelopes, request.cookie.mac, bytes_of(ticket_));
+}
+
+void Wallet::handle_reply(Instant now, const Reply& reply) {
+  if (!entry_) return;
+  if (reply.flaw && reply.flaw != Flaw::kMissing) entry_->flaw = reply.flaw;
+  if (!reply.pass || now < entry_->renew_at ||
+      !ticket::is_authentic(*crypto_, entry_->keys.passes, self_, *reply.pass))
+    return;
+  entry_->pass = reply.pass;
+  entry_->renew_at = now + ticket::kRenewal;
+  entry_->flaw.reset();
+}
+
+void Wallet::review(Instant now, const std::vector<TrackerSession>& sessions, bool receiving) {
+  if (!entry_) return;
+  const auto in_use = [&](const TrackerSession& session) {
+    return session.flaw() == Flaw::kInUse && now < session.refused_until() + kRefusalOutlasts;
+  };
+  entry_->standing_back =
+      receiving ? std::ranges::all_of(sessions, in_use) : std::ranges::any_of(sessions, in_use);
+}
+
+const ticket::SignedPass* Wallet::pass() const {
+  return entry_ && entry_->pass && !entry_->standing_back ? &*entry_->pass : nullptr;
+}
+
+std::optional<Flaw> Wallet::flaw() const {
+  if (!entry_) return std::nullopt;
+  if (!has_ticket()) return ticket_.empty() ? Flaw::kMissing : Flaw::kMalformed;
+  if (entry_->standing_back) return Flaw::kInUse;
+  return entry_->flaw == Flaw::kInUse ? std::nullopt : entry_->flaw;
+}
+
+}  // namespace mixcast::tracking

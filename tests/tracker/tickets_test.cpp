@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include "tests/tracker/harness.h"
+
+namespace mixcast::tracker_test {
+namespace {
+
+using ticket::Flaw;
+
+class Tickets : public testing::Test {
+ protected:
+  Tickets() { world.run_for(500ms); }
+
+  [[nodiscard]] std::string ticket_of(const std::string& seat, Duration valid = 1h) const {
+    return ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()),
+                                world.key().channel, {seat, kEpoch + valid});
+  }
+  Host& join(const std::string& ticket, Line line = {}) {
+    Host& host = world.add_viewer(line, ticket);
+    world.run_for(1s);
+    return host;
+  }
+  void receive(Host& host) {
+    world.call(host, [&](Instant) { host.viewer->set_presence({.receiving = true}); });
+  }
+  static bool has_pass(const Host& host) { return host.viewer->wallet().pass() != nullptr; }
+  static std::optional<Flaw> flaw_of(const Host& host) { return host.viewer->wallet().flaw(); }
+  static EventTime issued(const Host& host) {
+    return ticket::read_pass(*host.viewer->wallet().pass()).issued;
+  }
+
+  World world;
+  Host& origin = world.add_origin({.tickets = true});
+};
+
+TEST_F(Tickets, ThePassComesWithTheAnswerToTheEcho) {
+  Host& viewer = world.add_viewer({}, ticket_of("ada"));
+  EXPECT_LT(world.run_until([&] { return has_pass(viewer); }), 2.5 * 40ms);
+  const Key key = origin.origin->ticket_keys()->passes;
+  EXPECT_TRUE(ticket::is_authentic(real_crypto(), key, viewer.contact.id, *viewer.viewer->wallet().pass()));
+  EXPECT_FALSE(ticket::is_authentic(real_crypto(), key, PeerId{1}, *viewer.viewer->wallet().pass()));
+}
+
+TEST_F(Tickets, NobodyOnThePathCanReadOrReplayOne) {
+  const std::string ticket = ticket_of("ada");
+  std::vector<Packet> seen;
+  world.wiretap = [&](const Packet& packet) { seen.push_back(packet); };
+  join(ticket);
+  world.wiretap = nullptr;
+  Host& thief = world.add_host();
+  const auto send = [&](const tracking::Request& request) {
+    Bytes bytes(kMaxDatagram);
+    bytes.resize(encode(world.key().channel, request, bytes));
+    world.inject({thief.contact.address, world.tracker(0).contact.address, bytes});
+    world.run_for(100ms);
+    return std::get<tracking::Reply>(tracking::decode(world.key().channel, thief.inbox.back().bytes).value());
+  };
+
+  int envelopes = 0;
+  for (const Packet& packet : seen) {
+    EXPECT_THAT(std::string(packet.bytes.begin(), packet.bytes.end()),
+                testing::Not(testing::HasSubstr(ticket.substr(40, 20))));
+    auto message = tracking::decode(world.key().channel, packet.bytes).value();
+    auto* request = std::get_if<tracking::Request>(&message);
+    if (request == nullptr || !request->ticket) continue;
+    ++envelopes;
+    request->cookie = send(*request).cookie;
+    EXPECT_EQ(send(*request).flaw, Flaw::kMissing);
+  }
+  EXPECT_EQ(envelopes, 2);
+}
+
+TEST_F(Tickets, WithoutAGoodOneAViewerIsToldWhyAndOfferedToNobody) {
+  const std::string forged =
+      ticket::write_ticket(real_crypto(), world.key(), world.key().channel, {"eve", kEpoch + 1h});
+  EXPECT_EQ(flaw_of(join("")), Flaw::kMissing);
+  EXPECT_EQ(flaw_of(join("x.y")), Flaw::kMalformed);
+  EXPECT_EQ(flaw_of(join(std::string(2000, 'x'))), Flaw::kMalformed);
+  EXPECT_EQ(flaw_of(join(forged)), Flaw::kForged);
+  EXPECT_EQ(flaw_of(join(ticket_of("ada", 0s))), Flaw::kExpired);
+  EXPECT_EQ(world.tracker(0).tracker->audience().viewers, 0);
+}
+
+TEST_F(Tickets, OneServesTheNextViewerOnlyWhenTheFirstHasGone) {
+  Host& first = join(ticket_of("ada"));
+  receive(first);
+  Host& second = join(ticket_of("ada", 2h));
+  world.run_for(20s);
+  EXPECT_TRUE(has_pass(first));
+  EXPECT_FALSE(has_pass(second));
+  EXPECT_EQ(flaw_of(second), Flaw::kInUse);
+
+  world.kill(first);
+  EXPECT_LT(world.run_until([&] { return has_pass(second); }, 20s), 15s);
+}
+
+TEST_F(Tickets, ARestartedTrackerDoesNotLetASecondViewerIn) {
+  Host& first = join(ticket_of("ada"));
+  receive(first);
+  Host& second = join(ticket_of("ada"));
+  first.line.cut = true;
+  world.restart_tracker(0);
+  EXPECT_EQ(world.run_until([&] { return has_pass(second); }, 3s), 3s);
+  first.line.cut = false;
+  EXPECT_EQ(world.run_until([&] { return has_pass(second) || !has_pass(first); }, 30s), 30s);
+}
+
+TEST_F(Tickets, OneCanBeHandedOnAtOnceButNotAgainAndAgain) {
+  int passes = 0;
+  for (int i = 0; i < 10; ++i) {
+    Host& viewer = join(ticket_of("ada"));
+    passes += has_pass(viewer) ? 1 : 0;
+    world.call(viewer, [&](Instant now) { viewer.viewer->leave(now); });
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(passes, 5);
+}
+
+TEST_F(Tickets, PassesAreRenewedThroughRestartsUntilTheTicketExpires) {
+  Host& viewer = join(ticket_of("ada", 2min));
+  const EventTime first = issued(viewer);
+  world.restart_trackers();
+  world.restart_origin(origin, {.tickets = true});
+  world.run_for(1min);
+  EXPECT_GT(issued(viewer), first + 40s);
+  EXPECT_EQ(flaw_of(viewer), std::nullopt);
+  world.run_for(65s);
+  EXPECT_EQ(flaw_of(viewer), Flaw::kExpired);
+}
+
+TEST_F(Tickets, ViewersFollowAnEventThatTurnsThemOffAndOn) {
+  Host& without = join("");
+  Host& with = join(ticket_of("ada"));
+  world.restart_origin(origin, {});
+  world.run_for(7s);
+  EXPECT_EQ(flaw_of(without), std::nullopt);
+  EXPECT_FALSE(without.batches.empty());
+  world.restart_origin(origin, {.tickets = true});
+  world.run_for(4s);
+  EXPECT_EQ(flaw_of(without), Flaw::kMissing);
+  EXPECT_TRUE(has_pass(with));
+}
+
+}  // namespace
+}  // namespace mixcast::tracker_test
