@@ -137,6 +137,7 @@ void add_watch_command(CLI::App& app) {
   add_kbps(
       command, "--max-upload", [flags](Rate rate) { flags->config.max_upload = rate; },
       "Upload no more than this many kbit/s");
+  add_least_delay(command, flags->config.least_delay);
   command.add_flag("--no-upload", flags->no_upload, "Pass no video on, as on a metered line");
   command
       .add_option("--give-up-s", flags->give_up_s,

@@ -82,6 +82,15 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
   return uplink;
 }
 
+void add_least_delay(CLI::App& command, Duration& least) {
+  command
+      .add_option_function<int>(
+          "--min-delay-ms", [&](int ms) { least = ms * 1ms; },
+          "Play at least this far behind live, for fewer glitches; an event's own --delay-ms overrides it")
+      ->type_name("N")
+      ->check(CLI::Range(std::int64_t{0}, kMaxDelay / 1ms).description(""));
+}
+
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers) {
   const auto parse = [&](const std::vector<std::string>& texts) {
     trackers.clear();

@@ -19,6 +19,7 @@ void set_action(CLI::App& command, std::function<Result<>()> run);
 CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
                          const std::string& purpose);
 CLI::Option* add_listen(CLI::App& command, Address& listen);
+void add_least_delay(CLI::App& command, Duration& least);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);

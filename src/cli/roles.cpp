@@ -104,6 +104,7 @@ void add_view_command(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   add_ticket(command, flags->config.ticket);
+  add_least_delay(command, flags->config.least_delay);
   add_port_mapping(command, flags->options.port_mapping);
   add_events(command, flags->options.events);
   make_role(command,

@@ -38,7 +38,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       joiner_(now, exchange_.store, exchange_.neighbors.all(), playback_),
       reporter_(now, exchange_, lanes_, playback_, trackers_, config.relay_uplink.has_value()),
       next_tick_(now) {
-  set_least_delay(config.least_delay);
+  playback_.set_least_delay(config.least_delay);
   trackers_.set_ticket(std::move(config.ticket));
 }
 

@@ -25,9 +25,6 @@ class Viewer final : public Node {
   [[nodiscard]] bool finished() const override { return finished_; }
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
-  // See ViewerConfig::least_delay.
-  void set_least_delay(Duration least) { playback_.set_least_delay(least); }
-
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }

@@ -162,6 +162,30 @@ TEST(Joiner, InStepPlaysWhatIsOnTimeAfterAnEarlyFaultThoughSomeIsMissing) {
   EXPECT_EQ(screen.ages.count(first) + screen.ages.count(first + 1), 2);
 }
 
+TEST(Joiner, BackFromACutIsNotMisledByANeighborThatIsFarBehind) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = false;
+  screen.run_until(9s);
+  screen.neighbor.holdings = {.newest = 130, .bits = ~std::uint64_t{0}};
+  screen.neighbor.offer.lanes[0].age = 100ms;
+  screen.joiner.note_holdings(screen.now(), screen.neighbor);
+  screen.advertise();
+  EXPECT_GT(screen.joiner.first_wanted(), 200);
+}
+
+TEST(Joiner, DoesNotStartOnAnOldKeyframeWithMostOfWhatFollowsMissing) {
+  Screen screen;
+  screen.gop = 250;
+  screen.run_until(10'200ms);
+  screen.advertise();
+  screen.deliver(250, 262, 3s);
+  screen.deliver(290, 350);
+  screen.run_until(14s);
+  EXPECT_TRUE(screen.ages.empty());
+}
+
 TEST(Joiner, ExpectsThePeaksThatItsNeighborsHaveSeen) {
   Screen screen;
   screen.run_until(3900ms);

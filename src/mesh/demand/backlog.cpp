@@ -1,5 +1,7 @@
 #include "mesh/demand/backlog.h"
 
+#include "base/trace.h"
+
 namespace mixcast {
 namespace {
 
@@ -30,7 +32,9 @@ void Backlog::plan(Instant now, const Range& range) {
                expected(now, [](const Order&) { return true; });
   const int batch = std::clamp(packets_in(store_.interval()), kBatch, coding::kMaxBlocks);
   const SegmentId oldest = std::max(range.from, range.until - store_.segments_in(kMaxDelay));
-  for (SegmentId id = oldest; id < range.until && window >= kBatch; ++id) {
+  // A few segments that nobody can send must not hold up the rest, nor many take all our time.
+  int failures = 0;
+  for (SegmentId id = oldest; id < range.until && window >= kBatch && failures < kBatch; ++id) {
     int missing = deficit(id, range) - expected(now, [&](const Order& each) { return each.segment == id; });
     while (missing > 0 && window > 0) {
       const int count = std::min(missing, batch);
@@ -38,6 +42,7 @@ void Backlog::plan(Instant now, const Range& range) {
       missing -= count;
       window -= count;
     }
+    if (missing > 0) ++failures;
   }
 }
 
@@ -119,6 +124,8 @@ bool Backlog::order(Instant now, SegmentId id, int count) {
 }
 
 void Backlog::book(Instant now, const Neighbor& supplier, SegmentId id, int count, Duration wait) {
+  MIXCAST_TRACE("backlog.ordered", {"segment", id}, {"peer", supplier.peer}, {"count", count},
+                {"wait_ms", wait});
   orders_.push_back(
       {id, supplier.id, count, now + wait + tuning::kRepairMargin + supplier.liveness.margin()});
   neighbors_.seats().keep(supplier.id, now + supplier.round_trip + kRepairSeatHold);

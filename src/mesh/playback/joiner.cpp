@@ -1,5 +1,7 @@
 #include "mesh/playback/joiner.h"
 
+#include "base/trace.h"
+
 namespace mixcast {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Duration kAbsence = tuning::kLease;
 constexpr Duration kUnnoticed = 400ms;
 // Nobody minds a picture that hurries for 2 s after it has appeared.
 constexpr Duration kHurry = 1800ms;
-// For a keyframe, or for a segment that has to be ordered twice.
+// For a keyframe, or a segment that has to be ordered twice.
 constexpr Duration kFetchTime = 700ms;
 
 }  // namespace
@@ -22,12 +24,10 @@ void Joiner::note_holdings(Instant now, const Neighbor& from) {
   if (from.status_heard && now - *from.status_heard > kUnnoticed) return;
   if (!from.has_stream() || from.holdings.newest <= store_.holdings().newest) return;
   note_contact(now, std::max(from.opened - from.round_trip, from.opened > contact_ ? contact_ : now));
+  if (state_ == State::kResuming) return aim_at_gap(now, from);
   if (state_ == State::kPlaying || state_ == State::kSuspended) return;
-  if (!std::exchange(has_edge_, true)) {
-    edge_ = from.holdings.newest + 1;
-    if (state_ == State::kResuming) aim_at_gap(now, from);
-  }
-  if (state_ != State::kResuming) aim_at_keyframe(now, from);
+  if (!std::exchange(has_edge_, true)) edge_ = from.holdings.newest + 1;
+  aim_at_keyframe(now, from);
 }
 
 void Joiner::note_verified(Instant now, const HeldSegment& segment) {
@@ -53,16 +53,27 @@ void Joiner::advance(Instant now) {
   if (now - std::exchange(advanced_, now) > kAbsence) note_contact(now, now);
   if (state_ == State::kSuspended) return;
   if (state_ == State::kPlaying) {
-    if (now - store_.last_verified() < kAbsence + store_.interval()) return;
+    if (!away(now)) return;
+    MIXCAST_TRACE("play.interrupted", {"next", playback_.cursor()});
     state_ = State::kResuming;
+    left_off_ = store_.holdings().newest + 1;
     target_.reset();
     has_edge_ = false;
     return playback_.interrupt();
   }
   state_ == State::kResuming ? pass_lost_segments() : choose_keyframe(now);
-  if (!ready(now)) return;
-  if (!playback_.playing()) playback_.jitter_buffer().assume_peak(neighbors_peak());
-  playback_.play_from(now, *target_, (state_ == State::kResuming ? back_ : now) + kHurry);
+  if (ready(now)) begin(now);
+}
+
+void Joiner::begin(Instant now) {
+  JitterBuffer& buffer = playback_.jitter_buffer();
+  if (!playback_.playing()) buffer.assume_peak(neighbors_peak());
+  // Nothing was skipped, so the stream was merely late, and may be so again.
+  if (playback_.playing() && *target_ <= left_off_)
+    buffer.note_decoded(now, now - store_.find(*target_)->born());
+  // After a fault, the time to hurry counts from the fault's end.
+  const bool after_fault = playback_.playing() && now < back_ + kHurry;
+  playback_.play_from(now, *target_, (after_fault ? back_ : now) + kHurry);
   state_ = State::kPlaying;
   began_ = now;
 }
@@ -92,14 +103,18 @@ SegmentId Joiner::pressing_until(Instant now) const {
 void Joiner::note_contact(Instant now, Instant at) {
   if (now - std::exchange(contact_, now) <= kAbsence + store_.interval()) return;
   back_ = at - kUnnoticed;
-  if (state_ == State::kPlaying || now - store_.last_verified() <= kAbsence) return;
+  if (state_ == State::kPlaying || !away(now)) return;
   has_edge_ = false;
   target_.reset();
 }
 
 void Joiner::aim(Instant now, SegmentId target) {
-  if (std::exchange(target_, target) != target) aimed_ = now;
+  if (std::exchange(target_, target) == target) return;
+  MIXCAST_TRACE("play.aimed", {"segment", target});
+  aimed_ = now;
 }
+
+bool Joiner::away(Instant now) const { return now - store_.last_verified() > kAbsence + store_.interval(); }
 
 // A neighbor's word stands only until a packet of some keyframe has come.
 void Joiner::aim_at_keyframe(Instant now, const Neighbor& from) {
@@ -119,8 +134,14 @@ void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
   const auto born_since = [&](Duration span) {
     return from.holdings.newest - store_.segments_in(span - from.offer.decode_age);
   };
-  const SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
-  aim(now, owed >= born_since(playback_.deadline()) ? owed : born_since(kAbsence));
+  SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
+  if (owed < born_since(playback_.deadline())) owed = born_since(kAbsence);
+  // The first neighbor's word stands, unless it was far behind: it may be back from a fault itself.
+  const bool behind = target_ && owed > *target_ + store_.segments_in(kAbsence) && away(now);
+  if (std::exchange(has_edge_, true) && !behind) return;
+  aim(now, owed);
+  // Lanes bring as much as they can. If the fault was shared, one copy then serves a whole tree.
+  edge_ = std::max(owed, born_since(kAbsence));
 }
 
 // The newest that is verified and could have a cushion behind it, or else the oldest that is under way.
@@ -170,14 +191,14 @@ bool Joiner::ready(Instant now) const {
   if (state_ == State::kResuming && now - born < playback_.least_delay()) return false;
   // What is still missing must have time to come.
   const bool hole = last->header().id < store_.holdings().newest;
-  if (now - last->born() > playback_.deadline() - (hole ? kFetchTime : 0ms)) return false;
+  if (now - last->born() > playback_.deadline() / (hole ? 2 : 1)) return false;
   // Repair can carry a lane, but only as a last resort.
   if (state_ != State::kResuming && !supplied_ && waited_ < tuning::kLongWait) return false;
   const Duration held = last->born() - born;
-  const SegmentId to_come = edge_ - 1 - last->header().id;
+  const SegmentId to_come = std::max(edge_ - 1, store_.holdings().newest) - last->header().id;
   // With a third in hand, the rest of a backlog stays ahead if it comes at two thirds of the stream's pace.
   const bool ahead = to_come <= 2 * store_.segments_in(held) && 3 * held >= 2 * (now - aimed_);
-  return held >= Playback::kCushion && (to_come <= 0 || ahead);
+  return held >= Playback::kCushion && (to_come <= store_.segments_in(Playback::kCushion) || ahead);
 }
 
 }  // namespace mixcast

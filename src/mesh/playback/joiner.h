@@ -13,9 +13,9 @@ namespace mixcast {
 //                                                                    resuming
 //
 // It owns two numbers. The *target* is the segment to play first: for a joiner the newest keyframe, and after
-// a fault the first that was born since. The *live edge* is the first segment that no neighbor had when we
-// came. Lanes and repair bring all from the edge on, and Backlog fetches what lies between the two, as in
-// RFC 6285's rapid acquisition.
+// a fault the first that was born since. The *live edge* is where the lanes begin: for a joiner, the first
+// segment that no neighbor had when we came. Lanes and repair bring all from the edge on, and Backlog fetches
+// what lies between the two, as in RFC 6285's rapid acquisition.
 class Joiner {
  public:
   enum class State { kFinding, kFetching, kPlaying, kResuming, kSuspended };
@@ -43,6 +43,8 @@ class Joiner {
 
  private:
   void note_contact(Instant now, Instant at);
+  void begin(Instant now);
+  [[nodiscard]] bool away(Instant now) const;
   void aim(Instant now, SegmentId target);
   void aim_at_keyframe(Instant now, const Neighbor& from);
   void aim_at_gap(Instant now, const Neighbor& from);
@@ -56,8 +58,9 @@ class Joiner {
   Playback& playback_;
   State state_ = State::kFinding;
   std::optional<SegmentId> target_;
-  Instant aimed_;  // When the target was chosen.
-  Instant began_;  // When playback last did.
+  Instant aimed_;           // When the target was chosen.
+  Instant began_;           // When playback last did.
+  SegmentId left_off_ = 0;  // The first that had not come when the stream went away.
   SegmentId edge_ = 0;
   bool has_edge_ = false;
   bool supplied_ = true;

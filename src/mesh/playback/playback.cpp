@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/trace.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -36,6 +37,7 @@ void Playback::play_from(Instant now, SegmentId id, Instant hurry_until) {
   moved_ = now;
   last_born_ = store_.find(id)->body()->born();
   delay_ = std::min(now - store_.find(id)->born(), deadline());
+  MIXCAST_TRACE("play.began", {"segment", id}, {"age_ms", delay_}, {"target_ms", target()});
   hurry_until_ = hurry_until;
   playing_ = true;
   interrupted_ = false;
@@ -48,7 +50,6 @@ void Playback::interrupt() {
 
 void Playback::advance(Instant now, EventTime clock) {
   follow_clock(now, clock);
-  if (now < hurry_until_) hurry(now);
   next_due_ = kNever;
   while (!ended_ && step(now, clock)) {
   }
@@ -103,6 +104,7 @@ void Playback::hurry(Instant now) {
 
 // Whether it moved on.
 bool Playback::step(Instant now, EventTime clock) {
+  if (now < hurry_until_) hurry(now);
   const HeldSegment* segment = playing_ ? next_verified() : store_.find(store_.holdings().newest);
   if (segment == nullptr || !segment->body() || (!playing_ && segment->header().size != 0)) return false;
   const SegmentId id = segment->header().id;
@@ -130,7 +132,9 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
   const ByteView media = segment.body()->media();
   events_.emplace_back(Played{
       {header.id, born, header.keyframe, header.size, Bytes(media.begin(), media.end())}, latest, age});
-  if (now >= hurry_until_) delay_ = std::max(delay_, std::min(age - tuning::kTick, deadline()));
+  if (age > delay_ + kLatest / 3 && now >= hurry_until_)
+    MIXCAST_TRACE("play.stalled", {"segment", header.id}, {"for_ms", age - delay_});
+  delay_ = std::max(delay_, std::min(age - tuning::kTick, deadline()));
   const Duration length = std::clamp<Duration>(born - std::exchange(last_born_, born), 0ms, 1s);
   const Duration most = from_ms(to_ms(length) * kStretch);
   delay_ += std::clamp(target() - delay_, -most, most);

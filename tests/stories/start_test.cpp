@@ -1,0 +1,34 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+// Waiting for the next keyframe would take 2 s at the median, and playing it at the event's delay 5.5 s more.
+TEST(Start, DependsNeitherOnTheDelayNorOnTheNextKeyframe) {
+  Mesh mesh({.viewers = 60,
+             .duration = 30s,
+             .toml = R"(stream.keyframe_interval_s = 4
+    audience.initial_share = 0.3
+    event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])",
+             .options = {.delay = kMaxDelay}});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("start_p50_ms"), 1500);
+}
+
+TEST(OwnDelays, ViewersAreNearLiveAgainSoonAfterFaultsAndAnOriginsRestart) {
+  Mesh mesh({.viewers = 40,
+             .duration = 50s,
+             .toml = R"(event = [
+    {at_s = 6, over_s = 3, action = 'pause', share = 0.2, for_s = [2, 6]},
+    {at_s = 6, over_s = 3, action = 'cut', share = 0.2, for_s = [2, 6]},
+    {at_s = 20, action = 'origin_restart', for_s = [2, 2]}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("play_p50_ms"), 900);
+  EXPECT_LE(mesh.figure("play_p99_ms"), 2000);
+}
+
+}  // namespace
+}  // namespace mixcast::lab
