@@ -54,6 +54,7 @@ TEST(ReceiveClock, RunsLateWhileEverythingQueues) {
   ReceiveClock clock;
   clock.note(kStart, {{1}, kStart, 300ms});
   EXPECT_EQ(clock.now(), kStart - 300ms);
+  EXPECT_EQ(clock.own_delay(kStart), 300ms);
   clock.note(kStart, {{2}, kStart, 0ms});
   EXPECT_EQ(clock.now(), kStart);
 }

@@ -60,7 +60,9 @@ void Bidder::set_bids(const Situation& situation) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    const double bid = seniority(situation) + std::max(worth, 10.0 * receivers_[lane]);
+    // Behind a choked downlink, upload is worth nothing.
+    const double bid =
+        seniority(situation) + (exchange_.neighbors.choked() ? 0 : std::max(worth, 10.0 * receivers_[lane]));
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] =
         exchange_.supplier.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));

@@ -209,7 +209,7 @@ Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const
   if (!current || lanes_[lane].cut_off() || lanes_[lane].age(now) >= kHopeless) return feed;
   // A standby takes orders while it mends the break, so that all is in place when the packets come.
   if (situation.duty == lane || (!lanes_[lane].silent_for(now) && exchange_.store.flowing(now)))
-    feed.age = lanes_[lane].age(now);
+    feed.age = lanes_[lane].age(now) + (exchange_.neighbors.choked() ? kHopeless / 2 : 0ms);
   return feed;
 }
 

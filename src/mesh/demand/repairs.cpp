@@ -12,6 +12,7 @@ constexpr std::size_t kMaxOpen = 256;
 constexpr Duration kEarliest = 80ms;
 // A repair is pressing once its segment is due to play within the time of two tries.
 constexpr Duration kTwoTries = 250ms;
+constexpr double kChokedPacketsPerSecond = coding::kMaxBlocks;
 // What it costs to ask a neighbor that may not have the segment yet, and one that probably lacks what we
 // lack.
 constexpr Duration kUnsure = 20ms;
@@ -273,6 +274,8 @@ void Repairs::order(Instant now, Neighbor& supplier, Open& open, int count, Dura
     if (now < oldest->expires) return;
     open.orders.erase(oldest);
   }
+  // A downlink that is always full drops repairs too, so ordering more would only take them from others.
+  if (exchange_.neighbors.choked() && !choked_orders_.take(now, count, kChokedPacketsPerSecond)) return;
   if (!exchange_.neighbors.post(supplier, compose(now, open, count))) return;
   const Duration backlog = std::max<Duration>(supplier.offer.packet_time, 4ms) * count;
   const Instant expires = now + wait - supplier.doubt + backlog + tuning::kRepairMargin + timer_.margin();

@@ -75,6 +75,7 @@ class Repairs {
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
   RepairTimer timer_;
+  TokenBucket choked_orders_;
   Instant next_plan_ = kLongAgo;
 };
 

@@ -101,13 +101,14 @@ void Subscription::note_packet(Instant now, NeighborId from, const HeldSegment& 
   last_segment_ = segment.header().id;
   // Backlog says nothing about the lane's pace.
   if (!current_ || current_->supplier != from || segment.born() + age_ < current_->placed + 100ms) return;
-  if (!segment.burst().calm()) return;
+  if (!segment.burst().calm() || own_delay_ > 0ms) return;
   // It falls fast and rises slowly, so that keyframes and losses do not count as usual.
   const Duration change = now - segment.born() - age_;
   age_ += change < 0ms ? change / 4 : std::min<Duration>(change / 8, tuning::kAgeRise);
 }
 
 void Subscription::tick(Instant now, Neighborhood& neighbors, const Store& store) {
+  own_delay_ = neighbors.clock().own_delay(now);
   // That segment was made up.
   if (last_segment_ > store.holdings().newest && store.find(last_segment_) == nullptr)
     last_segment_ = store.holdings().newest;
@@ -165,7 +166,7 @@ const Placed* Subscription::covering(SegmentId id) const {
 Duration Subscription::age(Instant now) const {
   if (owed_since_ == kNever || !current_) return age_;
   // A lost packet or two is no sign of trouble.
-  return std::max(age_, now - std::max(owed_since_, current_->placed - age_) - tuning::kDry);
+  return std::max(age_, now - own_delay_ - std::max(owed_since_, current_->placed - age_) - tuning::kDry);
 }
 
 std::uint16_t Subscription::root(Instant now) const {

@@ -51,7 +51,8 @@ class Subscription {
   [[nodiscard]] bool uses(NeighborId neighbor) const;
   // The order that should bring this segment's packets, if any.
   [[nodiscard]] const Placed* covering(SegmentId id) const;
-  // At which the lane's packets arrive when all is well, or have been overdue while nothing comes.
+  // At which the lane's packets arrive when all is well, or have been overdue while nothing comes. Our own
+  // link's delays are left out.
   [[nodiscard]] Duration age(Instant now) const;
   [[nodiscard]] Duration usual_age() const { return age_; }
   [[nodiscard]] SegmentId last_segment() const { return last_segment_; }
@@ -97,6 +98,7 @@ class Subscription {
   Instant rooted_ = kLongAgo;  // When the lane's root last changed.
   Instant last_packet_ = kLongAgo;
   Duration age_{};
+  Duration own_delay_{};  // What our own link adds is no supplier's fault, and no other would do better.
   // The birth of the oldest segment that the lane has owed since its last packet.
   Instant owed_since_ = kNever;
   SegmentId last_segment_ = 0;

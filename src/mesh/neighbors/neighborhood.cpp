@@ -15,6 +15,9 @@ constexpr std::size_t kMaxAvoided = 256;
 // Keys cost nothing, so an address is refused too. Not for long: others may share it.
 constexpr Duration kLongestSiteBan = 5min;
 
+// Datagrams: two or three seconds' worth.
+constexpr double kLossWindow = 512;
+
 // A datagram that was overtaken may hold an older status than one that we have acted on.
 void drop_stale_status(Neighbor& from, std::uint64_t counter, wire::Packet& packet) {
   auto& messages = packet.messages;
@@ -108,7 +111,8 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
     ++malformed_;
     return nullptr;
   }
-  neighbor->losses.note_arrival(datagram.arrived, message->counter);
+  const int missing = neighbor->losses.note_arrival(datagram.arrived, message->counter);
+  inbound_loss_ += (missing - inbound_loss_ * (missing + 1)) / kLossWindow;
   neighbor->echo = {packet.stamp, wire::stamp_of(datagram.arrived),
                     static_cast<std::uint8_t>(neighbor->losses.missing())};
   note_arrival(now, datagram.arrived, *neighbor);

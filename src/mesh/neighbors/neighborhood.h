@@ -35,7 +35,7 @@ class Neighborhood {
 
   // When anything last came from anyone.
   [[nodiscard]] Instant heard() const { return heard_; }
-  // See ReceiveClock.
+  [[nodiscard]] const ReceiveClock& clock() const { return clock_; }
   [[nodiscard]] Instant heard_until() const { return clock_.now(); }
   [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
     return neighbor.liveness.suspect(heard_until(), cadence);
@@ -45,6 +45,8 @@ class Neighborhood {
     return !suspects(neighbor, Cadence::kStatus) && now >= neighbor.refusing_until &&
            neighbor.heard > neighbor.failed;
   }
+  // Whether our downlink drops far more than any sound link loses. Then we can pass no lane on whole.
+  [[nodiscard]] bool choked() const { return inbound_loss_ > 0.15; }
   // Typical of all our paths.
   [[nodiscard]] Duration jitter() const { return jitter_; }
   [[nodiscard]] Duration lag() const { return clock_.lag().worst(); }
@@ -115,6 +117,7 @@ class Neighborhood {
   std::optional<PeerId> origin_;
   Instant heard_ = kLongAgo;
   Duration jitter_{};
+  double inbound_loss_ = 0;  // The share of recent datagrams.
   ReceiveClock clock_;
   Instant ticked_ = kLongAgo;
   std::uint64_t malformed_ = 0;

@@ -40,6 +40,10 @@ class ReceiveClock {
 
   [[nodiscard]] Instant now() const { return until_ - held_back(); }
   [[nodiscard]] Duration held_back() const { return grace_ + lag_.strain(); }
+  // How much later than others we get everything, by our own link's fault. Zero within what is usual.
+  [[nodiscard]] Duration own_delay(Instant now) const {
+    return now - until_ > kShortestStall ? now - until_ : 0ms;
+  }
   [[nodiscard]] const Lag& lag() const { return lag_; }
 
  private:
