@@ -7,7 +7,7 @@ import { LivePlayer } from "./player/player.js";
 const WORDS = {
   live: () => ["Live"],
   joining: () => ["Joining", "Joining the event", "Looking for viewers who have the stream."],
-  retrying: (status) => ["Waiting", `Trying again in ${Math.ceil(status.retry_ms / 1000)} s`, status.reason],
+  retrying: (status) => ["Waiting", "Waiting for the picture", `${status.reason}. This page keeps trying.`],
   refused: (status) => ["No entry", "You cannot watch with this link", status.reason],
   skipping: () => ["Skipping", "Skipping ahead", "Some video did not arrive in time. Playback picks up at live."],
   paused: () => ["Waiting", "No video right now", "It picks up by itself when the broadcast is back."],
@@ -47,7 +47,7 @@ export class Screen {
     const [badge, headline = "", detail = ""] = this.#words[state](status);
     document.body.dataset.state = state;
     byId("curtain").hidden = state === "live";
-    byId("unmute").hidden = !this.#player.soundBlocked;
+    byId("unmute").hidden = state !== "live" || !this.#player.soundBlocked;
     show({ badge, headline, detail: detail.charAt(0).toUpperCase() + detail.slice(1) });
   }
 
@@ -57,9 +57,9 @@ export class Screen {
     const sent = `${(status.sent_bytes / 1e6).toFixed(0)} MB so far`;
     show({
       behind: live ? seconds(status.delay_ms + this.#player.bufferS * 1000) : "–",
-      "behind-note": live ? `video reaches you in ${status.decode_age_ms} ms` : "",
+      "behind-note": live ? `${status.decode_age_ms} ms of it in transit; the encoder adds its own` : "",
       neighbors: status.neighbors,
-      "neighbors-note": live ? `${status.suppliers.length} supplying you, up to ${status.hops} hops` : "",
+      "neighbors-note": live ? `${status.suppliers.length} supplying you, ${status.hops === 1 ? "1 hop" : `up to ${status.hops} hops`} from the origin` : "",
       upload: cap === 0 ? "Off" : rate(status.upload_kbps),
       "upload-note": cap === 0 ? "you pass no video on" : cap ? `${sent}, at most ${rate(cap)}` : sent,
       stream: live ? rate(status.stream_kbps) : "–",

@@ -9,6 +9,10 @@ const screen = new Screen(async () => (await fetch("unbroken.ts")).body, {
 });
 
 show({ address: new URL("live.ts", location).href });
+fetch("title").then(async (response) => {
+  const title = decodeURIComponent(await response.text());
+  if (title) show({ title: (document.title = title) });
+});
 poll("status.json", 100, (status) => {
   screen.update(status ?? { state: document.body.dataset.state === "ended" ? "ended" : "offline" });
 });

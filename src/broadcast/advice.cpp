@@ -19,8 +19,6 @@ constexpr Duration kLongestKeyframeInterval = 3s;
 constexpr Rate kHighestRate = Rate::kbps(9000);
 constexpr double kPromisedOnTime = 0.99;
 constexpr double kUsuallyPlaying = 0.9;  // Some are always joining.
-// One laptop that is shut says no goodbye either.
-constexpr int kTooManyToVanish = 3;
 constexpr Duration kTimeToFreeDisk = 1h;
 
 // A round figure, with room for audio and MPEG-TS.
@@ -105,7 +103,7 @@ Finding about_door(const Conditions& now) {
   }
   if (door.state == kReached) return std::nullopt;
   return Advice{
-      kDoor, door.last_viewers < kTooManyToVanish ? kDoubt : kFault, "Cut off",
+      kDoor, door.last_viewers < Conditions::Door::kTooManyToVanish ? kDoubt : kFault, "Cut off",
       fmt::format("The audience of {} fell silent without leaving, so this machine may be cut off. {}",
                   door.last_viewers, test)};
 }
@@ -113,7 +111,8 @@ Finding about_door(const Conditions& now) {
 std::string_view why_unserved(const Conditions& now) {
   if (!now.origin_has_neighbors)
     return "None of them has a link to the origin: check --public and the firewall.";
-  if (now.need() > now.supply()) return "There is too little upload for this bitrate.";
+  if (now.need() > now.supply())
+    return "There is too little upload for this bitrate: lower it, or add a relay.";
   return "If that lasts, lower the bitrate, or run `mixcast relay` on a server.";
 }
 

@@ -15,6 +15,8 @@ namespace mixcast {
 struct Conditions {
   // A server cannot test its own port. It knows only whether somebody has come in through it.
   struct Door {
+    // One laptop that is shut falls silent too.
+    static constexpr int kTooManyToVanish = 3;
     enum class State { kReached, kNeverReached, kFallenSilent, kNoNetwork };
     State state = State::kReached;
     std::string name;      // As in the link.

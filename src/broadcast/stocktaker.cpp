@@ -68,7 +68,10 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
 Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
   if (identity_.address.is_loopback()) return {};
   const std::optional<Visit> last = own.stats().last_from_outside;
-  const bool silent = last && !last->goodbye && now - last->time > kLongestSilence;
+  // A tab that is closed, or a phone that is locked, often says no goodbye.
+  const bool left =
+      last && (last->goodbye || (last->browser && last->viewers < Conditions::Door::kTooManyToVanish));
+  const bool silent = last && !left && now - last->time > kLongestSilence;
   return {.state = own_addresses().empty() ? DoorState::kNoNetwork
                    : !last                 ? DoorState::kNeverReached
                    : silent                ? DoorState::kFallenSilent

@@ -76,9 +76,9 @@ Result<> check_watch(WatchFlags& flags) {
 
 // Someone who watches two events should not have to pick a port.
 Result<PlayerSite> open_player(const WatchFlags& flags) {
-  auto site = PlayerSite::open(flags.http, flags.config.max_upload);
+  auto site = PlayerSite::open(flags.http, flags.config.max_upload, flags.link.title);
   if (site || flags.http != kDefaultPlayerAddress) return site;
-  return PlayerSite::open({.ip = flags.http.ip}, flags.config.max_upload);
+  return PlayerSite::open({.ip = flags.http.ip}, flags.config.max_upload, flags.link.title);
 }
 
 Result<> watch(WatchFlags& flags, const Report& report) {

@@ -1,5 +1,7 @@
 #include "cli/role.h"
 
+#include <set>
+
 #include "cli/settings.h"
 #include "monitor/monitor.h"
 #include "os/stop.h"
@@ -15,7 +17,7 @@ struct RoleFlags {
   bool check_only = false;
 };
 
-// Logs each change of health that lasts for two reports.
+// Logs each change of health that lasts for two reports. Until it is well again, each ailment is told once.
 class HealthLog {
  public:
   explicit HealthLog(const Role& role) : when_well_(logging_json() ? "healthy" : role.when_well) {}
@@ -25,20 +27,21 @@ class HealthLog {
     // Figures in an ailment change without the ailment changing.
     std::string gist = line;
     std::erase_if(gist, [](unsigned char letter) { return std::isdigit(letter) != 0; });
-    if (std::exchange(latest_, gist) != gist || std::exchange(told_, gist) == gist || when_well_.empty())
-      return;
+    if (std::exchange(latest_, gist) != gist || told_.contains(gist) || when_well_.empty()) return;
+    if (!ailment || told_.contains(when_well_)) told_.clear();
+    told_.insert(gist);
     log(ailment ? "warning" : "info", line);
   }
 
  private:
   std::string when_well_;
   std::string latest_;
-  std::string told_;
+  std::set<std::string> told_;
 };
 
 Result<> run(const Role& role, std::optional<Monitor> monitor) {
   const bool talks = logging_json() || !role.when_well.empty();
-  if (talks) inform("starting");
+  if (logging_json()) inform("starting");
   HealthLog health{role};
   const auto report = [&](Vitals vitals) {
     health.note(vitals.ailment);

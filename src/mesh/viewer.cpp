@@ -291,7 +291,7 @@ std::string_view Viewer::hindrance(Instant now) const {
   if (deserted_for(now) > tuning::kLinkTimeout)
     return "no tracker answers: the event may be over, or this machine offline";
   if (exchange_.neighbors.size() == 0) return "no neighbor answers";
-  if (!exchange_.stream_in_reach(now)) return "waiting for the stream";
+  if (!exchange_.stream_in_reach(now)) return "no video yet: the event has not started, or is interrupted";
   return lanes_.any_urgent(now) ? "the neighbors have no upload to spare" : "waiting for a keyframe";
 }
 

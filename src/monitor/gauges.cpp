@@ -84,7 +84,7 @@ Vitals ViewerGauge::vitals(Instant now, const ViewerStats& stats) {
 std::optional<std::string> ViewerGauge::ailment(Instant now, const ViewerStats& stats) const {
   const std::uint64_t played = stats.played - played_;
   if (played > 0) return unless(stats.skipped - skipped_ < played, "most of the video comes too late");
-  if (now < told_to_retry_ + retry_.after + 1s) return "waiting: " + retry_.reason;
+  if (now < told_to_retry_ + retry_.after + 1s) return retry_.reason;
   return stats.neighbors == 0 ? "no neighbors" : "no video";
 }
 

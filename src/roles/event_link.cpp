@@ -19,10 +19,10 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n>)]\"'.,;:!/") + 1);
 }
 
-std::string ticket_in(std::string_view options) {
+std::string option_in(std::string_view options, std::string_view prefix) {
   for (const auto part : std::views::split(options, '&')) {
     const std::string option{part.begin(), part.end()};
-    if (option.starts_with(kTicketOption)) return option.substr(kTicketOption.size());
+    if (option.starts_with(prefix)) return option.substr(prefix.size());
   }
   return {};
 }
@@ -44,7 +44,9 @@ Result<EventLink> EventLink::parse(std::string_view text) {
   if (!channel)
     return fail("the link should end in 64 hexadecimal digits; was it cut short when it was copied?");
 
-  EventLink link{.channel = *channel, .ticket = ticket_in(options)};
+  EventLink link{.channel = *channel,
+                 .ticket = option_in(options, kTicketOption),
+                 .title = option_in(options, "title=")};
   for (const auto part : std::views::split(text.substr(kScheme.size(), slash - kScheme.size()), ',')) {
     const std::string& tracker = link.trackers.emplace_back(part.begin(), part.end());
     if (port_of(tracker).value_or(0) == 0) return fail("'{}' in the link is not HOST:PORT", tracker);

@@ -14,6 +14,7 @@ struct EventLink {
   std::vector<std::string> trackers;
   ChannelId channel{};
   std::string ticket;  // From a "?ticket=" at its end. to_string() leaves it out.
+  std::string title;   // Likewise, and still percent-encoded.
 
   // It also takes the link to a watch page, which has the same after a "#".
   static Result<EventLink> parse(std::string_view text);

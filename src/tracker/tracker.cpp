@@ -96,7 +96,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   ++stats_.requests;
   const bool proven = cookies_.check(now, from, request.cookie).has_value();
   if (proven && !is_inside(from))
-    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1)};
+    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1), from.browser};
   if (request.leaving) {
     if (proven) roster_.remove(from);
     if (proven) desk_.release(from);

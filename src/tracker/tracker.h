@@ -27,6 +27,7 @@ struct Visit {
   Instant time;
   bool goodbye = false;
   int viewers = 0;  // How many there were then.
+  bool browser = false;
 };
 
 // Counts since the start.

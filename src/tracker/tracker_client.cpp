@@ -21,7 +21,9 @@ constexpr Duration kWaitWithoutTicket = 5s;
 
 std::string reason_for(Refusal refusal) {
   if (refusal == Refusal::kBusy) return "too many viewers are joining";
-  return refusal == Refusal::kNoOrigin ? "the broadcast has not begun" : "no tracker answers";
+  return refusal == Refusal::kNoOrigin
+             ? "the broadcast has not begun"
+             : "no tracker answers: the event may not have started, or the link may be old";
 }
 
 void locate_origin(Reply& reply, const Address& tracker) {

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kLongestSilence = 1100ms;  // A segment holds at most 1 s.
 constexpr std::size_t kMaxRemembered = 512;
+constexpr int kSecondsBetweenNulls = 5;
 
 void move_all(auto& from, auto& to) {
   to.insert(to.end(), from.begin(), from.end());
@@ -33,10 +34,23 @@ void PlayerFeed::add_page(std::weak_ptr<http::Stream> stream) {
 
 void PlayerFeed::play(Segment segment) {
   note_break(segment);
+  idle_seconds_ = 0;
   const Chunk chunk = std::make_shared<const Bytes>(std::move(segment.media));
   remember(chunk, segment.keyframe);
   players_.send(chunk, segment.keyframe);
   pages_.send(chunk, segment.keyframe);
+}
+
+void PlayerFeed::keep_alive() {
+  if (++idle_seconds_ % kSecondsBetweenNulls != 0) return;
+  Bytes packet{0x47, 0x1f, 0xff, 0x10};
+  packet.resize(188, 0xff);
+  const Chunk null = std::make_shared<const Bytes>(std::move(packet));
+  for (const Streams* streams : {&players_.waiting, &players_.receiving}) {
+    for (const auto& stream : *streams) {
+      if (const auto open = stream.lock()) open->send(null);
+    }
+  }
 }
 
 void PlayerFeed::end() {

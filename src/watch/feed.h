@@ -19,6 +19,8 @@ class PlayerFeed {
   void add_page(std::weak_ptr<http::Stream> stream);
 
   void play(Segment segment);
+  // Once a second. Through a long break it sends players null packets, or they would time out.
+  void keep_alive();
   void end();
 
  private:
@@ -40,6 +42,7 @@ class PlayerFeed {
   std::vector<Chunk> since_keyframe_;
   std::optional<SegmentId> last_id_;
   EventTime last_born_;
+  int idle_seconds_ = 0;
 };
 
 }  // namespace mixcast

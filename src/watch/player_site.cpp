@@ -21,9 +21,13 @@ http::Response respond(const std::shared_ptr<Showing>& showing, const http::Requ
 
 }  // namespace
 
-Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> max_upload) {
+Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> max_upload,
+                                    std::string title) {
   const auto showing = std::make_shared<Showing>(max_upload);
-  return http::Server::start(address, std::bind_front(respond, showing)).map([&](http::Server server) {
+  const auto handler = [showing, title = std::move(title)](const http::Request& request) {
+    return request.path == "/title" ? http::Response{.body = title} : respond(showing, request);
+  };
+  return http::Server::start(address, handler).map([&](http::Server server) {
     return PlayerSite{showing, std::move(server)};
   });
 }

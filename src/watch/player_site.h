@@ -12,7 +12,7 @@ class Showing;
 // The player page and the plain MPEG-TS address.
 class PlayerSite {
  public:
-  static Result<PlayerSite> open(const Address& address, std::optional<Rate> max_upload);
+  static Result<PlayerSite> open(const Address& address, std::optional<Rate> max_upload, std::string title);
 
   void show(Instant now, ViewerEvent event);
   void update(Instant now, const ViewerStats& stats);

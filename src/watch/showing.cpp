@@ -32,6 +32,7 @@ void Showing::note(Instant now, ViewerEvent event) {
 
 void Showing::update(Instant now, const ViewerStats& stats) {
   stats_ = stats;
+  feed_.keep_alive();
   upload_.note(now, stats.bytes_sent);
 }
 

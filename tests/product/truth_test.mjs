@@ -26,7 +26,7 @@ test("an audience that is short of upload turns it red", () =>
     const viewers = await show.audience(8, "--no-upload");
     await roomShows(show, "failing", /bitrate to \d+ kbit.*too little upload/);
     assert.match(await health(show), /^503 .*too little upload/);
-    await until("a fan's terminal says so", () => viewers.some(({ err }) => /waiting: |too late|no video/.test(err)));
+    await until("a fan's terminal says so", () => viewers.some(({ err }) => /no upload to spare|too late|no video/.test(err)));
   }));
 
 test("a codec that browsers cannot play is named", () =>

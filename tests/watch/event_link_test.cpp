@@ -7,6 +7,12 @@ namespace {
 
 const std::string kChannel(64, 'a');
 
+TEST(EventLink, SurvivesWhatMailAndChatPutAroundIt) {
+  const std::string link = "mixcast://[::1]:7700/" + std::string(64, 'a');
+  for (const std::string& pasted : {link + ".", link + "/", " <" + link + ">\n", "(" + link + "),"})
+    EXPECT_EQ(EventLink::parse(pasted).value().to_string(), link);
+}
+
 TEST(EventLink, NamesEveryTrackerAndReadsBackTheSame) {
   const std::string text = "mixcast://localhost:7700,[2001:db8::1]:7701/" + kChannel;
   const auto link = EventLink::parse(text);

@@ -29,6 +29,15 @@ struct FeedTest : testing::Test {
   std::shared_ptr<Client> client = std::make_shared<Client>();
 };
 
+TEST_F(FeedTest, APlayerIsKeptFromTimingOutInABreak) {
+  feed.add_player(client);
+  play({10});
+  for (int second = 0; second < 4; ++second) feed.keep_alive();
+  play({11});
+  for (int second = 0; second < 10; ++second) feed.keep_alive();
+  EXPECT_THAT(client->got, ElementsAre(10, 11, 0x47, 0x47));
+}
+
 TEST_F(FeedTest, APlayerBeginsAtTheNextKeyframeAndAgainAfterASkip) {
   play({0, 1, 2, 3, 4, 5, 6, 7, 8});
   feed.add_player(client);
