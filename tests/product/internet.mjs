@@ -83,7 +83,8 @@ export class Internet {
     const { pid } = this.#show.run("unshare", ["--net", "sleep", "infinity"]).child;
     await until("the namespace is made", () => readlinkSync(`/proc/${pid}/ns/net`) !== readlinkSync("/proc/self/ns/net"));
     const enter = ["nsenter", `--net=/proc/${pid}/ns/net`];
-    shell(enter, "ip link set lo up");
+    // A link-local address comes a second late, and Chromium drops its requests when the network changes.
+    shell(enter, "ip link set lo up; sysctl -qw net.ipv6.conf.default.addr_gen_mode=1");
     return { pid, enter };
   }
 }
