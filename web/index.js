@@ -1,12 +1,16 @@
 // The watch page: it joins the event that its own address names, after the "#".
 
+import { canPlayHls, findHls, playHls } from "./hls.js";
 import { byId, show } from "./page.js";
 import { canRun, parseLink, Peer } from "./peer.js";
 import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 
 const link = parseLink(location.hash);
-const route = new Route(link?.options.getAll("relay") ?? []);
+const relays = link?.options.getAll("relay") ?? [];
+const ticket = link?.options.get("ticket");
+const hasHls = relays.length > 0 && canPlayHls();
+const route = new Route(relays);
 const sharing = byId("sharing");
 
 const screen = new Screen(() => window.peer.openVideo(), {
@@ -32,6 +36,13 @@ function withStorage(use) {
   }
 }
 
+function fallBackOnHls() {
+  if (window.peer === null) return;
+  window.peer?.leave();
+  window.peer = null;
+  playHls(relays, ticket);
+}
+
 function join() {
   window.peer?.leave();
   const { relay } = route;
@@ -40,8 +51,11 @@ function join() {
   const peer = new Peer(link, { maxUploadKbps, relay, logEvents: link.options.has("events") });
   peer.addEventListener("status", () => {
     if (peer !== window.peer) return;
-    if (route.advance(peer.status, performance.now())) join();
-    else screen.update(peer.status);
+    if (peer.status.state === "broken" && hasHls) return fallBackOnHls();
+    if (!route.advance(peer.status, performance.now())) return screen.update(peer.status);
+    // A proxy may pass a relay's plain answers, but not its WebSocket.
+    if (relay && hasHls && !peer.status.connected) findHls(relay, ticket).then(({ url }) => url && fallBackOnHls());
+    join();
   });
   window.peer = peer;
   sharing.disabled = Boolean(relay);
@@ -59,5 +73,6 @@ const title = link?.options.get("title");
 if (title) show({ title: (document.title = title) });
 document.body.classList.toggle("embedded", window.top !== window);
 
-screen.update({ state: !link ? "link" : canRun() ? "joining" : "unsupported" });
+screen.update({ state: !link ? "link" : canRun() || hasHls ? "joining" : "unsupported" });
 if (link && canRun()) join();
+else if (hasHls) fallBackOnHls();

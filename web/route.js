@@ -20,7 +20,7 @@ export class Route {
 
   // Call it with each status. True if it has moved on to another way.
   advance({ state, connected, neighbors }, now) {
-    if (this.#since === null || neighbors > 0 || state === "ended") this.#since = now;
+    if (this.#since === null || neighbors > 0 || state === "ended" || state === "refused") this.#since = now;
     const cannot = state === "unsupported";
     if (this.#ways.length === 1 || (!cannot && now - this.#since < (connected ? NEIGHBOR_LIMIT_MS : ANSWER_LIMIT_MS))) return false;
     const given = this.#ways.shift();

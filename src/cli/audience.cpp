@@ -112,9 +112,11 @@ Result<> watch(WatchFlags& flags, const Report& report) {
 
 Result<> relay(RelayFlags& flags, const Report& report) {
   if (!flags.web.listen) return run_gauged_viewer(flags.options, flags.config, report);
-  auto site = RelaySite::open(*flags.web.listen, flags.web.certificate);
+  auto site = RelaySite::open(flags.config.channel, *flags.web.listen, flags.web.certificate);
   if (!site) return fail("--web: {}", site.error());
   flags.options.tunnels = &site->connect_mail();
+  flags.options.on_event = [&](const ViewerEvent& event) { site->show(event); };
+  flags.options.on_stats = [&](const ViewerStats& stats) { site->update(stats); };
   return run_gauged_viewer(flags.options, flags.config, report);
 }
 

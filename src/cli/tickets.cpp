@@ -16,6 +16,7 @@ struct TicketFlags {
   Path key_file = default_data() / "event.key";
   double valid_hours = 24;
   int count = 1;
+  bool relay = false;
   std::string subject;
   std::string link;
 };
@@ -40,7 +41,7 @@ Result<> issue(const TicketFlags& flags, const EventKey& event) {
   for (int i = 0; i < flags.count; ++i) {
     const std::string token =
         ticket::write_ticket(real_crypto(), issuer, event.channel,
-                             {flags.subject.empty() ? random_seat() : flags.subject, expires});
+                             {flags.subject.empty() ? random_seat() : flags.subject, expires, flags.relay});
     if (token.size() > ticket::kMaxTicketBytes) return fail("--subject is too long");
     fmt::print("{}\n", flags.link.empty() ? token : with_ticket(flags.link, token));
   }
@@ -68,6 +69,8 @@ void add_ticket_command(CLI::App& app) {
                   "Whose it is. All tickets of one subject serve one viewer at a time")
       ->type_name("NAME")
       ->excludes(count);
+  command.add_flag("--relay", flags->relay,
+                   "For a relay with --web, which can then let anyone in: keep it secret");
   command.add_option("--link", flags->link, "Print each as part of this link to the event")
       ->type_name("LINK");
   set_action(command, [flags] {

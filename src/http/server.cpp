@@ -60,7 +60,7 @@ constexpr Header kPublicHeaders[] = {
     {"Cache-Control", "public, max-age=60"},
     {"Content-Security-Policy",
      "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src * ws: wss:; "
-     "img-src 'self' data:; media-src blob:"},
+     "img-src 'self' data:; media-src * blob:"},
     {"Referrer-Policy", "same-origin"},
     {"X-Content-Type-Options", "nosniff"},
 };
@@ -156,10 +156,16 @@ Address to_address(const tcp::endpoint& endpoint) {
                     : Address{ip.to_v6().to_bytes(), endpoint.port()};
 }
 
+std::string query_of(std::string_view target) {
+  const std::size_t mark = target.find('?');
+  return mark == std::string_view::npos ? "" : std::string{target.substr(mark + 1)};
+}
+
 Request from_beast(const BeastRequest& request, const tcp::socket& socket) {
   return {.from = to_address(socket.remote_endpoint()),
           .method = request.method_string(),
           .path = request.target().substr(0, request.target().find('?')),
+          .query = query_of(request.target()),
           .host = request["Host"],
           .origin = request["Origin"],
           .fetch_site = request["Sec-Fetch-Site"],
@@ -172,6 +178,7 @@ BeastResponse to_beast(const Response& response, std::span<const Header> headers
   if (!response.location.empty()) message.set("Location", response.location);
   if (response.gzipped) message.set("Content-Encoding", "gzip");
   for (const auto& [name, value] : headers) message.set(name, value);
+  if (!response.cache.empty()) message.set("Cache-Control", response.cache);
   message.keep_alive(keep_alive && !response.stream);
   if (!response.stream) message.prepare_payload();
   return message;

@@ -110,6 +110,8 @@ ViewerStats Viewer::take_stats() {
   stats.delay = playback_.playing() ? playback_.delay() : 0ms;
   stats.deserted_for = deserted_for(next_tick_);
   stats.ticket_flaw = trackers_.wallet().flaw();
+  stats.entry.open = trackers_.beacon() && !trackers_.beacon()->tickets;
+  if (const auto* secrets = trackers_.wallet().secrets()) stats.entry.issuer = secrets->issuer();
   stats.home_lane = lanes_.home();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& current = lanes_[lane].current();

@@ -54,6 +54,12 @@ struct LaneStats {
   int receivers = 0;
 };
 
+// Whom a relay may serve outside the mesh: everyone, those with a ticket from `issuer`, or nobody.
+struct EntryRule {
+  bool open = false;
+  std::optional<Key> issuer;
+};
+
 struct ViewerStats {
   // Since the start.
   std::uint64_t coded_received = 0;
@@ -76,6 +82,7 @@ struct ViewerStats {
   Duration delay{};         // At which it plays; zero until it does.
   Duration deserted_for{};  // Without video and without a tracker.
   std::optional<ticket::Flaw> ticket_flaw;
+  EntryRule entry;
   int home_lane = 0;
   std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.

@@ -4,6 +4,7 @@
 
 #include "base/token_bucket.h"
 #include "os/system.h"
+#include "relay/hls_site.h"
 
 namespace mixcast {
 namespace {
@@ -31,11 +32,14 @@ struct RelaySite::Site {
     TokenBucket allowance;
   };
 
+  explicit Site(const ChannelId& channel) : hls(channel, fresh_seed()) {}
+
+  HlsSite hls;
   TunnelMail mail;
   std::map<Address, std::weak_ptr<http::Stream>> sockets;
 
   http::Response respond(const http::Request& request) {
-    if (request.path != "/socket") return http::not_found();
+    if (request.path != "/socket") return hls.respond(wall_clock(), request);
     const Address browser{request.from.ip, request.from.port, true};
     return {.socket = [this, browser](std::weak_ptr<http::Stream> socket) {
       sockets[browser] = std::move(socket);
@@ -50,14 +54,22 @@ struct RelaySite::Site {
   }
 };
 
-Result<RelaySite> RelaySite::open(const Address& address,
+Result<RelaySite> RelaySite::open(const ChannelId& channel, const Address& address,
                                   const std::optional<http::Certificate>& certificate) {
-  const auto site = std::make_shared<Site>();
+  const auto site = std::make_shared<Site>(channel);
   return http::Server::start(address, std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = certificate})
       .map([&](http::Server server) {
         return RelaySite{site, std::move(server)};
       });
+}
+
+void RelaySite::show(const ViewerEvent& event) {
+  if (!std::holds_alternative<Decoded>(event)) server_.post([site = site_, event] { site->hls.show(event); });
+}
+
+void RelaySite::update(const ViewerStats& stats) {
+  server_.post([site = site_, entry = stats.entry] { site->hls.set_entry(entry); });
 }
 
 TunnelMail& RelaySite::connect_mail() {

@@ -5,13 +5,17 @@
 
 namespace mixcast {
 
-// What a relay serves over TCP, to those who cannot join the mesh: at /socket, a WebSocket that is a tunnel.
+// What a relay serves over TCP, to those who cannot join the mesh: at /socket, a WebSocket that is a tunnel,
+// and at /live.m3u8, HLS.
 class RelaySite {
  public:
-  static Result<RelaySite> open(const Address& address, const std::optional<http::Certificate>& certificate);
+  static Result<RelaySite> open(const ChannelId& channel, const Address& address,
+                                const std::optional<http::Certificate>& certificate);
 
   // For the relay's loop, which must end before this object moves or goes.
   [[nodiscard]] TunnelMail& connect_mail();
+  void show(const ViewerEvent& event);
+  void update(const ViewerStats& stats);
 
  private:
   struct Site;

@@ -27,7 +27,8 @@ class ViewerHost {
         events_(events),
         mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
         viewer_(host_now(), real_crypto(), config, fresh_seed()),
-        tunnels_(options.tunnels ? std::make_unique<Tunnels>(viewer_, *options.tunnels) : nullptr),
+        tunnels_(options.tunnels ? std::make_unique<Tunnels>(viewer_, config.channel, *options.tunnels)
+                                 : nullptr),
         gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : viewer_, real_crypto(), most_channels(config),
                  fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),

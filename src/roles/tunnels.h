@@ -5,6 +5,8 @@
 #include <set>
 
 #include "mesh/viewer.h"
+#include "tracker/cookie_jar.h"
+#include "tracker/ticket_desk.h"
 
 namespace mixcast {
 
@@ -32,7 +34,7 @@ class TunnelMail {
 // at its end is all of the mesh that such a browser sees: its one supplier, and its tracker too.
 class Tunnels final : public Node {
  public:
-  Tunnels(Viewer& viewer, TunnelMail& mail) : viewer_(viewer), mail_(mail) {}
+  Tunnels(Viewer& viewer, const ChannelId& channel, TunnelMail& mail);
 
   void handle_datagram(Instant now, const Datagram& datagram) override {
     viewer_.handle_datagram(now, datagram);
@@ -46,9 +48,15 @@ class Tunnels final : public Node {
 
  private:
   void handle_letter(Instant now, TunnelMail::Letter& letter);
+  void stand_in(Instant now, const Address& from, const tracking::Request& request);
+  void check_ticket(Instant now, const Address& from, const tracking::Request& request,
+                    tracking::Reply& reply);
 
   Viewer& viewer_;
   TunnelMail& mail_;
+  ChannelId channel_;
+  tracking::CookieJar cookies_;
+  tracking::TicketDesk desk_;
   std::set<Address> open_;
   Instant mail_read_;
 };

@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 
 // The issuer's clock may be ahead of the tracker's.
 constexpr Duration kClockLeeway = 1min;
+constexpr const char* kRelayScope = "mixcast:relay";
 // Later times count as this, in the year 4000, so that no sum overflows.
 constexpr double kLatestSecond = 64e9;
 // The DER of a SubjectPublicKeyInfo for Ed25519, up to the key (RFC 8410).
@@ -101,10 +102,10 @@ std::optional<Key> key_in_jwk(std::string_view text) {
 
 std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const ChannelId& channel,
                          const Ticket& ticket) {
-  const std::string body =
-      to_part({{"alg", "EdDSA"}, {"typ", "JWT"}}) + '.' +
-      to_part(
-          {{"aud", to_hex(channel)}, {"sub", ticket.seat}, {"exp", ticket.expires.time_since_epoch() / 1s}});
+  Json claims{
+      {"aud", to_hex(channel)}, {"sub", ticket.seat}, {"exp", ticket.expires.time_since_epoch() / 1s}};
+  if (ticket.relay) claims["scope"] = kRelayScope;
+  const std::string body = to_part({{"alg", "EdDSA"}, {"typ", "JWT"}}) + '.' + to_part(claims);
   return body + '.' + to_base64url(crypto.sign_plain(issuer, bytes_of(body)));
 }
 
@@ -117,7 +118,7 @@ tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer, 
   if (!names(member(*claims, "aud"), channel)) return tl::unexpected{Flaw::kOtherEvent};
   if (now >= *expires) return tl::unexpected{Flaw::kExpired};
   if (time_of(member(*claims, "nbf")).value_or(now) > now + kClockLeeway) return tl::unexpected{Flaw::kEarly};
-  return Ticket{seat_of(*claims, token), *expires};
+  return Ticket{seat_of(*claims, token), *expires, member(*claims, "scope") == kRelayScope};
 }
 
 Result<Key> read_issuer(std::string_view text) {

@@ -13,6 +13,7 @@ inline constexpr std::size_t kMaxTicketBytes = 1000;
 struct Ticket {
   std::string seat;  // What only one viewer at a time may have: `sub`, or else `jti`, or else the token.
   EventTime expires;
+  bool relay = false;  // Its holder may let others in, as a tracker does: `scope` is "mixcast:relay".
 };
 
 [[nodiscard]] std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const ChannelId& channel,

@@ -199,7 +199,11 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   if (reply.beacon) layout(io, *reply.beacon);
   if (reply.origin) io.address(*reply.origin);
   if (reply.batch) layout(io, *reply.batch);
-  if (reply.pass) io.bytes(*reply.pass);
+  if (reply.pass) {
+    io.bytes(*reply.pass);
+    io.flags(reply.secrets);
+    if (reply.secrets) layout(io, *reply.secrets);
+  }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
 }
 

@@ -75,7 +75,8 @@ struct Reply {
   std::optional<Address> origin;
   std::optional<Batch> batch;
   std::optional<ticket::SignedPass> pass;
-  std::optional<ticket::Flaw> flaw;  // With Refusal::kTicket.
+  std::optional<ticket::Envelope> secrets;  // With a relay's pass.
+  std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.

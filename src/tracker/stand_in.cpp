@@ -2,13 +2,10 @@
 
 namespace mixcast {
 
-std::size_t TrackerClient::stand_in(Instant now, ByteView datagram, const Address& self,
-                                    ByteSpan buffer) const {
-  const std::optional<tracking::Message> message = tracking::decode(channel_, datagram);
-  const auto* request = message ? std::get_if<tracking::Request>(&*message) : nullptr;
-  if (request == nullptr || request->leaving) return 0;
-  Reply reply{.token = request->token,
-              .sent_us = request->sent_us,
+tracking::Reply TrackerClient::stand_in(Instant now, const tracking::Request& request,
+                                        const Address& self) const {
+  Reply reply{.token = request.token,
+              .sent_us = request.sent_us,
               .edition = edition(),
               .proven = true,
               .heartbeat = 1s,
@@ -17,10 +14,10 @@ std::size_t TrackerClient::stand_in(Instant now, ByteView datagram, const Addres
   if (!beacon_ || !reply.time) {
     reply.refusal = tracking::Refusal::kNoOrigin;
   } else {
-    if (request->edition < reply.edition) reply.beacon = retelling(now).beacon;
-    if (request->wants_candidates) reply.batch = tracking::Batch{.candidates = {{self, self_}}};
+    if (request.edition < reply.edition) reply.beacon = retelling(now).beacon;
+    if (request.wants_candidates) reply.batch = tracking::Batch{.candidates = {{self, self_}}};
   }
-  return tracking::encode(channel_, reply, buffer);
+  return reply;
 }
 
 }  // namespace mixcast

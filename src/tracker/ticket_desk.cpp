@@ -27,29 +27,35 @@ TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const See
       capacity_(2 * static_cast<std::size_t>(most_viewers)),
       checks_by_site_(kSiteBuckets) {}
 
-void TicketDesk::take_secrets(const OriginRecord& origin, const ticket::Envelope& envelope) {
-  const auto keys = origin.ticket_keys();
-  if (!keys || has_secrets(origin)) return;
-  secrets_ = ticket::Secrets::unwrap(crypto_, secret_, envelope, *keys);
+void TicketDesk::take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope) {
+  if (has_secrets(keys)) return;
+  if (const auto secrets = ticket::Secrets::unwrap(crypto_, secret_, envelope, keys)) set_secrets(*secrets);
+}
+
+void TicketDesk::set_secrets(const ticket::Secrets& secrets) {
+  if (has_secrets(secrets.public_keys())) return;
+  secrets_ = secrets;
   by_address_.clear();
   seats_.clear();
 }
 
-Refusal TicketDesk::admit(Instant now, const OriginRecord& origin, const Address& from,
-                          const Request& request, Reply& reply) {
-  if (!origin.ticket_keys()) return Refusal::kNone;
-  if (!has_secrets(origin) || !origin.run()) return Refusal::kNoOrigin;
+Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, const Request& request,
+                          Reply& reply) {
+  if (!event.keys) return Refusal::kNone;
+  if (!has_secrets(event.keys) || !event.time) return Refusal::kNoOrigin;
   Found seat = find(now, from, request.id);
   if (!seat && request.ticket) {
     if (!may_check(now, from)) return Refusal::kBusy;
-    seat = check(now, origin.wall_clock(now), from, request);
+    seat = check(now, event.wall_clock, from, request);
   }
   if (!seat) {
     reply.flaw = seat.error();
     return Refusal::kTicket;
   }
   (*seat)->second.held_until = now + kMissedHeartbeats * reply.heartbeat;
-  if (request.wants_pass) reply.pass = pass_for(now, origin.run()->clock.estimate(now), *seat);
+  if (!request.wants_pass) return Refusal::kNone;
+  reply.pass = pass_for(now, *event.time, *seat);
+  if (const auto& relay = (*seat)->second.relay) reply.secrets = secrets_->wrap(crypto_, *relay);
   return Refusal::kNone;
 }
 
@@ -70,8 +76,8 @@ void TicketDesk::sweep(Instant now, double share) {
   sweep_cursor_ = seat == seats_.end() ? 0 : seat->first;
 }
 
-bool TicketDesk::has_secrets(const OriginRecord& origin) const {
-  return secrets_ && secrets_->public_keys() == origin.ticket_keys();
+bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) const {
+  return secrets_ && secrets_->public_keys() == keys;
 }
 
 bool TicketDesk::may_check(Instant now, const Address& from) {
@@ -110,6 +116,7 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
           .address = from,
           .expires = now + (valid->expires - wall_clock),
           .handovers = seat.handovers};
+  if (valid->relay) seat.relay = request.ticket->sender;
   by_address_[from] = found;
   return found;
 }

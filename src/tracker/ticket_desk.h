@@ -3,27 +3,35 @@
 #include <map>
 
 #include "base/token_bucket.h"
-#include "tracker/origin_record.h"
+#include "tracker/messages.h"
 
 namespace mixcast::tracking {
 
-// Where a tracker checks tickets and issues passes.
+// Where a tracker, or a relay that stands in for one, checks tickets and issues passes.
 //
 // A ticket's *seat* belongs to the first viewer that shows it, until that one leaves or misses three
 // heartbeats. A pass cannot be called back, so a seat changes hands only a few times in a pass's life. A
 // viewer shows its ticket once, from a proven address, and after that its heartbeats renew its pass.
 class TicketDesk {
  public:
+  // What its owner knows at this moment.
+  struct Event {
+    std::optional<ticket::PublicKeys> keys;
+    std::optional<EventTime> time;
+    EventTime wall_clock;
+  };
+
   TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers);
 
   // To which the origin seals the secrets.
   [[nodiscard]] Key public_key() const { return crypto_.public_key(secret_); }
   // From an announcement that was accepted.
-  void take_secrets(const OriginRecord& origin, const ticket::Envelope& envelope);
+  void take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope);
+  void set_secrets(const ticket::Secrets& secrets);
 
   // For a proven request. It lets everyone into an event without tickets.
-  [[nodiscard]] Refusal admit(Instant now, const OriginRecord& origin, const Address& from,
-                              const Request& request, Reply& reply);
+  [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
+                              Reply& reply);
   void release(const Address& from);
   // Looks at a share of the seats, in turn, and forgets those that no pass is left for.
   void sweep(Instant now, double share);
@@ -37,11 +45,12 @@ class TicketDesk {
     Instant signed_at = kLongAgo;
     ticket::SignedPass pass{};
     TokenBucket handovers;
+    std::optional<Key> relay;  // To seal the secrets to.
   };
   using Seats = std::map<std::uint64_t, Seat>;
   using Found = tl::expected<Seats::iterator, ticket::Flaw>;
 
-  [[nodiscard]] bool has_secrets(const OriginRecord& origin) const;
+  [[nodiscard]] bool has_secrets(const std::optional<ticket::PublicKeys>& keys) const;
   [[nodiscard]] bool may_check(Instant now, const Address& from);
   [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
   [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);

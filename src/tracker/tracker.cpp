@@ -80,7 +80,8 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     const std::optional<Instant> issued = cookies_.check(now, datagram.from, held->claim.cookie);
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
-    if (accepted && announce.secrets) desk_.take_secrets(origin_, *announce.secrets);
+    if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
+      desk_.take_secrets(*keys, *announce.secrets);
   }
   Status status = origin_.status(now, datagram.from);
   status.token = announce.token;
@@ -135,7 +136,10 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
 }
 
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
-  if (const Refusal refusal = desk_.admit(now, origin_, from, request, reply); refusal != Refusal::kNone) {
+  const TicketDesk::Event event{
+      origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
+      origin_.wall_clock(now)};
+  if (const Refusal refusal = desk_.admit(now, event, from, request, reply); refusal != Refusal::kNone) {
     if (refusal == Refusal::kTicket) roster_.remove(from);
     describe_event(now, from, request, reply);
     return refuse(refusal, reply);

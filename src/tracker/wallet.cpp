@@ -31,6 +31,8 @@ void Wallet::handle_reply(Instant now, const Reply& reply) {
       !ticket::is_authentic(*crypto_, entry_->keys.passes, self_, *reply.pass))
     return;
   entry_->pass = reply.pass;
+  if (reply.secrets)
+    entry_->secrets = ticket::Secrets::unwrap(*crypto_, secret_, *reply.secrets, entry_->keys);
   entry_->renew_at = now + ticket::kRenewal;
   entry_->flaw.reset();
 }

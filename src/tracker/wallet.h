@@ -25,6 +25,10 @@ class Wallet {
 
   // Null in an event without tickets, too.
   [[nodiscard]] const ticket::SignedPass* pass() const;
+  // Null unless the ticket is a relay's.
+  [[nodiscard]] const ticket::Secrets* secrets() const {
+    return entry_ && entry_->secrets ? &*entry_->secrets : nullptr;
+  }
   // What keeps us out, if anything does.
   [[nodiscard]] std::optional<ticket::Flaw> flaw() const;
   [[nodiscard]] bool has_ticket() const {
@@ -38,6 +42,7 @@ class Wallet {
     Instant renew_at = kLongAgo;
     std::optional<ticket::Flaw> flaw;
     bool standing_back = false;
+    std::optional<ticket::Secrets> secrets;
   };
 
   const Crypto* crypto_;

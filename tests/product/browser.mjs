@@ -1,6 +1,6 @@
 // Headless Chromium, and what a person would see in it.
 import { execSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { existsSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join } from "node:path";
 
@@ -8,6 +8,9 @@ import { until } from "./harness.mjs";
 import { installProbe, pictureAge } from "./probe.mjs";
 
 export { pictureAge };
+
+// `make` builds the viewer for browsers, but a plain CMake build does not.
+export const hasWasm = existsSync(join(process.env.MIXCAST_BUILD, "watch-page/viewer.wasm"));
 
 const require = createRequire(`${process.env.MIXCAST_BUILD}/product/`);
 const { chromium } = require("playwright-core");

@@ -4,7 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { join } from "node:path";
 import { test } from "node:test";
-import { openPage } from "./browser.mjs";
+import { hasWasm, openPage } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
 const jose = createRequire(join(process.env.MIXCAST_BUILD, "product/"))("jose");
@@ -65,7 +65,7 @@ test("only a good ticket, used once, gets video", () =>
     assert.equal(brief.events("played").length, played);
   }));
 
-test("mixcast ticket puts one in a link, for the page and the command alike", () =>
+test("mixcast ticket puts one in a link, for the page and the command alike", { skip: !hasWasm }, () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 60);
     await show.broadcast("--input", "clip.ts", "--tickets", "--title", "Final");

@@ -38,7 +38,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
     {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
-    {"relay", {"base", "http", "os", "roles"}},
+    {"relay", {"base", "crypto", "mesh", "ticket", "http", "os", "roles"}},
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
     {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
     {"broadcast",

@@ -1,0 +1,78 @@
+#include "relay/hls.h"
+
+namespace mixcast {
+namespace {
+
+// A second, less the jitter of births.
+constexpr Duration kShortestChunk = 900ms;
+// An encoder that sends no keyframes must not fill the memory.
+constexpr std::size_t kMaxChunkBytes = 32 << 20;
+// A chunk stays for as long again after it has left the playlist.
+constexpr std::size_t kListed = 8;
+constexpr std::size_t kKept = 2 * kListed;
+// A segment holds at most 1 s. After a longer silence, timestamps may start afresh.
+constexpr Duration kLongestStep = 1500ms;
+// Of the last segment before a break, whose true length nothing tells.
+constexpr Duration kFrame = 33ms;
+
+}  // namespace
+
+void Hls::add(const Segment& segment) {
+  if (open_ && (segment.id != last_id_ + 1 || segment.born - last_born_ > kLongestStep ||
+                open_->media.size() > kMaxChunkBytes))
+    break_off();
+  if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
+  if (open_) open_->media.append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
+  last_id_ = segment.id;
+  last_born_ = segment.born;
+}
+
+void Hls::end() {
+  break_off();
+  ended_ = true;
+}
+
+std::optional<std::string> Hls::playlist() const {
+  if (chunks_.empty()) return std::nullopt;
+  auto chunk = chunks_.end() - static_cast<std::ptrdiff_t>(std::min(chunks_.size(), kListed));
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-"
+      "SEQUENCE:{}\n",
+      (longest_ + 500ms) / 1s, chunk->sequence, chunk->breaks_before);
+  for (; chunk != chunks_.end(); ++chunk) {
+    text += fmt::format("{}#EXTINF:{:.3f},\n{}\n", chunk->after_break ? "#EXT-X-DISCONTINUITY\n" : "",
+                        to_seconds(chunk->length), chunk->name);
+  }
+  return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
+}
+
+const std::string* Hls::chunk(std::string_view name) const {
+  const auto found = std::ranges::find(chunks_, name, &Chunk::name);
+  return found == chunks_.end() ? nullptr : &found->media;
+}
+
+// The sequence begins at the clock, so that it does not go back when the relay is started again.
+void Hls::begin(const Segment& keyframe) {
+  const bool after_break = !open_ && !chunks_.empty();
+  if (open_) finish(keyframe.born);
+  open_ = Chunk{.name = fmt::format("{}.ts", keyframe.id),
+                .born = keyframe.born,
+                .after_break = after_break,
+                .sequence = keyframe.born.time_since_epoch() / kShortestChunk};
+  if (chunks_.empty()) return;
+  open_->sequence = chunks_.back().sequence + 1;
+  open_->breaks_before = chunks_.back().breaks_before + (chunks_.back().after_break ? 1 : 0);
+}
+
+void Hls::finish(EventTime at) {
+  open_->length = at - open_->born;
+  longest_ = std::max(longest_, open_->length);
+  chunks_.push_back(*std::exchange(open_, std::nullopt));
+  if (chunks_.size() > kKept) chunks_.pop_front();
+}
+
+void Hls::break_off() {
+  if (open_) finish(last_born_ + kFrame);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "base/segment.h"
+
+namespace mixcast {
+
+// The stream as HLS (RFC 8216): a window of *chunks*, and a playlist that names them.
+//
+// Played segments are MPEG-TS already, and a keyframe's begins with the program's tables, so a chunk is just
+// the segments from one keyframe to a later one. It is named for its first segment, so no name ever comes
+// twice.
+class Hls {
+ public:
+  void add(const Segment& segment);
+  void end();
+
+  // Nothing until there is a chunk.
+  [[nodiscard]] std::optional<std::string> playlist() const;
+  // Null if it is not in the window.
+  [[nodiscard]] const std::string* chunk(std::string_view name) const;
+
+ private:
+  struct Chunk {
+    std::string name;
+    EventTime born;
+    Duration length{};
+    bool after_break = false;
+    std::int64_t sequence = 0;
+    std::int64_t breaks_before = 0;
+    std::string media;
+  };
+
+  void begin(const Segment& keyframe);
+  void finish(EventTime at);
+  void break_off();
+
+  std::deque<Chunk> chunks_;
+  std::optional<Chunk> open_;
+  SegmentId last_id_ = 0;
+  EventTime last_born_;
+  Duration longest_ = 1s;
+  bool ended_ = false;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,69 @@
+// A relay serves those who cannot join the mesh: plain HLS, and in an event with tickets, only to their holders.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { hasWasm, openPage } from "./browser.mjs";
+import { Show, until } from "./harness.mjs";
+
+function startRelay(show, site, ...flags) {
+  return show.mixcast("relay", show.link, "--upload-kbps", 20000, "--listen", site, "--web", site, ...flags);
+}
+
+const isListed = (url) => until("there is a playlist", async () => /#EXTINF/.test(await (await fetch(url)).text()));
+
+async function assertPlays(show, url) {
+  const [source, got] = [await show.decode("clip.ts"), await show.decode(`${url} -frames:v 90`)];
+  const first = source.video.indexOf(got.video[0]);
+  assert.deepEqual(got.video, source.video.slice(first, first + 90));
+  assert.equal(got.video.length, 90);
+  assert.ok(got.audio.length > 0);
+}
+
+// The page of a browser that lacks something.
+async function openWithout(show, feature, url) {
+  const page = await openPage(show, "about:blank");
+  await page.addInitScript(`delete globalThis.${feature}`);
+  await page.goto(url);
+  return page;
+}
+
+const isLive = (page) => until("the page plays", async () => (await page.getAttribute("body", "data-state")) === "live");
+
+test("FFmpeg plays a relay's HLS, picture for picture", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 60);
+    await show.broadcast("--input", "clip.ts");
+    const site = `${show.newHost()}:8080`;
+    startRelay(show, site);
+    await isListed(`http://${site}/live.m3u8`);
+    await assertPlays(show, `http://${site}/live.m3u8`);
+  }));
+
+test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
+  Show.of(async (show) => {
+    const site = `${show.newHost()}:8080`;
+    await show.makeClip("clip.ts", 90);
+    await show.broadcast("--input", "clip.ts", "--tickets", "--fallback", `http://${site}`);
+    const issue = async (...flags) => {
+      const office = show.mixcast("ticket", "--key", join(show.data, "event.key"), ...flags);
+      assert.equal(await office.exited, 0, office.err);
+      return office.out.trim();
+    };
+    startRelay(show, site, "--ticket", await issue("--relay"));
+
+    const playlist = `http://${site}/live.m3u8`;
+    const ticket = await issue();
+    await isListed(`${playlist}?ticket=${ticket}`);
+    const chunk = (await (await fetch(`${playlist}?ticket=${ticket}`)).text()).trim().split("\n").at(-1);
+    for (const url of [playlist, `http://${site}/${chunk}`, `${playlist}?ticket=${await issue("--valid-hours", 0)}`])
+      assert.equal((await fetch(url)).status, 403, url);
+    await assertPlays(show, `${playlist}?ticket=${ticket}`);
+
+    await isLive(await openWithout(show, "RTCPeerConnection", await issue("--link", show.page)));
+    const stranger = await openWithout(show, "RTCPeerConnection", show.page);
+    await until("the page asks for a ticket", async () => /needs a ticket/.test(await stranger.textContent("#detail")));
+
+    const old = await openWithout(show, "WebAssembly", await issue("--link", show.page));
+    await until("the page plays HLS", () => old.evaluate(() => document.querySelector("#hls")?.getVideoPlaybackQuality().totalVideoFrames > 30));
+    assert.ok(await old.isVisible("#plain"));
+  }));

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "relay/hls_site.h"
+#include "ticket/jwt.h"
+
+namespace mixcast {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+// Two segments a second, of one letter each. Every fourth is a keyframe.
+Segment segment(SegmentId id) {
+  return {.id = id,
+          .born = EventTime{id * 500ms},
+          .keyframe = id % 4 == 0,
+          .size = 1,
+          .media = {static_cast<std::uint8_t>('a' + id % 26)}};
+}
+
+Hls after(std::initializer_list<std::pair<SegmentId, SegmentId>> runs) {
+  Hls hls;
+  for (const auto& [first, last] : runs) {
+    for (SegmentId id = first; id <= last; ++id) hls.add(segment(id));
+  }
+  return hls;
+}
+
+TEST(Hls, ChunksRunFromKeyframeToKeyframe) {
+  EXPECT_EQ(after({{2, 7}}).playlist(), std::nullopt);
+  const Hls hls = after({{2, 13}});
+  EXPECT_THAT(hls.playlist().value(), HasSubstr("TARGETDURATION:2\n"));
+  EXPECT_THAT(hls.playlist().value(), EndsWith("SEQUENCE:0\n#EXTINF:2.000,\n4.ts\n#EXTINF:2.000,\n8.ts\n"));
+  EXPECT_EQ(*hls.chunk("8.ts"), "ijkl");
+}
+
+TEST(Hls, ASkipIsADiscontinuityUpToTheNextKeyframe) {
+  Hls hls = after({{0, 1}, {3, 5}});
+  hls.end();
+  EXPECT_THAT(hls.playlist().value(),
+              EndsWith("0.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:0.533,\n4.ts\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(*hls.chunk("0.ts"), "ab");
+}
+
+TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {
+  const Hls hls = after({{0, 1}, {4, 80}});
+  EXPECT_THAT(hls.playlist().value(),
+              HasSubstr("MEDIA-SEQUENCE:12\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF:2.000,\n48.ts"));
+  EXPECT_NE(hls.chunk("16.ts"), nullptr);
+  EXPECT_EQ(hls.chunk("12.ts"), nullptr);
+}
+
+TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
+  const EventKey issuer = real_crypto().event_key({1});
+  HlsSite site{{}, {}};
+  for (SegmentId id = 0; id < 9; ++id) site.show(Played{segment(id)});
+  const auto get = [&](Duration at, std::uint32_t ip, const std::string& path) {
+    const std::string ticket = ticket::write_ticket(real_crypto(), issuer, {}, {"ada", EventTime{100s}});
+    return site.respond(EventTime{at},
+                        {.from = Address::v4(ip, 1), .path = '/' + path, .query = "ticket=" + ticket});
+  };
+  EXPECT_EQ(get(0s, 1, "live.m3u8").status, 503);
+  site.set_entry({.issuer = issuer.channel});
+  EXPECT_EQ(get(0s, 1, "0.ts").status, 403);
+
+  const std::string first = get(0s, 1, "live.m3u8").location;
+  EXPECT_EQ(get(10s, 1, first).status, 200);
+  EXPECT_THAT(get(20s, 2, "live.m3u8").body, HasSubstr("in use"));
+  const std::string second = get(30s, 2, "live.m3u8").location;
+  EXPECT_EQ(get(30s, 1, first).status, 403);
+  EXPECT_EQ(get(99s, 2, second).status, 200);
+  EXPECT_THAT(get(100s, 2, second).body, HasSubstr("expired"));
+}
+
+}  // namespace
+}  // namespace mixcast
