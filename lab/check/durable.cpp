@@ -35,6 +35,8 @@ void check_archive(const ArchiveListing& archive, std::span<const Publication> o
 
 void check_durable(const Record& record, Violations& violations) {
   check_numbers(record.publications.all(), violations);
+  for (const std::string& fault : record.archive_faults)
+    violations.add(Promise::kDurable, {.at = record.facts.duration, .cause = fault});
   std::vector<Publication> owed;
   for (const ArchiveListing& archive : record.archives) {
     std::erase_if(owed, [&](const Publication& segment) { return segment.published > archive.disk_as_of; });

@@ -1,5 +1,6 @@
 #include "lab/check/exact.h"
 
+#include "base/term.h"
 #include "lab/check/excuses.h"
 
 namespace mixcast::lab {
@@ -14,7 +15,10 @@ void check_segment(const Publication& segment, const Publication* before, Violat
     origin_broke(violations, segment.published, fmt::format("segment {} {}", segment.segment, how));
   };
   if (!segment.is_input) return broke("is not the input");
-  if (before && before->is_input && segment.offset != before->offset + before->size) {
+  if (!before || !before->is_input) return;
+  // A successor may publish again what it did not know to have been published.
+  const std::size_t end = before->offset + before->size;
+  if (is_new_term(before->segment, segment.segment) ? segment.offset > end : segment.offset != end) {
     broke("does not begin where the one before it ended");
   }
 }
@@ -62,6 +66,9 @@ void ExactChecker::played(const Moment& now, const Output& output, std::optional
   }
   if (last_played_) {
     check_gap(now, *last_played_ + 1, *index);
+    const Publication& last = now.record.publications.all()[*last_played_];
+    if (is_new_term(last.segment, original.segment) && original.offset < last.offset + last.size)
+      now.broke(Promise::kExact, "played a moment again, as segment {}", output.segment);
   } else if (!original.keyframe) {
     now.broke(Promise::kExact, "began with segment {}, which is no keyframe", output.segment);
   }

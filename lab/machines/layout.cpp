@@ -15,6 +15,7 @@ Result<std::vector<Address>> lay_out(const Scenario& scenario, const std::vector
   const std::size_t regions = scenario.network.region_shares.size();
   if (std::ssize(machines.trackers) != scenario.origin.trackers || machines.regions.size() != regions)
     return fail("the scenario has {} trackers and {} regions", scenario.origin.trackers, regions);
+  if (scenario.origin.standbys > 0) return fail("a standby runs only on one machine");
   if (hosts.size() > kMaxHosts) return fail("{} hosts are more than there are ports", hosts.size());
 
   std::vector<std::string> ips{machines.origin};

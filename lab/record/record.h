@@ -26,6 +26,16 @@ struct ProcessUsage {
   double viewer_rss_mb = 0;
 };
 
+// What a change of the acting origin cost the viewers that had no trouble of their own.
+struct TakeoverCost {
+  Duration at{};
+  std::string cause;
+  int viewers = 0;
+  Duration median_pause{};
+  Duration worst_pause{};
+  int skipping = 0;
+};
+
 // The one record that both modes feed. A driver makes it, adds to `publications` and each thread's
 // `traffic`, shows each viewer's life to a ViewerJudge (lab/check), and hands it to conclude() (lab/report).
 struct Record {
@@ -36,6 +46,8 @@ struct Record {
   Publications publications;
   std::vector<Tally> tallies;  // One for each thread.
   std::vector<ArchiveListing> archives;
+  std::vector<std::string> archive_faults;  // Of an origin and its standby.
+  std::vector<TakeoverCost> takeovers;
   std::optional<ProcessUsage> usage;
   std::vector<std::pair<std::string, double>> driver_figures;  // About the run itself, such as wall_s.
   std::vector<std::string> warnings;                           // Printed with the verdict.

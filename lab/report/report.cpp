@@ -111,6 +111,14 @@ Json from_driver(const Record& record) {
     figures["viewer_rss_mb"] = record.usage->viewer_rss_mb;
   }
   figures["driver"] = Json::object();
+  for (const TakeoverCost& cost : record.takeovers) {
+    figures["takeovers"].push_back({{"at_s", to_seconds(cost.at)},
+                                    {"cause", cost.cause},
+                                    {"viewers", cost.viewers},
+                                    {"pause_p50_ms", cost.median_pause / 1ms},
+                                    {"pause_max_ms", cost.worst_pause / 1ms},
+                                    {"skipping", cost.skipping}});
+  }
   for (const auto& [name, value] : record.driver_figures) figures["driver"][name] = value;
   return figures;
 }

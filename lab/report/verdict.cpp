@@ -71,6 +71,16 @@ std::string cost_lines(const Json& r) {
   return lines + "\n";
 }
 
+std::string takeover_lines(const Json& r) {
+  std::string lines;
+  for (const Json& each : r.value("takeovers", Json::array())) {
+    lines += fmt::format("  {} at {:.1f} s: pause ms p50 {}  max {}; {} of {} viewers skipped\n",
+                         text(each["cause"]), each["at_s"].get<double>(), text(each["pause_p50_ms"]),
+                         text(each["pause_max_ms"]), text(each["skipping"]), text(each["viewers"]));
+  }
+  return lines;
+}
+
 std::string trouble_lines(const Json& r) {
   std::string lines;
   for (const Json& warning : r["warnings"]) lines += fmt::format("  warning: {}\n", text(warning));
@@ -99,7 +109,7 @@ std::string outcome(const Json& r) {
 
 std::string make_verdict(const Json& report) {
   return heading(report) + decode_lines(report) + picture_lines(report) + playback_lines(report) +
-         cost_lines(report) + trouble_lines(report) + outcome(report);
+         cost_lines(report) + takeover_lines(report) + trouble_lines(report) + outcome(report);
 }
 
 }  // namespace mixcast::lab

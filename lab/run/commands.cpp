@@ -59,16 +59,20 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   return commands;
 }
 
-Command Commands::origin(const Host& host, const std::filesystem::path& data) const {
+Command Commands::origin(const Host& host, const std::filesystem::path& data, HostId id) const {
   Command command{program_, "origin"};
   if (options_.strategy != Options{}.strategy) command = {lab_, "peer", "--strategy", options_.strategy};
-  command.insert(command.end(),
-                 {"--key", venue_.key, "--data", data, "--listen", venue_.bound(kOriginHost).to_string(),
-                  "--upload-kbps", std::to_string(host.upload.bits_per_second / 1000), "--input", "-",
-                  "--events", kEventsPath});
+  command.insert(
+      command.end(),
+      {"--key", venue_.key, "--data", data, "--listen", venue_.bound(id).to_string(), "--upload-kbps",
+       std::to_string(host.upload.bits_per_second / 1000), "--input", "-", "--events", kEventsPath});
   if (options_.delay) command.insert(command.end(), {"--delay-ms", std::to_string(*options_.delay / 1ms)});
   if (ticket_key_) command.emplace_back("--tickets");
-  return with_mesh_flags(kOriginHost, command);
+  return with_mesh_flags(id, command);
+}
+
+Command Commands::handover(HostId id) const {
+  return {program_, "handover", "--key", venue_.key, venue_.bound(id).to_string()};
 }
 
 Command Commands::tracker(HostId id) const {

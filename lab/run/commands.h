@@ -27,7 +27,9 @@ class Commands {
  public:
   static Result<Commands> make(const Scenario& scenario, const Options& options, Venue venue);
 
-  [[nodiscard]] Command origin(const Host& host, const std::filesystem::path& data) const;
+  [[nodiscard]] Command origin(const Host& host, const std::filesystem::path& data,
+                               HostId id = kOriginHost) const;
+  [[nodiscard]] Command handover(HostId id) const;
   [[nodiscard]] Command tracker(HostId id) const;
   [[nodiscard]] Command viewer(HostId id, const Host& host) const;
   [[nodiscard]] Command archive(const std::string& verb, const std::filesystem::path& data) const;

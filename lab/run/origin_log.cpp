@@ -1,5 +1,6 @@
 #include "lab/run/origin_log.h"
 
+#include "base/segment.h"
 #include "lab/record/fingerprint.h"
 
 namespace mixcast::lab {
@@ -49,6 +50,15 @@ void OriginLog::publish_into(Publications& publications, const SourceStream& sou
   }
 }
 
+std::optional<SegmentId> OriginLog::first_missing_from(
+    const std::map<SegmentId, std::string>& digests) const {
+  for (const Line& line : lines_) {
+    const auto found = digests.find(line.segment);
+    if (found == digests.end() || found->second != line.sha256) return line.segment;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::size_t> OriginLog::locate(const Line& line, std::size_t expected,
                                              const SourceStream& source) const {
   const auto lies_at = [&](std::size_t offset) {
@@ -59,6 +69,13 @@ std::optional<std::size_t> OriginLog::locate(const Line& line, std::size_t expec
   const Span searched{std::max(life_.from, line.at - kSearchedPast), line.at};
   for (const Frame& frame : source.frames) {
     if (searched.contains(frame.due) && lies_at(frame.offset)) return frame.offset;
+  }
+  // A standby goes on where its predecessor stopped, which may be between the parts of a large frame.
+  for (const Frame& frame : source.frames) {
+    for (std::size_t part = kMaxSegmentBytes; searched.contains(frame.due) && part < frame.size;
+         part += kMaxSegmentBytes) {
+      if (lies_at(frame.offset + part)) return frame.offset + part;
+    }
   }
   return std::nullopt;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "lab/record/facts.h"
@@ -19,6 +20,9 @@ class OriginLog {
   void add_event(Duration at, const Event& event);
   // Finds each segment in the source by its SHA-256, which tells when it was born.
   void publish_into(Publications& publications, const SourceStream& source) const;
+  // `digests` has the SHA-256 of each segment in an archive.
+  [[nodiscard]] std::optional<SegmentId> first_missing_from(
+      const std::map<SegmentId, std::string>& digests) const;
 
  private:
   struct Line {

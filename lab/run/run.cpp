@@ -52,15 +52,26 @@ int forwarder_threads(const Scenario& scenario) {
   return std::min(std::bit_ceil(static_cast<unsigned>(std::ceil(wanted))), std::bit_floor(most));
 }
 
+Result<> perform(const Step& step, Stage& stage, Forwarder& forwarder) {
+  forwarder.apply(step);
+  return stage.perform(step);
+}
+
+Result<> hurt_pair(Duration now, Stage& stage, Forwarder& forwarder) {
+  if (stage.pair() == nullptr) return {};
+  return stage.pair()->poll(now).and_then(
+      [&](const std::optional<Step>& step) { return step ? perform(*step, stage, forwarder) : Result<>{}; });
+}
+
 Result<> play(Timeline& timeline, Stage& stage, Forwarder& forwarder, RunClock clock, Duration duration) {
   make_thread_urgent();
   Progress progress(duration);
   for (Duration now = clock.now(); now < duration; now = clock.now()) {
     if (auto tended = stage.tend(timeline); !tended) return tended;
     while (const auto step = timeline.poll(now, forwarder)) {
-      forwarder.apply(*step);
-      if (auto performed = stage.perform(*step); !performed) return performed;
+      if (auto performed = perform(*step, stage, forwarder); !performed) return performed;
     }
+    if (auto hurt = hurt_pair(now, stage, forwarder); !hurt) return hurt;
     progress.show(now, stage.processes().viewers_running());
     clock.sleep_until(std::min(timeline.next_at(), now + kTendPeriod));
   }
@@ -99,6 +110,7 @@ Result<> run_in(const fs::path& work, const Scenario& scenario, const Options& o
   Timeline timeline(scenario, hosts);
   Forwarder forwarder(scenario, hosts, std::move(*devices), clock);
   Stage stage(scenario, hosts, source, *commands, work, options.out / "logs", clock, record);
+  if (auto started = stage.pair() != nullptr ? stage.pair()->start() : Result<>{}; !started) return started;
   return play(timeline, stage, forwarder, clock, scenario.duration).map([&] {
     stage.close(timeline);
     const Forwarder::Outcome carried = forwarder.stop();

@@ -22,38 +22,47 @@ Stage::Stage(const Scenario& scenario, const std::vector<Host>& hosts, const Sou
       disks_(scenario, work),
       hindered_(hosts.size()),
       taps_(clock, scenario.audience.viewers),
-      processes_(hosts, logs, clock) {}
+      processes_(hosts, logs, clock) {
+  if (scenario.origin.standbys > 0) pair_.emplace(scenario, commands, work);
+}
 
 Result<> Stage::perform(const Step& step) {
   if (const auto change = change_of(step.kind)) note(step.host, *change);
   processes_.hurt(step);
-  if (step.kind == Step::kKill && step.host == kOriginHost) disks_.end_run(step.at, step.disk);
+  if (step.kind == Step::kKill && step.host == kOriginHost && !pair_) disks_.end_run(step.at, step.disk);
   if (step.kind != Step::kStart) return {};
 
   const Role role = hosts_[step.host].role;
   if (role == Role::kTracker) return processes_.start(step.host, commands_.tracker(step.host), {});
-  return role == Role::kOrigin ? start_origin(step.at) : start_viewer(step.host);
+  return role == Role::kViewer ? start_viewer(step.host) : start_origin(step.host, step.at);
 }
 
-Result<> Stage::start_origin(Duration at) {
+Result<> Stage::start_origin(HostId host, Duration at) {
   const auto& outages = record_.facts.origin_outages;
   const Duration killed =
       origin_logs_.size() < outages.size() ? outages[origin_logs_.size()].from : Duration::max();
   OriginLog& log = origin_logs_.emplace_back(Span{at, killed});
   Pipe input = Pipe::open();
-  Streams streams = taps_.open(std::bind_front(&OriginLog::add_event, &log));
+  Streams streams = taps_.open([this, &log, host](Duration when, const Event& event) {
+    log.add_event(when, event);
+    if (pair_) pair_->note_origin(host, event);
+  });
   streams.input = std::move(input.reading);
   feeders_.push_back(feed(source_, std::move(input.writing), clock_, at, record_.facts.duration,
                           std::bind_front(&OriginLog::add_event, &log)));
   disks_.begin_run(at);
-  return processes_.start(kOriginHost, commands_.origin(hosts_[kOriginHost], disks_.data()),
-                          std::move(streams));
+  return processes_.start(
+      host, pair_ ? pair_->command(host, hosts_[host]) : commands_.origin(hosts_[host], disks_.data()),
+      std::move(streams));
 }
 
 Result<> Stage::start_viewer(HostId host) {
   ViewerLog& log = viewer_logs_.try_emplace(host, clock_.now()).first->second;
   return processes_.start(host, commands_.viewer(host, hosts_[host]),
-                          taps_.open(std::bind_front(&ViewerLog::add_event, &log)));
+                          taps_.open([this, &log, host](Duration when, const Event& event) {
+                            log.add_event(when, event);
+                            if (pair_) pair_->pauses().add_event(host, when, event);
+                          }));
 }
 
 Result<> Stage::tend(Timeline& timeline) {
@@ -82,13 +91,22 @@ void Stage::close(Timeline& timeline) {
   if (complaints_ > kMaxComplaints)
     record_.warnings.push_back(fmt::format("and {} more", complaints_ - kMaxComplaints));
 
-  for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
+  if (pair_) {
+    pair_->judge(origin_logs_, source_, record_);
+  } else {
+    for (const OriginLog& log : origin_logs_) log.publish_into(record_.publications, source_);
+    record_.archives = disks_.list(commands_);
+  }
   const auto host_behind = [addresses = AddressPlan{hosts_}](const Address& address) {
     return addresses.inside({static_cast<HostId>(host_of_public(address.v4_ip())), address.port}).host;
   };
   for (auto& [host, log] : viewer_logs_) log.judge(record_, facts_of(host, hosts_[host]), host_behind);
-  record_.archives = disks_.list(commands_);
   record_.usage = processes_.viewer_usage();
+}
+
+bool Stage::origin_runs() const {
+  const HostId standby = std::ranges::find(hosts_, Role::kStandby, &Host::role) - hosts_.begin();
+  return processes_.runs(kOriginHost) || (pair_ && processes_.runs(standby));
 }
 
 // Those who are paused or cut off cannot learn of the end.
@@ -97,7 +115,7 @@ void Stage::await_end(Timeline& timeline) {
     if (hindered_[host]) processes_.kill_and_wait(host);
   }
   const Duration deadline = record_.facts.duration + record_.facts.delay + kEndGrace;
-  while ((processes_.viewers_running() > 0 || processes_.runs(kOriginHost)) && clock_.now() < deadline) {
+  while ((processes_.viewers_running() > 0 || origin_runs()) && clock_.now() < deadline) {
     std::ignore = tend(timeline);
     std::this_thread::sleep_for(10ms);
   }
@@ -106,6 +124,7 @@ void Stage::await_end(Timeline& timeline) {
 void Stage::note(HostId host, Change change) {
   if (hosts_[host].role != Role::kViewer) return;
   hindered_[host] = change == Change::kPaused || change == Change::kCutOff;
+  if (pair_) pair_->pauses().add_fault(host, clock_.now(), change != Change::kRecovered);
   viewer_logs_.at(host).add_change(clock_.now(), change);
 }
 

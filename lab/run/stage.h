@@ -5,6 +5,7 @@
 
 #include "lab/run/disks.h"
 #include "lab/run/origin_log.h"
+#include "lab/run/pair.h"
 #include "lab/run/processes.h"
 #include "lab/run/taps.h"
 #include "lab/run/viewer_log.h"
@@ -29,13 +30,16 @@ class Stage {
   // After the source has ended: lets the viewers play what is left, ends every process and fills the record.
   void close(Timeline& timeline);
 
+  // Null without a standby.
+  [[nodiscard]] Pair* pair() { return pair_ ? &*pair_ : nullptr; }
   [[nodiscard]] const Processes& processes() const { return processes_; }
 
  private:
-  Result<> start_origin(Duration at);
+  Result<> start_origin(HostId host, Duration at);
   Result<> start_viewer(HostId host);
   void note(HostId host, Change change);
   void complain(HostId host, std::string_view trouble);
+  [[nodiscard]] bool origin_runs() const;
   void await_end(Timeline& timeline);
 
   const std::vector<Host>& hosts_;
@@ -44,6 +48,7 @@ class Stage {
   RunClock clock_;
   Record& record_;
   Disks disks_;
+  std::optional<Pair> pair_;
   std::deque<OriginLog> origin_logs_;
   std::map<HostId, ViewerLog> viewer_logs_;
   std::vector<bool> hindered_;

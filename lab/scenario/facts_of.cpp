@@ -40,10 +40,14 @@ RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode) {
                  .regions = static_cast<int>(scenario.network.region_shares.size()),
                  .classes = {},
                  .origin_outages = down.front(),
-                 .tracker_outages{down.begin() + 1, down.end()}};
+                 .tracker_outages{down.begin() + 1, down.end() - scenario.origin.standbys}};
   if (scenario.overload) facts.overload = Span{scenario.overload->low, scenario.overload->high};
   for (const ViewerClass& kind : scenario.audience.classes) facts.classes.push_back(kind.name);
   for (const EventSpec& event : scenario.events) facts.marks.push_back(mark_of(event));
+  for (const EventSpec& event : scenario.events) {
+    if (event.action >= Action::kOriginCrash && event.action <= Action::kOriginCut)
+      std::ranges::copy(server_fault_times(event), std::back_inserter(facts.failovers));
+  }
   for (const Host& host : draw_hosts(scenario))
     facts.hostile.push_back(host.behavior >= Behavior::kFreeRider);
   return facts;

@@ -97,6 +97,7 @@ Host server(Role role, Rate upload) {
 std::vector<Host> draw_hosts(const Scenario& scenario) {
   std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
   hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
+  if (scenario.origin.standbys > 0) hosts.back() = server(Role::kStandby, origin_uplink(scenario));
   Random random = random_for(scenario, "hosts");
   for (const Arrival& arrival : arrivals(scenario)) {
     Host& host = hosts.emplace_back(draw_viewer(scenario, arrival, random));

@@ -7,11 +7,12 @@
 
 namespace mixcast::lab {
 
-// An index into draw_hosts(): the origin, then the trackers, then every viewer in the order of arrival.
+// An index into draw_hosts(): the origin, then the trackers, any standby, then every viewer in the order of
+// arrival.
 using HostId = int;
 inline constexpr HostId kOriginHost = 0;
 
-enum class Role { kOrigin, kTracker, kViewer };
+enum class Role { kOrigin, kTracker, kViewer, kStandby };
 
 // The origin and the trackers start this long before the source.
 inline constexpr Duration kWarmUp = 3s;
@@ -40,7 +41,9 @@ struct Host {
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.
 std::vector<Host> draw_hosts(const Scenario& scenario);
 
-inline HostId first_viewer(const Scenario& scenario) { return 1 + scenario.origin.trackers; }
+inline HostId first_viewer(const Scenario& scenario) {
+  return 1 + scenario.origin.trackers + scenario.origin.standbys;
+}
 Rate origin_uplink(const Scenario& scenario);
 // When each of `share` of the audience takes its turn, spread evenly from `start` on.
 std::vector<Duration> spread(const Scenario& scenario, double share, Duration start, Duration over);

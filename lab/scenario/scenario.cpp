@@ -35,6 +35,7 @@ void read_origin(Section section, OriginSpec& origin) {
   section.read("min_upload_kbps", origin.min_upload, kKbps);
   section.read("trackers", origin.trackers, {1, 8});
   section.read("tickets", origin.tickets);
+  section.read("standbys", origin.standbys, {0, 1});
   section.reject_unknown_keys();
 }
 
@@ -138,7 +139,9 @@ EventSpec read_event(Section& section, const Scenario& scenario) {
   section.read("for_s", event.lasts, kSeconds);
   section.read("factor", event.factor, {0.0001, 1});
   section.choose("disk", event.disk, kDiskNames);
-  section.read("count", event.count, {1, static_cast<double>(scenario.origin.trackers)});
+  section.read("count", event.count, {1, concerns_pair(event.action) ? 1000.0 : scenario.origin.trackers});
+  if (scenario.origin.standbys == 0 ? concerns_pair(event.action) : event.action == Action::kOriginRestart)
+    section.reject("action", "does not fit origin.standbys");
   section.reject_unknown_keys();
   return event;
 }

@@ -28,6 +28,7 @@ struct OriginSpec {
   Rate min_upload = Rate::kbps(10'000);
   int trackers = 2;
   bool tickets = false;
+  int standbys = 0;
 };
 
 struct NetworkSpec {
@@ -78,10 +79,29 @@ enum class Action {
   kThrottle,
   kPartition,
   kOriginRestart,
-  kTrackerRestart
+  kTrackerRestart,
+  // These need a standby.
+  kOriginCrash,
+  kOriginPause,
+  kOriginCut,
+  kOriginHandover,
+  kEtcdLeaderCrash,
 };
-inline constexpr std::array<std::string_view, 9> kActionNames{
-    "join", "leave", "crash", "pause", "cut", "throttle", "partition", "origin_restart", "tracker_restart"};
+inline constexpr std::array<std::string_view, 14> kActionNames{"join",
+                                                               "leave",
+                                                               "crash",
+                                                               "pause",
+                                                               "cut",
+                                                               "throttle",
+                                                               "partition",
+                                                               "origin_restart",
+                                                               "tracker_restart",
+                                                               "origin_crash",
+                                                               "origin_pause",
+                                                               "origin_cut",
+                                                               "origin_handover",
+                                                               "etcd_leader_crash"};
+constexpr bool concerns_pair(Action action) { return action >= Action::kOriginCrash; }
 
 enum class Disk { kKept, kOld, kEmpty };
 inline constexpr std::array<std::string_view, 3> kDiskNames{"kept", "old", "empty"};

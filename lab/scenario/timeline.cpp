@@ -29,20 +29,26 @@ Effect effect_of(Action action) {
     case Action::kOriginRestart:
     case Action::kTrackerRestart:
       return {Step::kKill, Step::kStart};
+    default:
+      std::abort();  // The Pair's.
   }
-  std::abort();
 }
 
 std::vector<Duration> fault_times(const Scenario& scenario, const EventSpec& event) {
-  if (event.action == Action::kJoin || event.at >= scenario.duration) return {};
+  if (event.action == Action::kJoin || concerns_pair(event.action) || event.at >= scenario.duration)
+    return {};
   if (event.action == Action::kOriginRestart) return {event.at};
   if (event.action != Action::kTrackerRestart) return spread(scenario, event.share, event.at, event.over);
+  return server_fault_times(event);
+}
+
+}  // namespace
+
+std::vector<Duration> server_fault_times(const EventSpec& event) {
   std::vector<Duration> times;
   for (int i = 0; i < event.count; ++i) times.push_back(event.at + event.over * i / event.count);
   return times;
 }
-
-}  // namespace
 
 Timeline::Timeline(const Scenario& scenario, const std::vector<Host>& hosts)
     : scenario_(scenario), victims_(scenario, hosts) {

@@ -33,6 +33,8 @@ struct Step {
   Disk disk = Disk::kKept;  // kKill and the next kStart of the origin.
 };
 
+[[nodiscard]] std::vector<Duration> server_fault_times(const EventSpec& event);
+
 // Turns a scenario into steps, from the servers' start at -kWarmUp on, and picks victims as their time comes.
 class Timeline {
  public:

@@ -57,6 +57,7 @@ int available_cores() {
 }
 
 Result<int> run_simulation(const Scenario& scenario, const Options& options, const SimOptions& sim) {
+  if (scenario.origin.standbys > 0) return fail("a standby runs only with real processes");
   if (const auto fits = check_memory(scenario, options.delay.value_or(kMaxDelay)); !fits)
     return fail("{}", fits.error());
   const auto began = std::chrono::steady_clock::now();
