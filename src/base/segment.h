@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/units.h"
@@ -20,13 +22,21 @@ struct Cut {
   Bytes media;  // `size` bytes, or none in a simulation.
 };
 
+// What an origin chose when it pushed a segment. With it, a partner can push the very same packets.
+struct Dealing {
+  std::uint8_t first_lane = 0;
+  Rate stream_rate;
+  bool resumes = false;  // The segments just before it were never pushed.
+};
+
 // A cut that has its number.
 struct Segment {
   SegmentId id = 0;
   EventTime born;
   bool keyframe = false;
   std::size_t size = 0;
-  Bytes media;  // `size` bytes, or a short token in a simulation.
+  Bytes media;                     // `size` bytes, or a short token in a simulation.
+  std::optional<Dealing> dealing;  // Only on its way to a partner.
 };
 
 }  // namespace mixcast

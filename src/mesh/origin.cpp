@@ -20,6 +20,16 @@ constexpr Duration kVisit = 2s;
 // push queue keeps much more than a second. Below the floor, input is merely uneven.
 Duration oldest_pushed(Duration delay) { return std::clamp<Duration>(delay * 2 / 3, 350ms, 1s); }
 
+wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
+  wire::SegmentHeader header{.id = segment.id,
+                             .size = static_cast<std::uint16_t>(segment.size),
+                             .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
+                             .first_lane = dealing.first_lane,
+                             .keyframe = segment.keyframe};
+  header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
+  return header;
+}
+
 }  // namespace
 
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
@@ -55,12 +65,24 @@ Segment Origin::number(Cut cut) {
   return {last_number_, last_born_, cut.keyframe, cut.size, std::move(cut.media)};
 }
 
-void Origin::publish(Instant now, const Segment& segment) {
+std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
   ++published_;
   stream_rate_ = measure_rate(segment);
   if (segment.keyframe && segment.born > withheld_until_) withheld_until_.reset();
-  if (!withheld_until_ && announcer_.event_time(now) - segment.born < oldest_pushed(delay_))
-    spread(now, segment);
+  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
+    return std::nullopt;
+  const Dealing dealing = deal(segment);
+  spread(now, segment, dealing);
+  return dealing;
+}
+
+void Origin::follow(Instant now, const Segment& segment) {
+  if (!ready()) {
+    stream_rate_ = measure_rate(segment);
+    exchange_.store.hear_pace(stream_rate_, exchange_.store.interval());
+  } else if (next_knock_ != kNever && segment.dealing) {
+    spread(now, segment, *segment.dealing);
+  }
 }
 
 void Origin::retire(Instant now) {
@@ -71,7 +93,7 @@ void Origin::retire(Instant now) {
 void Origin::end_event(Instant now) {
   if (!ready()) return handle_stop(now);
   const Segment marker = number({.born = now});
-  spread(now, marker);
+  spread(now, marker, deal(marker));
   announcer_.end_event(now, marker.id);
   stop_at_ = now + delay_ + 500ms;
 }
@@ -143,16 +165,12 @@ OriginStats Origin::stats() const {
 
 SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }
 
-wire::SegmentHeader Origin::deal(const Segment& segment) {
-  wire::SegmentHeader header{.id = segment.id,
-                             .size = static_cast<std::uint16_t>(segment.size),
-                             .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
-                             .first_lane = static_cast<std::uint8_t>(next_lane_),
-                             .keyframe = segment.keyframe};
-  header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
-
-  next_lane_ = (next_lane_ + packets_dealt(header)) % wire::kLanes;
-  return header;
+Dealing Origin::deal(const Segment& segment) {
+  const SegmentId expected =
+      std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
+  const Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected};
+  next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
+  return dealing;
 }
 
 // After a restart, viewers know the stream's rate before we do. With it, all places are taken again by the
@@ -178,14 +196,12 @@ Rate Origin::measure_rate(const Segment& segment) {
              : stream_rate_;
 }
 
-void Origin::spread(Instant now, const Segment& segment) {
-  const wire::SegmentHeader header = deal(segment);
+void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing) {
+  const wire::SegmentHeader header = header_of(segment, dealing);
   HeldSegment* held =
       exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
-  const bool resumes =
-      segment.id > std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
-  held->set_body(Body::sign(channel_, key_, header, segment, stream_rate_, resumes));
+  held->set_body(Body::sign(channel_, key_, header, segment, dealing.stream_rate, dealing.resumes));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   exchange_.store.note_verified(now, *held);
   exchange_.pusher.release(now, *held);

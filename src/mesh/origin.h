@@ -39,7 +39,10 @@ class Origin final : public Node {
   // Only when ready().
   [[nodiscard]] Segment number(Cut cut);
   // In the order of their numbers. What is too old to play is only for the archive.
-  void publish(Instant now, const Segment& segment);
+  std::optional<Dealing> publish(Instant now, const Segment& segment);
+  // A partner's newest. A standby learns the stream's rate from it. A retired origin also pushes it, so that
+  // its roots can move to the successor without a gap.
+  void follow(Instant now, const Segment& segment);
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
   // Nothing is pushed before the first keyframe born after this.
@@ -67,10 +70,10 @@ class Origin final : public Node {
 
  private:
   [[nodiscard]] SegmentId next_number() const;
-  [[nodiscard]] wire::SegmentHeader deal(const Segment& segment);
+  [[nodiscard]] Dealing deal(const Segment& segment);
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
-  void spread(Instant now, const Segment& segment);
+  void spread(Instant now, const Segment& segment, const Dealing& dealing);
   [[nodiscard]] bool has_stuck_segment(Instant now) const;
   void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);

@@ -15,8 +15,10 @@ constexpr Duration kInputWait = 8s;
 // A predecessor may have pushed for this long after its last sign of life, or have dated its frames this much
 // earlier. What viewers may have had from it is only for the archive.
 constexpr Duration kOverlap = 250ms;
+// The roots take some round trips to come, and what waits for them holds up the live segments.
+constexpr Duration kLongestBacklog = 300ms;
 // A deposed origin serves until its roots have moved.
-constexpr Duration kRetirement = 1500ms;
+constexpr Duration kRetirement = 2500ms;
 constexpr Duration kEndWait = 3s;
 
 }  // namespace
@@ -62,7 +64,7 @@ bool Partnership::gather(Instant now) {
   for (; !has_cut() && ingest_.has_cut(); news = true) reserve_.add(*ingest_.poll_cut());
   if (news || has_cut()) fitness_.last_input = now;
   for (const Segment& copy : member_->library().take_arrivals()) {
-    reserve_.note_published(copy);
+    if (reserve_.note_published(copy)) origin_.follow(now, copy);
     news = true;
   }
   if (!spliced_) reserve_.forget_old(now);
@@ -94,7 +96,8 @@ void Partnership::splice(Instant now) {
   const Instant reached = !marks_splice_               ? kLongAgo
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
-  origin_.withhold_until(std::max(takeover_->predecessor_heard, reached) + kOverlap);
+  origin_.withhold_until(
+      std::max(std::max(takeover_->predecessor_heard, reached) + kOverlap, now - kLongestBacklog));
 }
 
 std::optional<Cut> Partnership::poll_cut() {

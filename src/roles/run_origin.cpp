@@ -134,16 +134,16 @@ class OriginHost {
   }
 
   void publish() {
-    const auto stored = archive_.take_stored();
+    auto stored = archive_.take_stored();
     if (!stored) {
       const bool full = stored.error().ends_with(std::generic_category().message(ENOSPC));
       outcome_ = fail("{}{}", stored.error(), full ? kWhenFull : "");
       return loop_.stop();
     }
-    for (const auto& [segment, sha256] : *stored) {
+    for (auto& [segment, sha256] : *stored) {
       events_.published(segment, sha256);
       last_published_ = segment.id;
-      origin_->publish(host_now(), segment);
+      segment.dealing = origin_->publish(host_now(), segment);
       if (partnership_) partnership_->note_published(segment);
       if (options_.on_published) options_.on_published(segment);
     }

@@ -5,6 +5,9 @@ namespace {
 
 // A lender's messages. The borrower's only one is its intervals, each as two u48.
 enum Kind : std::uint8_t { kSegment, kCaughtUp, kStillThere };
+constexpr int kKeyframe = 1;
+constexpr int kDealt = 2;
+constexpr int kResumes = 4;
 
 constexpr std::size_t kMostLoans = 16;
 constexpr std::size_t kMostInCommit = 64;
@@ -30,21 +33,27 @@ Numbers decode_numbers(ByteView bytes) {
 }
 
 Bytes encode(const Segment& segment) {
-  Bytes bytes(16 + segment.media.size());
+  Bytes bytes(21 + segment.media.size());
   Writer out{bytes};
   out.u8(kSegment);
   out.u48(segment.id);
   out.u64(segment.born.time_since_epoch().count());
-  out.u8(segment.keyframe ? 1 : 0);
+  const Dealing dealing = segment.dealing.value_or(Dealing{});
+  out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
+         (dealing.resumes ? kResumes : 0));
+  out.u8(dealing.first_lane);
+  out.u32(dealing.stream_rate.bits_per_second);
   out.bytes(segment.media);
   return bytes;
 }
 
 Segment read_segment(Reader& in) {
-  Segment segment{.id = in.u48(),
-                  .born = EventTime{Duration{static_cast<std::int64_t>(in.u64())}},
-                  .keyframe = in.u8() != 0,
-                  .size = in.remaining()};
+  Segment segment{.id = in.u48(), .born = EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
+  const int flags = in.u8();
+  const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0};
+  if ((flags & kDealt) != 0) segment.dealing = dealing;
+  segment.keyframe = (flags & kKeyframe) != 0;
+  segment.size = in.remaining();
   segment.media.resize(segment.size);
   in.copy_to(segment.media);
   return segment;

@@ -68,11 +68,12 @@ void Reserve::add(Cut cut) {
   cuts_.push_back(std::move(cut));
 }
 
-void Reserve::note_published(const Segment& segment) {
-  if (!published_.empty() && segment.id <= published_.back().id) return;
+bool Reserve::note_published(const Segment& segment) {
+  if (!published_.empty() && segment.id <= published_.back().id) return false;
   published_.push_back(segment);
   while (segment.born - published_.front().born > kKept / 2 || published_.size() > kMostCuts)
     published_.pop_front();
+  return true;
 }
 
 void Reserve::forget_old(Instant now) {

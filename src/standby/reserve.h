@@ -23,8 +23,8 @@ class Reserve {
   };
 
   void add(Cut cut);
-  // Ours or a partner's. Those that are not the newest are ignored.
-  void note_published(const Segment& segment);
+  // Ours or a partner's. False, and it is ignored, unless it is the newest.
+  bool note_published(const Segment& segment);
   // While standing by.
   void forget_old(Instant now);
 

@@ -84,6 +84,15 @@ TEST(Playback, DoesNotWaitForWhatTheOriginHasOnlyArchived) {
   EXPECT_LT(screen.ages.at(125), 1s);
 }
 
+TEST(Playback, DoesNotWaitForWhatAReplacedOriginLeftUnfinished) {
+  Screen screen;
+  screen.deliver(25, 75);
+  screen.deliver(76, 78);
+  screen.deliver_as(kTermSpan, 4s, 200ms);
+  screen.run_until(12s);
+  EXPECT_LT(screen.ages.at(kTermSpan), 1500ms);
+}
+
 TEST(Playback, NeverPlaysAMomentAgainThatAReplacedOriginHasShown) {
   Screen screen{1800ms};
   screen.deliver(25, 1000);

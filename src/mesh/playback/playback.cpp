@@ -78,10 +78,11 @@ const HeldSegment* Playback::next_verified() const {
 Duration Playback::target() const { return std::clamp(jitter_buffer_.target(), least_delay(), deadline()); }
 
 // They do when the origin restarts, and its segments may reach us before the news does. They also do
-// over what it has only archived.
+// over what it has only archived. Nor will what a replaced origin left unfinished ever come.
 bool Playback::numbers_jump(const HeldSegment& next) const {
   const SegmentId id = next.header().id;
-  return next.body()->resumes() || (cursor_ < run_ && run_ <= id) ||
+  return next.body()->resumes() || is_new_term(cursor_, store_.holdings().newest) ||
+         (cursor_ < run_ && run_ <= id) ||
          id - cursor_ > store_.segments_in(next.body()->born() - last_born_ + kMaxDelay);
 }
 
