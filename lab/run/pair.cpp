@@ -132,7 +132,7 @@ void Pair::judge(const std::deque<OriginLog>& logs, const SourceStream& source, 
   judge_archives(logs, source, record);
   for (const auto& [at, action] : changes_) {
     const Pauses::Summary pause = pauses_.after(at);
-    record.takeovers.push_back({at, std::string{kActionNames[static_cast<std::size_t>(action)]},
+    record.takeovers.push_back({at, std::string{kAllActionNames[static_cast<std::size_t>(action)]},
                                 pause.viewers, pause.median, pause.worst, pause.skipping});
   }
 }

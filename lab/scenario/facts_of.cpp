@@ -21,7 +21,7 @@ std::vector<std::vector<Span>> outages(const Scenario& scenario) {
 
 Mark mark_of(const EventSpec& event) {
   return {.span{event.at, event.at + event.over},
-          .label = std::string{kActionNames[static_cast<std::size_t>(event.action)]}};
+          .label = std::string{kAllActionNames[static_cast<std::size_t>(event.action)]}};
 }
 
 }  // namespace

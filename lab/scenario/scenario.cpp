@@ -133,7 +133,7 @@ EventSpec read_event(Section& section, const Scenario& scenario) {
   EventSpec event;
   section.read("at_s", event.at, kSeconds);
   section.read("over_s", event.over, kSeconds);
-  section.choose("action", event.action, kActionNames);
+  section.choose("action", event.action, kAllActionNames);
   section.read("share", event.share, {0, 10});
   read_pick(section, scenario, event);
   section.read("for_s", event.lasts, kSeconds);

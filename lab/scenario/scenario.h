@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -87,7 +88,7 @@ enum class Action {
   kOriginHandover,
   kEtcdLeaderCrash,
 };
-inline constexpr std::array<std::string_view, 14> kActionNames{"join",
+inline constexpr std::array<std::string_view, 14> kAllActionNames{"join",
                                                                "leave",
                                                                "crash",
                                                                "pause",
@@ -101,6 +102,8 @@ inline constexpr std::array<std::string_view, 14> kActionNames{"join",
                                                                "origin_cut",
                                                                "origin_handover",
                                                                "etcd_leader_crash"};
+// Those that any scenario may have.
+inline constexpr auto kActionNames = std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kOriginCrash)>();
 constexpr bool concerns_pair(Action action) { return action >= Action::kOriginCrash; }
 
 enum class Disk { kKept, kOld, kEmpty };

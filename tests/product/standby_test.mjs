@@ -42,13 +42,17 @@ class Pair {
     return (this.servers[index] = Object.assign(program, { index, control, room: () => getJson(`${control}status.json`) }));
   }
 
+  feed(hosts) {
+    const outputs = hosts.map((host) => `[f=mpegts:onfail=ignore]udp://${host}:5000?pkt_size=1316`).join("|");
+    this.encoder = this.show.ffmpeg(`-re -i clip.ts -map 0 -c copy -f tee ${outputs}`);
+  }
+
   // Both servers, and a viewer that plays.
   async open(...flags) {
-    const { show, hosts } = this;
+    const { show } = this;
     await show.makeClip("clip.ts", 90);
     for (const index of [0, 1]) await this.start(index, ...flags);
-    const outputs = hosts.map((host) => `[f=mpegts:onfail=ignore]udp://${host}:5000?pkt_size=1316`).join("|");
-    show.ffmpeg(`-re -i clip.ts -map 0 -c copy -f tee ${outputs}`);
+    this.feed(this.hosts);
     await show.watch("--events", "events");
     await this.plays();
   }
@@ -164,4 +168,17 @@ test("etcd may ask for TLS and a password, and losing it costs only the failover
     await until("the control room warns", async () => /no failover.*etcd does not answer/i.test(JSON.stringify((await acting.room()).warnings)));
     await pair.plays();
     assert.deepEqual(pair.events("skipped"), []);
+  }));
+
+test("an encoder that reconnects to the other server takes the show with it", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [first, second] = await pair.settled();
+    await pair.encoder.stop("SIGKILL");
+    pair.feed([pair.hosts[second.index]]);
+    await first.says(/now the standby/);
+    await pair.plays();
+    await until("the control room says why there is no failover", async () => /has no input/.test((await second.room()).standby.no_failover));
   }));
