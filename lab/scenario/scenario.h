@@ -89,21 +89,22 @@ enum class Action {
   kEtcdLeaderCrash,
 };
 inline constexpr std::array<std::string_view, 14> kAllActionNames{"join",
-                                                               "leave",
-                                                               "crash",
-                                                               "pause",
-                                                               "cut",
-                                                               "throttle",
-                                                               "partition",
-                                                               "origin_restart",
-                                                               "tracker_restart",
-                                                               "origin_crash",
-                                                               "origin_pause",
-                                                               "origin_cut",
-                                                               "origin_handover",
-                                                               "etcd_leader_crash"};
+                                                                  "leave",
+                                                                  "crash",
+                                                                  "pause",
+                                                                  "cut",
+                                                                  "throttle",
+                                                                  "partition",
+                                                                  "origin_restart",
+                                                                  "tracker_restart",
+                                                                  "origin_crash",
+                                                                  "origin_pause",
+                                                                  "origin_cut",
+                                                                  "origin_handover",
+                                                                  "etcd_leader_crash"};
 // Those that any scenario may have.
-inline constexpr auto kActionNames = std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kOriginCrash)>();
+inline constexpr auto kActionNames =
+    std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kOriginCrash)>();
 constexpr bool concerns_pair(Action action) { return action >= Action::kOriginCrash; }
 
 enum class Disk { kKept, kOld, kEmpty };
