@@ -42,7 +42,7 @@ struct Response {
   std::string body;
   bool gzipped = false;
   std::string location;  // Of a redirection.
-  std::string cache;     // Cache-Control, if others may keep it.
+  std::string cache;     // Replaces the server's Cache-Control.
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
   // If set, the request must be for a WebSocket. Each chunk is a binary message, and none may be long.

@@ -26,7 +26,16 @@ void HlsSite::show(const ViewerEvent& event) {
   if (std::holds_alternative<Ended>(event)) hls_.end();
 }
 
+// A cache in front may keep only an open event's video.
 http::Response HlsSite::respond(EventTime now, const http::Request& request) {
+  http::Response response = route(now, request);
+  response.cache = !entry_.open || response.status != 200 ? "no-store"
+                   : request.path.ends_with(kPlaylist)    ? "public, max-age=1"
+                                                          : "public, max-age=60, immutable";
+  return response;
+}
+
+http::Response HlsSite::route(EventTime now, const http::Request& request) {
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
   if (entry_.open) return serve(path);
@@ -67,12 +76,11 @@ http::Response HlsSite::serve(std::string_view name) const {
   if (name == kPlaylist) {
     const auto playlist = hls_.playlist();
     if (!playlist) return unavailable("no video yet");
-    return {
-        .type = "application/vnd.apple.mpegurl", .body = *playlist, .cache = entry_.open ? "max-age=1" : ""};
+    return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
   }
   const std::string* chunk = hls_.chunk(name);
   if (chunk == nullptr) return http::not_found();
-  return {.type = "video/mp2t", .body = *chunk, .cache = entry_.open ? "max-age=60, immutable" : ""};
+  return {.type = "video/mp2t", .body = *chunk};
 }
 
 }  // namespace mixcast

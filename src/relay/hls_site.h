@@ -28,6 +28,7 @@ class HlsSite {
     EventTime expires;
   };
 
+  [[nodiscard]] http::Response route(EventTime now, const http::Request& request);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
   [[nodiscard]] http::Response serve(std::string_view name) const;
 

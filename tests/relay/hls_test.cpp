@@ -65,6 +65,7 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
 
   const std::string first = get(0s, 1, "live.m3u8").location;
   EXPECT_EQ(get(10s, 1, first).status, 200);
+  EXPECT_EQ(get(10s, 1, first).cache, "no-store");
   EXPECT_THAT(get(20s, 2, "live.m3u8").body, HasSubstr("in use"));
   const std::string second = get(30s, 2, "live.m3u8").location;
   EXPECT_EQ(get(30s, 1, first).status, 403);
