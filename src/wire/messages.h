@@ -4,6 +4,7 @@
 #include <bit>
 #include <boost/container/static_vector.hpp>
 #include <optional>
+#include <string_view>
 #include <variant>
 
 #include "base/bytes.h"
@@ -143,6 +144,9 @@ enum class Standing : std::uint8_t {
   kEvicted,  // Served only for a moment more.
   kRefused,
 };
+constexpr std::string_view name_of(Standing standing) {
+  return std::array{"granted", "crowded", "evicted", "refused"}[static_cast<std::size_t>(standing)];
+}
 
 // The hosts that a lane has passed through, by 16 bits of their ids, from the origin's receiver on.
 using Path = Few<std::uint16_t, 16>;

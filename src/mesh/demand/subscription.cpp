@@ -28,10 +28,6 @@ bool unanswered(const Placed& placed, const Neighbor& supplier, const Neighborho
          supplier.round_trip + retry + kAnswerWait + supplier.liveness.margin();
 }
 
-std::string_view name_of(Standing standing) {
-  return std::array{"granted", "crowded", "evicted", "refused"}[static_cast<std::size_t>(standing)];
-}
-
 std::uint16_t root_of(const wire::Path& path) { return path.empty() ? 0 : path.front(); }
 
 }  // namespace
@@ -191,6 +187,8 @@ void Subscription::watch_supplier(Instant now, Neighborhood& neighbors, const St
   if (supplier == nullptr || supplier->offer.lanes[current_->order.lane].age) {
     cut_off_since_.reset();
   } else if (!cut_off_since_ || !store.flowing(now)) {
+    if (!cut_off_since_)
+      MIXCAST_TRACE("lane.cut_off", {"lane", current_->order.lane}, {"peer", supplier->peer});
     cut_off_since_ = now;
   }
 

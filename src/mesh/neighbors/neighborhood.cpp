@@ -70,6 +70,7 @@ void Neighborhood::close(Neighbor& neighbor) {
 }
 
 void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
+  MIXCAST_TRACE("neighbor.avoided", {"peer", peer}, {"for_ms", span});
   if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
   Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
   Neighbor* neighbor = find(peer);

@@ -80,6 +80,7 @@ void Joiner::begin(Instant now) {
 
 void Joiner::suspend(bool suspended) {
   if (suspended == (state_ == State::kSuspended)) return;
+  MIXCAST_TRACE("play.suspended", {"suspended", suspended});
   state_ = suspended ? State::kSuspended : State::kFinding;
   target_.reset();
   has_edge_ = false;

@@ -63,6 +63,7 @@ void Playback::break_silence(Instant now, std::string_view reason) {
 }
 
 void Playback::announce_retry(Instant now, const RetryLater& retry) {
+  MIXCAST_TRACE("play.put_off", {"reason", retry.reason}, {"after_ms", retry.after});
   events_.emplace_back(retry);
   // A viewer that has been put off hears again before that time is up.
   speak_by_ = now + std::min<Duration>(retry.after - 2 * tuning::kTick, kLongestSilence);
@@ -150,6 +151,8 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
 
 void Playback::skip_to(Instant now, SegmentId next) {
   if (played_ == 0 || next <= cursor_) return;
+  MIXCAST_TRACE("play.skipped", {"from", cursor_}, {"to", next - 1},
+                {"deficit", store_.find(cursor_) ? store_.find(cursor_)->deficit() : -1});
   events_.emplace_back(Skipped{cursor_, next - 1});
   // Numbers that a restarted origin jumped over were never segments.
   const SegmentId numbers = next - (run_ <= next ? std::max(cursor_, run_) : cursor_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/trace.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -13,9 +14,13 @@ class Alarm {
   static constexpr Duration kLength = 10min;
   static_assert(kLength <= UINT8_MAX * wire::kAlarmStep);
 
-  void raise(Instant now) { until_ = now + kLength; }
+  void raise(Instant now) {
+    if (!on(now)) MIXCAST_TRACE("alarm.raised", {"heard", false});
+    until_ = now + kLength;
+  }
   // Each hop takes a step off, so that an alarm cannot keep itself alive by going round.
   void hear(Instant now, Duration left) {
+    if (!on(now) && left > wire::kAlarmStep) MIXCAST_TRACE("alarm.raised", {"heard", true});
     until_ = std::max(until_, now + std::min(left, kLength) - wire::kAlarmStep);
   }
 

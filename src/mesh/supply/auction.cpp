@@ -73,8 +73,12 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
     const Standing standing = fits(normal_)   ? Standing::kGranted
                               : fits(urgent_) ? Standing::kCrowded
                                               : Standing::kEvicted;
-    if (std::exchange(place.standing, standing) != standing)
-      neighbors.send_status(*neighbors.find(place.neighbor));
+    if (std::exchange(place.standing, standing) != standing) {
+      Neighbor& receiver = *neighbors.find(place.neighbor);
+      MIXCAST_TRACE("place.changed", {"lane", place.order.lane}, {"peer", receiver.peer},
+                    {"standing", name_of(standing)}, {"bid", place.order.bid}, {"room", normal_.places});
+      neighbors.send_status(receiver);
+    }
 
     if (standing == Standing::kEvicted) {
       place.since = now;
@@ -120,6 +124,8 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
     if (evicted || now - neighbor->status_heard.value_or(kLongAgo) > tuning::kLease) {
+      MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", neighbor->peer},
+                    {"evicted", evicted});
       neighbor->served_lanes &= ~(1U << place.order.lane);
       neighbors.send_status(*neighbor);
     } else {

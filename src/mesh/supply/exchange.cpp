@@ -28,6 +28,7 @@ Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& se
       pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
       config_(std::move(config)),
       random_(derive_random(channel.crypto, seed, "mixing")) {
+  MIXCAST_TRACE("host.began", {"peer", neighbors.self()});
   if (config_.kind == HostKind::kOrigin) audit_.emplace(config_.relays);
 }
 

@@ -217,6 +217,9 @@ bool Supplier::handle_order(Instant now, Neighbor& from, wire::Lane lane, const 
     if (can_supply(from, lane) && can_seat(now, from) && market.admits(from, *order, handicap(from, lane)))
       return true;
   }
+  MIXCAST_TRACE("place.refused", {"lane", lane}, {"peer", from.peer}, {"bid", order->bid},
+                {"price", market.price(from, handicap(from, lane))}, {"has_lane", can_supply(from, lane)},
+                {"has_seat", can_seat(now, from)});
   std::erase_if(refusals_, [&](const auto& old) { return old.first == from.id && old.second.lane == lane; });
   refusals_.emplace_back(from.id, wire::Grant{lane, order->serial, wire::Standing::kRefused});
   neighbors_.send_status(from);
@@ -238,6 +241,7 @@ bool Supplier::make_way_for(Instant now, Neighbor& standby, wire::Lane lane) {
     if (!leaving && root->liveness.silence(neighbors_.heard_until()) < tuning::kKeepalive + tuning::kTick)
       continue;
     auction(lane).give_up(now, *root, lane);
+    MIXCAST_TRACE("place.succeeded", {"lane", lane}, {"peer", standby.peer}, {"root", root->peer});
     standby.succeeded = now;
     return true;
   }
@@ -245,6 +249,8 @@ bool Supplier::make_way_for(Instant now, Neighbor& standby, wire::Lane lane) {
 }
 
 void Supplier::admit(Instant now, Neighbor& from, const wire::StandingOrder& order) {
+  MIXCAST_TRACE("place.granted", {"lane", order.lane}, {"peer", from.peer}, {"bid", order.bid},
+                {"urgent", order.urgent});
   auction(order.lane)
       .add({.neighbor = from.id,
             .order = order,
