@@ -70,6 +70,7 @@ const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, con
                       .sent = now,
                       .welcome = {hello.token, agreed->reply},
                       .session = Session{agreed->keys}});
+  has_new_ = true;
   return &answers_.back();
 }
 

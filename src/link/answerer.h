@@ -27,6 +27,10 @@ class Answerer {
   // For a hello whose cookie is good. False if it is refused.
   bool handle_hello(Instant now, const Contact& caller, const Hello& hello);
 
+  // The answer that the last hello was newly given, if any.
+  [[nodiscard]] Answer* take_new() {
+    return std::exchange(has_new_, false) && !answers_.empty() ? &answers_.back() : nullptr;
+  }
   [[nodiscard]] Answer* find(Route route);
   // Makes that answer its slot's link.
   void confirm(Route route);
@@ -48,6 +52,7 @@ class Answerer {
   Gate& gate_;
   Table& table_;
   Outbox& outbox_;
+  bool has_new_ = false;
   std::vector<Answer> answers_;  // Oldest first. The gate's rate and their lifetime bound their number.
 };
 

@@ -45,6 +45,19 @@ Transmit Links::seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size) {
   return {.to = slot.peer.address, .size = size};
 }
 
+std::optional<Welcomed> Links::poll_welcomed() {
+  const linking::Answerer::Answer* answer = answerer_.take_new();
+  return answer != nullptr ? std::optional{Welcomed{answer->route, answer->peer}} : std::nullopt;
+}
+
+std::optional<Transmit> Links::seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size) {
+  linking::Answerer::Answer* answer = answerer_.find(to.route);
+  if (answer == nullptr) return std::nullopt;
+  const std::size_t size = kLinkHeaderBytes + plaintext_size + kLinkTagBytes;
+  answer->session.seal(crypto_, linking::Content::kMessage, buffer.first(size));
+  return Transmit{.to = answer->peer.address, .size = size};
+}
+
 std::optional<LinkMessage> Links::handle_datagram(Instant now, const Datagram& datagram) {
   const auto header = linking::parse_header(datagram.bytes);
   const auto unsealed = header ? unseal(now, *header, datagram.bytes) : std::nullopt;

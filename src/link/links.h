@@ -30,6 +30,12 @@ struct LinkOpened {
   Duration round_trip{};  // Too long if a handshake datagram was lost.
 };
 
+// A caller that has been sent a welcome. Its address is proven, its id not yet.
+struct Welcomed {
+  linking::Route route;
+  Contact caller;
+};
+
 struct LinkMessage {
   LinkId link = 0;
   std::uint64_t counter = 0;  // Rises by one for each datagram that the peer seals, from 0.
@@ -66,6 +72,11 @@ class Links {
   // Poll after each handle_datagram(), before using its message. If the link is already open, the peer has
   // dialed again: what was known of the old link is void.
   [[nodiscard]] std::optional<LinkOpened> poll_opened() { return std::exchange(opened_, std::nullopt); }
+  // Poll after each handle_datagram(). A message that follows the welcome saves the caller a round trip, and
+  // only the owner of the id can read it.
+  [[nodiscard]] std::optional<Welcomed> poll_welcomed();
+  // Nothing if the handshake has ended since.
+  [[nodiscard]] std::optional<Transmit> seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size);
   // Handshake datagrams.
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan buffer) {
     return outbox_.poll(buffer);

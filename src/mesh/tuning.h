@@ -89,7 +89,8 @@ inline constexpr double kHushOfStream = 0.2;
 inline constexpr double kHushOfUplink = 0.1;
 inline constexpr Duration kHushRest = 1500ms;  // Between its searches.
 
-// Joining.
+// Joining. Before its first keyframe, a joiner wants a segment only while it could still pass it on.
+inline constexpr Duration kStillLive = 500ms;
 inline constexpr double kGuessedLanes = 5;     // What it bids before it has measured its uplink.
 inline constexpr Duration kLongWait = 3000ms;  // From then on, it bids more, searches and presses.
 inline constexpr Duration kStarving = 3500ms;  // This much later still,

@@ -49,6 +49,25 @@ TEST_F(Handshakes, TheFirstMessageOpensTheLinkIfTheProbeIsLost) {
   EXPECT_EQ(bob.heard, std::vector<std::string>{"first"});
 }
 
+TEST_F(Handshakes, AMessageCanFollowTheWelcomeBeforeTheAnswererHasALink) {
+  net.dial(ann, bob);
+  net.run_for(3 * Net::kOneWay + 1ms);
+  const auto welcomed = bob.links.poll_welcomed();
+  ASSERT_TRUE(welcomed && !bob.links.poll_welcomed());
+  Bytes bytes(kLinkHeaderBytes + 1 + kLinkTagBytes, '!');
+  const auto sealed = bob.links.seal(*welcomed, bytes, 1);
+  ASSERT_TRUE(sealed);
+  net.send({bob.address, sealed->to, bytes});
+
+  net.run_for(Net::kOneWay + 1ms);
+  EXPECT_EQ(ann.heard, std::vector<std::string>{"!"});
+  EXPECT_TRUE(bob.opened.empty());
+
+  net.run_for(1s);
+  EXPECT_TRUE(net.can_talk(ann, bob));
+  EXPECT_FALSE(bob.links.seal(*welcomed, bytes, 1));
+}
+
 TEST_F(Handshakes, ADialToNobodyEndsAndFreesItsSlot) {
   Host& small = net.add(at("192.0.2.3:7000"), {.max_links = 1});
   small.links.dial(net.now, {at("192.0.2.99:7000"), PeerId{1}});

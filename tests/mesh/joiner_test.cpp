@@ -77,6 +77,16 @@ TEST(Joiner, TakesAWaitForAKeyframeForNoShortageOfUpload) {
   }
 }
 
+TEST(Joiner, WantsNoOldSegmentsWhileItWaitsForAKeyframe) {
+  Screen screen;
+  screen.gop = 250;
+  screen.run_until(6s);
+  screen.advertise();
+  screen.deliver(150, 240);
+  screen.run_until(9s);
+  EXPECT_GT(screen.joiner.live_edge(), 200);
+}
+
 TEST(Joiner, StartsAt60FramesASecondWhereverItsTicksFall) {
   for (Duration phase = 0ms; phase < tuning::kTick; phase += 1ms) {
     Screen screen{1800ms, 16'667us};

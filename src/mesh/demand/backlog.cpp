@@ -86,9 +86,9 @@ bool Backlog::can_ask(Instant now, const Neighbor& neighbor, SegmentId id, SeatU
 std::optional<Duration> Backlog::wait_for(Instant now, const Neighbor& neighbor, SegmentId id,
                                           int count) const {
   const int room = neighbor.offer.backlog_room;
-  if (count > 2 * room || !can_ask(now, neighbor, id, SeatUse::kBacklog)) return std::nullopt;
+  if (count > room || !can_ask(now, neighbor, id, SeatUse::kBacklog)) return std::nullopt;
   const int queued = expected(now, [&](const Order& order) { return order.supplier == neighbor.id; });
-  if (queued > 0 && queued + count > room) return std::nullopt;
+  if (queued + count > room) return std::nullopt;
   return neighbor.round_trip + wire::kRoomSpan * (queued + count) / room;
 }
 

@@ -8,6 +8,7 @@ namespace {
 // How far back a new standing order may begin. Its backlog travels on down the lane, where it makes others
 // late and move in turn, so a long delay must not lengthen it. What is older is left to repair.
 Duration longest_backlog(const Situation& situation) {
+  if (!situation.playing) return tuning::kStillLive;
   return std::max<Duration>(tuning::horizon(situation.delay) - 400ms, 400ms);
 }
 

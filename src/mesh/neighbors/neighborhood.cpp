@@ -106,6 +106,8 @@ Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Pac
   wake_up(now);
   const auto message = links_.handle_datagram(now, datagram);
   while (const auto opened = links_.poll_opened()) open(now, *opened);
+  if (const auto welcomed = links_.poll_welcomed(); welcomed && !avoids(now, welcomed->caller))
+    to_greet_.push_back(*welcomed);
   Neighbor* neighbor = message ? by_link_[message->link].get() : nullptr;
   if (neighbor == nullptr) return nullptr;
   if (!wire::parse(message->plaintext, packet)) {
@@ -150,6 +152,13 @@ Neighbor* Neighborhood::next_to_tell() {
     return neighbor;
   }
   return nullptr;
+}
+
+std::optional<Welcomed> Neighborhood::next_to_greet() {
+  if (to_greet_.empty()) return std::nullopt;
+  const Welcomed next = to_greet_.back();
+  to_greet_.pop_back();
+  return next;
 }
 
 Writer Neighborhood::begin(Instant now, ByteSpan buffer) {

@@ -80,6 +80,11 @@ class Neighborhood {
 
   // A neighbor that is owed a control datagram.
   [[nodiscard]] Neighbor* next_to_tell();
+  // A caller whose link is about to open, and who is owed a first status.
+  [[nodiscard]] std::optional<Welcomed> next_to_greet();
+  [[nodiscard]] std::optional<Transmit> finish(const Welcomed& to, ByteSpan buffer, const Writer& plaintext) {
+    return links_.seal(to, buffer, plaintext.size());
+  }
   // A writer for the plaintext of a datagram in `buffer`, which finish() then seals.
   [[nodiscard]] static Writer begin(Instant now, ByteSpan buffer);
   [[nodiscard]] Transmit finish(Instant now, Neighbor& neighbor, ByteSpan buffer, const Writer& plaintext);
@@ -111,6 +116,7 @@ class Neighborhood {
   std::vector<Neighbor*> by_tag_;  // Sorted.
   std::uint16_t epoch_ = 0;
   std::deque<NeighborId> to_tell_;
+  std::vector<Welcomed> to_greet_;  // The gate's rate bounds them.
   std::vector<std::pair<Address, Bytes>> goodbyes_;
   std::vector<Contact> lost_;
   std::vector<Avoided> avoided_;

@@ -7,9 +7,9 @@ namespace mixcast {
 namespace {
 
 constexpr Duration kMemory = 60s;
-constexpr double kHeadroom = 1.25;
+constexpr double kHeadroom = 1.3;
 // About one more round of repair.
-constexpr Duration kMargin = 100ms;
+constexpr Duration kMargin = 70ms;
 
 }  // namespace
 

@@ -161,6 +161,9 @@ void Joiner::choose_keyframe(Instant now) {
     target_.reset();
   }
   state_ = target_ ? State::kFetching : State::kFinding;
+  // Repairing what it will never play would take upload that is short, or it would be playing.
+  const SegmentId live = store_.holdings().newest - store_.segments_in(tuning::kStillLive);
+  if (has_edge_) edge_ = std::max(edge_, std::min(live, target_.value_or(live)));
 }
 
 // Those that were given up, those that died with an origin, and numbers that it jumped over.

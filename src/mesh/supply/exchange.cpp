@@ -165,9 +165,24 @@ void Exchange::handle_introduce(const Neighbor& from, const wire::Introduce& req
 
 std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
   if (const auto transmit = neighbors.poll_transmit(now, buffer)) return transmit;
+  if (const auto transmit = poll_greeting(now, buffer)) return transmit;
   if (const auto transmit = poll_control(now, buffer)) return transmit;
   if (const auto transmit = prober_.poll_ping(now, buffer)) return transmit;
   return poll_push(now, buffer);
+}
+
+// A status on the heels of the welcome lets the caller order in its first message.
+std::optional<Transmit> Exchange::poll_greeting(Instant now, ByteSpan buffer) {
+  while (const auto welcomed = neighbors.next_to_greet()) {
+    Neighbor stranger{.id = {static_cast<std::uint16_t>(welcomed->route.slot)},
+                      .peer = welcomed->caller.id,
+                      .status_due = kLongAgo};
+    Writer out = Neighborhood::begin(now, buffer);
+    write_status(now, stranger, out, wire::kMaxStatusBytes);
+    passes.write(stranger, out);
+    if (const auto transmit = neighbors.finish(*welcomed, buffer, out)) return transmit;
+  }
+  return std::nullopt;
 }
 
 std::optional<Transmit> Exchange::poll_control(Instant now, ByteSpan buffer) {

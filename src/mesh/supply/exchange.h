@@ -74,6 +74,7 @@ class Exchange {
   void handle_introduce(const Neighbor& from, const wire::Introduce& request);
 
   [[nodiscard]] std::optional<Transmit> compose(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::optional<Transmit> poll_greeting(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> send_push(Instant now, const Push& push, ByteSpan buffer);
