@@ -50,7 +50,6 @@ inline constexpr Duration kCrowdedPenalty = 50ms;
 inline constexpr Duration kSharingPenalty = 10ms;
 inline constexpr Duration kAgeRise = 2ms;  // The most that one packet adds to a lane's usual age.
 inline constexpr Duration kDry = 400ms;    // A lane that is this overdue counts as late, and growing later.
-inline constexpr Duration kLeafPatience = 120ms;  // With a silent supplier, if nobody gets the lane from us.
 inline constexpr Duration kStrandedWait = 300ms;  // For a break further up the lane to be mended.
 
 // Finding neighbors.

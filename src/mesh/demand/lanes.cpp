@@ -87,11 +87,8 @@ void Lanes::add_orders(NeighborId to, wire::Status& status) const {
 
 bool Lanes::urgent(Instant now, wire::Lane lane) const {
   const auto& current = lanes_[lane].current();
-  // A leaf can live on repairs for a moment, and so leaves the free places to those on whom others depend.
-  const auto silent = lanes_[lane].silent_for(now);
-  if (silent && (bidder_.receivers(lane) > 0 || *silent > tuning::kLeafPatience)) return true;
-  return !current || lanes_[lane].falling_back(now) || current->standing == Standing::kEvicted ||
-         lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
+  return !current || lanes_[lane].silent_for(now) || lanes_[lane].falling_back(now) ||
+         current->standing == Standing::kEvicted || lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
          (lanes_[lane].age(now) > kHopeless && exchange_.store.flowing(now));
 }
 
@@ -155,7 +152,9 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   if (!offer.age) return std::nullopt;
   // It has kept a place for us, which it offers to nobody.
   if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
-  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + patchiness(neighbor);
+  // Whatever broke our lane may have struck this neighbor too, the likelier the longer it has been quiet.
+  const Duration risk = pressed ? (now - neighbor.heard) / 4 : 0ms;
+  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + risk + patchiness(neighbor);
   if (offer.affordable(bid(lane))) return age;
   if (pressed && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
   return std::nullopt;

@@ -49,7 +49,6 @@ void Repairs::note_packet(Instant now, NeighborId from, const wire::Coded& packe
     const auto order = std::ranges::find_if(
         open->orders, [&](const Order& each) { return each.supplier == from && each.count > 0; });
     if (order == open->orders.end()) return;
-    ++open->repairs_received;
     order->expires = std::max(order->expires, now + tuning::kRepairMargin);
     if (--order->count == 0) open->orders.erase(order);
   }
@@ -228,7 +227,6 @@ std::optional<Duration> Repairs::wait_for(Instant now, const Neighbor& neighbor,
 std::optional<Duration> Repairs::guess_wait(Instant now, const Neighbor& neighbor, const Open& open) const {
   const Instant paced = open.born + exchange_.store.find(open.id)->burst().total() * 3 / 4;
   const Instant decodes = paced + neighbor.offer.decode_age;
-  if (now > decodes + tuning::kSpeculation || exchange_.hushed()) return std::nullopt;
   bool unlikely = *neighbor.status_heard - neighbor.one_way() > decodes + 50ms;
   Duration lanes_age{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -238,6 +236,7 @@ std::optional<Duration> Repairs::guess_wait(Instant now, const Neighbor& neighbo
     lanes_age = std::max(lanes_age, age.value_or(kMaxDelay));
   }
   const bool early = open.late_lanes != 0 && assembler_.takes_mixes(now);
+  if (!early && now > decodes + tuning::kSpeculation) return std::nullopt;
   const Duration left = (early ? std::min(decodes, paced + lanes_age) : decodes) - now - neighbor.one_way();
   if (left > kEarliest) return std::nullopt;
   return std::max<Duration>(left, 0ms) + (unlikely ? kUnlikely : kUnsure);
@@ -258,8 +257,8 @@ wire::RepairOrder Repairs::compose(Instant now, const Open& open, int count) con
   const HeldSegment* segment = exchange_.store.find(open.id);
   if (segment == nullptr || !assembler_.takes_mixes(now)) return message;
   message.lanes = open.late_lanes;
-  // Earlier repairs may have stood in for the same packets, and so may those that are still to come.
-  int held = segment->arrived_in(open.late_lanes) + open.repairs_received;
+  // Orders that are still open may bring the same packets.
+  int held = segment->arrived_in(open.late_lanes);
   for (const Order& order : open.orders) held += now < order.expires ? order.count : 0;
   message.held = std::min(held, coding::kMaxBlocks);
   return message;

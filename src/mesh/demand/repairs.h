@@ -43,7 +43,6 @@ class Repairs {
     // here.
     std::array<Instant, wire::kLanes> stirred{};
     wire::Few<Order, 8> orders;
-    int repairs_received = 0;
     bool repaired = false;
     bool pressing = false;
     unsigned late_lanes = 0;  // One bit for each that we no longer count on.
