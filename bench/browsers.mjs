@@ -20,7 +20,7 @@ const JOIN_INTERVAL_MS = 500;
 
 async function startOrigin(show, internet) {
   const encode = "-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=6 -f lavfi -i sine -t 10 -c:v libx264 -preset veryfast";
-  await show.ffmpeg(`${encode} -tune zerolatency -g 60 -b:v 2200k -maxrate 2200k -bufsize 1100k -c:a aac clip.ts`).exited;
+  await show.ffmpeg(`${encode} -tune zerolatency -g 60 -b:v 2200k -maxrate 2200k -bufsize 1100k -c:a aac clip.flv`).exited;
   // The page is the same for every event, so another broadcast stands in for a web host.
   const host = await internet.home({ nat: "none" });
   show.enter = host.enter;
@@ -29,7 +29,7 @@ async function startOrigin(show, internet) {
   const server = await internet.home({ nat: "none", uplinkKbps: 10_000 });
   Object.assign(show, { origin: server.ip, enter: server.enter });
   const origin = await show.broadcast("--input", "-", "--web-url", page.split("#")[0], ...(DELAY_MS ? ["--delay-ms", DELAY_MS] : []));
-  show.ffmpeg("-re -stream_loop -1 -i clip.ts -c copy -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
+  show.ffmpeg("-re -stream_loop -1 -i clip.flv -c copy -muxdelay 0 -pes_payload_size 0 -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
   return server;
 }
 
@@ -56,7 +56,7 @@ class Seat {
       await page.goto(new URL("style.css", show.page).href);
       await page.evaluate(async (link) => {
         const { parseLink, Peer } = await import("/peer.js");
-        window.peer = new Peer(parseLink(link), { logEvents: true });
+        window.peer = new Peer(parseLink(link), { logEvents: true, waitingSince: 0 });
       }, show.page);
       await page.evaluate(record);
     }
@@ -81,7 +81,7 @@ class Seat {
 }
 
 const { lives, ...sent } = await Show.of(async (show) => {
-  const internet = await Internet.of(show, { roundTripMs: 80, loss: 0.005 });
+  const internet = new Internet(show, { roundTripMs: 80, loss: 0.005 });
   const server = await startOrigin(show, internet);
   const seats = [];
   for (let i = 0; i < VIEWERS; ++i) {

@@ -19,6 +19,7 @@ struct Page final : browser::Connections {
     MIXCAST_CHECK(std::ranges::count(answer, '\n') <= 14 + int{browser::Endpoint::kMaxCandidates});
   }
   void send(ConnectionId id, ByteView) override { MIXCAST_CHECK(live.contains(id)); }
+  std::size_t buffered(ConnectionId) const override { return 0; }
   void close(ConnectionId id) override { MIXCAST_CHECK(live.erase(id) == 1); }
 
   std::set<ConnectionId> live;

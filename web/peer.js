@@ -22,7 +22,8 @@ const SIMD_PROBE = [0, 97, 115, 109, 1, 0, 0, 0, 1, 5, 1, 96, 0, 1, 123, 3, 2, 1
 
 export const canRun = () => Boolean(globalThis.WebAssembly?.validate(new Uint8Array(SIMD_PROBE)));
 
-// It dispatches "status" ten times a second, and with `logEvents` an "event" for each line of docs/contract.md.
+// It dispatches "status" ten times a second, and with `logEvents` an "event" for each line of docs/contract.md
+// and docs/trace.md.
 export class Peer extends EventTarget {
   // As in status.json, and `connected` once any host has been reached.
   // Once it has failed, the state is "unsupported", "link" or "broken".

@@ -13,7 +13,7 @@ function stalls({ events, openedAt, endedAt }) {
   let due = openedAt + 4000;
   for (const { event, at_ms, after_ms = 0 } of events) {
     if (at_ms > due) return true;
-    if (event !== "decoded") due = at_ms + 4000 + after_ms;
+    if (["played", "skipped", "retry_later"].includes(event)) due = at_ms + 4000 + after_ms;
   }
   return endedAt > due;
 }

@@ -78,6 +78,11 @@ void Switchboard::handle_close(ConnectionId id) {
   if (const Channel* channel = find(id)) close(*channel);
 }
 
+std::size_t Switchboard::held_back(const Address& to) const {
+  const auto channel = std::ranges::find(channels_, to, &Channel::address);
+  return channel == channels_.end() ? 0 : connections_.buffered(channel->id);
+}
+
 void Switchboard::tick(Instant now) {
   for (auto next = channels_.begin(); next != channels_.end();) {
     Channel& channel = *next++;

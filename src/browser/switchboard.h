@@ -21,6 +21,7 @@ class Connections {
   virtual void connect(ConnectionId id, const std::string& answer) = 0;
   virtual void send(ConnectionId id, ByteView message) = 0;
   virtual void close(ConnectionId id) = 0;
+  [[nodiscard]] virtual std::size_t buffered(ConnectionId id) const = 0;
 };
 
 // What a browser has in place of a UDP socket: a data channel for each address that it talks to. The first
@@ -44,6 +45,7 @@ class Switchboard {
   void handle_offer(Instant now, ConnectionId id, std::string_view sdp);
   void handle_open(Instant now, ConnectionId id);
   void handle_close(ConnectionId id);
+  [[nodiscard]] std::size_t held_back(const Address& to) const;
   // Call it at least every 50 ms.
   void tick(Instant now);
 

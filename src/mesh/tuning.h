@@ -81,7 +81,8 @@ inline constexpr Duration kPressingAge = 650ms;
 inline constexpr Duration kPressingBurst = 120ms;     // Of an uplink's time at once,
 inline constexpr double kPressingShare = 0.08;        // and of all its time.
 inline constexpr double kOriginPressingShare = 0.02;  // There, everyone pays for the delay.
-inline constexpr int kPressingRoom = 8;               // Packets on offer to one neighbor.
+inline constexpr int kWindowedRoom = 8;  // Repair on offer between browsers: what a new SCTP window holds.
+inline constexpr int kPressingRoom = 8;  // Packets on offer to one neighbor.
 
 // A viewer is hushed while its control traffic exceeds both shares. Only slow streams come to that.
 inline constexpr double kHushOfStream = 0.2;

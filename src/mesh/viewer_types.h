@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -21,6 +22,8 @@ struct ViewerConfig {
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
   Duration (*stopwatch)() = nullptr;
   std::shared_ptr<Conduct> conduct;
+  // Only in a browser: the bytes that the channel to an address has taken from us, and not yet sent.
+  std::function<std::size_t(const Address&)> held_back;
   // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
   std::optional<Rate> relay_uplink;
   std::string ticket;  // For an event that needs one.

@@ -12,7 +12,7 @@ std::vector<Share> plan_lanes(const LaneSnapshot& snapshot) {
   for (const int weight : snapshot.weights) problem.needs.push_back({1, kUnmetCost + 10'000 * weight});
   for (int i = 0; i < problem.suppliers; ++i) {
     for (int taken = 0; taken < std::min(snapshot.neighbors[i].room, lanes); ++taken) {
-      problem.tiers.push_back({i, 1, static_cast<int>(to_ms(snapshot.sharing_penalty * taken))});
+      problem.tiers.push_back({i, 1, static_cast<int>(to_ms(snapshot.neighbors[i].sharing_penalty * taken))});
     }
   }
   for (const auto& option : snapshot.options) {

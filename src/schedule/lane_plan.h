@@ -10,6 +10,8 @@ namespace mixcast::schedule {
 struct LaneSnapshot {
   struct Neighbor {
     int room = 0;  // Lanes that it could supply, those that it already does included.
+    // Each further lane from it counts as this much later: it queues there, and fails with the others.
+    Duration sharing_penalty{};
   };
   struct Option {
     int lane = 0;
@@ -21,9 +23,6 @@ struct LaneSnapshot {
   std::vector<int> weights;
   std::vector<Neighbor> neighbors;
   std::vector<Option> options;
-  // Each further lane from one neighbor counts as this much later: it queues there, and fails with the
-  // others.
-  Duration sharing_penalty{};
 };
 
 // A supplier for as many lanes as possible, with the least weighted age.

@@ -1,5 +1,6 @@
 // The viewer's driver in a browser, as net/loop is on Linux. web/peer/worker.js is the other side of it.
 
+#include "base/trace.h"
 #include "browser/switchboard.h"
 #include "link/datagrams.h"
 #include "mesh/viewer.h"
@@ -13,6 +14,7 @@ FROM_WORKER(create) void worker_create(int connection, bool gather);
 FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
+FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status) void worker_status(const char* json, std::size_t size);
@@ -39,6 +41,7 @@ class WorkerConnections final : public browser::Connections {
   void send(ConnectionId id, ByteView message) override {
     worker_send(static_cast<int>(id), message.data(), message.size());
   }
+  std::size_t buffered(ConnectionId id) const override { return worker_buffered(static_cast<int>(id)); }
   void close(ConnectionId id) override { worker_close(static_cast<int>(id)); }
 };
 
@@ -50,6 +53,11 @@ class WorkerStream final : public http::Stream {
 
  private:
   int id_;
+};
+
+class WorkerTracer final : public Tracer {
+  Duration time() const override { return read_clock().time_since_epoch(); }
+  void write(std::string_view line) override { worker_event(line.data(), line.size()); }
 };
 
 // As in docs/contract.md, with the birth on the event's clock. Empty for an event that has no line.
@@ -122,7 +130,11 @@ class Peer {
     switchboard_.tick(now);
     if (now >= next_stats_) {
       next_stats_ = now + 1s;
-      showing_.update(now, viewer_.take_stats());
+      const ViewerStats stats = viewer_.take_stats();
+      showing_.update(now, stats);
+      MIXCAST_TRACE("browser.stats", {"uplink_kbps", stats.uplink}, {"bytes_sent", stats.bytes_sent},
+                    {"control_bytes", stats.control_bytes}, {"coded_received", stats.coded_received},
+                    {"coded_redundant", stats.coded_redundant}, {"coded_repairs", stats.coded_repairs});
     }
     if (now >= next_status_) tell_status(now);
   }
@@ -165,6 +177,7 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 // through a tunnel.
 TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
+  config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
   if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
   Seed seed{};
   Reader in{ByteView{input}.first(size)};
@@ -172,6 +185,8 @@ TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_eve
   in.copy_to(seed);
   for (const std::uint8_t letter : in.bytes(in.remaining())) config.ticket += static_cast<char>(letter);
   MIXCAST_CHECK(in.ok());
+  static WorkerTracer tracer;
+  static const TraceScope scope{logs_events ? &tracer : nullptr};
   peer.emplace(config, seed, logs_events);
 }
 

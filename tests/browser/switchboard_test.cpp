@@ -47,6 +47,7 @@ struct Tab final : Connections {
   void send(ConnectionId id, ByteView message) override {
     made.at(static_cast<int>(id)).sent.emplace_back(message.begin(), message.end());
   }
+  std::size_t buffered(ConnectionId) const override { return 0; }
   void close(ConnectionId id) override { made.at(static_cast<int>(id)).closed = true; }
 
   void dial(const Tab& other) { board.send(now, other.name, kDatagram, kTracker); }

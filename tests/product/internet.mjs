@@ -33,25 +33,20 @@ export class Internet {
   // Of what runs outside any home. Only what goes from home to home is delayed.
   static OWN_IP = "198.18.0.2";
   #show;
+  #oneWayMs;
   static #homes = 0;
 
-  static async of(show, { roundTripMs, loss }) {
-    show.run(join(process.env.MIXCAST_BUILD, "tests/delay_line"), ["slow", roundTripMs / 2]);
-    await until("the delay line is there", () => shell([], "ip -brief link").includes("slow"));
+  constructor(show, { roundTripMs, loss }) {
+    this.#show = show;
+    this.#oneWayMs = roundTripMs / 2;
     shell([], `
-      ip link set lo up; ip link set slow up txqueuelen 10000
-      for flag in ip_forward=1 conf.all.rp_filter=0 conf.slow.rp_filter=0; do sysctl -qw net.ipv4.$flag; done
+      ip link set lo up
+      for flag in ip_forward=1 conf.all.rp_filter=0 conf.default.rp_filter=0; do sysctl -qw net.ipv4.$flag; done
       ip link add own up type veth peer name nowhere; ip link set nowhere up
       ip address add ${Internet.OWN_IP}/24 dev own; ip route add default via 198.18.0.1
-      ip route add default dev slow table 1
       nft 'table ip wan { chain lose { type filter hook forward priority filter;
-        iif slow numgen random mod 10000 < ${Math.round(loss * 10000)} drop; }; }'`);
+        iifname "slow*" numgen random mod 10000 < ${Math.round(loss * 10000)} drop; }; }'`);
     show.atEnd(() => shell([], "ip link delete own; nft flush ruleset"));
-    return new Internet(show);
-  }
-
-  constructor(show) {
-    this.#show = show;
   }
 
   // `nat` is "none", "usual" (one outside port for all peers) or "symmetric" (another for each).
@@ -61,10 +56,14 @@ export class Internet {
     const ip = `198.18.${number}.2`;
     const router = await this.#namespace();
     const laptop = nat === "none" ? router : await this.#namespace();
+    // One for each home: the kernel does all its work for a packet on the thread that gives it back.
+    this.#show.run(join(process.env.MIXCAST_BUILD, "tests/delay_line"), [`slow${number}`, this.#oneWayMs]);
+    await until("the delay line is there", () => shell([], "ip -brief link").includes(`slow${number} `));
     shell([], `
+      ip link set slow${number} up; ip route add default dev slow${number} table ${1000 + number}
       ip link add home${number} up type veth peer name wan netns ${router.pid}
       ip address add 198.18.${number}.1/24 dev home${number}
-      ip rule add iif home${number} table 1`);
+      ip rule add iif home${number} table ${1000 + number}`);
     shell(router.enter, `ip link set wan up; ip address add ${ip}/24 dev wan; ip route add default via 198.18.${number}.1`);
     if (uplinkKbps) shell(router.enter, `tc qdisc add dev wan root tbf rate ${uplinkKbps}kbit burst 3200 latency 200ms`);
     if (nat !== "none") {

@@ -22,7 +22,7 @@ const says = (page, selector, text) => until(`${selector} says ${text}`, async (
 
 // An origin on a public address. Its uplink is enough for one viewer and a half.
 async function stage(show) {
-  const internet = await Internet.of(show, { roundTripMs: 80, loss: 0.005 });
+  const internet = new Internet(show, { roundTripMs: 80, loss: 0.005 });
   const server = await internet.home({ nat: "none" });
   Object.assign(show, { origin: server.ip, enter: server.enter });
   const broadcast = (...flags) => show.broadcast("--input", "test", "--upload-kbps", 4500, "--delay-ms", DELAY_MS, ...flags);

@@ -52,6 +52,7 @@ const imports = {
     const open = channel?.readyState === (tunnel ? WebSocket.OPEN : "open");
     if (open && channel.bufferedAmount < MOST_BUFFERED_BYTES) channel.send(bytes(message, size));
   },
+  buffered: (id) => channels.get(id)?.bufferedAmount ?? 0,
   close(id) {
     const channel = channels.get(id);
     if (channel) channel.onopen = channel.onclose = channel.onmessage = null;

@@ -72,7 +72,6 @@ bool Lanes::plan(Instant now, const Situation& situation) {
   snapshot.weights.clear();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
     snapshot.weights.push_back(1 + std::max(bid(lane) - tuning::kPlayingBid, 0) / 30);
-  snapshot.sharing_penalty = tuning::kSharingPenalty;
   for (const schedule::Share& share : schedule::plan_lanes(snapshot)) {
     const auto& current = lanes_[share.need].current();
     Neighbor& supplier = *neighbors[share.supplier];
@@ -112,8 +111,16 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->one_way();
-  const Duration age = std::max(lanes_[lane].age(now), offered) + patchiness(*supplier);
+  const Duration age =
+      std::max(lanes_[lane].age(now), offered) + patchiness(*supplier) + wait_for_window(*supplier, lane);
   return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
+}
+
+// Of several lanes on a windowed link, all but the first are worth moving before a keyframe shows it.
+Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const {
+  const auto from_it = [&](const Subscription& other) { return other.uses(supplier.id); };
+  const bool shared = supplier.windowed && std::any_of(lanes_.begin(), lanes_.begin() + lane, from_it);
+  return shared ? supplier.sharing_penalty() : 0ms;
 }
 
 // Only a supplier that decodes can give all of a lane. That matters more than its age to a joiner that cannot
@@ -173,9 +180,10 @@ int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
 bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
                         schedule::LaneSnapshot& snapshot) const {
   const int index = static_cast<int>(snapshot.neighbors.size());
-  int& room = snapshot.neighbors.emplace_back().room;
+  int& room =
+      snapshot.neighbors.emplace_back(schedule::LaneSnapshot::Neighbor{0, neighbor.sharing_penalty()}).room;
   const bool alive = exchange_.neighbors.takes_orders(now, neighbor);
-  const Duration sharing = tuning::kSharingPenalty * fixed_lanes(neighbor, needs);
+  const Duration sharing = neighbor.sharing_penalty() * fixed_lanes(neighbor, needs);
 
   bool promising = false;
   int added_room = 0;

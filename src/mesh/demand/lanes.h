@@ -44,6 +44,7 @@ class Lanes {
   };
   using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
 
+  [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
   [[nodiscard]] Duration patchiness(const Neighbor& supplier) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
   [[nodiscard]] Needs needs(Instant now) const;

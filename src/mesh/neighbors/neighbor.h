@@ -52,6 +52,10 @@ struct Neighbor {
   Instant told;
   Instant status_due;
   Duration round_trip{};
+  // Both ends are browsers, so SCTP's congestion window lies under our pacer. With the usual loss it holds
+  // about one lane's share of a keyframe, and what exceeds it waits for a round trip, then for another.
+  bool windowed = false;
+  int held_back = 0;  // The bytes that wait so.
 
   FailureDetector liveness;
   LossDetector losses;
@@ -88,6 +92,14 @@ struct Neighbor {
   Duration doubt{};           // How much worse than its word it has turned out.
 
   [[nodiscard]] Duration one_way() const { return round_trip / 2; }
+  // How much later each further lane over this link makes its packets.
+  [[nodiscard]] Duration sharing_penalty() const {
+    return tuning::kSharingPenalty + (windowed ? 2 * round_trip : 0ms);
+  }
+  // The packets that it may be offered beyond its lanes.
+  [[nodiscard]] int window_room() const {
+    return windowed ? std::max<int>(tuning::kWindowedRoom - held_back / int{kMaxDatagram}, 0) : UINT8_MAX;
+  }
   // It has decoded something, and some lane reaches it.
   [[nodiscard]] bool has_stream() const {
     const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };

@@ -64,6 +64,7 @@ void Exchange::leave() {
 }
 
 std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
+  if (config_.held_back) read_windows(now);
   if (const auto transmit = compose(now, buffer)) {
     note_sent(now, *transmit);
     return transmit;
@@ -88,6 +89,18 @@ void Exchange::count_sent(Instant now, const Transmit& transmit) {
 
 bool Exchange::stream_in_reach(Instant now) const {
   return store.flowing(now) || std::ranges::any_of(neighbors.all(), &Neighbor::has_stream);
+}
+
+void Exchange::read_windows(Instant now) {
+  if (now - windows_read_ < 4ms) return;
+  windows_read_ = now;
+  std::int64_t total = 0;
+  for (Neighbor* neighbor : neighbors.all()) {
+    const Address& address = neighbors.contact(*neighbor).address;
+    neighbor->windowed = address.browser;
+    total += neighbor->held_back = static_cast<int>(config_.held_back(address));
+  }
+  uplink.note_held_back(now, total);
 }
 
 void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message) {

@@ -20,6 +20,7 @@ struct ExchangeConfig {
   // Adds what the host wants from a neighbor to a status for it.
   std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
+  std::function<std::size_t(const Address&)> held_back;  // See ViewerConfig.
 };
 
 // Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys. The rest
@@ -67,6 +68,7 @@ class Exchange {
   Counters counters;
 
  private:
+  void read_windows(Instant now);
   void handle(Instant now, Instant arrived, Neighbor& from, const wire::Message& message);
   void count_sent(Instant now, const Transmit& transmit);
   void handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status);
@@ -81,6 +83,7 @@ class Exchange {
   void write_status(Instant now, Neighbor& to, Writer& out, std::size_t room);
 
   ExchangeConfig config_;
+  Instant windows_read_ = kLongAgo;
   Random random_;
   std::optional<Audit> audit_;  // At the origin.
   Prober prober_{neighbors, uplink};

@@ -134,8 +134,8 @@ void Pusher::put_off(Push push) {
 }
 
 void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
-  if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), UINT8_MAX);
-  offer.backlog_room = std::min(backlog_room(now, to), UINT8_MAX);
+  if (has_repair_seat(now, to)) offer.repair_room = std::min(repair_room(now), to.window_room());
+  offer.backlog_room = std::min(backlog_room(now, to), to.window_room());
   offer.pressing_room = std::min(pressing_room(now, to), tuning::kPressingRoom);
 }
 

@@ -39,6 +39,7 @@ Uplink::Uplink(std::optional<Rate> known, std::optional<Rate> cap)
 void Uplink::note_sent(Instant now, std::size_t bytes) {
   pacer_.note_sent(now, bytes, capacity() > Rate{} ? std::max(capacity(), Rate::kbps(200)) : kPaceUnmeasured);
   if (known_) return;
+  if (ramp_) return ramp_->note_sent(bytes);
   history_.note_sent(now, bytes);
   if (!probe_ || probe_->all_sent()) return;
   probe_->note_sent(bytes);
@@ -47,10 +48,16 @@ void Uplink::note_sent(Instant now, std::size_t bytes) {
   gauge_.skip_until(pacer_.resume_at());
 }
 
+void Uplink::note_held_back(Instant now, std::int64_t bytes) {
+  if (!ramp_) ramp_ = std::make_unique<RateRamp>();
+  ramp_->note_held_back(now, bytes);
+}
+
 void Uplink::handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors) {
   if (known_) return;
   const auto reading = gauge_.add(now, feedback, neighbors);
   if (!reading) return;
+  if (ramp_) return ramp_->note_reading(now, *reading, gauge_.jitter());
   const auto drained = estimator_.note_reading(now, *reading, gauge_, history_);
   if (!drained) return;
   const Instant resume = std::clamp(*drained, now, now + kLongestPause);
@@ -60,7 +67,7 @@ void Uplink::handle_feedback(Instant now, const QueueGauge::Feedback& feedback, 
 }
 
 bool Uplink::probe_due(Instant now) const {
-  if (known_ || probe_ || cap_ == Rate{} || estimator_.congested()) return false;
+  if (known_ || ramp_ || probe_ || cap_ == Rate{} || estimator_.congested()) return false;
   if (!pacer_.may_send(now)) return false;
   return now - probed_ >= rest(pacer_.busy_for(now) > kShortestProbe);
 }

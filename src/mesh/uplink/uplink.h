@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "mesh/uplink/pacer.h"
 #include "mesh/uplink/rate_estimator.h"
+#include "mesh/uplink/rate_ramp.h"
 
 namespace mixcast {
 
@@ -20,7 +23,9 @@ class Uplink {
   Uplink(std::optional<Rate> known, std::optional<Rate> cap);
 
   // Zero until it has been measured.
-  [[nodiscard]] Rate capacity() const { return known_ ? cap_ : std::min(estimator_.rate(), cap_); }
+  [[nodiscard]] Rate capacity() const {
+    return known_ ? cap_ : std::min(ramp_ ? ramp_->rate() : estimator_.rate(), cap_);
+  }
   [[nodiscard]] bool unmeasured() const { return capacity() == Rate{} && cap_ > Rate{}; }
 
   [[nodiscard]] bool may_send(Instant now) const { return pacer().may_send(now); }
@@ -29,6 +34,8 @@ class Uplink {
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
   void note_sent(Instant now, std::size_t bytes);
+  // Only a browser calls this, and from the start: how many of those bytes wait for SCTP's windows now.
+  void note_held_back(Instant now, std::int64_t bytes);
   void handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors);
 
   [[nodiscard]] bool probe_due(Instant now) const;
@@ -56,6 +63,7 @@ class Uplink {
   SendHistory history_;
   QueueGauge gauge_;
   RateEstimator estimator_;
+  std::unique_ptr<RateRamp> ramp_;  // In a browser, in place of the estimator and its probes.
 
   std::optional<Probe> probe_;
   Pacer probe_pacer_;

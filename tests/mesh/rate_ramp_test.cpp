@@ -1,0 +1,60 @@
+#include "mesh/uplink/rate_ramp.h"
+
+#include <gtest/gtest.h>
+
+namespace mixcast {
+namespace {
+
+// A browser hands a share of its rate to SCTP, which lets no more than `window` out, into a modem.
+struct Browser {
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += kStep) {
+      const std::int64_t handed = (ramp.rate() * share).bytes_in(kStep);
+      const std::int64_t left = std::min(held + handed, window.bytes_in(kStep));
+      held += handed - left;
+      ramp.note_sent(handed);
+      ramp.note_held_back(now, held);
+      queue = std::clamp<Duration>(queue + line.time_for(left) - kStep, 0ms, 200ms);
+      if (now.time_since_epoch() % 120ms == 0ms) ramp.note_reading(now, {now - 40ms, queue + foreign_queue}, 2ms);
+    }
+  }
+
+  static constexpr Duration kStep = 10ms;
+  Rate line;
+  double share = 0.8;
+  Rate window = Rate::kbps(1e5);
+  Duration foreign_queue{};
+
+  Instant now{1h};
+  RateRamp ramp;
+  std::int64_t held = 0;
+  Duration queue{};
+};
+
+TEST(RateRamp, FindsAnyLineWithinSecondsAndStaysNearIt) {
+  for (const double kbps : {800, 3'000, 8'000}) {
+    Browser browser{Rate::kbps(kbps)};
+    browser.run_for(10s);
+    for (int second = 0; second < 120; ++second) {
+      browser.run_for(1s);
+      ASSERT_GT(browser.ramp.rate().to_kbps(), 0.7 * kbps);
+      ASSERT_LT(browser.ramp.rate().to_kbps(), 1.5 * kbps);
+    }
+  }
+}
+
+TEST(RateRamp, BytesThatWaitForAWindowEarnNoGrowth) {
+  Browser browser{.line = Rate::kbps(50'000), .window = Rate::kbps(2'000)};
+  browser.run_for(60s);
+  EXPECT_LT(browser.ramp.rate(), Rate::kbps(4'000));
+}
+
+TEST(RateRamp, AQueueThatItDidNotMakeCostsNothing) {
+  Browser browser{.line = Rate::kbps(8'000), .share = 0.1, .foreign_queue = 150ms};
+  const Rate before = browser.ramp.rate();
+  browser.run_for(20s);
+  EXPECT_EQ(browser.ramp.rate(), before);
+}
+
+}  // namespace
+}  // namespace mixcast
