@@ -56,7 +56,7 @@ class Seat {
       await page.goto(new URL("style.css", show.page).href);
       await page.evaluate(async (link) => {
         const { parseLink, Peer } = await import("/peer.js");
-        window.peer = new Peer(parseLink(link), { logEvents: true, waitingSince: 0 });
+        window.peer = new Peer(parseLink(link), { logEvents: true, waitingSince: performance.timeOrigin });
       }, show.page);
       await page.evaluate(record);
     }

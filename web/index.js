@@ -48,7 +48,8 @@ function join() {
   const { relay } = route;
   const cap = link.options.has("upload_kbps") ? Number(link.options.get("upload_kbps")) : undefined;
   const maxUploadKbps = sharing.checked && !relay ? cap : 0;
-  const peer = new Peer(link, { maxUploadKbps, relay, logEvents: link.options.has("events") });
+  const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
+  const peer = new Peer(link, { maxUploadKbps, relay, waitingSince, logEvents: link.options.has("events") });
   peer.addEventListener("status", () => {
     if (peer !== window.peer) return;
     if (peer.status.state === "broken" && hasHls) return fallBackOnHls();

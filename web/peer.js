@@ -22,8 +22,8 @@ const SIMD_PROBE = [0, 97, 115, 109, 1, 0, 0, 0, 1, 5, 1, 96, 0, 1, 123, 3, 2, 1
 
 export const canRun = () => Boolean(globalThis.WebAssembly?.validate(new Uint8Array(SIMD_PROBE)));
 
-// It dispatches "status" ten times a second, and with `logEvents` an "event" for each line of docs/contract.md
-// and docs/trace.md.
+// It dispatches "status" ten times a second, and with `logEvents` an "event" for each of the viewer's events and
+// decisions.
 export class Peer extends EventTarget {
   // As in status.json, and `connected` once any host has been reached.
   // Once it has failed, the state is "unsupported", "link" or "broken".
@@ -35,7 +35,11 @@ export class Peer extends EventTarget {
   #video = { stream: 0, controller: null };
 
   // Without `maxUploadKbps` it gives what the line can spare. With `relay`, the URL of a relay's site, it uses no UDP.
-  constructor({ trackers, channel, options }, { ticket = options?.get("ticket") ?? "", maxUploadKbps, relay, logEvents = false } = {}) {
+  // `waitingSince` is the Date.now() from which the person has been waiting.
+  constructor(
+    { trackers, channel, options },
+    { ticket = options?.get("ticket") ?? "", maxUploadKbps, relay, logEvents = false, waitingSince = Date.now() } = {},
+  ) {
     super();
     this.#stun = trackers.slice(0, MOST_STUN_SERVERS).map((tracker) => ({ urls: `stun:${tracker}` }));
     this.#worker.onerror = () => this.#commands.failed("broken");
@@ -43,7 +47,7 @@ export class Peer extends EventTarget {
     fetch(new URL("viewer.wasm", import.meta.url))
       .then((response) => response.arrayBuffer())
       .then(WebAssembly.compile)
-      .then((module) => this.#tell("start", { module, trackers, relay, channel, ticket, maxUploadKbps, logEvents }))
+      .then((module) => this.#tell("start", { module, trackers, relay, channel, ticket, maxUploadKbps, logEvents, waitingSince }))
       .catch(() => this.#commands.failed("broken"));
   }
 

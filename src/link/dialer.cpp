@@ -93,7 +93,7 @@ void Dialer::handle_punch(Instant now, const Address& from, const Punch& punch) 
 }
 
 void Dialer::handle_wakeup(Instant now) {
-  end_if([&](const Dial& dial) { return now >= dial.step_began + kStepTimeout; });
+  end_if([&](const Dial& dial) { return now >= dial.expires(); });
   for (Dial& dial : dials_) {
     if (now >= dial.resend_at) send(now, dial);
   }
@@ -101,7 +101,7 @@ void Dialer::handle_wakeup(Instant now) {
 
 Instant Dialer::next_wakeup() const {
   Instant next = kNever;
-  for (const Dial& dial : dials_) next = std::min({next, dial.resend_at, dial.step_began + kStepTimeout});
+  for (const Dial& dial : dials_) next = std::min({next, dial.resend_at, dial.expires()});
   return next;
 }
 
@@ -121,6 +121,11 @@ void Dialer::send(Instant now, Dial& dial) {
     case Step::kProbe:
       return outbox_.send(dial.peer.address, table_[dial.route.slot].session, Probe{});
   }
+}
+
+// A knock at a browser waits for a data channel, which takes nine round trips to open.
+Instant Dialer::Dial::expires() const {
+  return step_began + (step == Step::kKnock && peer.address.browser ? 3 : 1) * kStepTimeout;
 }
 
 Token Dialer::next_token() {

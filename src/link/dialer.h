@@ -50,6 +50,8 @@ class Dialer {
     bool punched = false;
     Cookie cookie{};
     Noise::Offer offer;
+
+    [[nodiscard]] Instant expires() const;
   };
 
   void begin(Instant now, Dial& dial, Step step);

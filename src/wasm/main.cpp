@@ -175,8 +175,9 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 
 // The input is the channel id, a seed and any ticket. A negative limit is none. Without trackers, it goes
 // through a tunnel.
-TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events) {
+TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events, double waited_ms) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
+  config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
   if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
   Seed seed{};

@@ -148,6 +148,16 @@ TEST_F(Handshakes, ACrossingDialSucceedsWhenOnlyOneSideHasTheRightAddress) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+TEST(Handshake, AKnockOutwaitsTheOpeningOfABrowsersChannel) {
+  Net net;
+  Host& caller = net.add(Address::v4(1, 1));
+  Host& callee = net.add({Address::v4(2, 2).ip, 2, true});
+  net.filter = [&, opens = net.now + 2s](Packet&) { return net.now >= opens; };
+  net.dial(caller, callee);
+  net.run_for(3s);
+  EXPECT_EQ(callee.opened.size(), 1);
+}
+
 TEST(Handshake, LeavesTheFirstBytesOfStunAndDtlsFree) {
   Net net;
   Host& caller = net.add(Address::v4(1, 1));

@@ -15,7 +15,8 @@ struct Browser {
       ramp.note_sent(handed);
       ramp.note_held_back(now, held);
       queue = std::clamp<Duration>(queue + line.time_for(left) - kStep, 0ms, 200ms);
-      if (now.time_since_epoch() % 120ms == 0ms) ramp.note_reading(now, {now - 40ms, queue + foreign_queue}, 2ms);
+      if (now.time_since_epoch() % 120ms == 0ms)
+        ramp.note_reading(now, {now - 40ms, queue + foreign_queue}, 2ms);
     }
   }
 

@@ -91,14 +91,14 @@ const withTraps = (known) =>
   });
 
 const commands = {
-  async start({ module, trackers, relay, channel, ticket, maxUploadKbps, logEvents }) {
+  async start({ module, trackers, relay, channel, ticket, maxUploadKbps, logEvents, waitingSince }) {
     const env = withTraps(await loadLibraries(bytes));
     core = (await WebAssembly.instantiate(module, { env, worker: imports, wasi_snapshot_preview1: withTraps(system) })).exports;
     core._initialize();
     tunnel = relay && new URL("socket", relay.replace(/^http/, "ws").replace(/\/?$/, "/"));
     if (!tunnel && trackers.filter((tracker) => pass("addTracker", encoder.encode(tracker))).length === 0) return tell("failed", "link");
     const seed = crypto.getRandomValues(new Uint8Array(32));
-    pass("start", [...channel, ...seed, ...encoder.encode(ticket).slice(0, 2000)], maxUploadKbps ?? -1, logEvents);
+    pass("start", [...channel, ...seed, ...encoder.encode(ticket).slice(0, 2000)], maxUploadKbps ?? -1, logEvents, Date.now() - waitingSince);
     turn();
   },
   channel(id, channel) {
