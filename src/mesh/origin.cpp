@@ -85,6 +85,11 @@ void Origin::follow(Instant now, const Segment& segment) {
   }
 }
 
+void Origin::start_afresh(Instant now, Instant birth) {
+  withheld_until_ = announcer_.event_time(birth);
+  exchange_.pusher.expect_roots(now);
+}
+
 void Origin::retire(Instant now) {
   announcer_.retire();
   next_knock_ = now;

@@ -45,8 +45,8 @@ class Origin final : public Node {
   void follow(Instant now, const Segment& segment);
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
-  // Nothing is pushed before the first keyframe born after this.
-  void withhold_until(Instant birth) { withheld_until_ = announcer_.event_time(birth); }
+  // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`.
+  void start_afresh(Instant now, Instant birth);
   // The highest that a successor must not use.
   [[nodiscard]] SegmentId last_number() const {
     return std::max(last_number_, announcer_.first_segment().value_or(0));

@@ -16,7 +16,7 @@ constexpr Duration kInputWait = 8s;
 // earlier. What viewers may have had from it is only for the archive.
 constexpr Duration kOverlap = 250ms;
 // The roots take some round trips to come, and what waits for them holds up the live segments.
-constexpr Duration kLongestBacklog = 300ms;
+constexpr Duration kLongestBacklog = 100ms;
 // A deposed origin serves until its roots have moved.
 constexpr Duration kRetirement = 2500ms;
 constexpr Duration kEndWait = 3s;
@@ -96,8 +96,8 @@ void Partnership::splice(Instant now) {
   const Instant reached = !marks_splice_               ? kLongAgo
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
-  origin_.withhold_until(
-      std::max(std::max(takeover_->predecessor_heard, reached) + kOverlap, now - kLongestBacklog));
+  origin_.start_afresh(
+      now, std::max(std::max(takeover_->predecessor_heard, reached) + kOverlap, now - kLongestBacklog));
 }
 
 std::optional<Cut> Partnership::poll_cut() {

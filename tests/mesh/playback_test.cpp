@@ -93,6 +93,22 @@ TEST(Playback, DoesNotWaitForWhatAReplacedOriginLeftUnfinished) {
   EXPECT_LT(screen.ages.at(kTermSpan), 1500ms);
 }
 
+TEST(Playback, PlaysOutWhatItHoldsWhenATakeoverTakesLong) {
+  Screen screen;
+  screen.deliver(25, 50);
+  screen.deliver(50, 51, 3s);
+  screen.deliver(51, 250);
+  for (SegmentId frame = 300; frame < 400; ++frame) screen.deliver_as(kTermSpan + frame, frame * 40ms, 200ms);
+  screen.run_until(12'180ms);
+  screen.neighbor.holdings = {kTermSpan + 300, 1, 0};
+  screen.neighbor.offer = {.interval = 40ms, .decode_age = 180ms};
+  screen.neighbor.offer.lanes[0].age = 100ms;
+  screen.joiner.note_holdings(screen.now(), screen.neighbor);
+  screen.run_until(20s);
+  EXPECT_TRUE(screen.ages.contains(249));
+  EXPECT_TRUE(screen.ages.contains(kTermSpan + 399));
+}
+
 TEST(Playback, NeverPlaysAMomentAgainThatAReplacedOriginHasShown) {
   Screen screen{1800ms};
   screen.deliver(25, 1000);

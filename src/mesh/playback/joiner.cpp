@@ -193,6 +193,11 @@ bool Joiner::ready(Instant now) const {
   if (last->header().size == 0) return true;
   const Instant born = store_.find(*target_)->born();
   if (state_ == State::kResuming && now - born < playback_.least_delay()) return false;
+  // The silence was a takeover's. What the old origin sent is played out first.
+  const HeldSegment* next = store_.find(playback_.cursor());
+  if (state_ == State::kResuming && is_new_term(playback_.cursor(), *target_) && next != nullptr &&
+      next->body() && now - next->born() < playback_.delay() + Playback::kCushion)
+    return false;
   // What is still missing must have time to come.
   const bool hole = last->header().id < store_.holdings().newest;
   if (now - last->born() > playback_.deadline() / (hole ? 2 : 1)) return false;

@@ -142,6 +142,7 @@ void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const
 // What the origin sent to a root that has failed, nobody below has got. So its successor's backlog goes ahead
 // of all newer packets, even of those that are waiting already.
 bool Pusher::takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const {
+  if (now - roots_expected_ < 2 * tuning::kSuccession && queue_.lag(now) < kSwamped) return true;
   const bool rested = to.favored == now || now - to.favored > kFavorRest;
   return supplier_.is_origin() && rested && (order.bid >= tuning::kRelayBid || to.succeeded == now) &&
          now - supplier_.last_loss(order.lane) < tuning::kSuccession && queue_.lag(now) < kSwamped;

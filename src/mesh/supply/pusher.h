@@ -23,6 +23,9 @@ class Pusher {
   void handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 
+  // For an origin that replaces one that has failed: every root that comes now has lost its supplier.
+  void expect_roots(Instant now) { roots_expected_ = now; }
+
   // Queues it again, to leave when nothing else waits.
   void put_off(Push push);
 
@@ -57,6 +60,7 @@ class Pusher {
   PushQueue queue_;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
   int waiting_packets_ = 0;
+  Instant roots_expected_ = kLongAgo;
   Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
   bool rescuing_ = false;
 };
