@@ -1,5 +1,7 @@
 # The default playback delay
 
+There is no default delay any more: see [playout.md](playout.md) and [start.md](start.md). This page has the earlier choice.
+
 **Problem.** The mesh decodes 99% within 400 ms, but promise 3 is about the worst viewer in the worst second. More delay is more
 slack. It also slows the start: a joiner that waits for the next keyframe plays after the delay plus half a keyframe interval.
 To start within 2 s at the median it must fetch an *older* keyframe, and those segments count as slowly decoded.

@@ -20,6 +20,9 @@ Playout::Playout(std::optional<Outlet> outlet, EventLog& events)
 }
 
 void Playout::add(Instant now, Played played) {
+  // If the first keyframe was dropped here, the viewer takes itself for playing, and says nothing.
+  if (!started_ && now >= retry_at_) events_.add(RetryLater{kPatience, "waiting for a keyframe"});
+  if (now >= retry_at_ || retry_at_ == kNever) retry_at_ = now + kPatience / 2;
   played.latest = std::min(played.latest, now + kPatience);
   queue_.emplace_back(std::move(played));
 }

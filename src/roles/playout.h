@@ -39,6 +39,7 @@ class Playout {
   std::size_t pipe_bytes_ = 0;  // Zero if it is not a pipe.
   std::deque<std::variant<Played, Skipped>> queue_;
   bool started_ = false;
+  Instant retry_at_ = kNever;
 };
 
 }  // namespace mixcast

@@ -59,6 +59,12 @@ TEST_F(Playing, IfTheFirstKeyframeIsSkippedItWaitsForAnother) {
   EXPECT_EQ(lines(), skipped_line(1, 1) + skipped_line(2, 2) + played_line(3, 188));
 }
 
+TEST_F(Playing, WhileItWaitsForThatKeyframeItSaysSo) {
+  offer(1, 188, 1us);
+  playout->add(host_now() + 1h + 1s, {noise_segment(2, 188, false), host_now() + 1h});
+  EXPECT_THAT(lines(), ::testing::HasSubstr("retry_later"));
+}
+
 TEST_F(Playing, AStuckPlayerIsNeverLeftWithHalfASegment) {
   // Just over half a page is the size that wastes most of a pipe.
   for (const std::size_t size : {std::size_t{2'068}, std::size_t{6'204}, kMaxSegmentBytes}) {
