@@ -106,6 +106,7 @@ CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   peer.add_option("--events", options.events);
   peer.add_option("--ticket", options.ticket);
   peer.add_option("--behavior", options.behavior);
+  peer.add_option("--member", options.member);
   peer.add_option("--strategy", options.strategy);
   peer.add_option("--key", options.key);
   peer.add_option("--data", options.data);

@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: No standby could take over. The control room says why.
 
+      - alert: MixcastViewersWaiting
+        expr: mixcast_audience_waiting_viewers > 0.01 * mixcast_audience_viewers
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: Upload is short, and viewers wait for a place. Add relays of mixcast_upload_shortfall_bytes_per_second.
+
       - alert: MixcastKeyframesFarApart
         expr: mixcast_input_keyframe_interval_seconds > 3
         for: 30s

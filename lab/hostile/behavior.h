@@ -23,10 +23,32 @@ enum class Behavior {
   kFalseWitness,
   kSquatter,
   kImpostor,
+  kSlyGlutton,
+  kReturningGlutton,
+  kAccomplice,
+  kSlanderer,
+  kAlarmist,
 };
-inline constexpr std::array<std::string_view, 16> kBehaviorNames{
-    "honest",          "relay",          "free_rider",         "liar",          "polluter", "steady_polluter",
-    "fitful_polluter", "early_polluter", "returning_polluter", "header_forger", "boaster",  "advert_forger",
-    "glutton",         "false_witness",  "squatter",           "impostor"};
+inline constexpr std::array<std::string_view, 21> kBehaviorNames{"honest",
+                                                                 "relay",
+                                                                 "free_rider",
+                                                                 "liar",
+                                                                 "polluter",
+                                                                 "steady_polluter",
+                                                                 "fitful_polluter",
+                                                                 "early_polluter",
+                                                                 "returning_polluter",
+                                                                 "header_forger",
+                                                                 "boaster",
+                                                                 "advert_forger",
+                                                                 "glutton",
+                                                                 "false_witness",
+                                                                 "squatter",
+                                                                 "impostor",
+                                                                 "sly_glutton",
+                                                                 "returning_glutton",
+                                                                 "accomplice",
+                                                                 "slanderer",
+                                                                 "alarmist"};
 
 }  // namespace mixcast::lab

@@ -2,11 +2,12 @@
 
 #include "lab/hostile/liars.h"
 #include "lab/hostile/polluters.h"
+#include "lab/hostile/takers.h"
 
 namespace mixcast::lab {
 namespace {
 
-std::shared_ptr<Conduct> conduct_of(Behavior behavior, Random random) {
+std::shared_ptr<Conduct> conduct_of(Behavior behavior, int member, Random random) {
   switch (behavior) {
     case Behavior::kLiar:
       return std::make_shared<Liar>();
@@ -24,6 +25,7 @@ std::shared_ptr<Conduct> conduct_of(Behavior behavior, Random random) {
     case Behavior::kAdvertForger:
       return std::make_shared<AdvertForger>(random);
     case Behavior::kGlutton:
+    case Behavior::kReturningGlutton:
       return std::make_shared<Glutton>();
     case Behavior::kFalseWitness:
       return std::make_shared<FalseWitness>(random);
@@ -31,6 +33,14 @@ std::shared_ptr<Conduct> conduct_of(Behavior behavior, Random random) {
       return std::make_shared<Squatter>();
     case Behavior::kImpostor:
       return std::make_shared<Impostor>();
+    case Behavior::kSlyGlutton:
+      return std::make_shared<SlyGlutton>();
+    case Behavior::kAccomplice:
+      return std::make_shared<Accomplice>(member);
+    case Behavior::kSlanderer:
+      return std::make_shared<Slanderer>();
+    case Behavior::kAlarmist:
+      return std::make_shared<Alarmist>();
     default:
       return nullptr;
   }
@@ -45,15 +55,16 @@ Behavior particular(Behavior behavior, Random& random) {
   return behavior == Behavior::kPolluter ? kPolluters[random.below(kPolluters.size())] : behavior;
 }
 
-ViewerConfig behaving(Behavior behavior, Random random, ViewerConfig config) {
+ViewerConfig behaving(Behavior behavior, int member, Random random, ViewerConfig config) {
   if (behavior == Behavior::kFreeRider) config.max_upload = Rate{};
-  if (auto conduct = conduct_of(behavior, random)) config.conduct = std::move(conduct);
+  if (auto conduct = conduct_of(behavior, member, random)) config.conduct = std::move(conduct);
   return config;
 }
 
 // Long enough to win receivers, and to be thrown out by them.
 std::optional<Duration> lifetime(Behavior behavior) {
-  return behavior == Behavior::kReturningPolluter ? std::optional<Duration>{10s} : std::nullopt;
+  const bool returns = behavior == Behavior::kReturningPolluter || behavior == Behavior::kReturningGlutton;
+  return returns ? std::optional<Duration>{10s} : std::nullopt;
 }
 
 }  // namespace mixcast::lab

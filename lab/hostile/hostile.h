@@ -8,7 +8,8 @@ namespace mixcast::lab {
 
 // Settles which kind a plain "polluter" is. Other behaviors stay as they are.
 [[nodiscard]] Behavior particular(Behavior behavior, Random& random);
-[[nodiscard]] ViewerConfig behaving(Behavior behavior, Random random, ViewerConfig config);
+// `member` counts the earlier viewers of that behavior.
+[[nodiscard]] ViewerConfig behaving(Behavior behavior, int member, Random random, ViewerConfig config);
 // After this long the driver starts the viewer again, under a new key at the same address.
 [[nodiscard]] std::optional<Duration> lifetime(Behavior behavior);
 // Until the neighbors of one life have given it up, so that they are not counted with those of the next.

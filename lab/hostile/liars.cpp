@@ -7,13 +7,6 @@
 namespace mixcast::lab {
 namespace {
 
-void append(Bytes& notes, const wire::Message& message) {
-  std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
-  Writer out{buffer};
-  wire::write(out, message);
-  notes.insert(notes.end(), out.written().begin(), out.written().end());
-}
-
 template <typename Kind, typename Change>
 void rewrite(Bytes& notes, Change change) {
   notes.insert(notes.begin(), wire::kStampBytes, 0);
@@ -27,6 +20,13 @@ void rewrite(Bytes& notes, Change change) {
 }
 
 }  // namespace
+
+void append(Bytes& notes, const wire::Message& message) {
+  std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
+  Writer out{buffer};
+  wire::write(out, message);
+  notes.insert(notes.end(), out.written().begin(), out.written().end());
+}
 
 bool Boaster::amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) {
   for (wire::StandingOrder& order : status.orders) order.bid = UINT8_MAX;
@@ -67,25 +67,6 @@ void AdvertForger::amend(Instant /*now*/, Bytes& notes) {
     lead.age = lead.round_trip = 0ms;
     lead.contact.id = PeerId{random_.next()};
   });
-}
-
-bool Glutton::amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) {
-  newest_ = status.holdings.newest;
-  status.holdings.bits = 0;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (std::ranges::count(status.orders, lane, &wire::StandingOrder::lane) == 0) {
-      status.orders.push_back({.lane = lane, .serial = static_cast<std::uint8_t>(newest_ / 16)});
-    }
-  }
-  for (wire::StandingOrder& order : status.orders) {
-    order.bid = UINT8_MAX;
-    order.urgent = true;
-  }
-  return true;
-}
-
-void Glutton::amend(Instant /*now*/, Bytes& notes) {
-  if (newest_ != 0) append(notes, wire::RepairOrder{newest_, 16});
 }
 
 bool FalseWitness::amend(Instant now, PeerId /*to*/, wire::Status& status) {

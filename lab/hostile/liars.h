@@ -7,6 +7,8 @@
 
 namespace mixcast::lab {
 
+void append(Bytes& notes, const wire::Message& message);
+
 // Bids, offers and grants as its uplink entitles it to, and never pushes.
 class Liar : public Conduct {
  public:
@@ -46,17 +48,6 @@ class AdvertForger final : public Conduct {
 
  private:
   Random random_;
-};
-
-// Orders every lane from every neighbor, at the highest bid and from the start, and repairs on top of that.
-class Glutton final : public Liar {
- public:
-  using Liar::amend;
-  bool amend(Instant now, PeerId to, wire::Status& status) override;
-  void amend(Instant now, Bytes& notes) override;
-
- private:
-  SegmentId newest_ = 0;
 };
 
 // Relays faithfully, but lies about time: its stamps say that its neighbors' uplinks are queueing, its probe

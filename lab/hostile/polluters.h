@@ -22,6 +22,15 @@ class Polluter final : public Conduct {
   Random random_;
 };
 
+// Poisons nothing, but says that there is poison.
+class Alarmist final : public Conduct {
+ public:
+  bool amend(Instant /*now*/, PeerId /*to*/, wire::Status& status) override {
+    status.alarm = 10min;
+    return true;
+  }
+};
+
 // Pushes true rows under headers that are wrong, or that belong to a segment still to come.
 class HeaderForger final : public Conduct {
  public:

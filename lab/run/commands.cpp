@@ -82,7 +82,9 @@ Command Commands::tracker(HostId id) const {
 Command Commands::viewer(HostId id, const Host& host) const {
   Command command{program_, "view"};
   if (host.behavior != Behavior::kHonest || options_.strategy != Options{}.strategy) {
-    command = {lab_,         "peer",           "--behavior", std::to_string(static_cast<int>(host.behavior)),
+    command = {lab_,         "peer",
+               "--behavior", std::to_string(static_cast<int>(host.behavior)),
+               "--member",   std::to_string(host.member),
                "--strategy", options_.strategy};
   }
   command.insert(command.end(), {"--channel", venue_.channel, "--listen", venue_.bound(id).to_string(),

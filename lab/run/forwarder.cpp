@@ -23,6 +23,7 @@ Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, s
       first_viewer_(first_viewer(scenario)),
       least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate)),
       neighbors_(hosts.size()) {
+  for (const Host& host : hosts) hostile_.push_back(host.behavior != Behavior::kHonest);
   for (Fd& device : devices) workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);
   for (const auto& worker : workers_) {
     worker->thread = std::jthread([this, &own = *worker](const std::stop_token& stop) { work(stop, own); });
@@ -136,7 +137,7 @@ void Forwarder::deliver(Worker& worker) {
 
 void Forwarder::count_coded(Worker& worker, Duration now, HostId host, HostId other, int ip_bytes) {
   const bool with_tracker = other != kOriginHost && other < first_viewer_;
-  if (host < first_viewer_ || with_tracker || ip_bytes < least_coded_bytes_) return;
+  if (host < first_viewer_ || hostile_[host] || with_tracker || ip_bytes < least_coded_bytes_) return;
   worker.outcome.traffic.coded(neighbors_[host], now, other);
 }
 

@@ -67,6 +67,7 @@ class Forwarder final : public RecentTraffic {
   HostId first_viewer_;
   int least_coded_bytes_;
   std::vector<NeighborCounter> neighbors_;
+  std::vector<bool> hostile_;  // A glutton does not keep the limit of 20 neighbors.
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

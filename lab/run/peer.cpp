@@ -46,7 +46,7 @@ Result<> run_peer(const PeerOptions& options, char** argv) {
       if (poll(&stop, 1, kBetweenLives / 1ms) == 0) execv("/proc/self/exe", argv);
     };
   }
-  return run_viewer(host, behaving(options.behavior, Random(getpid()), std::move(config)));
+  return run_viewer(host, behaving(options.behavior, options.member, Random(getpid()), std::move(config)));
 }
 
 }  // namespace mixcast::lab

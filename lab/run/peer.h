@@ -17,6 +17,7 @@ struct PeerOptions {
   std::string events;
   std::string ticket;
   Behavior behavior = Behavior::kHonest;
+  int member = 0;
   std::string strategy = "mixcast";
   // With a key, it is a rival strategy's `mixcast origin`.
   std::string key;

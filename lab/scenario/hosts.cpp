@@ -105,6 +105,8 @@ std::vector<Host> draw_hosts(const Scenario& scenario) {
                       random_for(scenario, "link", hosts.size()), host);
   }
   share_addresses(scenario, hosts);
+  std::array<int, kBehaviorNames.size()> members{};
+  for (Host& host : hosts) host.member = members[static_cast<std::size_t>(host.behavior)]++;
   return hosts;
 }
 

@@ -36,6 +36,7 @@ struct Host {
   NatKind nat = NatKind::kNone;
   std::optional<HostId> shares_address_of;  // An earlier host.
   Behavior behavior = Behavior::kHonest;
+  int member = 0;  // How many earlier hosts have its behavior.
 };
 
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.

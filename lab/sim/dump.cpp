@@ -30,6 +30,7 @@ void columns(const World& world, HostId id, const ViewerStats& stats, Column col
   column("dropped", stats.dropped);
   column("poisoned", stats.poisoned);
   column("banned", stats.banned);
+  column("waiting", stats.waiting);
   column("home_lane", stats.home_lane);
   std::string lanes;
   for (const LaneStats& lane : stats.lanes) {

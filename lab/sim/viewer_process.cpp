@@ -23,7 +23,7 @@ ViewerConfig config_of(const World& world, HostId host) {
       .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
   if (world.scenario.origin.tickets) config.ticket = ticket_for(world.crypto, world.key, host);
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
-  return behaving(self.behavior, random_for(world.scenario, "conduct", host), std::move(config));
+  return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
 }
 
 // Shows all that a viewer does to its judge.
@@ -35,7 +35,7 @@ class ViewerProcess final : public Process {
         host_(host),
         seed_(seed),
         next_stats_(now.at + kStatsInterval),
-        relay_(world.hosts[host].behavior == Behavior::kRelay),
+        honest_(world.hosts[host].behavior == Behavior::kHonest),
         judge_(world.record, facts_of(host, world.hosts[host]), now.at) {
     start(now);
   }
@@ -67,7 +67,7 @@ class ViewerProcess final : public Process {
 
   void note(const Tick& now, Change change) override { observe(now, change); }
   void note_coded(const Tick& now, HostId other) override {
-    if (!relay_) now.tally.traffic.coded(neighbors_, now.at, other);
+    if (honest_) now.tally.traffic.coded(neighbors_, now.at, other);
   }
   void finish(const Tick& now) override {
     do_chore(now);
@@ -114,7 +114,7 @@ class ViewerProcess final : public Process {
   Duration restart_at_ = Duration::max();
   Duration next_stats_;
   NeighborCounter neighbors_;
-  bool relay_;  // A server, which the limit of 20 neighbors is not for.
+  bool honest_;  // The limit of 20 neighbors is not for relays, and a glutton does not keep it.
   std::optional<ViewerType> viewer_;
   ViewerJudge judge_;
 };

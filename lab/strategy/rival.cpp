@@ -75,8 +75,8 @@ void RivalViewer::handle_tracker_news(Instant now) {
         swarm_.links.dial(now, contact);
     } else if (const auto* introduction = std::get_if<Introduction>(&*news)) {
       swarm_.links.punch(now, introduction->caller);
-    } else {
-      playback_.announce_retry(now, std::get<RetryLater>(*news));
+    } else if (const auto* retry = std::get_if<RetryLater>(&*news)) {
+      playback_.announce_retry(now, *retry);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -16,6 +17,11 @@ using ChannelId = std::array<std::uint8_t, 32>;
 
 // A fingerprint of a host's link key, new for each process.
 enum class PeerId : std::uint64_t {};
+
+// How a host appears in a lane's path. Never 0, which stands for nobody.
+constexpr std::uint16_t path_tag(PeerId peer) {
+  return std::max<std::uint16_t>(static_cast<std::uint16_t>(peer), 1);
+}
 
 // Enough to dial a host and to know that the right one answered.
 struct Contact {

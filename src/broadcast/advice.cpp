@@ -108,18 +108,24 @@ Finding about_door(const Conditions& now) {
                   door.last_viewers, test)};
 }
 
-std::string_view why_unserved(const Conditions& now) {
+std::string why_unserved(const Conditions& now) {
   if (!now.origin_has_neighbors)
     return "None of them has a link to the origin: check --public and the firewall.";
+  if (now.shed > 0) {
+    return fmt::format(
+        "Upload is short, and {} must wait for a place. Relays with {:.0f} Mbit/s in all would let them in: "
+        "run `mixcast relay` on a server.",
+        now.shed, std::ceil(now.shortfall().to_kbps() / 1000));
+  }
   if (now.need() > now.supply())
     return "There is too little upload for this bitrate: lower it, or add a relay.";
   return "If that lasts, lower the bitrate, or run `mixcast relay` on a server.";
 }
 
 Finding about_audience(const Conditions& now) {
-  if (now.stream == Rate{} || (now.playing_share >= kUsuallyPlaying && now.on_time_share >= kPromisedOnTime))
-    return std::nullopt;
-  const bool shut_out = now.playing_share < std::min(kUsuallyPlaying, now.on_time_share);
+  const bool well = now.playing_share >= kUsuallyPlaying && now.on_time_share >= kPromisedOnTime;
+  if (now.stream == Rate{} || (well && now.shed == 0)) return std::nullopt;
+  const bool shut_out = now.shed > 0 || now.playing_share < std::min(kUsuallyPlaying, now.on_time_share);
   const std::string what =
       shut_out ? fmt::format("{:.0f}% of the viewers have no picture.", 100 * (1 - now.playing_share))
                : fmt::format("Viewers play only {:.1f}% of the video on time.", 100 * now.on_time_share);

@@ -29,6 +29,7 @@ struct Conditions {
   Duration keyframe_interval{};
   Rate uplink;  // The origin's.
   std::int64_t viewers = 0;
+  std::int64_t shed = 0;         // Those who wait for a place.
   Rate viewers_upload;           // All of theirs together, and the relays'.
   std::optional<Address> rival;  // Of another origin with the same key.
   bool uplink_assumed = false;
@@ -51,6 +52,8 @@ struct Conditions {
   }
   // An empty room is judged by its first viewer.
   [[nodiscard]] Rate need() const { return one_copy() * std::max<double>(viewers, 1); }
+  // The uplink of the relays that would let in all who wait.
+  [[nodiscard]] Rate shortfall() const { return one_copy() * static_cast<double>(shed); }
 
   static constexpr double kNeedPerViewer = 1.2;
 };

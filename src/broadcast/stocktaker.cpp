@@ -15,16 +15,18 @@ constexpr Duration kLongestSilence = 5s;
 std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 
 std::vector<Metric> metrics_of(const Conditions& now) {
-  return {{"upload_supply_bytes_per_second", "What the origin, relays and viewers could send.", now.supply()},
-          {"upload_need_bytes_per_second", "What the audience needs, with slack.", now.need()},
-          {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
-           now.door.state == DoorState::kReached},
-          {"missing_relays", "Relays that were named with --relay, and are not there.",
-           now.missing_relays.size()},
-          {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !now.stands_by()},
-          {"origin_term", "How many elections this event has had.", now.standby ? now.standby->term : 0},
-          {"failover_missing", "1 if there should be a standby, and none could take over.",
-           now.standby && now.standby->no_failover}};
+  return {
+      {"upload_supply_bytes_per_second", "What the origin, relays and viewers could send.", now.supply()},
+      {"upload_need_bytes_per_second", "What the audience needs, with slack.", now.need()},
+      {"upload_shortfall_bytes_per_second", "The relays that would let in all who wait.", now.shortfall()},
+      {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
+       now.door.state == DoorState::kReached},
+      {"missing_relays", "Relays that were named with --relay, and are not there.",
+       now.missing_relays.size()},
+      {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !now.stands_by()},
+      {"origin_term", "How many elections this event has had.", now.standby ? now.standby->term : 0},
+      {"failover_missing", "1 if there should be a standby, and none could take over.",
+       now.standby && now.standby->no_failover}};
 }
 
 }  // namespace
@@ -51,6 +53,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .keyframe_interval = gauge_.input().keyframe_interval(now),
           .uplink = options_.config.uplink,
           .viewers = audience.viewers,
+          .shed = audience.shed,
           .viewers_upload = audience.upload_capacity,
           .rival = stats.rival,
           .uplink_assumed = options_.uplink_assumed,
@@ -85,6 +88,7 @@ Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
 Sample Stocktaker::sample(const AudienceSummary& audience, const Conditions& conditions) const {
   return {.viewers = audience.viewers,
           .playing = std::lround(audience.viewers * audience.playing_share),
+          .waiting = audience.shed,
           .relays = audience.relays,
           .decode_p50_ms = audience.decode_age_p50 / 1ms,
           .decode_p99_ms = audience.decode_age_p99 / 1ms,

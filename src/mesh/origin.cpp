@@ -108,14 +108,13 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
   if (is_tracker_datagram(datagram.bytes)) {
     announcer_.handle_datagram(now, datagram);
     while (const auto caller = announcer_.poll_introduction()) exchange_.neighbors.punch(now, *caller);
+    if (const auto verdicts = announcer_.poll_verdicts()) exchange_.books.handle_verdicts(now, *verdicts);
     return;
   }
   wire::Packet packet;
   Neighbor* from = exchange_.receive(now, datagram, packet);
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
-    if (const auto* sources = std::get_if<wire::Sources>(&message))
-      Audit::handle_sources(now, *from, *sources, exchange_.neighbors);
     if (const auto* standby = std::get_if<wire::Standby>(&message)) from->standby = standby->contact.id;
   }
 }
@@ -134,6 +133,7 @@ void Origin::handle_wakeup(Instant now) {
   exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);
   if (now >= next_knock_) knock_at_roots(now);
+  if (auto statement = exchange_.poll_statement(now, {})) announcer_.state(now, std::move(*statement));
   announcer_.set_spare_lanes(exchange_.supplier.free_places());
 }
 

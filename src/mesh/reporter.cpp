@@ -11,7 +11,8 @@ Reporter::Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Pl
       relay_(relay),
       reported_(now) {}
 
-void Reporter::tick(Instant now) {
+void Reporter::tick(Instant now, bool shed) {
+  if (auto statement = exchange_.poll_statement(now, sources(now))) trackers_.state(std::move(*statement));
   const bool receiving = exchange_.store.flowing(now) || now - exchange_.store.last_verified() < 1s;
   if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
   const auto sent = static_cast<std::int64_t>(exchange_.counters.bytes_sent - reported_bytes_);
@@ -23,18 +24,21 @@ void Reporter::tick(Instant now) {
                           .on_time_share = playback_.on_time_share(),
                           .waiting = !playback_.playing(),
                           .relay = relay_,
-                          .play_age = playback_.delay()});
-  report_sources(now);
+                          .play_age = playback_.delay(),
+                          .shed = shed});
   reported_ = now;
   reported_bytes_ = exchange_.counters.bytes_sent;
 }
 
-void Reporter::report_sources(Instant now) {
-  Neighbor* origin = trackers_.beacon() ? exchange_.neighbors.find(trackers_.beacon()->origin) : nullptr;
-  if (origin == nullptr) return;
-  wire::Sources sources;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) sources.roots[lane] = lanes_[lane].root(now);
-  exchange_.neighbors.post(*origin, sources);
+tracking::Sources Reporter::sources(Instant now) const {
+  tracking::Sources sources;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto& placed = lanes_[lane].changing() ? lanes_[lane].next() : lanes_[lane].current();
+    const Neighbor* supplier = placed ? exchange_.neighbors.find(placed->supplier) : nullptr;
+    if (supplier == nullptr) continue;
+    sources[lane] = {supplier->peer, lanes_[lane].changing() ? std::uint16_t{0} : lanes_[lane].root(now)};
+  }
+  return sources;
 }
 
 }  // namespace mixcast

@@ -6,16 +6,16 @@
 
 namespace mixcast {
 
-// What a viewer says of itself: how it fares, to the trackers, and where its lanes come from, to the origin.
+// What a viewer tells the trackers: how it fares, where its lanes come from, and whom it serves.
 class Reporter {
  public:
   Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Playback& playback,
            TrackerClient& trackers, bool relay);
 
-  void tick(Instant now);
+  void tick(Instant now, bool shed);
 
  private:
-  void report_sources(Instant now);
+  [[nodiscard]] tracking::Sources sources(Instant now) const;
 
   Exchange& exchange_;
   const Lanes& lanes_;

@@ -92,8 +92,6 @@ inline constexpr Duration kHushRest = 1500ms;  // Between its searches.
 // Joining. Before its first keyframe, a joiner wants a segment only while it could still pass it on.
 inline constexpr Duration kStillLive = 500ms;
 inline constexpr double kGuessedLanes = 5;     // What it bids before it has measured its uplink.
-inline constexpr Duration kLongWait = 3000ms;  // From then on, it bids more, searches and presses.
-inline constexpr Duration kStarving = 3500ms;  // This much later still,
-inline constexpr int kStarvingReceivers = 2;   // it serves only so many.
+inline constexpr Duration kLongWait = 3000ms;  // From then on, it searches and presses.
 
 }  // namespace mixcast::tuning

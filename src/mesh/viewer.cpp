@@ -1,5 +1,6 @@
 #include "mesh/viewer.h"
 
+#include "mesh/neighbors/poll.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -113,6 +114,7 @@ ViewerStats Viewer::take_stats() {
   stats.ticket_flaw = trackers_.wallet().flaw();
   stats.entry.open = trackers_.beacon() && !trackers_.beacon()->tickets;
   if (const auto* secrets = trackers_.wallet().secrets()) stats.entry.issuer = secrets->issuer();
+  stats.waiting = admission_.waits();
   stats.home_lane = lanes_.home();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& current = lanes_[lane].current();
@@ -133,6 +135,8 @@ void Viewer::handle_tracker_news(Instant now) {
       scout_.handle_candidates(now, *candidates);
     } else if (const auto* introduction = std::get_if<Introduction>(&*news)) {
       exchange_.neighbors.punch(now, introduction->caller);
+    } else if (const auto* verdicts = std::get_if<tracking::Verdicts>(&*news)) {
+      exchange_.books.handle_verdicts(now, *verdicts);
     } else {
       playback_.announce_retry(now, std::get<RetryLater>(*news));
     }
@@ -196,7 +200,8 @@ void Viewer::handle_coded(Instant now, Neighbor& from, const wire::Coded& packet
 }
 
 void Viewer::handle_status(Instant now, Neighbor& from, const wire::Status& status) {
-  assembler_.hear_alarm(now, status.alarm);
+  if (status.alarm > assembler_.alarm().left(now))
+    assembler_.hear_alarm(now, polled_alarm(exchange_.neighbors.all()));
   if (!trackers_.beacon()) return;
   lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
   if (!status.grants.empty() || from.has_stream())
@@ -224,6 +229,7 @@ void Viewer::add_orders(Instant now, NeighborId to, wire::Status& status) const 
 
 void Viewer::ban(Instant now, PeerId culprit) {
   ++stats_.banned;
+  exchange_.audit.note_cheat(now);
   const Neighbor* neighbor = exchange_.neighbors.find(culprit);
   if (neighbor != nullptr && stats_.convicts.size() < kMaxSamples)
     stats_.convicts.push_back(exchange_.neighbors.contact(*neighbor).address);
@@ -233,8 +239,9 @@ void Viewer::ban(Instant now, PeerId culprit) {
 void Viewer::shun_liars(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const Neighbor* liar = lanes_[lane].liar(exchange_.neighbors, exchange_.store);
-    if (liar != nullptr && liar->peer != trackers_.beacon()->origin)
-      exchange_.neighbors.avoid(now, liar->peer, kShun);
+    if (liar == nullptr || liar->peer == trackers_.beacon()->origin) continue;
+    exchange_.neighbors.avoid(now, liar->peer, kShun);
+    exchange_.audit.note_cheat(now);
   }
 }
 
@@ -243,6 +250,7 @@ void Viewer::tick(Instant now) {
   if (leave_at_ != kNever) return hand_over(now);
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
+  admit(now);
   joiner_.note_supply(exchange_.stream_in_reach(now), lanes_.supplied());
   play(now);
   playback_.break_silence(now, hindrance(now));
@@ -255,7 +263,18 @@ void Viewer::tick(Instant now) {
   schedule(now, situation);
   scout_.tick(now, situation);
   succession_.tick(now);
-  reporter_.tick(now);
+  reporter_.tick(now, admission_.waits());
+}
+
+void Viewer::admit(Instant now) {
+  if (exchange_.stream_in_reach(now) && now - exchange_.neighbors.heard() < tuning::kStatusPeriod &&
+      !exchange_.supplier.is_relay())
+    admission_.update(now, outlook_of(now, exchange_, lanes_));
+  joiner_.suspend(admission_.waits());
+  if (!admission_.waits()) return;
+  exchange_.store.forget_holdings();
+  exchange_.store.drop_born_before(now - tuning::kLease);
+  repairs_.clear();
 }
 
 void Viewer::play(Instant now) {
@@ -280,9 +299,11 @@ void Viewer::schedule(Instant now, const Situation& situation) {
   if (!trackers_.beacon() || !exchange_.passes.ready() || leave_at_ != kNever) return;
   const Duration began = stopwatch_ != nullptr ? stopwatch_() : 0ms;
   const bool moved_lanes = lanes_.plan(now, situation);
-  const bool repaired = repairs_.plan(now, situation);
-  backlog_.plan(
-      now, {joiner_.first_wanted(), situation.live_edge, joiner_.pressing_until(now), !situation.playing});
+  const bool repaired = !admission_.waits() && repairs_.plan(now, situation);
+  if (!admission_.waits()) {
+    backlog_.plan(
+        now, {joiner_.first_wanted(), situation.live_edge, joiner_.pressing_until(now), !situation.playing});
+  }
   if ((moved_lanes || repaired) && stopwatch_ != nullptr && stats_.schedule_times.size() < kMaxSamples) {
     stats_.schedule_times.push_back(stopwatch_() - began);
   }
@@ -295,6 +316,9 @@ std::string_view Viewer::hindrance(Instant now) const {
     return "no tracker answers: the event may be over, or this machine offline";
   if (exchange_.neighbors.size() == 0) return "no neighbor answers";
   if (!exchange_.stream_in_reach(now)) return "no video yet: the event has not started, or is interrupted";
+  if (admission_.waits() && trackers_.reach() == Reach::kSymmetric)
+    return "this network can reach only viewers with an open port, and those have no upload to spare";
+  if (admission_.waits()) return "the audience has too little upload for everyone: waiting for a place";
   return lanes_.any_urgent(now) ? "the neighbors have no upload to spare" : "waiting for a keyframe";
 }
 
@@ -310,7 +334,9 @@ Situation Viewer::situation(Instant now) const {
           .waited = joiner_.waited(),
           .wary = assembler_.alarm().on(now),
           .live_edge = joiner_.live_edge(),
-          .duty = succession_.duty(now)};
+          .duty = succession_.duty(now),
+          .symmetric = trackers_.reach() == Reach::kSymmetric,
+          .admission = admission_.state()};
 }
 
 // None if no segment that is still of use can have such a header.

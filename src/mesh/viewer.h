@@ -2,6 +2,7 @@
 
 #include "base/node.h"
 #include "mesh/demand/backlog.h"
+#include "mesh/demand/outlook.h"
 #include "mesh/demand/repairs.h"
 #include "mesh/demand/scout.h"
 #include "mesh/demand/succession.h"
@@ -43,6 +44,7 @@ class Viewer final : public Node {
 
   void tick(Instant now);
   void play(Instant now);
+  void admit(Instant now);
   void hand_over(Instant now);
   void schedule(Instant now, const Situation& situation);
 
@@ -57,6 +59,7 @@ class Viewer final : public Node {
   Exchange exchange_;
   TrackerClient trackers_;
   Assembler assembler_;
+  Admission admission_{random_};
   Lanes lanes_;
   Repairs repairs_;
   Backlog backlog_;

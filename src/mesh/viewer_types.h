@@ -86,6 +86,7 @@ struct ViewerStats {
   Duration deserted_for{};  // Without video and without a tracker.
   std::optional<ticket::Flaw> ticket_flaw;
   EntryRule entry;
+  bool waiting = false;  // For a place, since upload is short.
   int home_lane = 0;
   std::vector<LaneStats> lanes;
   // Since the last call of take_stats(), and at most 256.

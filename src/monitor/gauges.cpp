@@ -49,6 +49,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
            {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
            {"audience_relays", "Relays known to the tracker.", all.relays},
+           {"audience_waiting_viewers", "Viewers that wait for a place, since upload is short.", all.shed},
            {"audience_decode_age_median_seconds", "The median viewer's decode age.", all.decode_age_p50},
            {"audience_decode_age_slowest_seconds", "The decode age that 99% of viewers beat.",
             all.decode_age_p99},

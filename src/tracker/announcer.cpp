@@ -60,6 +60,13 @@ void Announcer::retire() {
   reschedule();
 }
 
+void Announcer::state(Instant now, Statement statement) {
+  for (const Session& session : sessions_) {
+    statement.token = session.matcher.token();
+    if (beacon_) statements_.push(now, session.address, statement);
+  }
+}
+
 void Announcer::end_event(Instant now, SegmentId end) {
   if (!beacon_) return;
   Beacon ended = beacon_->beacon;
@@ -78,7 +85,10 @@ void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
   }
   const auto* introduce = message ? std::get_if<Introduce>(&*message) : nullptr;
   const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
-  if (introduce && introduce->token == session->matcher.token()) {
+  const auto* verdicts = message ? std::get_if<Verdicts>(&*message) : nullptr;
+  if (verdicts && verdicts->token == session->matcher.token()) {
+    verdicts_ = *verdicts;
+  } else if (introduce && introduce->token == session->matcher.token()) {
     if (introductions_.size() < kMostIntroductions) introductions_.push_back(introduce->caller);
   } else if (status && handle_status(now, datagram.arrived, *session, *status)) {
     reschedule();
@@ -109,6 +119,7 @@ std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
     knocks_.pop_back();
     return knock;
   }
+  if (const auto statement = statements_.poll(buffer)) return statement;
   if (now < next_wakeup_) return std::nullopt;
   const auto session = std::ranges::find_if(sessions_, [&](const Session& each) { return now >= each.due; });
   if (session == sessions_.end()) return std::nullopt;

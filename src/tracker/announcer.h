@@ -10,6 +10,7 @@
 #include "tracker/last_resort.h"
 #include "tracker/matcher.h"
 #include "tracker/messages.h"
+#include "tracker/outbox.h"
 #include "tracker/run_start.h"
 
 namespace mixcast {
@@ -46,6 +47,8 @@ class Announcer {
   // Another origin has been elected. This one announces no more, and can send its neighbors to ask about it.
   void retire();
   void send_to_trackers(const Address& neighbor) { knocks_.push_back(neighbor); }
+  // Sends it once to each tracker.
+  void state(Instant now, tracking::Statement statement);
   // `end` is one past the event's last segment.
   void end_event(Instant now, SegmentId end);
 
@@ -53,6 +56,10 @@ class Announcer {
   void handle_wakeup(Instant now);
   // A host that is about to dial us.
   [[nodiscard]] std::optional<Contact> poll_introduction();
+  // The newest answer to a statement.
+  [[nodiscard]] std::optional<tracking::Verdicts> poll_verdicts() {
+    return std::exchange(verdicts_, std::nullopt);
+  }
   // Something that the operator should know: why we wait, or that another origin uses our key.
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
@@ -126,6 +133,8 @@ class Announcer {
   Instant rival_heard_ = kLongAgo;
   std::optional<Instant> superseded_since_;  // Some tracker sends viewers to a later run than ours.
   std::deque<Contact> introductions_;
+  tracking::Outbox statements_{config_.key.channel};
+  std::optional<tracking::Verdicts> verdicts_;
   std::optional<std::string> warning_;
   Instant may_warn_;
   Instant next_wakeup_;

@@ -19,7 +19,7 @@ void Census::count(const Presence& presence, int sign) {
   const Rate limit = presence.relay ? kHighestBelievedRelay : kHighestBelievedUpload;
   capacity_.bits_per_second += sign * std::min(presence.upload_capacity, limit).bits_per_second;
   used_.bits_per_second += sign * std::min(presence.upload_used, limit).bits_per_second;
-  if (presence.relay) return;
+  if (presence.relay || presence.shed) return;
   receiving_viewers_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
   if (presence.waiting) return;

@@ -159,7 +159,7 @@ void layout(Io& io, Field<Io, Request>& request) {
            request.mapped_port, request.wants_pass, request.ticket);
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
-  io.flags(presence.waiting, presence.relay);
+  io.flags(presence.waiting, presence.relay, presence.shed);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -245,6 +245,7 @@ template <typename Io>
 void layout(Io& io, Field<Io, AudienceSummary>& audience) {
   io.u32(audience.viewers);
   io.u32(audience.receiving);
+  io.u32(audience.shed);
   io.millis(audience.decode_age_p50);
   io.millis(audience.decode_age_p90);
   io.millis(audience.decode_age_p99);
@@ -269,6 +270,41 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.retold_clock) io.time(*status.retold_clock);
   if (status.audience) layout(io, *status.audience);
   if (status.key) io.bytes(*status.key);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Statement>& statement) {
+  io.u32(statement.token);
+  io.u8(statement.serial);
+  io.flags(statement.cheated);
+  for (auto& source : statement.sources) {
+    io.u64(source.supplier);
+    io.u16(source.root);
+  }
+  io.share(statement.least_reach);
+  io.count(statement.dealings, kMaxDealings);
+  for (auto& dealing : statement.dealings) {
+    io.u64(dealing.peer);
+    io.millis(dealing.taken);
+  }
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Verdict>& verdict) {
+  io.u8(verdict.given);
+  io.flags(verdict.overdrawn);
+  io.u8(verdict.lanes);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Verdicts>& verdicts) {
+  io.u32(verdicts.token);
+  io.u8(verdicts.serial);
+  io.millis(verdicts.period);
+  layout(io, verdicts.own);
+  io.flags(verdicts.cheats_about);
+  io.count(verdicts.peers, kMaxDealings);
+  for (auto& verdict : verdicts.peers) layout(io, verdict);
 }
 
 template <std::size_t kIndex = 0>

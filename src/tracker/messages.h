@@ -9,6 +9,7 @@
 #include "ticket/pass.h"
 #include "tracker/beacon.h"
 #include "tracker/presence.h"
+#include "tracker/statement.h"
 
 // The tracker protocol's datagrams. docs/tracker.md has their layout.
 namespace mixcast::tracking {
@@ -131,7 +132,7 @@ struct Status {
   std::optional<Key> key;                   // For an origin that has tickets.
 };
 
-using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status>;
+using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts>;
 
 constexpr bool is_announce(ByteView datagram) { return datagram.front() == 0x84; }
 

@@ -16,6 +16,7 @@ struct Presence {
   bool waiting = false;  // It has no picture yet, or has been told to wait.
   bool relay = false;
   Duration play_age{};
+  bool shed = false;  // It waits for a place, since upload is short.
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.
@@ -31,6 +32,7 @@ enum class Reach : std::uint8_t {
 struct AudienceSummary {
   int viewers = 0;
   int receiving = 0;
+  int shed = 0;
   // Percentiles over the viewers, of the age that each reports.
   Duration decode_age_p50{};
   Duration decode_age_p90{};

@@ -1,5 +1,7 @@
 #include "tracker/roster.h"
 
+#include <cmath>
+
 namespace mixcast::tracking {
 namespace {
 
@@ -10,9 +12,9 @@ constexpr std::size_t kLeastNeighborhood = 20;
 constexpr int kOffersPerLane = 2;
 // A boast buys no more than this until the next report.
 constexpr int kMostOffers = 24;
-// A carrier's NAT may hide a thousand honest viewers, but one liar must not fill the table or the pools.
+// One liar must not fill the table.
 constexpr int kMostMembersPerSite = 1000;
-constexpr int kMostListedPerSite = 8;
+constexpr int kHousehold = 8;
 
 }  // namespace
 
@@ -59,13 +61,15 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   if (!from.browser) entry.contact.address.port = request.mapped_port.value_or(from.port);
   entry.token = request.token;
   entry.reach = reach_of(from, request);
+  shed_ += request.presence.shed - entry.presence.shed;
   entry.presence = request.presence;
   count_relay(entry, +1);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
   entry.band = band_of(request.round_trip);
-  if (entry.site->listed < kMostListedPerSite) list(found->second);
+  const bool useless = entry.presence.shed && !entry.presence.receiving;
+  if (!useless && entry.site->listed < kHousehold) list(found->second);
   return entry;
 }
 
@@ -111,6 +115,10 @@ void Roster::note_offered(Member& member) {
   if (entry.offers_left == 0 || --entry.offers_left > 0) return;
   leave_pool(entry);
   join_pool(static_cast<Index>(&entry - entries_.data()));
+}
+
+double Roster::weight_of(const Member& member) {
+  return std::sqrt(std::min(double{kHousehold} / static_cast<const Entry&>(member).site->members, 1.0));
 }
 
 int Roster::band_of(Duration round_trip) {
@@ -161,6 +169,7 @@ void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
   count_relay(entry, -1);
+  shed_ -= entry.presence.shed;
   if (--entry.site->members == 0) sites_.erase(site_of(entry.address));
   browsers_ -= entry.address.browser;
   index_.erase(entry.address);

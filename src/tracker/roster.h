@@ -56,11 +56,17 @@ class Roster {
   // Counts a drawn member's spare upload down, so that askers do not all flock to it.
   void note_offered(Member& member);
 
+  // Of its votes. A carrier's NAT may hide a thousand honest viewers, and one liar may pose as many. So a
+  // site of n members counts for n while they could be one household, and beyond that grows only as the
+  // square root of n.
+  [[nodiscard]] static double weight_of(const Member& member);
+
   [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
   [[nodiscard]] int browsers() const { return browsers_; }
   [[nodiscard]] int relays() const { return relays_; }
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
+  [[nodiscard]] int shed() const { return shed_; }
   [[nodiscard]] const Census& census() const { return census_; }
 
  private:
@@ -121,6 +127,7 @@ class Roster {
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
   int browsers_ = 0;
+  int shed_ = 0;
   Index sweep_cursor_ = 0;
 };
 

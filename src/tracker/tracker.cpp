@@ -9,6 +9,7 @@ using namespace tracking;
 constexpr int kSmallAudience = 30;
 constexpr Duration kSweepInterval = 100ms;
 constexpr int kSweepsPerRound = 20;
+constexpr Duration kLedgerRound = 30s;
 // A member that asks faster than any client does gets no candidates, and so causes no introductions.
 constexpr Duration kLeastBatchGap = 100ms;
 
@@ -32,6 +33,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       origin_(now, crypto, config.channel, config.wall_clock),
       desk_(crypto, config.channel, crypto.derive(seed, "ticket desk"), config.max_viewers),
       roster_(derive_random(crypto, seed, "tracker roster"), config.max_viewers),
+      ledger_(derive_random(crypto, seed, "tracker ledger"), config.max_viewers),
       outbox_(config.channel),
       load_(config.joins_per_second),
       next_sweep_(now + kSweepInterval) {}
@@ -43,6 +45,8 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
     handle_request(now, datagram.from, std::get<Request>(*message));
   } else if (message && std::holds_alternative<Announce>(*message)) {
     handle_announce(now, datagram, std::get<Announce>(*message));
+  } else if (message && std::holds_alternative<Statement>(*message)) {
+    handle_statement(now, datagram.from, std::get<Statement>(*message));
   } else {
     ++stats_.dropped;
   }
@@ -52,6 +56,7 @@ void Tracker::handle_wakeup(Instant now) {
   if (now < next_sweep_) return;
   roster_.sweep(now, roster_.size() / kSweepsPerRound + kSmallAudience);
   desk_.sweep(now, 0.01);
+  ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   next_sweep_ = now + kSweepInterval;
 }
 
@@ -64,7 +69,9 @@ Instant Tracker::next_wakeup() const { return next_sweep_; }
 bool Tracker::finished() const { return stopped_; }
 
 AudienceSummary Tracker::audience() const {
-  return roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
+  AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
+  summary.shed = roster_.shed();
+  return summary;
 }
 
 TrackerStats Tracker::stats() const {
@@ -120,6 +127,17 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   }
   if (is_inside(from)) show_origin_from_inside(reply);
   send(now, from, std::move(reply));
+}
+
+// The token proves the sender, and the answer is shorter than the statement. Joiners come first.
+void Tracker::handle_statement(Instant now, const Address& from, const Statement& statement) {
+  const Duration period = Load::heartbeat(roster_.size());
+  const auto& run = origin_.run();
+  if (run && run->address == from && run->token == statement.token)
+    return send(now, from, ledger_.hear_origin(now, statement, period));
+  const Member* member = roster_.find(from);
+  if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return;
+  send(now, from, ledger_.hear(now, {member->contact, Roster::weight_of(*member)}, statement, period));
 }
 
 // The address may be forged, so this changes nothing and troubles nobody else.

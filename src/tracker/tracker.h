@@ -4,6 +4,7 @@
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "tracker/cookie_jar.h"
+#include "tracker/ledger.h"
 #include "tracker/load.h"
 #include "tracker/origin_record.h"
 #include "tracker/outbox.h"
@@ -69,6 +70,7 @@ class Tracker final : public Node {
 
   void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
   void handle_request(Instant now, const Address& from, const Request& request);
+  void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
   void serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply);
   void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
   void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
@@ -92,6 +94,7 @@ class Tracker final : public Node {
   tracking::OriginRecord origin_;
   tracking::TicketDesk desk_;
   tracking::Roster roster_;
+  tracking::Ledger ledger_;
   tracking::Outbox outbox_;
   tracking::Load load_;
   std::optional<Address> newest_member_;

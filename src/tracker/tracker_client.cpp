@@ -57,8 +57,8 @@ TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId&
 
 void TrackerClient::set_presence(const Presence& presence) {
   const bool began = presence.receiving && !presence_.receiving;
-  const bool changed =
-      presence.receiving != presence_.receiving || (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
+  const bool changed = presence.receiving != presence_.receiving || presence.shed != presence_.shed ||
+                       (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
   presence_ = presence;
   if (!changed || leaving_) return;
   for (TrackerSession& session : sessions_) began ? session.report_now() : session.report_soon();
@@ -96,6 +96,16 @@ void TrackerClient::note_birth(Instant now, EventTime born) {
   if (clock_.known()) clock_.observe_reached(now, born);
 }
 
+void TrackerClient::state(Statement statement) {
+  for (std::size_t i = 0; i < sessions_.size(); ++i) {
+    const TrackerSession& session = sessions_[(statement.serial + i) % sessions_.size()];
+    statement.token = session.token();
+    if (!session.has_cookie() || (statement.only_asks && !session.responsive())) continue;
+    statements_.emplace_back(session.address(), statement);
+    if (statement.only_asks) return;
+  }
+}
+
 void TrackerClient::leave(Instant now) {
   leaving_ = true;
   std::erase_if(sessions_, [](const TrackerSession& session) { return !session.has_cookie(); });
@@ -125,6 +135,11 @@ std::optional<TrackerNews> TrackerClient::poll_news() {
 }
 
 std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffer) {
+  if (!statements_.empty()) {
+    const auto [to, statement] = std::move(statements_.back());
+    statements_.pop_back();
+    return Transmit{.to = to, .size = encode(channel_, statement, buffer)};
+  }
   if (now < next_wakeup_) return std::nullopt;
   handle_wakeup(now);
   std::optional<Transmit> transmit;
@@ -184,6 +199,10 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
   if (reply) return handle_reply(now, datagram.arrived, *session, *reply);
 
+  if (auto* verdicts = std::get_if<Verdicts>(&message); verdicts && verdicts->token == session->token()) {
+    push_news(std::move(*verdicts));
+    return true;
+  }
   const auto* introduce = std::get_if<Introduce>(&message);
   if (!introduce || introduce->token != session->token()) return false;
   nat_.note_introduction(introduce->caller.id);

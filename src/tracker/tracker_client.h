@@ -30,7 +30,7 @@ struct RetryLater {
   Duration after{};
   std::string reason;
 };
-using TrackerNews = std::variant<Candidates, Introduction, RetryLater>;
+using TrackerNews = std::variant<Candidates, Introduction, RetryLater, tracking::Verdicts>;
 
 // A viewer's dealings with all of its trackers, and its reading of the event clock.
 class TrackerClient {
@@ -51,6 +51,8 @@ class TrackerClient {
   void check_origin(Instant now);
   // A verified segment proves that the event clock has reached its birth.
   void note_birth(Instant now, EventTime born);
+  // Sends it once to each tracker that knows us.
+  void state(tracking::Statement statement);
   // Tells the trackers to forget us.
   void leave(Instant now);
 
@@ -130,6 +132,7 @@ class TrackerClient {
 
   std::vector<TrackerNews> news_;
   std::vector<Address> knocks_;
+  std::vector<std::pair<Address, tracking::Statement>> statements_;
   Instant next_wakeup_;
   Instant rescheduled_;
   std::uint64_t dropped_ = 0;

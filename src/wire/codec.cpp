@@ -219,13 +219,6 @@ void get(Reader& in, ProbeReport& m) {
 void put(Writer& /*out*/, const Goodbye& /*m*/) {}
 void get(Reader& /*in*/, Goodbye& /*m*/) {}
 
-void put(Writer& out, const Sources& m) {
-  for (const auto root : m.roots) out.u16(root);
-}
-void get(Reader& in, Sources& m) {
-  for (auto& root : m.roots) root = in.u16();
-}
-
 void put(Writer& out, const Standby& m) {
   out.u8(m.lane | m.leaving << 3);
   out.contact(m.contact);

@@ -58,7 +58,7 @@ constexpr std::size_t seal_bytes(unsigned position) {
   return 1 + 64 + kTreeNodeBytes * std::bit_width(position / 2);
 }
 
-// What has held a packet up on its way, beside queues. For reports, and for Sources.
+// What has held a packet up on its way, beside queues. For reports, and for vouching.
 enum class Holdup : std::uint8_t {
   kNone,
   kLoss,     // It replaces a lost packet.
@@ -239,12 +239,6 @@ struct Goodbye {
   static constexpr Kind kKind = 11;
 };
 
-// For the origin: through which of its receivers each lane reaches us, as in a Path.
-struct Sources {
-  static constexpr Kind kKind = 12;
-  std::array<std::uint16_t, kLanes> roots{};  // 0 if it does not.
-};
-
 // From a root, to the origin and its own receivers: "If I fail, this receiver of mine takes over the lane."
 struct Standby {
   static constexpr Kind kKind = 13;
@@ -261,6 +255,6 @@ struct Pass {
 };
 
 using Message = std::variant<Coded, Status, Pass, RepairOrder, RepairRefusal, Missing, Wish, Lead, Introduce,
-                             Introduction, Probe, ProbeReport, Goodbye, Sources, Standby, BacklogOrder>;
+                             Introduction, Probe, ProbeReport, Goodbye, Standby, BacklogOrder>;
 
 }  // namespace mixcast::wire

@@ -7,30 +7,149 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr Instant kNow{1h};
+// What is believed of a host that makes the highest bid in every lane, by lane.
+std::vector<int> believed_bids(const Credit& credit, std::uint8_t served = 0) {
+  wire::Orders orders;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) orders.push_back({.lane = lane, .bid = UINT8_MAX});
+  std::vector<int> bids(wire::kLanes);
+  for (const wire::StandingOrder& order : credit.believed(orders, served)) bids[order.lane] = order.bid;
+  return bids;
+}
 
-// Of a host that makes the highest bid in every lane: the lanes where it could outbid one that only watches.
-std::vector<wire::Lane> strong_lanes(const Neighbor& bidder) {
-  wire::Status status;
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
-    status.orders.push_back({.lane = lane, .bid = wire::kHighestBid});
-  std::vector<wire::Lane> lanes;
-  for (const wire::StandingOrder& order : believed_orders(kNow, bidder, status)) {
-    if (order.bid > tuning::kPlayingBid) lanes.push_back(order.lane);
+TEST(Bids, CountTogetherAsFarAsTheBidderIsKnownToGive) {
+  EXPECT_THAT(believed_bids({.given = 0}), ElementsAre(20, 20, 20, 20, 20, 70));
+  EXPECT_THAT(believed_bids({.given = 12}), ElementsAre(30, 30, 30, 30, 70, 160));
+  EXPECT_THAT(believed_bids({.given = 100}), ElementsAre(160, 160, 160, 160, 160, 160));
+}
+
+TEST(Bids, CountFirstInTheLanesThatAreServed) {
+  EXPECT_THAT(believed_bids({.given = 12}, 0b11), ElementsAre(70, 160, 30, 30, 30, 30));
+}
+
+TEST(Bids, OfLeavesDisplaceOnlyWhenUrgentAndOnlyThoseWhoGiveLess) {
+  const auto price = [](int bid) { return static_cast<int>(bid * tuning::kOutbid) + 4; };
+  EXPECT_LT(leaf_bid(100), price(leaf_bid(0)));
+  EXPECT_GE(urgent_bid(leaf_bid(4)), price(leaf_bid(3)));
+  EXPECT_LT(urgent_bid(leaf_bid(4)), price(leaf_bid(4)));
+}
+
+// A supplier with one neighbor, and a tracker that gives `verdict_` on it.
+class Audited : public testing::Test {
+ protected:
+  explicit Audited(std::optional<std::vector<Address>> relays = {}) : audit_(books_, std::move(relays), 4) {}
+
+  void run_for(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
+      if (const auto statement = books_.poll_statement(now_, linked_, {}, 1)) {
+        for (const tracking::Dealing& dealing : statement->dealings) reported_ += dealing.taken;
+        books_.handle_verdicts(now_, {.serial = statement->serial,
+                                      .period = 2s,
+                                      .peers = std::vector(statement->dealings.size(), verdict_)});
+      }
+      audit_.assess(now_, neighbor_, {}, 100ms);
+    }
   }
-  std::ranges::sort(lanes);
-  return lanes;
+  [[nodiscard]] bool allows(wire::Lane lane) const {
+    return neighbor_.credit.allows(lane, neighbor_.served_lanes);
+  }
+
+  Books books_{4};
+  Audit audit_;
+  Neighbor neighbor_{.id = {1, 1}, .peer = PeerId{7}};
+  std::vector<Neighbor*> linked_{&neighbor_};
+  tracking::Verdict verdict_;
+  Duration reported_{};
+  Instant now_{1h};
+};
+
+TEST_F(Audited, AViewerThatCannotGiveIsStillServed) {
+  run_for(10s);
+  neighbor_.served_lanes = 0b11111;
+  EXPECT_TRUE(allows(5));
+  EXPECT_TRUE(audit_.allows_extras(now_, neighbor_));
 }
 
-TEST(Bids, CountInTwoLanesMoreThanAreVouchedFor) {
-  Neighbor bidder{.credit = 130};
-  EXPECT_THAT(strong_lanes(bidder), ElementsAre(4, 5));
-  bidder.vouched_until[4] = bidder.vouched_until[5] = kNow + 1s;
-  EXPECT_THAT(strong_lanes(bidder), ElementsAre(2, 3, 4, 5));
+TEST_F(Audited, LeavingDoesNotWipeTheSlate) {
+  run_for(100ms);
+  audit_.note_pushed(now_, neighbor_, 700ms);
+  Neighbor other{.id = {2, 2}, .peer = PeerId{8}};
+  linked_ = {&other};
+  run_for(3s);
+  EXPECT_EQ(reported_, 700ms);
 }
 
-TEST(Bids, CountFirstInTheLanesThatAreOnTrial) {
-  EXPECT_THAT(strong_lanes({.served_lanes = 0b11, .credit = 130}), ElementsAre(0, 1));
+TEST_F(Audited, AGluttonKeepsOnlyTheLaneThatItNamesUsFor) {
+  verdict_ = {.overdrawn = true, .lanes = 0b1};
+  neighbor_.served_lanes = 0b11;
+  run_for(100ms);
+  EXPECT_TRUE(allows(1));
+  EXPECT_FALSE(allows(2));
+  run_for(500ms);
+  EXPECT_TRUE(allows(0));
+  EXPECT_FALSE(allows(1));
+  EXPECT_EQ(neighbor_.credit.highest(0), 0);
+}
+
+TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
+  verdict_ = {.given = 9, .overdrawn = true};
+  run_for(100ms);
+  EXPECT_TRUE(allows(3));
+  neighbor_.served_lanes = verdict_.lanes = 1 << 3;
+  run_for(5s);
+  EXPECT_TRUE(allows(3));
+  EXPECT_TRUE(allows(4));
+  EXPECT_EQ(neighbor_.credit.highest(3), wire::kHighestBid);
+}
+
+TEST_F(Audited, ARationAllowsHalfALaneOfRepairs) {
+  verdict_ = {.overdrawn = true, .lanes = 0b1};
+  neighbor_.served_lanes = 0b1;
+  Duration pushed{};
+  for (int i = 0; i < 1000; ++i) {
+    run_for(100ms);
+    for (; audit_.allows_extras(now_, neighbor_); pushed += 5ms) audit_.note_pushed(now_, neighbor_, 5ms);
+  }
+  EXPECT_NEAR(to_seconds(pushed), 100 * 1.5 / wire::kLanes, 0.5);
+}
+
+TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {
+  wire::Offer offer{.room = 6};
+  offer.lanes[0].age = 8ms;
+  EXPECT_EQ(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
+  audit_.note_cheat(now_);
+  audit_.assess(now_, neighbor_, {});
+  EXPECT_EQ(neighbor_.credit.highest(0), 70);
+  EXPECT_FALSE(audit_.allows_extras(now_, neighbor_));
+  EXPECT_GT(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
+  EXPECT_EQ(audit_.believed(now_, neighbor_, offer).room, 1);
+  neighbor_.delivered = true;
+  EXPECT_EQ(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
+}
+
+class AtTheOrigin : public Audited {
+ protected:
+  AtTheOrigin() : Audited(std::vector<Address>{}) {}
+};
+
+TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
+  verdict_ = {.given = 12};
+  neighbor_.served_lanes = 0b11;
+  run_for(1s);
+  EXPECT_GT(neighbor_.credit.highest(0), 100);
+  run_for(4s);
+  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
+  verdict_.lanes = 0b1;
+  run_for(3s);
+  EXPECT_EQ(neighbor_.credit.highest(0), wire::kHighestBid);
+  EXPECT_LT(neighbor_.credit.highest(1), wire::kHighestBid);
+}
+
+TEST_F(AtTheOrigin, ANewKeyAtTheSameSiteGetsNoNewTrial) {
+  neighbor_.served_lanes = 0b1;
+  run_for(5s);
+  neighbor_ = {.id = {1, 2}, .peer = PeerId{8}};
+  run_for(100ms);
+  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
 }
 
 }  // namespace

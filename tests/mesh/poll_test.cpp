@@ -32,6 +32,14 @@ TEST_F(Poll, OneAdvertFarAheadDoesNotHideAStuckSegment) {
   EXPECT_FALSE(is_stuck(99, all_));
 }
 
+TEST_F(Poll, OnlyAMajorityOfThreeOrMoreRaisesTheAlarm) {
+  neighbors_[0].alarm = neighbors_[1].alarm = neighbors_[2].alarm = 10min;
+  EXPECT_EQ(polled_alarm(all_), 0ms);
+  EXPECT_EQ(polled_alarm(std::span{all_}.first(2)), 0ms);
+  neighbors_[3].alarm = 1min;
+  EXPECT_EQ(polled_alarm(all_), 1min);
+}
+
 TEST_F(Poll, StrangersHaveNoVote) {
   for (int i = 0; i < 4; ++i) neighbors_[i] = {.holdings = {.newest = 100, .bits = 1}};
   EXPECT_TRUE(is_stuck(100, all_));

@@ -8,12 +8,16 @@ namespace {
 // Nobody has wanted our home lane for this long, so another needs us more.
 constexpr Duration kUnwanted = 6s;
 
-// Those who play come first. But when upload is short, a joiner that is kept waiting bids more and more, so
-// that everyone gets a turn.
-double seniority(const Situation& situation) {
-  if (situation.playing) return tuning::kPlayingBid;
-  // If a whole crowd bid without limit, no lane would have a top.
-  return std::clamp(25 * to_seconds(situation.overdue()), 0.0, 4.5 * tuning::kPlayingBid);
+// Of a viewer behind a symmetric NAT, which can reach only open hosts. It displaces any leaf there, since a
+// leaf has the whole audience to turn to.
+constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
+
+// Those who play come first. A joiner that is kept waiting catches up with them, and sooner if it would give
+// more than it takes.
+bool is_senior(const Situation& situation, double bookable) {
+  const Duration patience = bookable >= wire::kLanes ? tuning::kLongWait / 3 : tuning::kLongWait;
+  return situation.playing ||
+         (situation.admission == Admission::State::kWatching && situation.waited > patience);
 }
 
 }  // namespace
@@ -57,12 +61,14 @@ void Bidder::set_bids(const Situation& situation) {
 
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
 
+  const int seniority = is_senior(situation, bookable) ? tuning::kPlayingBid : 0;
+  const double giving = leaf_bid(static_cast<int>(bookable)) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         exchange_.supplier.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     // Behind a choked downlink, upload is worth nothing.
-    const double bid =
-        seniority(situation) + (exchange_.neighbors.choked() ? 0 : std::max(worth, 10.0 * receivers_[lane]));
+    const double use = exchange_.neighbors.choked() ? 0 : std::max({worth, 10.0 * receivers_[lane], giving});
+    const double bid = std::max(seniority + use, situation.symmetric ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] =
         exchange_.supplier.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));

@@ -1,7 +1,5 @@
 #include "mesh/demand/lanes.h"
 
-#include <bit>
-
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -45,8 +43,10 @@ void Lanes::start_over(Instant now) {
 }
 
 void Lanes::tick(Instant now, const Situation& situation) {
-  exchange_.supplier.set_starving(situation.starving());
+  waiting_ = situation.admission == Admission::State::kWaiting;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!wants(lane)) lanes_[lane].cancel(now, exchange_.neighbors);
+    if (!urgent(now, lane) || situation.admission != Admission::State::kWatching) content_[lane] = now;
     lanes_[lane].tick(now, exchange_.neighbors, exchange_.store);
     keep_sealing(now, lane, situation.wary || exchange_.supplier.wanted_sealed(lane));
     exchange_.supplier.set_feed(lane, feed(now, lane, situation));
@@ -85,6 +85,7 @@ void Lanes::add_orders(NeighborId to, wire::Status& status) const {
 }
 
 bool Lanes::urgent(Instant now, wire::Lane lane) const {
+  if (!wants(lane)) return false;
   const auto& current = lanes_[lane].current();
   return !current || lanes_[lane].silent_for(now) || lanes_[lane].falling_back(now) ||
          current->standing == Standing::kEvicted || lanes_[lane].cut_off_for(now) > tuning::kStrandedWait ||
@@ -111,8 +112,7 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   const Neighbor* supplier = current ? exchange_.neighbors.find(current->supplier) : nullptr;
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->one_way();
-  const Duration age =
-      std::max(lanes_[lane].age(now), offered) + patchiness(*supplier) + wait_for_window(*supplier, lane);
+  const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane);
   return current->standing == Standing::kCrowded ? age + tuning::kCrowdedPenalty : age;
 }
 
@@ -123,14 +123,14 @@ Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const
   return shared ? supplier.sharing_penalty() : 0ms;
 }
 
-// Only a supplier that decodes can give all of a lane. That matters more than its age to a joiner that cannot
-// start.
-Duration Lanes::patchiness(const Neighbor& supplier) const {
-  return exchange_.supplier.starving() ? std::popcount(~supplier.holdings.bits) * 8ms : 0ms;
+// A viewer that waits takes a lane only to pass it on to more than one.
+bool Lanes::wants(wire::Lane lane) const {
+  return !waiting_ || bidder_.receivers(lane) > 1 ||
+         (lane == home() && exchange_.supplier.bookable_lanes() >= 2);
 }
 
 bool Lanes::movable(Instant now, wire::Lane lane) const {
-  if (lanes_[lane].changing()) return false;
+  if (lanes_[lane].changing() || !wants(lane)) return false;
   // If the origin is down, others still offer the lane for a moment. A root that went to one of them would
   // not come back.
   const auto silent = lanes_[lane].silent_for(now);
@@ -140,7 +140,6 @@ bool Lanes::movable(Instant now, wire::Lane lane) const {
   // they all moved too, they would tear the tree apart, and take the places that it needs.
   if (lanes_[lane].cut_off() || silent || !exchange_.store.flowing(now)) return false;
   if (lanes_[lane].age(now) > lanes_[lane].usual_age()) return true;
-  if (exchange_.supplier.starving()) return now - lanes_[lane].changed() > 1s;
   return !exchange_.neighbors.shaken() && moved_until_ < now + wire::kLanes * tuning::kMovePeriod &&
          now - lanes_[lane].changed() > tuning::kSwitchRest;
 }
@@ -161,9 +160,12 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
   if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
   // Whatever broke our lane may have struck this neighbor too, the likelier the longer it has been quiet.
   const Duration risk = pressed ? (now - neighbor.heard) / 4 : 0ms;
-  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + risk + patchiness(neighbor);
+  const Duration age = *offer.age + neighbor.one_way() + neighbor.doubt + risk;
   if (offer.affordable(bid(lane))) return age;
   if (pressed && neighbor.offer.urgent_room > 0) return age + tuning::kCrowdedPenalty / 2;
+  // It displaces a weaker viewer only after a search for room has failed.
+  if (now - content_[lane] > tuning::kStrandedWait && offer.affordable(urgent_bid(bid(lane))))
+    return age + tuning::kCrowdedPenalty;
   return std::nullopt;
 }
 

@@ -45,7 +45,7 @@ class Lanes {
   using Needs = std::array<std::optional<Need>, wire::kLanes>;  // None for a lane that cannot move now.
 
   [[nodiscard]] Duration wait_for_window(const Neighbor& supplier, wire::Lane lane) const;
-  [[nodiscard]] Duration patchiness(const Neighbor& supplier) const;
+  [[nodiscard]] bool wants(wire::Lane lane) const;
   [[nodiscard]] bool movable(Instant now, wire::Lane lane) const;
   [[nodiscard]] Needs needs(Instant now) const;
   [[nodiscard]] std::optional<Duration> offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
@@ -63,6 +63,8 @@ class Lanes {
   std::array<Subscription, wire::kLanes> lanes_;
   Bidder bidder_;
   std::array<Instant, wire::kLanes> sealed_until_{};
+  std::array<Instant, wire::kLanes> content_{};  // When each was last not urgent.
+  bool waiting_ = false;
 
   Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.
   Instant next_plan_ = kLongAgo;

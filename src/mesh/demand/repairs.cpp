@@ -115,12 +115,9 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
 
-  const HeldSegment* start = situation.starving() ? exchange_.store.find(first) : nullptr;
-  const bool keyframes_only = start != nullptr && !start->body();
   for (Open& open : open_) {
     const HeldSegment* segment = exchange_.store.find(open.id);
     if (open.id < first) continue;
-    if (keyframes_only && (segment == nullptr || !segment->header().keyframe)) continue;
     const auto [packets, late_lanes] =
         shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
     if (packets <= 0) continue;

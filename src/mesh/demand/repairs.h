@@ -25,6 +25,7 @@ class Repairs {
   void note_holdings(Instant now, const Neighbor& from, SegmentId first, Duration delay);
   void note_needless() { timer_.note_needless(); }
   void handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal);
+  void clear() { open_.clear(); }
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/demand/admission.h"
 #include "mesh/tuning.h"
 #include "wire/messages.h"
 
@@ -14,10 +15,10 @@ struct Situation {
   bool wary = false;
   SegmentId live_edge = 0;         // What lies before it is Backlog's to fetch.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
+  bool symmetric = false;          // Its NAT lets it reach only open hosts.
+  Admission::State admission = Admission::State::kWatching;
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
-  // It wants nothing but one whole keyframe, and all its seats to get it.
-  [[nodiscard]] bool starving() const { return overdue() > tuning::kStarving; }
 };
 
 }  // namespace mixcast

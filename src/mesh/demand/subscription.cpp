@@ -63,6 +63,10 @@ void Subscription::renew(Instant now, SegmentId from, bool sealed, Neighborhood&
   neighbors.send_status(*supplier);
 }
 
+void Subscription::cancel(Instant now, Neighborhood& neighbors) {
+  for (std::optional<Placed>* placed : {&ending_, &current_, &next_}) withdraw(*placed, now, neighbors);
+}
+
 void Subscription::handle_grant(Instant now, Neighbor& from, const wire::Grant& grant,
                                 Neighborhood& neighbors) {
   const auto answers = [&](const std::optional<Placed>& placed) {

@@ -36,6 +36,7 @@ class Subscription {
              Neighborhood& neighbors);
   // Asks the same supplier again, from this segment on.
   void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
+  void cancel(Instant now, Neighborhood& neighbors);
   void handle_grant(Instant now, Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
   void set_fallback(const Fallback& fallback) { fallback_ = fallback; }
   void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
@@ -45,6 +46,7 @@ class Subscription {
   void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
 
   [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
+  [[nodiscard]] const std::optional<Placed>& next() const { return next_; }
   [[nodiscard]] bool from_origin() const { return current_ && current_->path.empty(); }
   [[nodiscard]] bool changing() const { return next_.has_value(); }
   [[nodiscard]] bool awaits(NeighborId neighbor) const { return next_ && next_->supplier == neighbor; }

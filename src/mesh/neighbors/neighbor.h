@@ -5,6 +5,7 @@
 #include "mesh/neighbors/loss_detector.h"
 #include "mesh/neighbors/neighbor_id.h"
 #include "mesh/supply/allowance.h"
+#include "mesh/supply/credit.h"
 #include "ticket/pass.h"
 #include "wire/messages.h"
 
@@ -73,12 +74,11 @@ struct Neighbor {
   bool missing_us = false;  // It has heard nothing from us for too long.
   wire::Holdings holdings;
   wire::Offer offer;
+  Duration alarm{};
 
   // As our receiver.
-  bool appointed = false;                // A relay that the organizer has named to the origin.
-  std::uint8_t served_lanes = 0;         // One bit for each.
-  wire::Bid credit = wire::kHighestBid;  // The most that its bids count for, unless it is vouched for.
-  std::array<Instant, wire::kLanes> vouched_until{};
+  std::uint8_t served_lanes = 0;  // One bit for each.
+  Credit credit;
   std::optional<PeerId> standby;  // Whom it has named to the origin as its successor.
   Instant succeeded = kLongAgo;   // When it took the place of a root.
   Instant favored = kLongAgo;     // When its backlog last went ahead of live packets.
@@ -115,10 +115,5 @@ struct Neighbor {
     return true;
   }
 };
-
-// How a host appears in a lane's path. Never 0, which stands for nobody.
-constexpr std::uint16_t path_tag(PeerId peer) {
-  return std::max<std::uint16_t>(static_cast<std::uint16_t>(peer), 1);
-}
 
 }  // namespace mixcast

@@ -12,8 +12,7 @@ static_assert(kLinkHeaderBytes + wire::kStampBytes + wire::kMaxStatusBytes + wir
               kMaxDatagram);
 constexpr std::size_t kMaxLost = 24;
 constexpr std::size_t kMaxAvoided = 256;
-// Keys cost nothing, so an address is refused too. Not for long: others may share it.
-constexpr Duration kLongestSiteBan = 5min;
+constexpr Duration kLongestSuspicion = 5min;
 
 // Datagrams: two or three seconds' worth.
 constexpr double kLossWindow = 512;
@@ -76,7 +75,7 @@ void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
   Neighbor* neighbor = find(peer);
   if (neighbor == nullptr) return;
   entry.site = site_of(contact(*neighbor).address);
-  entry.site_until = now + std::min(span, kLongestSiteBan);
+  entry.site_until = now + std::min(span, kLongestSuspicion);
   part(*neighbor);
   // Twice: it is in the middle of pushing, and if it misses our word it goes on after its seat is given away.
   goodbyes_.push_back(goodbyes_.back());
@@ -200,6 +199,7 @@ void Neighborhood::open(Instant now, const LinkOpened& link) {
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
   MIXCAST_TRACE("neighbor.met", {"peer", link.peer.id}, {"address", link.peer.address},
                 {"round_trip_ms", link.round_trip});
+  neighbor.refusing_until = suspect_until(link.peer);
   avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
 }
 
@@ -251,11 +251,20 @@ void Neighborhood::report_losses(Instant now, Neighbor& neighbor) {
 }
 
 bool Neighborhood::avoids(Instant now, const Contact& peer) const {
-  const Address site = site_of(peer.address);
   return peer.id != origin_ && std::ranges::any_of(avoided_, [&](const Avoided& entry) {
-           return (entry.peer == peer.id && now < entry.until) ||
-                  (entry.site == site && now < entry.site_until);
+           return entry.peer == peer.id && now < entry.until;
          });
+}
+
+// A culprit may come back under a new key, but hundreds of others may share its site. So they are served like
+// anyone else, and only not ordered from.
+Instant Neighborhood::suspect_until(const Contact& peer) const {
+  const Address site = site_of(peer.address);
+  Instant until = kLongAgo;
+  for (const Avoided& entry : avoided_) {
+    if (entry.site == site && peer.id != origin_) until = std::max(until, entry.site_until);
+  }
+  return until;
 }
 
 }  // namespace mixcast

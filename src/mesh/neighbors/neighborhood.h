@@ -62,8 +62,7 @@ class Neighborhood {
   // Says goodbye, then closes.
   void part(Neighbor& neighbor);
   void close(Neighbor& neighbor);
-  // Parts with the peer, and refuses it for that long. New links from its address are refused for a while
-  // too.
+  // Parts with the peer, and refuses it for that long. Newcomers from its site get no orders for a while.
   void avoid(Instant now, PeerId peer, Duration span);
   // The origin may be slow or silent, but there is no other to turn to.
   void never_avoid(PeerId origin) { origin_ = origin; }
@@ -107,6 +106,7 @@ class Neighborhood {
   void queue(Neighbor& neighbor);
   void note_arrival(Instant now, Instant arrived, Neighbor& neighbor);
   void report_losses(Instant now, Neighbor& neighbor);
+  [[nodiscard]] Instant suspect_until(const Contact& peer) const;
   [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
 
   Links links_;

@@ -4,12 +4,15 @@
 
 #include "mesh/neighbors/neighbor.h"
 
-// What the origin concludes from its neighbors' statuses. Any of them may lie, so each has one vote, and
+// What a host concludes from its neighbors' statuses. Any of them may lie, so each has one vote, and
 // the majority decides.
 namespace mixcast {
 
 // The lower median of the stream rates that they offer. Those that know none vote for zero.
 [[nodiscard]] Rate polled_rate(std::span<Neighbor* const> neighbors);
+
+// For how much longer most of them, and at least three, will be wary of poison.
+[[nodiscard]] Duration polled_alarm(std::span<Neighbor* const> neighbors);
 
 // Whether at most a quarter of our receivers have decoded the segment. Strangers have no vote.
 [[nodiscard]] bool is_stuck(SegmentId segment, std::span<Neighbor* const> neighbors);

@@ -5,10 +5,10 @@
 
 namespace mixcast {
 
-// Whether there is poison in the mesh. Whoever meets some raises the alarm, and it spreads with every status:
-// within a second or two all lanes run sealed, and a joiner never takes a mix at all.
-//
-// Nobody need prove an alarm. Whoever could raise a false one could as well poison a packet.
+// Whether there is poison in the mesh. Whoever meets some raises the alarm, and tells its neighbors in every
+// status. An alarm cannot be proved, so a viewer that has met none takes it up only from a majority of its
+// neighbors. Real poison reaches a majority at once, by way of mixes, and then a joiner never takes a mix at
+// all.
 class Alarm {
  public:
   static constexpr Duration kLength = 10min;

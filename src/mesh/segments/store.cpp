@@ -53,6 +53,11 @@ void Store::hear_pace(Rate rate, Duration interval) {
   interval_ = plausible(interval);
 }
 
+void Store::forget_holdings() {
+  holdings_ = {.since_keyframe = UINT8_MAX};
+  last_verified_ = kLongAgo;
+}
+
 void Store::drop(SegmentId id) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.id == id; });
 }

@@ -18,6 +18,8 @@ class Store {
   // Replaces any segment of that number. Null if the store is full.
   HeldSegment* add(Instant now, const Channel& channel, const wire::SegmentHeader& header, Instant born);
   void note_verified(Instant now, const HeldSegment& segment);
+  // For a viewer that has stopped decoding: it advertises nothing, and is a joiner again.
+  void forget_holdings();
   void drop(SegmentId id);
   void drop_born_before(Instant time);
 

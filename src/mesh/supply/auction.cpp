@@ -1,6 +1,5 @@
 #include "mesh/supply/auction.h"
 
-#include "mesh/supply/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -26,11 +25,11 @@ void Auction::set_room(Room normal, Room urgent) {
 bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const {
   if (order.urgent && urgent_room(bidder) > 0) return true;
   const wire::Bid least = price(bidder, handicap);
-  return order.bid >= least && least < UINT8_MAX;
+  return (order.urgent ? urgent_bid(order.bid) : order.bid) >= least && least < UINT8_MAX;
 }
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
-  if (normal_room(bidder) > 0) return contested_ && bidder.credit < reserve_ ? reserve_ : 0;
+  if (normal_room(bidder) > 0) return contested_ && bidder.credit.ceiling < reserve_ ? reserve_ : 0;
   return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
 }
 
@@ -117,13 +116,14 @@ void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
     Neighbor* neighbor = neighbors.find(place.neighbor);
     if (neighbor == nullptr) continue;
     // Credit that runs out must not wait for the bidder's next status, which it could withhold.
-    place.order.bid = std::min(place.order.bid, credit(now, *neighbor, place.order.lane));
+    place.order.bid = std::min(place.order.bid, neighbor->credit.highest(place.order.lane));
     const bool was_silent = std::exchange(place.silent, silent(*neighbor, neighbors));
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
-    if (evicted || now - neighbor->status_heard.value_or(kLongAgo) > tuning::kLease) {
+    if (evicted || !neighbor->credit.allows(place.order.lane, neighbor->served_lanes) ||
+        now - neighbor->status_heard.value_or(kLongAgo) > tuning::kLease) {
       MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", neighbor->peer},
                     {"evicted", evicted});
       neighbor->served_lanes &= ~(1U << place.order.lane);

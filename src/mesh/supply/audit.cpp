@@ -1,79 +1,113 @@
 #include "mesh/supply/audit.h"
 
-#include "mesh/tuning.h"
+#include "base/trace.h"
 
 namespace mixcast {
 namespace {
 
-constexpr Duration kPeriod = 100ms;
-// Time to win receivers, and for one of them to be heard.
-constexpr Duration kTrial = 2500ms;
-constexpr Duration kTrialRest = 2min;
-constexpr Duration kVouching = 4s;
-constexpr wire::Bid kLeaf = tuning::kPlayingBid;
-// Too little to displace a strong receiver that is vouched for.
-constexpr wire::Bid kTrialCredit = 130;
-// A viewer has one home lane, and at most a few receivers in another. So its bids that nobody vouches
-// for, from the highest down. A relay earns its lanes two at a time.
-constexpr std::array<wire::Bid, wire::kLanes> kPlausible{
-    wire::kHighestBid, kLeaf + 30, kLeaf, kLeaf, kLeaf, kLeaf};
-constexpr std::size_t kMaxTrials = 1 << 16;
+constexpr Duration kRound = 100ms;
+constexpr Duration kAnswerWait = 500ms;
+constexpr Duration kWariness = 2min;
+// Added to the offers of a stranger that is not known to give, so that one that is comes first.
+constexpr Duration kUnproven = 50ms;
 
 }  // namespace
 
-void Audit::handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
-                           const Neighborhood& neighbors) {
-  const Address site = site_of(neighbors.contact(witness).address);
+void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_places) {
+  if (now - round_ < kRound && books_.answered() <= round_) return;
+  const Duration elapsed = std::min(now - std::exchange(round_, now), 2 * kRound);
+  scarce_ = neighbors.size() >= tuning::kFewestNeighbors && free_places < 2 * wire::kLanes;
+  // Without the trackers nobody could be vouched for.
+  const bool in_session = flowing && now - books_.answered() < books_.period();
+  for (Neighbor* neighbor : neighbors.all()) {
+    const Credit::Extras before = neighbor->credit.extras;
+    assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
+    if (neighbor->credit.extras == before) continue;
+    MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", neighbor->credit.given},
+                  {"rationed", neighbor->credit.extras == Credit::Extras::kRationed});
+    if (before == Credit::Extras::kNone) neighbors.send_status(*neighbor);
+  }
+  for (wire::Lane lane = 0; lane < wire::kLanes && wary(now); ++lane)
+    median_offers_[lane] = median_offer(lane, neighbors.all());
+  trials_.forget_old(now);
+}
+
+void Audit::assess(Instant now, Neighbor& neighbor, const Address& address, Duration on_trial) {
+  Credit& credit = neighbor.credit = {};
+  credit.appointed = relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0;
+  if (credit.appointed) return;
+  const Books::Record& record = books_.record(neighbor);
+  const auto& verdict = record.verdict;
+  credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
+  if (!verdict && wary(now)) {
+    if (now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
+    credit.extras = Credit::Extras::kNone;
+  }
+  if (relays_) {
+    credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
+    trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,
+                   credit);
+  } else if (verdict && verdict->overdrawn) {
+    put_on_ration(now, neighbor, record);
+  } else if (scarce_ && !(verdict && verdict->given > 0)) {
+    credit.most_lanes = wary(now) ? 1 : 2;
+  }
+}
+
+wire::Offer Audit::believed(Instant now, const Neighbor& from, wire::Offer offer) {
+  std::ranges::transform(offer.lanes, docket(from).offered.begin(), &wire::Offer::LaneOffer::age);
+  if (!wary(now) || from.delivered) return offer;
+  const auto& verdict = books_.record(from).verdict;
+  const Duration doubt = verdict && verdict->given > 0 ? 0ms : kUnproven;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    for (Neighbor* root : neighbors.tagged(sources.roots[lane])) {
-      if ((root->served_lanes >> lane & 1) != 0 && site_of(neighbors.contact(*root).address) != site)
-        root->vouched_until[lane] = now + kVouching;
-    }
+    if (auto& age = offer.lanes[lane].age) age = std::max(*age, median_offers_[lane]) + doubt;
   }
+  offer.room = std::min<int>(offer.room, 1);
+  offer.urgent_room = std::min<int>(offer.urgent_room, 1);
+  return offer;
 }
 
-void Audit::tick(Instant now, const Neighborhood& neighbors, bool flowing) {
-  if (now < next_round_) return;
-  next_round_ = now + kPeriod;
-  for (Neighbor* neighbor : neighbors.all()) assess(now, *neighbor, neighbors, flowing);
-  std::erase_if(trials_, [&](const auto& entry) { return now >= entry.second.forget_at; });
+void Audit::note_cheat(Instant now) { cheated_until_ = now + kWariness; }
+
+void Audit::note_pushed(Instant now, const Neighbor& to, Duration share) {
+  books_.note_pushed(to, share);
+  if (to.credit.extras == Credit::Extras::kRationed)
+    docket(to).ration.note_pushed(now, share, to.served_lanes);
 }
 
-void Audit::assess(Instant now, Neighbor& neighbor, const Neighborhood& neighbors, bool flowing) {
-  const Address& address = neighbors.contact(neighbor).address;
-  neighbor.appointed = std::ranges::count(relays_, address.ip, &Address::ip) > 0;
-  neighbor.credit = on_trial(now, neighbor, site_of(address), flowing) ? kTrialCredit : kLeaf;
+bool Audit::allows_extras(Instant now, const Neighbor& neighbor) {
+  if (neighbor.credit.extras != Credit::Extras::kRationed)
+    return neighbor.credit.extras == Credit::Extras::kFree;
+  return docket(neighbor).ration.allows_extras(now, neighbor.served_lanes);
 }
 
-bool Audit::on_trial(Instant now, const Neighbor& neighbor, const Address& site, bool flowing) {
-  auto trial = trials_.find(site);
-  if (trial == trials_.end()) {
-    if (neighbor.served_lanes == 0 || trials_.size() == kMaxTrials) return neighbor.served_lanes == 0;
-    trial = trials_.emplace(site, Trial{kTrial, now + kTrialRest}).first;
+Audit::Docket& Audit::docket(const Neighbor& neighbor) {
+  Docket& docket = dockets_[neighbor.id.link];
+  return docket.neighbor == neighbor.id ? docket : docket = {neighbor.id};
+}
+
+// Those who also give nothing bid nothing. They share one trust, or each new link would bring them a lane.
+void Audit::put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& record) {
+  note_cheat(now);
+  Docket& docket = this->docket(neighbor);
+  const bool taker = neighbor.credit.given == 0;
+  if (taker) neighbor.credit.ceiling = 0;
+  const Ration::Standing standing{neighbor.served_lanes, static_cast<std::uint8_t>(record.verdict->lanes),
+                                  record.asked};
+  Instant& trusted_from = taker ? takers_trusted_from_ : docket.trusted_from;
+  if (const auto ask_at = docket.ration.review(now, standing, trusted_from, neighbor.credit))
+    books_.inquire(neighbor, *ask_at);
+}
+
+Duration Audit::median_offer(wire::Lane lane, std::span<Neighbor* const> neighbors) {
+  std::vector<Duration> ages;
+  for (const Neighbor* neighbor : neighbors) {
+    if (const auto age = docket(*neighbor).offered[lane]) ages.push_back(*age);
   }
-  Duration& left = trial->second.left;
-  // One that has done its job may begin anew in another lane.
-  if (std::ranges::max(neighbor.vouched_until) > now) left = kTrial;
-  if (neighbor.served_lanes != 0 && flowing) left -= kPeriod;
-  return left > 0ms;
-}
-
-wire::Orders believed_orders(Instant now, const Neighbor& from, const wire::Status& status) {
-  auto orders = status.orders;
-  if (from.appointed) return orders;
-  std::ranges::sort(orders, std::greater{}, [&](const auto& order) {
-    return std::tuple{order.bid, from.served_lanes >> order.lane & 1, order.lane};
-  });
-  std::size_t unproven = 0;
-  for (wire::StandingOrder& order : orders) {
-    const bool vouched = now < from.vouched_until[order.lane];
-    order.bid = std::min({order.bid, credit(now, from, order.lane), kPlausible[vouched ? 0 : unproven++]});
-  }
-  return orders;
-}
-
-wire::Bid credit(Instant now, const Neighbor& neighbor, wire::Lane lane) {
-  return neighbor.appointed || now < neighbor.vouched_until[lane] ? wire::kHighestBid : neighbor.credit;
+  if (ages.empty()) return {};
+  const auto median = ages.begin() + std::ssize(ages) / 2;
+  std::ranges::nth_element(ages, median);
+  return *median;
 }
 
 }  // namespace mixcast

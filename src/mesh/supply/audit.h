@@ -1,45 +1,66 @@
 #pragma once
 
-#include <map>
-
-#include "mesh/neighbors/neighborhood.h"
+#include "mesh/supply/books.h"
+#include "mesh/supply/ration.h"
+#include "mesh/supply/root_trials.h"
 
 namespace mixcast {
 
-// The origin's check that its lanes spread. A bid is only a claim, and a few boasters could take all of a
-// lane's places and pass nothing on.
+// Decides how far each neighbor is believed, by the trackers' verdicts.
 //
-// Everyone linked to the origin gets most lanes from further down, and says through which of the origin's
-// receivers each one comes. A newcomer is believed for a short trial. After that, its bid counts only while
-// someone at another address vouches for it, so that any honest bidder displaces one who passes nothing on.
+// A bid is only a claim. It counts as far as the bidder is known to give, and a little further, so an honest
+// host climbs the trees step by step, and one that gives nothing stays near the leaves. A neighbor that is
+// overdrawn is put on a Ration, and the origin's receivers stand RootTrials.
+//
+// One that is not known to give gets two lanes from us at most, unless we have plenty or the audience is
+// tiny.
+//
+// A verdict on a new neighbor comes with the next statement, and until then its bids are believed. But a host
+// is *wary* if it has lately met a cheat, or many others have. Then it asks at once, and gives one lane
+// instead of two. And the offers of a neighbor that has never delivered count as no better than the median
+// offer, since a liar's would otherwise always win.
 class Audit {
  public:
-  // A relay bids as no viewer plausibly could, so those at these addresses are taken on the organizer's word.
-  explicit Audit(std::vector<Address> relays) : relays_(std::move(relays)) {}
+  // Only the origin has `relays`: those that the organizer has named, which are taken at their word.
+  Audit(Books& books, std::optional<std::vector<Address>> relays, int max_links)
+      : books_(books), relays_(std::move(relays)), dockets_(max_links) {}
 
-  static void handle_sources(Instant now, const Neighbor& witness, const wire::Sources& sources,
-                             const Neighborhood& neighbors);
-  // Sets every neighbor's credit. Trials run only while there is a stream to pass on.
-  void tick(Instant now, const Neighborhood& neighbors, bool flowing);
-  // Sets one neighbor's, which must be done before its first order is heard.
-  void assess(Instant now, Neighbor& neighbor, const Neighborhood& neighbors, bool flowing);
+  // Trials run only while there is a stream to pass on.
+  void tick(Instant now, Neighborhood& neighbors, bool flowing, int free_places);
+  // Sets its credit, which must be done before its orders are heard.
+  void assess(Instant now, Neighbor& neighbor, const Address& address, Duration on_trial = {});
+  [[nodiscard]] wire::Offer believed(Instant now, const Neighbor& from, wire::Offer offer);
+  void note_cheat(Instant now);
+  // `share` is the length of stream that the packet amounts to.
+  void note_pushed(Instant now, const Neighbor& to, Duration share);
+
+  // Whether it may have repairs, backlog and replacements.
+  [[nodiscard]] bool allows_extras(Instant now, const Neighbor& neighbor);
+  [[nodiscard]] bool cheated(Instant now) const { return now < cheated_until_; }
+  [[nodiscard]] bool wary(Instant now) const { return cheated(now) || books_.cheats_about(); }
 
  private:
-  struct Trial {
-    Duration left;
-    Instant forget_at;
+  using Ages = std::array<std::optional<Duration>, wire::kLanes>;
+  struct Docket {
+    NeighborId neighbor;
+    Ration ration;
+    Instant trusted_from = kLongAgo;
+    Ages offered;  // As it claims them.
   };
 
-  [[nodiscard]] bool on_trial(Instant now, const Neighbor& neighbor, const Address& site, bool flowing);
+  Docket& docket(const Neighbor& neighbor);
+  void put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& record);
+  [[nodiscard]] Duration median_offer(wire::Lane lane, std::span<Neighbor* const> neighbors);
 
-  std::vector<Address> relays_;
-  Instant next_round_ = kLongAgo;
-  std::map<Address, Trial> trials_;  // By site, since keys cost nothing.
+  Books& books_;
+  std::optional<std::vector<Address>> relays_;
+  std::vector<Docket> dockets_;  // By link.
+  RootTrials trials_;
+  std::array<Duration, wire::kLanes> median_offers_{};
+  bool scarce_ = false;  // Our places are few, and our neighbors have others to turn to.
+  Instant round_ = kLongAgo;
+  Instant cheated_until_ = kLongAgo;
+  Instant takers_trusted_from_ = kLongAgo;
 };
-
-// The orders, with each bid cut down to what we believe of it.
-[[nodiscard]] wire::Orders believed_orders(Instant now, const Neighbor& from, const wire::Status& status);
-// The most that a bid of this neighbor's can count.
-[[nodiscard]] wire::Bid credit(Instant now, const Neighbor& neighbor, wire::Lane lane);
 
 }  // namespace mixcast

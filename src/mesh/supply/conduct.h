@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crypto/crypto.h"
+#include "tracker/statement.h"
 #include "wire/messages.h"
 
 namespace mixcast {
@@ -21,6 +22,7 @@ class Conduct {
   virtual bool amend(Instant /*now*/, wire::Coded& /*packet*/, ByteSpan /*row*/) { return true; }
   // The other messages of a control datagram, encoded.
   virtual void amend(Instant /*now*/, Bytes& /*notes*/) {}
+  virtual void amend(Instant /*now*/, tracking::Statement& /*statement*/) {}
 };
 
 }  // namespace mixcast

@@ -11,6 +11,9 @@ constexpr Duration kHurried = 30ms;
 // Timeouts follow the round trip, and the neighbor can stretch it at will.
 constexpr Duration kLongestRoundTrip = 800ms;
 
+// A root's trial is short, so the origin asks the trackers this many times as often.
+constexpr int kOriginPace = 4;
+
 Seed link_seed(const Channel& channel, const ExchangeConfig& config, const Seed& seed) {
   const Seed derived = channel.crypto.derive(seed, "links");
   return config.conduct != nullptr ? config.conduct->choose_key(channel.crypto, channel.id, derived)
@@ -24,12 +27,14 @@ Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& se
                 config.kind == HostKind::kViewer ? kViewerSeats : INT_MAX, link_seed(channel, config, seed)),
       passes(channel.crypto, neighbors),
       uplink(config.known_uplink, config.max_upload),
+      books(config.max_links),
+      audit(books, config.kind == HostKind::kOrigin ? std::optional{config.relays} : std::nullopt,
+            config.max_links),
       supplier(neighbors, store, config.kind),
       pusher(neighbors, store, supplier, config.max_links * std::size_t{48}),
       config_(std::move(config)),
       random_(derive_random(channel.crypto, seed, "mixing")) {
   MIXCAST_TRACE("host.began", {"peer", neighbors.self()});
-  if (config_.kind == HostKind::kOrigin) audit_.emplace(config_.relays);
 }
 
 Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
@@ -53,7 +58,7 @@ void Exchange::tick(Instant now, Duration delay) {
   const Rate control = control_.rate(now, uplink.capacity());
   hushed_ = uplink.capacity() > Rate{} && control > std::max(store.stream_rate() * tuning::kHushOfStream,
                                                              uplink.capacity() * tuning::kHushOfUplink);
-  if (audit_) audit_->tick(now, neighbors, store.flowing(now));
+  audit.tick(now, neighbors, store.flowing(now), supplier.free_places());
   supplier.tick(now, uplink.capacity(), control);
   pusher.tick(now);
   uplink.tick(now);
@@ -87,6 +92,18 @@ void Exchange::count_sent(Instant now, const Transmit& transmit) {
   transmit.coded ? ++counters.coded_sent : counters.control_bytes += bytes;
 }
 
+std::optional<tracking::Statement> Exchange::poll_statement(Instant now, const tracking::Sources& sources) {
+  auto statement =
+      books.poll_statement(now, neighbors.all(), sources, supplier.is_origin() ? kOriginPace : 1);
+  if (!statement) return std::nullopt;
+  statement->cheated = audit.cheated(now);
+  if (supplier.is_origin())
+    statement->least_reach =
+        RootTrials::kFairReach * wire::kLanes / std::max(supplier.booked(), wire::kLanes);
+  if (config_.conduct != nullptr) config_.conduct->amend(now, *statement);
+  return statement;
+}
+
 bool Exchange::stream_in_reach(Instant now) const {
   return store.flowing(now) || std::ranges::any_of(neighbors.all(), &Neighbor::has_stream);
 }
@@ -107,11 +124,11 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
   if (const auto* status = std::get_if<wire::Status>(&message)) {
     handle_status(now, arrived, from, *status);
   } else if (const auto* order = std::get_if<wire::RepairOrder>(&message)) {
-    pusher.handle_repair(now, from, *order);
+    if (audit.allows_extras(now, from)) pusher.handle_repair(now, from, *order);
   } else if (const auto* backlog = std::get_if<wire::BacklogOrder>(&message)) {
-    pusher.handle_backlog(now, from, *backlog);
+    if (audit.allows_extras(now, from)) pusher.handle_backlog(now, from, *backlog);
   } else if (const auto* missing = std::get_if<wire::Missing>(&message)) {
-    pusher.handle_missing(now, from, *missing);
+    if (audit.allows_extras(now, from)) pusher.handle_missing(now, from, *missing);
   } else if (const auto* wish = std::get_if<wire::Wish>(&message)) {
     if (from.grant_favor(now)) handle_wish(from, *wish);
   } else if (const auto* request = std::get_if<wire::Introduce>(&message)) {
@@ -126,10 +143,11 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
 }
 
 void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status) {
-  if (audit_ && !from.status_heard) audit_->assess(now, from, neighbors, false);
+  if (!from.status_heard) audit.assess(now, from, neighbors.contact(from).address);
   from.status_heard = arrived;
   from.holdings = status.holdings;
-  from.offer = status.offer;
+  from.offer = audit.believed(now, from, status.offer);
+  from.alarm = status.alarm;
   from.repairs_asked = 0;
   if (status.echo) {
     const auto since = [](wire::Stamp later, wire::Stamp earlier) {
@@ -148,7 +166,7 @@ void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const
                            neighbors.size());
   }
   for (const wire::StandingOrder& order :
-       supplier.handle_orders(now, from, believed_orders(now, from, status)))
+       supplier.handle_orders(now, from, from.credit.believed(status.orders, from.served_lanes)))
     pusher.push_backlog(now, from, order);
 }
 
@@ -258,7 +276,15 @@ std::optional<Transmit> Exchange::send_push(Instant now, const Push& push, ByteS
   Transmit transmit = neighbors.finish(now, *to, buffer, out);
   transmit.omitted = segment->omitted_bytes();
   transmit.coded = true;
+  charge(now, *to, transmit);
   return transmit;
+}
+
+void Exchange::charge(Instant now, const Neighbor& to, const Transmit& transmit) {
+  if (store.stream_rate() == Rate{}) return;
+  const Rate stream = lane_rate(store.stream_rate(), store.interval()) * wire::kLanes;
+  const Duration share = stream.time_for(transmit.size + transmit.omitted + transmit.to.header_bytes());
+  audit.note_pushed(now, to, share);
 }
 
 // A status that is due soon rides along if there is room, which saves it a datagram of its own.
@@ -269,7 +295,7 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   status.echo = to.echo;
   status.holdings = store.holdings();
   supplier.describe(now, to, status);
-  pusher.describe(now, to, status.offer);
+  if (audit.allows_extras(now, to)) pusher.describe(now, to, status.offer);
   if (config_.add_orders) config_.add_orders(now, to.id, status);
   const bool withheld = config_.conduct != nullptr && !config_.conduct->amend(now, to.peer, status);
 

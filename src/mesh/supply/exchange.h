@@ -49,6 +49,10 @@ class Exchange {
     return pusher.queue().empty() && !uplink.wants_load() ? kNever : uplink.resume_at();
   }
 
+  // For the trackers.
+  [[nodiscard]] std::optional<tracking::Statement> poll_statement(Instant now,
+                                                                  const tracking::Sources& sources);
+
   [[nodiscard]] bool stream_in_reach(Instant now) const;
   // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
   [[nodiscard]] bool hushed() const { return hushed_; }
@@ -63,6 +67,8 @@ class Exchange {
   PassCheck passes;
   Store store;
   Uplink uplink;
+  Books books;
+  Audit audit;
   Supplier supplier;
   Pusher pusher;
   Counters counters;
@@ -80,12 +86,12 @@ class Exchange {
   [[nodiscard]] std::optional<Transmit> poll_control(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> poll_push(Instant now, ByteSpan buffer);
   [[nodiscard]] std::optional<Transmit> send_push(Instant now, const Push& push, ByteSpan buffer);
+  void charge(Instant now, const Neighbor& to, const Transmit& transmit);
   void write_status(Instant now, Neighbor& to, Writer& out, std::size_t room);
 
   ExchangeConfig config_;
   Instant windows_read_ = kLongAgo;
   Random random_;
-  std::optional<Audit> audit_;  // At the origin.
   Prober prober_{neighbors, uplink};
   ControlLoad control_;
   bool hushed_ = false;

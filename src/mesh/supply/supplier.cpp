@@ -1,6 +1,5 @@
 #include "mesh/supply/supplier.h"
 
-#include "mesh/supply/audit.h"
 #include "mesh/tuning.h"
 
 namespace mixcast {
@@ -119,21 +118,21 @@ int Supplier::load() const {
 }
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
-  if (neighbor.appointed) return -wire::kHighestBid;
+  if (neighbor.credit.appointed) return -wire::kHighestBid;
   const int bonus = neighbor.heard - neighbor.succeeded < kSettlingIn ? tuning::kSuccessorBonus : 0;
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap) - bonus;
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
 bool Supplier::can_seat(Instant now, const Neighbor& neighbor, SeatUse use) const {
-  const Seats& seats = neighbors_.seats();
-  return !retired_ && (starving_ ? seats.held_by(now, neighbor.id) : seats.available(now, neighbor.id, use));
+  return !retired_ && neighbors_.seats().available(now, neighbor.id, use);
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
   const Feed& feed = feeds_[lane];
   // Whoever passes the lane on toward us must not get it back.
-  return feed.age && feed.path.size() < feed.path.capacity() &&
+  return feed.age && neighbor.credit.allows(lane, neighbor.served_lanes) &&
+         feed.path.size() < feed.path.capacity() &&
          std::ranges::count(feed.path, path_tag(neighbor.peer)) == 0;
 }
 
@@ -157,12 +156,13 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
 
     const wire::Bid price = auction(lane).price(to, handicap(to, lane));
     offer.lanes[lane] = {*feeds_[lane].age + forwarding,
-                         seat && price <= credit(now, to, lane) ? price : wire::Bid{UINT8_MAX}};
+                         seat && price <= to.credit.highest(lane) ? price : wire::Bid{UINT8_MAX}};
   }
 
   if (!seat) return offer;
-  offer.room = std::min(room, wire::kLanes);
-  offer.urgent_room = std::min(urgent_room, wire::kLanes);
+  const int allowed = std::max(to.credit.most_lanes - std::popcount(to.served_lanes), 0);
+  offer.room = std::min(room, allowed);
+  offer.urgent_room = std::min(urgent_room, allowed);
   return offer;
 }
 
@@ -178,9 +178,6 @@ void Supplier::set_room(Instant now) {
   if (!is_origin_) {
     const auto urgent = static_cast<int>(lanes_in(tuning::kUrgentBookable));
     if (is_relay_) return auctions_[0].set_room({normal, INT_MAX}, {urgent, INT_MAX});
-    if (starving_)
-      return auctions_[0].set_room({normal, tuning::kStarvingReceivers},
-                                   {normal, tuning::kStarvingReceivers});
     return auctions_[0].set_room({normal, tuning::kReceivers}, {urgent, tuning::kUrgentReceivers});
   }
   // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.

@@ -34,9 +34,6 @@ class Supplier {
   // A standby keeps its uplink free and offers nothing. So an order means that its root has failed.
   void set_standing_by(bool standing_by) { standing_by_ = standing_by; }
   [[nodiscard]] bool standing_by() const { return standing_by_; }
-  // A joiner that cannot start needs its seats to find better suppliers, and repairs.
-  void set_starving(bool starving) { starving_ = starving; }
-  [[nodiscard]] bool starving() const { return starving_; }
 
   // Evicts all receivers, and takes no new ones.
   void retire() { retired_ = true; }
@@ -97,7 +94,6 @@ class Supplier {
 
   bool sealing_ = false;
   bool standing_by_ = false;
-  bool starving_ = false;
   bool retired_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
   wire::Lane home_ = 0;

@@ -1,0 +1,49 @@
+#include "mesh/demand/outlook.h"
+
+namespace mixcast {
+namespace {
+
+// By this age a segment has had its lanes and a few rounds of repair.
+constexpr Duration kSettled = 1s;
+
+// A lane that is merely late has a place, and waiting would not help it.
+bool is_served(const Subscription& lane) {
+  return lane.current() && lane.current()->standing != wire::Standing::kEvicted && !lane.cut_off();
+}
+
+bool decodes(Instant now, const Store& store) {
+  const auto decoded = std::ranges::count_if(store.from(0), [&](const Store::Entry& entry) {
+    const Duration age = now - entry.segment->born();
+    return age > kSettled && age <= 2 * kSettled && entry.segment->body();
+  });
+  return decoded >= store.segments_in(kSettled) * 9 / 10;
+}
+
+// Neighbors that seem silent count too: then the fault is likelier our own line's than a shortage.
+bool is_sold_out(wire::Lane lane, wire::Bid bid, const Neighborhood& neighbors) {
+  bool offered = false;
+  for (const Neighbor* neighbor : neighbors.all()) {
+    const auto& offer = neighbor->offer.lanes[lane];
+    if (offer.age && (neighbor->offer.urgent_room > 0 || offer.affordable(bid))) return false;
+    offered = offered || offer.age;
+  }
+  return offered;
+}
+
+}  // namespace
+
+Admission::Outlook outlook_of(Instant now, const Exchange& exchange, const Lanes& lanes) {
+  bool served = true;
+  bool sold_out = false;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (is_served(lanes[lane])) continue;
+    served = false;
+    sold_out = sold_out || is_sold_out(lane, lanes.bid(lane), exchange.neighbors);
+  }
+  return {.served = served,
+          .sold_out = sold_out,
+          .whole = served || decodes(now, exchange.store),
+          .giving = exchange.supplier.bookable_lanes() / wire::kLanes};
+}
+
+}  // namespace mixcast

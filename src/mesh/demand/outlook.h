@@ -1,0 +1,11 @@
+#pragma once
+
+#include "mesh/demand/admission.h"
+#include "mesh/demand/lanes.h"
+
+namespace mixcast {
+
+// Reads from a viewer's lanes, segments and neighbors what its Admission decides by.
+[[nodiscard]] Admission::Outlook outlook_of(Instant now, const Exchange& exchange, const Lanes& lanes);
+
+}  // namespace mixcast

@@ -1,0 +1,35 @@
+#include "mesh/supply/root_trials.h"
+
+namespace mixcast {
+namespace {
+
+// Time to win receivers, and for their statements to be made.
+constexpr Duration kTrial = 3500ms;
+constexpr Duration kTrialRest = 2min;
+// Too little to displace a strong root that is vouched for.
+constexpr wire::Bid kTrialCeiling = 130;
+constexpr std::size_t kMaxTrials = 1 << 16;
+
+}  // namespace
+
+void RootTrials::review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit) {
+  // Keys cost nothing, so those who have given nothing share their site's trial.
+  const std::pair defendant{site_of(host.address), credit.given > 0 ? host.id : PeerId{}};
+  auto trial = trials_.find(defendant);
+  if (trial == trials_.end() && serving && trials_.size() < kMaxTrials)
+    trial = trials_.emplace(defendant, Trial{kTrial, now + kTrialRest}).first;
+  bool believed = !serving;
+  if (trial != trials_.end()) {
+    Duration& left = trial->second.left;
+    // One that has done its job may begin anew in another lane.
+    left = credit.vouched != 0 ? kTrial : serving ? left - elapsed : left;
+    believed = left > 0ms;
+  }
+  credit.ceiling = believed ? kTrialCeiling : tuning::kPlayingBid;
+}
+
+void RootTrials::forget_old(Instant now) {
+  std::erase_if(trials_, [&](const auto& entry) { return now >= entry.second.forget_at; });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "mesh/supply/credit.h"
+
+namespace mixcast {
+
+// The origin's check that its lanes spread: a few roots that pass nothing on would stop a lane for everyone.
+//
+// A new root is believed for a short trial. After that its bid counts only while it is vouched for, which is
+// while a fair share of the audience tells the trackers that the lane reaches it that way. It is not thrown
+// out, but any honest bidder displaces it.
+class RootTrials {
+ public:
+  // Of an equal share of the audience: what a root must serve.
+  static constexpr double kFairReach = 0.25;
+
+  // Counts `elapsed` against the trial of a host that is `serving` as a root, and sets its credit's ceiling.
+  void review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit);
+  void forget_old(Instant now);
+
+ private:
+  struct Trial {
+    Duration left;
+    Instant forget_at;
+  };
+
+  std::map<std::pair<Address, PeerId>, Trial> trials_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,125 @@
+#include "tracker/ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace mixcast::tracking {
+namespace {
+
+constexpr Duration kPeriod = 2s;
+
+// Hosts are numbers. Each makes its statement once a period.
+class Accounts : public testing::Test {
+ protected:
+  static PeerId id(int host) { return static_cast<PeerId>(host); }
+
+  Verdicts state(int host, const Statement& statement, int posing_as = 0) {
+    const Address address{.port = static_cast<std::uint16_t>(host)};
+    return ledger_.hear(now_, {{address, id(posing_as != 0 ? posing_as : host)}}, statement, kPeriod);
+  }
+  void run_for(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += kPeriod) {
+      for (const auto& [host, statement] : statements_) state(host, statement);
+    }
+  }
+  Verdict verdict_on(int host, int asker = 999) {
+    return state(asker, {.dealings = {{id(host)}}}).peers.at(0);
+  }
+  void feed(int supplier, int receiver, double streams) {
+    statements_[supplier].dealings.push_back({id(receiver), from_ms(to_ms(kPeriod) * streams)});
+  }
+
+  Ledger ledger_{Random{1}, 1000};
+  std::map<int, Statement> statements_;
+  Instant now_{1h};
+};
+
+TEST_F(Accounts, OneStreamAndItsRepairsAreNoOverdraft) {
+  for (int supplier = 1; supplier <= 7; ++supplier) feed(supplier, 50, 0.2);
+  run_for(10min);
+  EXPECT_FALSE(verdict_on(50).overdrawn);
+}
+
+TEST_F(Accounts, ALittleFromEachOfManyIsAnOverdraftForAMinute) {
+  for (int supplier = 1; supplier <= 20; ++supplier) feed(supplier, 50, 1.0 / 3);
+  run_for(kPeriod);
+  EXPECT_TRUE(verdict_on(50).overdrawn);
+  statements_.clear();
+  run_for(50s);
+  EXPECT_TRUE(verdict_on(50).overdrawn);
+  run_for(10s);
+  EXPECT_FALSE(verdict_on(50).overdrawn);
+}
+
+TEST_F(Accounts, OneSlandererCannotOverdrawACrowd) {
+  for (int victim = 100; victim < 140; ++victim) feed(666, victim, 2);
+  run_for(1min);
+  int overdrawn = 0;
+  for (int victim = 100; victim < 140; ++victim) overdrawn += verdict_on(victim).overdrawn;
+  EXPECT_LE(overdrawn, 1);
+}
+
+TEST_F(Accounts, NobodyElseCanChangeWhomAViewerNames) {
+  statements_[50].sources[2].supplier = id(1);
+  run_for(kPeriod);
+  state(666, {}, 50);
+  EXPECT_EQ(verdict_on(50, 1).lanes, 1 << 2);
+  EXPECT_EQ(verdict_on(50, 2).lanes, 0);
+}
+
+TEST_F(Accounts, AnOverdrawnViewerCannotNameEachSupplierInTurn) {
+  for (int supplier = 1; supplier <= 10; ++supplier) feed(supplier, 50, 1);
+  run_for(kPeriod);
+  int named = 0;
+  for (int supplier = 100; supplier < 200; ++supplier) {
+    state(50, {.sources = {{{id(supplier)}}}});
+    named += verdict_on(50, supplier).lanes;
+  }
+  EXPECT_EQ(named, 2 * kLanes);
+}
+
+TEST_F(Accounts, GivingIsWhatOthersSayTheyGet) {
+  for (int receiver = 10; receiver < 18; ++receiver) statements_[receiver].sources[0] = {id(1), 7};
+  statements_[20].sources[0] = {id(2), 0};  // Ordered, but nothing comes.
+  statements_[3].sources.fill({id(3), 7});
+  run_for(20s);
+  EXPECT_GE(verdict_on(1).given, 8);
+  EXPECT_LE(verdict_on(1).given, 12);
+  EXPECT_EQ(verdict_on(2).given, 0);
+  EXPECT_EQ(verdict_on(3).given, 0);
+}
+
+TEST_F(Accounts, VotingOftenGainsNothing) {
+  for (int i = 0; i < 2000; ++i, now_ += 10ms) state(10, {.sources = {{{id(1), 7}}}});
+  EXPECT_LE(verdict_on(1).given, 1);
+}
+
+TEST_F(Accounts, AccomplicesVouchOnlyWithTheirShareOfTheAudience) {
+  for (int viewer = 100; viewer < 200; ++viewer)
+    statements_[viewer].sources[4] = {id(9), path_tag(id(viewer < 105 ? 1 : 2))};
+  run_for(10s);
+  const auto roots =
+      ledger_.hear_origin(now_, {.least_reach = 1.0 / 12, .dealings = {{id(1)}, {id(2)}}}, kPeriod);
+  EXPECT_EQ(roots.peers.at(0).lanes, 0);
+  EXPECT_EQ(roots.peers.at(1).lanes, 1 << 4);
+}
+
+TEST_F(Accounts, AFewCannotMakeEverybodyWary) {
+  for (int viewer = 100; viewer < 200; ++viewer) statements_[viewer].cheated = viewer < 110;
+  run_for(10s);
+  EXPECT_FALSE(state(1, {}).cheats_about);
+  for (int viewer = 100; viewer < 150; ++viewer) statements_[viewer].cheated = true;
+  run_for(10s);
+  EXPECT_TRUE(state(1, {}).cheats_about);
+}
+
+TEST_F(Accounts, AreBoundedAndClosed) {
+  for (int made_up = 10'000; made_up < 20'000; ++made_up) state(1, {.sources = {{{id(made_up), 7}}}});
+  EXPECT_EQ(ledger_.size(), 2000);
+  ledger_.sweep(now_ + 2min, 1);
+  EXPECT_EQ(ledger_.size(), 0);
+}
+
+}  // namespace
+}  // namespace mixcast::tracking
