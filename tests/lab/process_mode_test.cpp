@@ -72,6 +72,16 @@ TEST_F(ProcessMode, ASmallMeshKeepsEveryPromiseThroughFaults) {
   EXPECT_GT(report["viewer_rss_mb"], 1);
 }
 
+TEST_F(ProcessMode, ViewersBehindOneAddressReachTheOriginButNotEachOther) {
+  const Json report = run(R"(
+    duration_s = 14
+    stream.bitrate_kbps = 1000
+    audience = {viewers = 3, ramp_s = 0, class = [{nat = "port_restricted", per_address = 3}]})");
+
+  EXPECT_GT(report["due"], 0);
+  EXPECT_EQ(report["neighbors_max"], 1);
+}
+
 TEST_F(ProcessMode, LeavesNoProcessBehindWhenKilled) {
   constexpr std::size_t kHosts = 8;
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that we can wait for the orphans.
