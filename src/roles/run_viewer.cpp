@@ -11,8 +11,12 @@
 namespace mixcast {
 namespace {
 
-// Loading can take this long on a busy machine. A process that is older was another program before.
-constexpr Duration kLongestStartup = 1500ms;
+// Loading can take seconds on a busy machine. A process that is older than promise 4 allows was, most likely,
+// another program before.
+Duration startup_time() {
+  const Duration age = process_age();
+  return age < 4s ? age : 0s;
+}
 
 // Twice its links, since a channel outlasts its link.
 int most_channels(const ViewerConfig& config) {
@@ -107,7 +111,7 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     if (!opened) return fail("--output: {}", opened.error());
     output.emplace(std::move(*opened));
   }
-  config.startup = std::min(process_age(), kLongestStartup);
+  config.startup = startup_time();
   config.stopwatch = [] { return host_now().time_since_epoch(); };
   return ViewerHost{options, config, *socket, *events, std::move(output)}.run();
 }

@@ -8,16 +8,17 @@ const CLOCK_BITS = 24;
 export function stampedSource(show, x264Options, url) {
   const bit = (n) => `drawbox=x=iw*${n}/${CLOCK_BITS}:w=iw/${CLOCK_BITS}:h=16:c=white:t=fill:enable='mod(floor(round(t*1000)/${2 ** n}),2)'`;
   const picture = [
-    "testsrc2=size=1280x720:rate=30,realtime,drawbox=h=32:c=black:t=fill",
+    "realtime,drawbox=h=32:c=black:t=fill",
     "drawbox=y=16:h=16:c=white:t=fill:enable='lt(mod(n,30),6)'",
     "settb=1/1000,setpts=RTCTIME/1000",
     ...Array.from({ length: CLOCK_BITS }, (_, n) => bit(n)),
     "settb=1/30,setpts=N",
   ];
   const sound = "aevalsrc='sin(2*PI*440*t)*if(lt(mod(t,1),0.2),0.8,0.1)':s=48000";
+  const sources = `-f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi -i ${sound}`;
   const video = `-c:v libx264 -preset veryfast -threads 4 -b:v 2300k -maxrate 2300k -bufsize 2300k -sc_threshold 0 ${x264Options}`;
   const muxer = url.startsWith("rtmp") ? "-f flv" : "-muxdelay 0 -pes_payload_size 0 -f mpegts";
-  return show.ffmpeg(`-filter_complex ${picture};${sound} ${video} -c:a aac -b:a 128k -flush_packets 1 ${muxer} ${url}`);
+  return show.ffmpeg(`${sources} -vf ${picture} ${video} -c:a aac -b:a 128k -flush_packets 1 ${muxer} ${url}`);
 }
 
 // Runs in the page before its scripts. It puts a meter on whatever is connected to a loudspeaker.
