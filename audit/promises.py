@@ -137,8 +137,15 @@ class Judge:
                 self.ages.append(age)
                 if age > 6:
                     yield "live", f"played {number} at an age of {age:.2f} s, at {self.clock(done)}"
-                if age < self.record.delay - 0.25:
+                if age < self.settled_delay(life, plays[0][2], done) - 0.25:
                     yield "paced", f"played {number} early, at an age of {age:.2f} s, at {self.clock(done)}"
+
+    def settled_delay(self, life, first_played, time):
+        """A viewer starts near the live edge. Two seconds on, it must be nearing the event's delay by 5% or faster."""
+        if not self.record.in_step:
+            return 0
+        since = max([first_played] + [end for _, _, end in life.faults if end <= time])
+        return min(self.record.delay, 0.05 * (time - since - 2))
 
     def free_times(self, life):
         start, end = life.started, min(life.stopped, life.exited)
@@ -148,7 +155,8 @@ class Judge:
         yield start, end
 
     def on_time(self, plays):
-        return {number for number, _, done in plays if done - self.segments[number].born <= self.record.delay + 0.25}
+        return {number for number, _, done in plays
+                if done - self.segments[number].born <= self.record.delay + 0.25 or done <= plays[0][2] + 2}
 
     def smooth(self, life):
         plays = self.plays(life)

@@ -41,6 +41,7 @@ class Life:
 class Record:
     delay: float
     sync_delay: float
+    in_step: bool
     origins: list = empty()
     trackers: list = empty()
     viewers: list = empty()

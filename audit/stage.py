@@ -31,7 +31,7 @@ class Stage:
                  one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS, origin_kbps=10000):
         self.program, self.folder, self.stream, self.sync_fault = program, folder, stream, sync_fault
         self.delay_flag = ["--delay-ms", delay_ms] if delay_ms else []
-        self.record = Record((delay_ms or 5500) / 1000, sync_delay)
+        self.record = Record((delay_ms or 5500) / 1000, sync_delay, bool(delay_ms))
         self.channel = self.run("keygen", "--out", folder / "key").decode().strip()
         scale = max(1, stream.kbps / 2500)
         rates = [origin_kbps] + [2500] * trackers + [uplinks_kbps[n % len(uplinks_kbps)] for n in range(viewers)]

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { openPage, pictureAge, untilLive } from "./browser.mjs";
-import { Show, sleep } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 
 const DELAY_MS = 1800;
 
@@ -11,7 +11,10 @@ test("no picture is older than the playback delay plus 1 s", () =>
   Show.of(async (show) => {
     await show.broadcast("--input", "test", "--upload-kbps", 6000, "--delay-ms", DELAY_MS);
     await show.audience(8, "--max-upload", 6000);
-    const page = await openPage(show, (await show.watch("--no-upload")).url);
+    const viewer = await show.watch("--no-upload");
+    const page = await openPage(show, viewer.url);
+    // It starts nearer to live, which would leave the page more than its second.
+    await until("the viewer has settled", async () => (await viewer.status()).delay_ms >= DELAY_MS, 60);
     await untilLive(page, DELAY_MS);
 
     const ages = [];
