@@ -23,9 +23,9 @@ SPOILERS = [
     ("skips", lambda v, o: unplay(v, slice(50, 51))),
     ("cutting", lambda v, o: unplay(v, slice(0, 1))),
     ("order", lambda v, o: v.events.append(v.lines("played")[9])),
-    ("live", lambda v, o: delay(v, slice(50, 51), 4.6)),
+    ("live", lambda v, o: delay(v, slice(750, 751), 4.6)),  # By then it has settled at the event's delay.
     ("paced", lambda v, o: [o.due.append((offset, time + 1)) for offset, time in (o.due.pop(0) for _ in list(o.due))]),
-    ("smooth", lambda v, o: delay(v, slice(50, 62), 0.3)),
+    ("smooth", lambda v, o: delay(v, slice(750, 762), 0.3)),
     ("starts", lambda v, o: unplay(v, slice(0, 600))),
     ("settles", lambda v, o: [setattr(v, "flawless_s", 4), unplay(v, slice(5, 6))]),
     ("speaks", lambda v, o: unplay(v, slice(50, 180))),
