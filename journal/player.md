@@ -46,7 +46,7 @@ mediabunny's holds three frames, which is 100 ms. Sound is scheduled end to end,
 Changing its rate would be simpler, but the viewer's 8% is more than a semitone. Sound is what limits the delay: it rides with the next
 frame (up to 33 ms) and needs the loudspeaker's 36 ms, so it is allowed to lag by 40.
 
-**Fewer glitches** is a reserve of 1.5 s in the page. A least delay in the viewer would do nearly the same, but needs a way to steer the viewer
+**Fewer glitches** is a reserve of 1.5 s in the page. A least delay in the viewer (`--min-delay-ms`) does nearly the same, but would need a way to steer the viewer
 from both kinds of page, and does not cover the browser's own hiccups.
 
 `bench/source_to_screen.mjs` sends 720p30 over RTMP to nine viewers on loopback. What the screen adds to the age at which the viewer plays,
@@ -65,7 +65,15 @@ Three runs of 60 s on an idle machine, at 5d8688b, then gave **114, 118 and 123 
 benchmark's encoder. With both sources in one filter graph, FFmpeg held every other picture for 33 ms. An encoder that does that still costs this much.
 With two inputs it sends them evenly:
 
-FINAL
+| Idle 32-core AMD EPYC VM, in turn; medians of three runs | 0e5c83c, 15 s | bfe94b2, 45 s |
+| --- | --- | --- |
+| Source to screen, ms | 2,184, 2,178, 2,171 | **279, 269, 282** |
+| The viewer plays at | 1,800 | 194, 191, 188 |
+| The screen adds (most) | 384, 378, 371 (385) | **82, 79, 92** (109) |
+| Sound after picture (range) | not measured | 31, 32, 28 (14 to 46) |
+| Holes in the sound | not measured | 2, 0, 0 |
+
+These are on loopback, where the mesh adds no distance.
 
 Headless Chromium has no screen or loudspeaker. A picture counts as shown one refresh after it is on the canvas, and sound when the audio
 context says so. Firefox and Safari are not measured. "Behind live" on the page leaves out the encoder, which it cannot know: 20 ms here.
@@ -94,6 +102,10 @@ broke a promise in each of these runs, so they show only the direction and rough
 | 2 | 6 | 934, 979, 861 | 1,447, 1,620, 1,354 | 794, 926, 773 |
 | 2 | 18 | 1,147, 1,093, 1,016 | 1,655, 1,712, 1,641 | 987, 970, 893 |
 | 8.3 | 18 | 1,434, 1,552, 1,377 | 6,120, 4,869, 5,887 | 1,442, 1,473, 1,290 |
+
+**Under load.** The test that no picture is older than the delay plus 1 s had failed once in 11 runs, under the sanitizers on a loaded machine. We
+could not make it fail again, so its cause is not proven. With the sanitizers and eight busy loops on four cores, the oldest picture was 99, 108
+and 139 ms over the delay through WebCodecs, and 346, 511 and 233 through mpegts.js, which lets its buffer grow to 600 ms before it jumps.
 
 **Other players**, for 60 s with null outputs, on a viewer that chose its delay: mpv dropped no frame, with or without its low-latency
 profile, and VLC logged no late picture with 1,000 or 300 ms of cache.

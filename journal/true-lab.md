@@ -67,10 +67,12 @@ four cores, beside busy loops, on a shared 32-core VM whose other load varied. S
 | sanitizers, before | 16 | about 40 | 8 | 3 | 0 |
 | startup counted up to 1.5 s | 16 | 50 to 70 | 16 | 16 | 9 |
 | startup counted in full | 8 | 35 to 80 | 8 | 0 | 4 |
-ROW
+| and the new uplink estimator | 8 | 55 to 80 | 12 | 0 | 1 |
 
 **Promise 4.** A joiner spoke 3.6 s after its `Viewer` was made, but the promise counts from the start of the process. Under the sanitizers
 loading takes 110 ms of CPU, and sixteen at once on a busy machine took seconds. The viewer now asks the kernel how old its process is.
 Our first guess, that 1.5 s of credit would do, was wrong.
 
-PROMISE3
+**Promise 3** breaks when the machine is short of cores several times over. In the run that we read, the viewers' upload sank by a third while they fell
+behind, which fits the old estimator taking a wait for a core for a queue. It is rarer with the new one, and not gone: that one run missed the
+first 2 s that were owed after the origin's restart. In both the lab warned that the machine was a limit.
