@@ -6,6 +6,7 @@
 #include "lab/run/run.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/sim.h"
+#include "lab/strategy/ablations.h"
 #include "lab/strategy/strategy.h"
 #include "lab/sweep/sweep.h"
 
@@ -37,7 +38,7 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
                       kMaxDelay / 1ms))
       ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
   mode.add_option("--strategy", arguments.options.strategy, "How viewers get their packets")
-      ->check(CLI::IsMember({"mixcast", "gates", "whole", "pull", "blind"}))
+      ->check(CLI::IsMember({"mixcast", "greedy", "unmixed", "gates", "whole", "pull", "blind"}))
       ->capture_default_str();
   mode.add_option("--trace", arguments.options.traced,
                   "N,N...: writes these hosts' decisions to trace-N.jsonl; 0 is the origin")
@@ -129,6 +130,7 @@ Result<Scenario> prepare(Arguments& arguments) {
   scenario->audience.viewers = arguments.viewers.value_or(scenario->audience.viewers);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   const bool rival = find_rival(arguments.options.strategy) != nullptr;
+  make_fair(arguments.options.strategy, *scenario);
   if (rival) arguments.options.delay = kMaxDelay;
   if (arguments.delay_ms) arguments.options.delay = *arguments.delay_ms * 1ms;
   const auto honest = [](const ViewerClass& kind) { return kind.behavior == Behavior::kHonest; };
@@ -163,6 +165,8 @@ Result<int> run(int argc, char** argv) {
   }
   if (peer.parsed()) return run_peer(peer_options, argv).map([] { return 0; });
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
+  if (ablation(arguments.options.strategy) && (processes.parsed() || host.parsed()))
+    return fail("strategy {} is only simulated", arguments.options.strategy);
   const auto scenario = prepare(arguments);
   if (!scenario) return fail("{}", scenario.error());
   if (host.parsed()) return record_machine(*scenario, arguments.options, host_options).map([] { return 0; });

@@ -5,6 +5,7 @@
 #include "lab/scenario/tickets.h"
 #include "lab/sim/hot_viewer.h"
 #include "lab/sim/launch.h"
+#include "lab/strategy/ablations.h"
 #include "lab/strategy/rival.h"
 #include "mesh/viewer.h"
 
@@ -22,6 +23,7 @@ ViewerConfig config_of(const World& world, HostId host) {
   ViewerConfig config{
       .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
   if (world.scenario.origin.tickets) config.ticket = ticket_for(world.crypto, world.key, host);
+  config.conduct = ablation(world.options.strategy);
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
 }

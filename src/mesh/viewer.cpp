@@ -332,7 +332,7 @@ Situation Viewer::situation(Instant now) const {
           .playout = playback_.delay(),
           .playing = playback_.playing(),
           .waited = joiner_.waited(),
-          .wary = assembler_.alarm().on(now),
+          .wary = assembler_.alarm().on(now) || !exchange_.mixes(),
           .live_edge = joiner_.live_edge(),
           .duty = succession_.duty(now),
           .symmetric = trackers_.reach() == Reach::kSymmetric,

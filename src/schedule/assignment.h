@@ -45,5 +45,6 @@ struct Share {
 
 // A plan of least total cost, in the order of the routes.
 [[nodiscard]] std::vector<Share> assign(const Problem& problem);
+using Solver = decltype(&assign);
 
 }  // namespace mixcast::schedule

@@ -4,7 +4,7 @@
 
 namespace mixcast::schedule {
 
-std::vector<Share> plan_lanes(const LaneSnapshot& snapshot) {
+std::vector<Share> plan_lanes(const LaneSnapshot& snapshot, Solver solve) {
   constexpr int kUnmetCost = 1'000'000;
   const int lanes = static_cast<int>(snapshot.weights.size());
 
@@ -19,7 +19,7 @@ std::vector<Share> plan_lanes(const LaneSnapshot& snapshot) {
     const int cost = static_cast<int>(to_ms(option.age)) * snapshot.weights[option.lane];
     problem.routes.push_back({option.lane, option.neighbor, cost});
   }
-  return assign(problem);
+  return solve(problem);
 }
 
 }  // namespace mixcast::schedule

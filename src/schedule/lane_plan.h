@@ -26,6 +26,6 @@ struct LaneSnapshot {
 };
 
 // A supplier for as many lanes as possible, with the least weighted age.
-[[nodiscard]] std::vector<Share> plan_lanes(const LaneSnapshot& snapshot);
+[[nodiscard]] std::vector<Share> plan_lanes(const LaneSnapshot& snapshot, Solver solve = assign);
 
 }  // namespace mixcast::schedule

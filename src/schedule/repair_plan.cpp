@@ -20,7 +20,7 @@ void add_tiers(int supplier, const RepairSnapshot::Neighbor& neighbor, std::vect
 
 }  // namespace
 
-std::vector<Share> plan_repairs(const RepairSnapshot& snapshot) {
+std::vector<Share> plan_repairs(const RepairSnapshot& snapshot, Solver solve) {
   Problem problem{.suppliers = static_cast<int>(snapshot.neighbors.size())};
   for (const auto& deficit : snapshot.deficits) {
     problem.needs.push_back({deficit.packets, kUnmetCost - 10 * cost_of(deficit.time_left)});
@@ -30,7 +30,7 @@ std::vector<Share> plan_repairs(const RepairSnapshot& snapshot) {
     if (option.wait > snapshot.deficits[option.deficit].time_left) continue;
     problem.routes.push_back({option.deficit, option.neighbor, cost_of(option.wait)});
   }
-  return assign(problem);
+  return solve(problem);
 }
 
 }  // namespace mixcast::schedule

@@ -29,6 +29,6 @@ struct RepairSnapshot {
 
 // How many packets of which deficit to order from whom, so that they arrive soonest. When there is too little
 // room, the nearest deadlines are served first. Nothing is ordered that would come after its deadline.
-[[nodiscard]] std::vector<Share> plan_repairs(const RepairSnapshot& snapshot);
+[[nodiscard]] std::vector<Share> plan_repairs(const RepairSnapshot& snapshot, Solver solve = assign);
 
 }  // namespace mixcast::schedule

@@ -72,7 +72,7 @@ bool Lanes::plan(Instant now, const Situation& situation) {
   snapshot.weights.clear();
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
     snapshot.weights.push_back(1 + std::max(bid(lane) - tuning::kPlayingBid, 0) / 30);
-  for (const schedule::Share& share : schedule::plan_lanes(snapshot)) {
+  for (const schedule::Share& share : schedule::plan_lanes(snapshot, exchange_.solver())) {
     const auto& current = lanes_[share.need].current();
     Neighbor& supplier = *neighbors[share.supplier];
     if (!current || current->supplier != supplier.id) order(now, supplier, share.need, situation);

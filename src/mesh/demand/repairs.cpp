@@ -104,6 +104,7 @@ void Repairs::handle_refusal(Neighbor& from, const wire::RepairRefusal& refusal)
 
 bool Repairs::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
+  wary_ = situation.wary;
   timer_.advance(now, exchange_.neighbors.jitter());
   const Duration delay = situation.delay;
   const SegmentId first = situation.live_edge;
@@ -116,7 +117,6 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   std::vector<Open*> short_of;
 
   for (Open& open : open_) {
-    const HeldSegment* segment = exchange_.store.find(open.id);
     if (open.id < first) continue;
     const auto [packets, late_lanes] =
         shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
@@ -135,7 +135,7 @@ bool Repairs::plan(Instant now, const Situation& situation) {
     snapshot.neighbors.push_back(
         {neighbor->repair_room(pressing), std::max<Duration>(neighbor->offer.packet_time * 2, 4ms)});
   }
-  for (const schedule::Share& share : schedule::plan_repairs(snapshot)) {
+  for (const schedule::Share& share : schedule::plan_repairs(snapshot, exchange_.solver())) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
     });
@@ -232,7 +232,7 @@ std::optional<Duration> Repairs::guess_wait(Instant now, const Neighbor& neighbo
     unlikely = unlikely || !age || lanes_[lane].uses(neighbor.id);
     lanes_age = std::max(lanes_age, age.value_or(kMaxDelay));
   }
-  const bool early = open.late_lanes != 0 && assembler_.takes_mixes(now);
+  const bool early = open.late_lanes != 0 && !wary_;
   if (!early && now > decodes + tuning::kSpeculation) return std::nullopt;
   const Duration left = (early ? std::min(decodes, paced + lanes_age) : decodes) - now - neighbor.one_way();
   if (left > kEarliest) return std::nullopt;
@@ -252,7 +252,7 @@ void Repairs::add_options(Instant now, const Open& open, schedule::RepairSnapsho
 wire::RepairOrder Repairs::compose(Instant now, const Open& open, int count) const {
   wire::RepairOrder message{open.id, static_cast<std::uint8_t>(count), open.pressing};
   const HeldSegment* segment = exchange_.store.find(open.id);
-  if (segment == nullptr || !assembler_.takes_mixes(now)) return message;
+  if (segment == nullptr || wary_) return message;
   message.lanes = open.late_lanes;
   // Orders that are still open may bring the same packets.
   int held = segment->arrived_in(open.late_lanes);

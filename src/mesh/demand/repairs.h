@@ -74,6 +74,7 @@ class Repairs {
   const Assembler& assembler_;
   std::vector<Open> open_;
   std::array<Instant, wire::kLanes> stirred_{};
+  bool wary_ = false;  // Then it asks for no undecoded rows, which nobody answers for.
   RepairTimer timer_;
   TokenBucket choked_orders_;
   Instant next_plan_ = kLongAgo;

@@ -37,6 +37,9 @@ static_assert(kMaxSegmentBytes <= UINT16_MAX);
 // A typical coded packet as the uplink sees it.
 inline constexpr int kPacketBytes = 1400;
 
+// What seals add, for a frame of 7 blocks, whose coefficients then stay behind.
+inline constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
+
 // What one lane takes of an uplink: its share of the stream, with headers and coefficients, and of each
 // segment's manifest and odd packet.
 constexpr Rate lane_rate(Rate stream, Duration segment_interval) {

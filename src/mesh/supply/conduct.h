@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crypto/crypto.h"
+#include "schedule/assignment.h"
 #include "tracker/statement.h"
 #include "wire/messages.h"
 
@@ -16,6 +17,9 @@ class Conduct {
   virtual Seed choose_key(const Crypto& /*crypto*/, const ChannelId& /*channel*/, const Seed& seed) {
     return seed;
   }
+  [[nodiscard]] virtual schedule::Solver solver() const { return schedule::assign; }
+  // False makes it order and forward the origin's own rows only, as if there were poison about.
+  [[nodiscard]] virtual bool mixes() const { return true; }
   // False withholds the status.
   virtual bool amend(Instant /*now*/, PeerId /*to*/, wire::Status& /*status*/) { return true; }
   // `row` is the packet's row, writable. False withholds the packet.

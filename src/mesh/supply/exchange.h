@@ -53,6 +53,10 @@ class Exchange {
   [[nodiscard]] std::optional<tracking::Statement> poll_statement(Instant now,
                                                                   const tracking::Sources& sources);
 
+  [[nodiscard]] schedule::Solver solver() const {
+    return config_.conduct ? config_.conduct->solver() : schedule::assign;
+  }
+  [[nodiscard]] bool mixes() const { return !config_.conduct || config_.conduct->mixes(); }
   [[nodiscard]] bool stream_in_reach(Instant now) const;
   // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
   [[nodiscard]] bool hushed() const { return hushed_; }

@@ -12,9 +12,6 @@ constexpr int kStatusBytes = 100;
 constexpr Duration kCall = 300ms;
 constexpr Duration kSettlingIn = 4s;
 
-// For a frame of 7 blocks, whose coefficients then stay behind.
-constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
-
 }  // namespace
 
 Supplier::Supplier(Neighborhood& neighbors, const Store& store, HostKind kind)
