@@ -138,6 +138,31 @@ TEST(Joiner, ThatOnlyLostItsSuppliersSkipsNothing) {
   EXPECT_EQ(screen.ages.size(), 275);
 }
 
+TEST(Joiner, AfterALongHiccupSkipsNothingThoughAnAdvertComesFirst) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = false;
+  screen.run_until(5700ms);
+  screen.advertise();
+  screen.deliver(100, 300);
+  screen.run_until(16s);
+  EXPECT_EQ(screen.ages.size(), 275);
+}
+
+TEST(Joiner, ThatIsSlowToFindNeighborsAfterACutStillWantsAllThatWasBornSince) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = false;
+  screen.run_until(10s);
+  screen.joiner.note_tracker(screen.now());
+  screen.run_until(11'500ms);
+  screen.joiner.note_tracker(screen.now());
+  screen.advertise();
+  EXPECT_LE(screen.joiner.first_wanted(), 250);
+}
+
 TEST(Joiner, AfterAPausePlaysNothingStale) {
   Screen screen;
   screen.deliver(25, 100);

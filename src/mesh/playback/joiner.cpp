@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kAbsence = tuning::kLease;
 // A fault may have been over for this long when the first answer comes.
 constexpr Duration kUnnoticed = 400ms;
+// A link may hold everything back for this long, and then deliver it. That is no fault, so nothing is
+// skipped.
+constexpr Duration kLongestHiccup = tuning::kLinkTimeout;
 // Nobody minds a picture that hurries for 2 s after it has appeared.
 constexpr Duration kHurry = 1800ms;
 // For a keyframe, or a segment that has to be ordered twice.
@@ -103,6 +106,9 @@ SegmentId Joiner::pressing_until(Instant now) const {
 // own: a pause, a cut or a partition.
 void Joiner::note_contact(Instant now, Instant at) {
   if (now - std::exchange(contact_, now) <= kAbsence + store_.interval()) return;
+  // On the way back from a fault, another short silence changes nothing of what is owed.
+  if (state_ == State::kResuming && store_.last_verified() < back_ && now - back_ < kMaxDelay - kAbsence)
+    return;
   back_ = at - kUnnoticed;
   if (state_ == State::kPlaying || !away(now)) return;
   has_edge_ = false;
@@ -136,6 +142,7 @@ void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
     return from.holdings.newest - store_.segments_in(span - from.offer.decode_age);
   };
   SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
+  if (playback_.cursor() >= born_since(kLongestHiccup)) owed = playback_.cursor();
   if (owed < born_since(playback_.deadline())) owed = born_since(kAbsence);
   // The first neighbor's word stands, unless it was far behind: it may be back from a fault itself.
   const bool behind = target_ && owed > *target_ + store_.segments_in(kAbsence) && away(now);
