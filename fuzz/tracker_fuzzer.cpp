@@ -2,6 +2,7 @@
 #include "tracker/tracker.h"
 
 #include "fuzz/harness/network.h"
+#include "lab/scenario/tickets.h"
 #include "lab/stand_in_crypto.h"
 #include "tracker/announcer.h"
 #include "tracker/tracker_client.h"
@@ -48,12 +49,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   Tracker first{start, crypto, {.channel = key.channel, .wall_clock = kWallClock, .max_viewers = 64}, {1}};
   Tracker second{start, crypto, {.channel = key.channel, .wall_clock = kWallClock, .max_viewers = 64}, {2}};
-  Driven<Announcer> announcer{start, crypto, AnnouncerConfig{key, trackers, 1s, kWallClock}, kOrigin,
-                              Seed{3}};
+  const AnnouncerConfig event{
+      .key = key, .trackers = trackers, .delay = 1s, .wall_clock = kWallClock, .own_tickets = size % 4 >= 2};
+  Driven<Announcer> announcer{start, crypto, event, kOrigin, Seed{3}};
   for (Node* node : std::initializer_list<Node*>{&first, &second, &announcer}) network.add(*node);
   std::deque<Driven<TrackerClient>> clients;
   for (std::uint8_t i = 4; i < 7; ++i) {
     network.add(clients.emplace_back(start, crypto, key.channel, trackers, PeerId{i}, Seed{i}));
+    clients.back().part.set_ticket(lab::ticket_for(crypto, key, i / 2));  // Two share one.
   }
 
   Random random{1};
@@ -63,8 +66,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     // For half of the scripts, both trackers die and the origin restarts.
     if (step == 3 && size % 2 == 1) {
       for (Tracker* tracker : {&first, &second}) tracker->handle_stop(network.now());
-      network.replace(2, restarted.emplace(network.now(), crypto,
-                                           AnnouncerConfig{key, trackers, 1s, kWallClock}, kOrigin, Seed{7}));
+      network.replace(2, restarted.emplace(network.now(), crypto, event, kOrigin, Seed{7}));
     }
     use(network.now(), restarted ? restarted->part : announcer.part);
     for (auto& client : clients) use(network.now(), client.part, random);
