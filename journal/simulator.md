@@ -81,3 +81,16 @@ What is left is flat: prefetching is a sixth of the time, and no function of the
 - Paths shorter than 250 µs are stretched to that.
 - Packets already in a buffer when a throttle begins or ends leave at the old rate (in both modes).
 - Jitter keeps order for 16 groups of paths, not for each, so a very busy sender's jitter leans toward its limit (in both modes).
+
+## The list of hot memory belongs to the lab
+
+Eleven classes of the product had a `list_hot` that only the simulator called. `finals.toml` without its events, 24 s, `--viewers 10000
+--threads 1 --delay-ms 1800`, all three at once, twice, on a machine at a load of about 30, just before a670c2c:
+
+| Who lists | CPU seconds (user) |
+| --- | --- |
+| Each class itself | 106, 109 |
+| Nobody | 156, 153 |
+| **The lab, from what a viewer shows anyway** (`lab/sim/hot_viewer.h`) | 116, 125 |
+
+Deleting it would have cost 44%, and moving it costs 12%.

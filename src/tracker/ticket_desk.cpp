@@ -7,7 +7,7 @@ namespace {
 
 using ticket::Flaw;
 
-// A check is one key agreement, one verification and one signature. These take about two thirds of a core.
+// A check is one key agreement, one verification and one signature. These take about half of a core.
 constexpr double kChecksPerSecond = 5000;
 // Room for a carrier's address, while one attacker takes only a fiftieth.
 constexpr double kChecksPerSecondOfSite = 100;
