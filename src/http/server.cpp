@@ -8,12 +8,13 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 #include <boost/beast/websocket.hpp>
+#include <boost/beast/websocket/ssl.hpp>
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -257,7 +258,8 @@ class Server::Worker {
     connection.socket().set_option(tcp::no_delay{true});
     if (!tls_) co_return co_await converse(connection);
     connection.expires_after(kRequestLimit);
-    beast::ssl_stream<beast::tcp_stream> secured{std::move(connection), *tls_};
+    // Not Beast's ssl_stream, whose teardown clang finds ambiguous in Boost 1.81.
+    asio::ssl::stream<beast::tcp_stream> secured{std::move(connection), *tls_};
     co_await secured.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     co_await converse(secured);
   }
