@@ -266,8 +266,11 @@ static_assert(kinds_are_distinct(std::type_identity<Message>{}));
 // Leaves an unknown kind unread.
 template <typename... Ts>
 void get_kind(Reader& body, Kind kind, Few<std::variant<Ts...>, kMaxMessages>& messages) {
+  const auto runs_to_end = []<typename T>(const T&) { return kRunsToEnd<T>; };
+  const bool has_room =
+      messages.empty() || (messages.size() < kMaxMessages && !std::visit(runs_to_end, messages.back()));
   const auto take = [&]<typename T>(std::in_place_type_t<T> type) {
-    messages.size() < kMaxMessages ? get(body, std::get<T>(messages.emplace_back(type))) : body.reject();
+    has_room ? get(body, std::get<T>(messages.emplace_back(type))) : body.reject();
   };
   ((kind == Ts::kKind ? take(std::in_place_type<Ts>) : void()), ...);
 }

@@ -27,6 +27,15 @@ Status largest_status() {
   return status;
 }
 
+TEST(Codec, NothingFollowsAMessageThatRunsToTheEndEvenIfItCameWithALength) {
+  const Bytes probe{0, 0, Probe::kKind + kKinds, 2, 0, 0};
+  Bytes followed = probe;
+  followed.insert(followed.end(), {Goodbye::kKind + kKinds, 0});
+  Packet packet;
+  EXPECT_TRUE(parse(probe, packet));
+  EXPECT_FALSE(parse(followed, packet));
+}
+
 TEST(Codec, AStatusAndACodedPacketShareADatagram) {
   const Bytes row{1, 2, 3};
   const SegmentHeader header{
