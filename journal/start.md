@@ -16,6 +16,9 @@ Simulated at 3195e99, no `--delay-ms`, seeds 101, 102 and 103, which nothing was
 | jitter | 2,140 to 2,794 | 7,179 to 8,061 | 612 | 1,215 to 1,265 | 1,770 to 1,987 | 79 to 81 | 885 to 956 | none |
 | corners | 3,420 to 4,155 | 13,946 to 16,280 | 487 | 947 to 983 | 1,254 to 1,640 | 92 to 97 | 705 to 772 | 0, 0, 3 |
 
+With 60 real processes, one run each on a busy machine at the same commit, every promise held. Finals: start 611 / 1,082 ms, play 491 / 716, 98.9% clean.
+Homes: start 1,068 / 7,272 ms, play 1,067 / 1,926, 83% clean. Neither run's figures count: 1.2% and 4.7% of joiners were told to retry.
+
 **Where the time goes.** Finals, 1,000 viewers, medians for those who join a full house, before the change below: tracker 52 ms, first offer 230, all lanes
 324, keyframe 454, picture 580 (p99 841). **The slow starts are in the event's first seconds**, when 50 joiners a second meet an audience that has
 no upload yet: 1,643 ms for those who came in its first 2 s, 1,284 in the next 2, 988 in the next 4. That is the whole of finals' p99, and most of jitter's.
@@ -32,6 +35,7 @@ Simulated, 400 viewers unless said otherwise, means of two to four seeds.
 | Lanes begin live, and the backlog runs until all six are granted | no gain | dropped |
 | Ordering again from a neighbor that turns out quicker | no gain | dropped |
 | Preferring neighbors that hold a seat already | no gain | dropped |
+| All of a waiting joiner's repairs press | no gain on corners or homes; jitter's start p50 2,566 → 2,988 | dropped |
 | Windows of 400 to 900 ms, batches of 4, larger guesses at a keyframe | within noise | |
 | A cushion of 100 ms | 10 to 55 ms sooner | not taken: less than a repair's time |
 | A window of 96 packets, whatever the bitrate | broke promise 3 at 8 Mbit/s | gone |
