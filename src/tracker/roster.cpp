@@ -14,6 +14,8 @@ constexpr int kOffersPerLane = 2;
 constexpr int kMostOffers = 24;
 // One liar must not fill the table.
 constexpr int kMostMembersPerSite = 1000;
+constexpr int kMostListedPerSite = 128;
+constexpr int kMostDrawnPerSite = 3;
 constexpr int kHousehold = 8;
 
 }  // namespace
@@ -69,7 +71,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
   entry.band = band_of(request.round_trip);
   const bool useless = entry.presence.shed && !entry.presence.receiving;
-  if (!useless && entry.site->listed < kHousehold) list(found->second);
+  if (!useless && entry.site->listed < kMostListedPerSite) list(found->second);
   return entry;
 }
 
@@ -132,16 +134,20 @@ void Roster::count_relay(const Entry& entry, int sign) {
 }
 
 void Roster::list(Index index) {
-  entries_[index].listed = true;
-  ++entries_[index].site->listed;
-  census_.add(entries_[index].presence);
+  Entry& entry = entries_[index];
+  entry.listed = true;
+  ++entry.site->listed;
+  entry.counted = entry.site->counted < kHousehold;
+  entry.site->counted += entry.counted;
+  if (entry.counted) census_.add(entry.presence);
   join_pool(index);
 }
 
 void Roster::unlist(Entry& entry) {
   if (!std::exchange(entry.listed, false)) return;
   --entry.site->listed;
-  census_.remove(entry.presence);
+  entry.site->counted -= entry.counted;
+  if (entry.counted) census_.remove(entry.presence);
   leave_pool(entry);
 }
 
@@ -212,6 +218,14 @@ Roster::Entry& Roster::member_at(const Choice& choice, std::size_t position) {
   }
 }
 
+bool Roster::may_add(const Entry& entry, const std::vector<Member*>& drawn) {
+  const auto same_site = [&](const Member* other) {
+    return static_cast<const Entry*>(other)->site == entry.site;
+  };
+  return std::ranges::find(drawn, &entry) == drawn.end() &&
+         std::ranges::count_if(drawn, same_site) < kMostDrawnPerSite;
+}
+
 // Tops `drawn` up to `total`, in a bounded number of tries. A small population is walked, so none is missed.
 void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
                        std::vector<Member*>& drawn) {
@@ -224,7 +238,7 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
     if (now > entry.overdue) {
       leave_pool(entry);
       --size;
-    } else if (entry.address != asker.address && std::ranges::find(drawn, &entry) == drawn.end()) {
+    } else if (entry.address != asker.address && may_add(entry, drawn)) {
       drawn.push_back(&entry);
     }
   }

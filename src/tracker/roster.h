@@ -37,7 +37,8 @@ struct Asker {
 // The viewers that have proved their address. Every operation takes constant time.
 //
 // They stand in pools by what they can give, reach and round trip, to be drawn at random.
-// Only a few from one site are listed: the rest are served, but neither offered nor counted in the census.
+// A site may be a carrier's NAT or one liar. So many of its members are listed, but only a few are offered
+// in one batch, or counted in the census.
 class Roster {
  public:
   Roster(Random random, int capacity);
@@ -80,10 +81,12 @@ class Roster {
   struct Site {
     int members = 0;
     int listed = 0;
+    int counted = 0;
   };
   struct Entry : Member {
     Site* site = nullptr;
     bool listed = false;
+    bool counted = false;
     int band = 0;
     int pool = kNoPool;
     Index place = 0;  // In its pool.
@@ -115,6 +118,7 @@ class Roster {
   [[nodiscard]] std::size_t population(const Choice& choice) const;
   [[nodiscard]] Choice narrowed(Choice choice, const Asker& asker) const;
   [[nodiscard]] Entry& member_at(const Choice& choice, std::size_t position);
+  [[nodiscard]] static bool may_add(const Entry& entry, const std::vector<Member*>& drawn);
   void draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
                  std::vector<Member*>& drawn);
 

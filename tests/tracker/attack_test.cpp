@@ -167,6 +167,17 @@ TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
   world.run_for(1ms);
   EXPECT_EQ(world.tracker(0).tracker->audience().viewers, 40 + 1000);
   EXPECT_EQ(world.tracker(0).tracker->audience().receiving, 40 + 8);
+
+  Host& joiner = world.add_viewer();
+  world.run_for(200ms);
+  ASSERT_FALSE(joiner.batches.empty());
+  for (const Candidates& batch : joiner.batches) {
+    const auto hostile = [&](const Contact& contact) {
+      return contact.address.ip == attacker.host.contact.address.ip;
+    };
+    EXPECT_LE(std::ranges::count_if(batch.contacts, hostile), 3);
+    EXPECT_GE(batch.contacts.size(), 7);
+  }
 }
 
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
