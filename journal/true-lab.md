@@ -53,7 +53,8 @@ The other eight break promise 3 as before:
 
 **The widened sweep**, seeds 1 to 100. At 3,000 ms, 16 break promise 3 and 53 more only promise 4. At 5,500 ms, 13 and 87.
 Five of each play under 90% on time. At 877aca8, with the new joiner but the old estimator, 17 broke a promise at 3,000 ms and 22
-with no fixed delay.
+with no fixed delay. At e1b3bf8 it was 9 and 16, so this sweep is not in CI yet. In the two worst, seeds 12 and 100, joiners do not start
+within 15 s. Both have downlinks from 1.4 times the stream.
 
 ## Why a small mesh failed by chance
 
