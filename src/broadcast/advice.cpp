@@ -113,7 +113,8 @@ std::string why_unserved(const Conditions& now) {
     return "None of them has a link to the origin: check --public and the firewall.";
   if (now.shed > 0) {
     return fmt::format(
-        "Upload is short, and {} must wait for a place. Relays with {:.0f} Mbit/s in all would let them in: "
+        "There is too little upload, and {} must wait for a place. Relays with {:.0f} Mbit/s in all would "
+        "let them in: "
         "run `mixcast relay` on a server.",
         now.shed, std::ceil(now.shortfall().to_kbps() / 1000));
   }
