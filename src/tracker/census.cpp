@@ -13,7 +13,7 @@ constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
 
 void Census::count(const Presence& presence, int sign) {
   size_ += sign;
-  if (!presence.relay) viewers_ += sign;
+  if (!presence.relay && !presence.shed) viewers_ += sign;
   if (!presence.receiving) return;
   receiving_ += sign;
   const Rate limit = presence.relay ? kHighestBelievedRelay : kHighestBelievedUpload;

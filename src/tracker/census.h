@@ -28,7 +28,7 @@ class Census {
 
   int size_ = 0;
   int receiving_ = 0;
-  int viewers_ = 0;
+  int viewers_ = 0;  // But for those that are shed, which the roster counts.
   int receiving_viewers_ = 0;
   int playing_viewers_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
