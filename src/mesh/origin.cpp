@@ -68,7 +68,10 @@ Segment Origin::number(Cut cut) {
 std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
   ++published_;
   stream_rate_ = measure_rate(segment);
-  if (segment.keyframe && segment.born > withheld_until_) withheld_until_.reset();
+  if (withheld_until_ && segment.keyframe && segment.born > *withheld_until_ && !awaits_roots(now)) {
+    withheld_until_.reset();
+    exchange_.pusher.expect_roots(now);
+  }
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
     return std::nullopt;
   const Dealing dealing = deal(segment);
@@ -85,9 +88,9 @@ void Origin::follow(Instant now, const Segment& segment) {
   }
 }
 
-void Origin::start_afresh(Instant now, Instant birth) {
+void Origin::start_afresh(Instant birth, Instant patience_ends) {
+  await_roots_until_ = patience_ends;
   withheld_until_ = announcer_.event_time(birth);
-  exchange_.pusher.expect_roots(now);
 }
 
 void Origin::retire(Instant now) {
@@ -219,6 +222,13 @@ bool Origin::has_stuck_segment(Instant now) const {
     return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
            is_stuck(entry.id, exchange_.neighbors.all());
   });
+}
+
+bool Origin::awaits_roots(Instant now) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (now < await_roots_until_ && exchange_.supplier.receivers(lane) == 0) return true;
+  }
+  return false;
 }
 
 void Origin::knock_at_roots(Instant now) {

@@ -45,8 +45,9 @@ class Origin final : public Node {
   void follow(Instant now, const Segment& segment);
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
-  // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`.
-  void start_afresh(Instant now, Instant birth);
+  // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`,
+  // nor, until `patience_ends`, before every lane has a root.
+  void start_afresh(Instant birth, Instant patience_ends);
   // The highest that a successor must not use.
   [[nodiscard]] SegmentId last_number() const {
     return std::max(last_number_, announcer_.first_segment().value_or(0));
@@ -75,6 +76,7 @@ class Origin final : public Node {
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment, const Dealing& dealing);
   [[nodiscard]] bool has_stuck_segment(Instant now) const;
+  [[nodiscard]] bool awaits_roots(Instant now) const;
   void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);
 
@@ -88,6 +90,7 @@ class Origin final : public Node {
   SegmentId last_spread_ = 0;
   EventTime last_born_;
   std::optional<EventTime> withheld_until_;
+  Instant await_roots_until_ = kLongAgo;
   std::uint64_t published_ = 0;
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;

@@ -17,6 +17,9 @@ constexpr Duration kInputWait = 8s;
 constexpr Duration kOverlap = 250ms;
 // The roots take some round trips to come, and what waits for them holds up the live segments.
 constexpr Duration kLongestBacklog = 100ms;
+// After a slow election they have let go of their orders, and take longer. A lane without one would leave
+// the first segments short for everybody.
+constexpr Duration kRootWait = 1500ms;
 // A deposed origin serves until its roots have moved.
 constexpr Duration kRetirement = 2500ms;
 constexpr Duration kEndWait = 3s;
@@ -96,8 +99,10 @@ void Partnership::splice(Instant now) {
   const Instant reached = !marks_splice_               ? kLongAgo
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
-  origin_.start_afresh(
-      now, std::max(std::max(takeover_->predecessor_heard, reached) + kOverlap, now - kLongestBacklog));
+  const Instant heard = takeover_->predecessor_heard;
+  const bool slow = heard != kLongAgo && now - heard > 2 * standby::kSilence;
+  origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog),
+                       slow ? now + kRootWait : now);
 }
 
 std::optional<Cut> Partnership::poll_cut() {

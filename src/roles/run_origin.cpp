@@ -144,11 +144,13 @@ class OriginHost {
       events_.published(segment, sha256);
       last_published_ = segment.id;
       segment.dealing = origin_->publish(host_now(), segment);
-      if (partnership_) partnership_->note_published(segment);
       if (options_.on_published) options_.on_published(segment);
     }
     events_.flush();
     loop_.transmit();
+    if (!partnership_) return;
+    // Only now, so that no partner holds a segment that a kill has kept out of the events.
+    for (const auto& each : *stored) partnership_->note_published(each.segment);
   }
 
   void end() {
