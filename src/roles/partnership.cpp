@@ -42,6 +42,10 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 }
 
 void Partnership::advance(Instant now, bool stored) {
+  // After a freeze the roots have gone, and a successor may be on its way. The backlog is only for the
+  // archive.
+  if (now - std::exchange(advanced_, now) > 2 * standby::kSilence && spliced_)
+    origin_.start_afresh(now, now + kRootWait);
   bool news = gather(now);
   fitness_.input_ended = ingest_.ended();
   fitness_.can_begin = member_->state().role == Role::kStandby && origin_.announcer().can_begin(now);
@@ -100,7 +104,7 @@ void Partnership::splice(Instant now) {
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
   const Instant heard = takeover_->predecessor_heard;
-  const bool slow = heard != kLongAgo && now - heard > 2 * standby::kSilence;
+  const bool slow = takeover_->failed_at != kLongAgo && now - takeover_->failed_at > 2 * standby::kSilence;
   origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog),
                        slow ? now + kRootWait : now);
 }

@@ -57,6 +57,7 @@ class Partnership final : public Node {
   standby::Reserve reserve_;
   standby::Fitness fitness_;
   Instant next_tick_ = kLongAgo;
+  Instant advanced_ = kLongAgo;
 
   // From the election until the splice.
   std::optional<standby::Takeover> takeover_;

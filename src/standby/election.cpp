@@ -91,8 +91,9 @@ void Election::stand_by(Instant now, const Registry& registry, const Partner* ho
   // One whose input has ended would end the event.
   const bool eligible =
       fitness.can_begin && !fitness.catching_up && !fitness.input_ended && registry.up_since <= now - kSettle;
-  if (eligible && (holder != nullptr ? should_replace(now, *holder) : is_vacant(now, registry)))
-    proposal_ = {state_.highest_term + 1, self_, seen_.revision};
+  if (!eligible || !(holder != nullptr ? should_replace(now, *holder) : is_vacant(now, registry))) return;
+  proposal_ = {state_.highest_term + 1, self_, seen_.revision};
+  failed_at_ = holder != nullptr ? kLongAgo : acting_heard_;
 }
 
 bool Election::should_replace(Instant now, const Partner& holder) const {
@@ -116,8 +117,10 @@ void Election::await_predecessor(Instant now, std::span<const Partner> partners)
   });
   const bool stopped = predecessor != nullptr && predecessor->state.last != 0;
   if (predecessor != nullptr && !stopped && now - elected_at_ < kSilence) return;
-  takeover_ = {state_.term, stopped ? std::optional{predecessor->state.last} : std::nullopt,
-               predecessor != nullptr ? now : acting_heard_};
+  // One that has come back from a silence has left a gap, which viewers must not wait for.
+  const bool seamless = stopped && failed_at_ == kLongAgo;
+  takeover_ = {state_.term, seamless ? std::optional{predecessor->state.last} : std::nullopt,
+               predecessor != nullptr ? now : acting_heard_, failed_at_};
   state_.role = Role::kActing;
 }
 

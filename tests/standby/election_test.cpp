@@ -94,6 +94,20 @@ TEST_F(Electing, TheStandbyReplacesASilentOriginWhichThenStandsBy) {
   EXPECT_EQ(record.term, 2);
 }
 
+TEST_F(Electing, AnOriginThatThawsAsItIsReplacedIsNotContinued) {
+  a.running = false;
+  while (!b.election.proposal()) run_for(10ms);
+  const Record in_flight = *b.election.proposal();
+  b.reaches_etcd = false;
+  a.running = true;
+  run_for(200ms);
+  record = {in_flight.term, in_flight.holder, ++revision};
+  b.reaches_etcd = true;
+  run_for(1s);
+  ASSERT_TRUE(b.acts() && !a.acts());
+  EXPECT_FALSE(b.takeover->after);
+}
+
 TEST_F(Electing, AShortHiccupOrAFrozenStandbyChangesNothing) {
   a.running = false;
   run_for(300ms);
