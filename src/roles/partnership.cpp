@@ -17,8 +17,8 @@ constexpr Duration kInputWait = 8s;
 constexpr Duration kOverlap = 250ms;
 // The roots take some round trips to come, and what waits for them holds up the live segments.
 constexpr Duration kLongestBacklog = 100ms;
-// After a slow election they have let go of their orders, and take longer. A lane without one would leave
-// the first segments short for everybody.
+// Roots that have let go of their orders take this long to come back. A lane without one would leave the
+// first segments short for everybody.
 constexpr Duration kRootWait = 1500ms;
 // A deposed origin serves until its roots have moved.
 constexpr Duration kRetirement = 2500ms;
@@ -104,9 +104,7 @@ void Partnership::splice(Instant now) {
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
   const Instant heard = takeover_->predecessor_heard;
-  const bool slow = takeover_->failed_at != kLongAgo && now - takeover_->failed_at > 2 * standby::kSilence;
-  origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog),
-                       slow ? now + kRootWait : now);
+  origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog), now);
 }
 
 std::optional<Cut> Partnership::poll_cut() {

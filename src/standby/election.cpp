@@ -93,7 +93,7 @@ void Election::stand_by(Instant now, const Registry& registry, const Partner* ho
       fitness.can_begin && !fitness.catching_up && !fitness.input_ended && registry.up_since <= now - kSettle;
   if (!eligible || !(holder != nullptr ? should_replace(now, *holder) : is_vacant(now, registry))) return;
   proposal_ = {state_.highest_term + 1, self_, seen_.revision};
-  failed_at_ = holder != nullptr ? kLongAgo : acting_heard_;
+  filling_vacancy_ = holder == nullptr;
 }
 
 bool Election::should_replace(Instant now, const Partner& holder) const {
@@ -118,9 +118,9 @@ void Election::await_predecessor(Instant now, std::span<const Partner> partners)
   const bool stopped = predecessor != nullptr && predecessor->state.last != 0;
   if (predecessor != nullptr && !stopped && now - elected_at_ < kSilence) return;
   // One that has come back from a silence has left a gap, which viewers must not wait for.
-  const bool seamless = stopped && failed_at_ == kLongAgo;
+  const bool seamless = stopped && !filling_vacancy_;
   takeover_ = {state_.term, seamless ? std::optional{predecessor->state.last} : std::nullopt,
-               predecessor != nullptr ? now : acting_heard_, failed_at_};
+               predecessor != nullptr ? now : acting_heard_};
   state_.role = Role::kActing;
 }
 

@@ -20,7 +20,6 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
-  Instant failed_at = kLongAgo;  // When it fell silent, if it did.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -69,7 +68,7 @@ class Election {
   Instant watching_since_;  // Silence before this says nothing of the holder.
   Instant acting_heard_ = kLongAgo;
   Instant input_since_ = kNever;
-  Instant failed_at_ = kLongAgo;  // Of the holder that our latest proposal was to replace.
+  bool filling_vacancy_ = false;  // Our latest proposal was to replace a silent holder.
   Instant elected_at_;
   Instant hand_over_until_ = kLongAgo;
 };
