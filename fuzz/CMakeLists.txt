@@ -3,6 +3,8 @@ add_library(mixcast_fuzz_harness STATIC EXCLUDE_FROM_ALL ${harness} ${PROJECT_SO
 target_link_libraries(mixcast_fuzz_harness PUBLIC mixcast_roles mixcast_ingest mixcast_browser)
 # Coverage of the harness would only slow the search and lead it astray.
 target_compile_options(mixcast_fuzz_harness PRIVATE -fno-sanitize=fuzzer-no-link)
+# It is linked but never run, and clang takes many minutes to instrument Beast.
+target_compile_options(mixcast_http PRIVATE -fno-sanitize=all -O0)
 
 # One program for each file: fuzz/links_fuzzer.cpp becomes build-fuzz/fuzz/links_fuzzer.
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
