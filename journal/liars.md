@@ -1,5 +1,7 @@
 # Liars and boasters
 
+Vouching has since moved to the trackers, and what is "not solved" here is taken up in [takers.md](takers.md).
+
 **Problem.** Places go to the highest bids, and orders to the best offers. Both are only claims. With 8% boasters or
 gluttons the mesh did not get slower: it stopped. They took every place at the origin within seconds.
 

@@ -1,5 +1,7 @@
 # The unluckiest joiner under overload
 
+Superseded by [shedding.md](shedding.md).
+
 **Problem.** `overload.toml` had held with 1,000 and 4,000 viewers. With 20,000, at 3f75ca2, it broke promise 3 on all three seeds:
 9, 22 and 6 of 2,000 joiners had not played after 15 s, and the slowest took 20.6 s. All figures are simulated.
 
