@@ -83,5 +83,5 @@ since with a quarter BBR once got less than half. BBR in that buffer is the hard
 - It does not yield to loss alone, which looks the same on Wi-Fi. A distant TCP in a short buffer may go unnoticed.
 - With fewer than three neighbors, one can hide a queue, or raise the estimate by half with each probe.
 - A route that gets 25 ms longer toward nearly everyone passes for another program's queue, for up to a minute.
-- A ping that overtakes the load sees no queue. That happens behind per-flow queues (fq_codel, CAKE) and a browser's SCTP window, where we have not
-  measured it. Pings to the neighbors that carry the load do wait behind it.
+- Behind per-flow queues (fq_codel, CAKE) idle paths see no queue, so only probes notice a throttle, up to a minute later. That case is
+  only modelled: our kernel has neither. Before the load's carriers were given a say, the model's line was not found at all on most seeds.

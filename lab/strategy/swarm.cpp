@@ -209,12 +209,14 @@ std::optional<Transmit> Swarm::poll_ping(Instant now, ByteSpan buffer) {
   if (uplink.probe_due(now) && !mates.empty()) {
     std::vector<NeighborId> witnesses;
     std::ranges::transform(mates, std::back_inserter(witnesses), id_of);
-    uplink.start_probe(now, witnesses, witnesses.size());
+    uplink.start_probe(now, witnesses);
   }
   while (const auto ping = uplink.poll_ping(now)) {
     const wire::Message message = wire::Probe{ping->id};
-    if (const auto to = std::ranges::find(mates, ping->to, id_of); to != mates.end())
-      return seal(now, *to, buffer, &message, 16);
+    const auto to = std::ranges::find(mates, ping->to, id_of);
+    if (to == mates.end()) continue;
+    uplink.note_ping_sent(static_cast<std::uint16_t>(links.next_counter(to->link)));
+    return seal(now, *to, buffer, &message, 16);
   }
   return std::nullopt;
 }

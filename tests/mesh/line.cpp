@@ -47,7 +47,8 @@ void Line::step() {
     Exchange& exchange = hosts_[host];
     // As between hosts that have an order between them.
     for (Neighbor* neighbor : exchange.neighbors.all()) {
-      exchange.neighbors.seats().keep(neighbor->id, now_ + kSeatCooling);
+      if (host > 0 || neighbor->id.link < receivers)
+        exchange.neighbors.seats().keep(neighbor->id, now_ + kSeatCooling);
       neighbor->status_due = std::min(neighbor->status_due, now_ + tuning::kStatusPeriod);
     }
     if (now_.time_since_epoch() % tuning::kTick == 0ms) exchange.tick(now_, 1800ms);
@@ -67,7 +68,7 @@ void Line::push_filler() {
   Exchange& viewer = hosts_[0];
   next_filler_ = std::max(next_filler_, now_ - 10ms);
   while (load > 0 && estimate() > Rate{} && next_filler_ <= now_ && viewer.uplink.may_send(now_)) {
-    Neighbor& to = *viewer.neighbors.all().at(random_.below(viewer.neighbors.size()));
+    Neighbor& to = *viewer.neighbors.all().at(random_.below(std::min(viewer.neighbors.size(), receivers)));
     Transmit transmit = viewer.neighbors.finish(now_, to, scratch_, Neighborhood::begin(now_, scratch_));
     transmit.omitted = kMaxDatagram - transmit.size;
     viewer.note_sent(now_, transmit);
@@ -81,7 +82,8 @@ void Line::send(int from, const Transmit& transmit) {
   Flight flight{from, to, Bytes(scratch_.data(), scratch_.data() + transmit.size), now_};
   if (from > 0) {
     flights_.emplace(now_ + paths[from - 1].delay, std::move(flight));
-  } else if (const auto left = leave_buffer(transmit.size + transmit.omitted + transmit.to.header_bytes())) {
+  } else if (const auto left =
+                 leave_buffer(paths[to - 1], transmit.size + transmit.omitted + transmit.to.header_bytes())) {
     if (!loses(paths[to - 1])) flights_.emplace(cross(paths[to - 1], *left), std::move(flight));
   }
 }
@@ -101,11 +103,12 @@ Instant Line::cross(Path& path, Instant left) {
   return time + (batch - 1us - time.time_since_epoch() % batch);
 }
 
-std::optional<Instant> Line::leave_buffer(std::size_t bytes) {
+std::optional<Instant> Line::leave_buffer(Path& path, std::size_t bytes) {
   idle_at_ = std::max(idle_at_, now_ + others_queue);
   if (idle_at_ - now_ > buffer) return std::nullopt;
   waits_.push_back(idle_at_ - now_);
-  return idle_at_ += rate.time_for(static_cast<std::int64_t>(bytes));
+  idle_at_ += rate.time_for(static_cast<std::int64_t>(bytes));
+  return path.last_left = fair && bytes < kMaxDatagram ? std::max(now_, path.last_left) : idle_at_;
 }
 
 }  // namespace mixcast

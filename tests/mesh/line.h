@@ -16,6 +16,7 @@ class Line {
     bool lies = false;         // Says that all of a second's datagrams came in one instant.
     bool hides_queue = false;  // Says that none has waited anywhere.
     double loss = 0;
+    Instant last_left = kLongAgo;                            // The buffer.
     std::array<Instant, 2> last_passed{kLongAgo, kLongAgo};  // At each end.
   };
 
@@ -33,6 +34,8 @@ class Line {
 
   Rate rate;
   Duration buffer = 300ms;
+  bool fair = false;        // Like fq_codel: a small datagram waits only behind those of its own path.
+  int receivers = INT_MAX;  // So many neighbors hold a seat, and get the stream.
   double load = 0.9;        // The share of its estimate that the viewer would send.
   Duration others_queue{};  // Another program keeps the buffer this full.
   double loss = 0;          // At random, after the buffer,
@@ -56,7 +59,7 @@ class Line {
   void send(int from, const Transmit& transmit);
   [[nodiscard]] bool loses(const Path& path);
   [[nodiscard]] Instant cross(Path& path, Instant left);
-  [[nodiscard]] std::optional<Instant> leave_buffer(std::size_t bytes);
+  [[nodiscard]] std::optional<Instant> leave_buffer(Path& path, std::size_t bytes);
 
   Random random_;
   std::deque<Exchange> hosts_;  // The viewer is the first.

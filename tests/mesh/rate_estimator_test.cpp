@@ -16,15 +16,17 @@ wire::Echo echo_of(Instant sent, Duration queued, int lost = 0) {
 TEST(Probe, TakesTheMedianOfWhatItsWitnessesSaw) {
   const std::array<NeighborId, 5> witnesses{{{0, 1}, {1, 1}, {2, 1}, {3, 1}, {4, 1}}};
   const std::array<Duration, 5> growths{-500ms, 19ms, 20ms, 21ms, 900ms};
-  Probe probe(1, witnesses, 5, 25'000, kLine);
+  Probe probe(1, witnesses, 25'000, kLine);
   Instant now{1h};
   while (probe.loading()) probe.note_sent(1'000);
   while (const auto ping = probe.poll_ping(now))
     probe.handle_report(now, ping->to, {ping->id, echo_of(now, 0ms)});
   while (probe.loading()) probe.note_sent(1'000);
   now += 30ms;
-  while (const auto ping = probe.poll_ping(now))
+  while (const auto ping = probe.poll_ping(now)) {
+    probe.note_ping_sent(6 + ping->to.link);
     probe.handle_report(now, ping->to, {ping->id, echo_of(now, growths[ping->to.link])});
+  }
 
   ASSERT_TRUE(probe.over(now));
   RateEstimator estimator;
@@ -40,7 +42,7 @@ TEST(Probe, IsRepeatedEverMoreSeldomIfNobodyAnswers) {
     uplink.tick(now);
     if (!uplink.probe_due(now)) continue;
     ++probes;
-    uplink.start_probe(now, witness, 1);
+    uplink.start_probe(now, witness);
     while (uplink.wants_load() || uplink.poll_ping(now)) uplink.note_sent(now, 1'000);
   }
   EXPECT_LT(probes, 15);

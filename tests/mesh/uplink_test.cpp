@@ -155,6 +155,19 @@ TEST_F(Estimate, IsRightNineTimesInTenOnBusyWifi) {
   }
 }
 
+TEST_F(Estimate, FindsALineWhoseRouterLetsPingsOvertakeTheLoad) {
+  for (const int receivers : {1, 3}) {
+    on_every_seed(
+        4'000,
+        [&](Line& line) {
+          line.fair = true;
+          line.receivers = receivers;
+          EXPECT_LT(note("found after ms", time_to_find(line, 10s)), 2'000);
+        },
+        12);
+  }
+}
+
 TEST_F(Estimate, NeedsNoStampsFromTheKernel) {
   on_every_seed(8'000, [&](Line& line) {
     line.batch = 5ms;

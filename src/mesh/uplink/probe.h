@@ -20,6 +20,9 @@ namespace mixcast {
 // which is the line's rate if the queue grew, and less than it otherwise. A packet train to one neighbor
 // times that one path, with its jitter, its downlink and its honesty. Here each neighbor times the same queue
 // over a path of its own: the median cancels them out, and their spread tells how good the result is.
+//
+// A router that queues each flow apart (fq_codel) lets pings overtake the load, except those to its carriers.
+// So if the two largest carriers both saw clearly more growth than the median, they count.
 class Probe {
  public:
   static constexpr std::size_t kMostWitnesses = 12;
@@ -38,8 +41,7 @@ class Probe {
     std::size_t witnesses = 0;
   };
 
-  Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::size_t sinks, std::int64_t load,
-        Rate pace);
+  Probe(std::uint8_t number, std::span<const NeighborId> witnesses, std::int64_t load, Rate pace);
 
   [[nodiscard]] Rate pace() const { return pace_; }
   [[nodiscard]] bool loading() const {
@@ -48,6 +50,8 @@ class Probe {
   [[nodiscard]] bool all_sent() const { return pings_ == 2 * witnesses_.size(); }
 
   [[nodiscard]] std::optional<Ping> poll_ping(Instant now);
+  // The counter of its link, for the ping that was polled last.
+  void note_ping_sent(std::uint16_t counter);
   // Every datagram, whatever it holds.
   void note_sent(std::size_t bytes);
   void handle_report(Instant now, NeighborId from, const wire::ProbeReport& report);
@@ -61,16 +65,24 @@ class Probe {
  private:
   struct Witness {
     NeighborId id;
-    bool sink = false;                                // Of the load.
+    std::array<std::uint16_t, 2> counters{};          // Of its link, at each volley.
     std::array<std::optional<wire::Echo>, 2> echoes;  // Of each volley.
 
     [[nodiscard]] bool answered() const { return echoes[0] && echoes[1]; }
+    // In datagrams.
+    [[nodiscard]] int load() const {
+      return std::max(static_cast<std::int16_t>(counters[1] - counters[0]) - 1, 0);
+    }
+    [[nodiscard]] Duration growth() const;
   };
 
   [[nodiscard]] std::uint8_t ping_id(std::size_t volley) const { return 2 * number_ + volley; }
 
-  // What the sinks have lost of the load. None if none has answered.
-  [[nodiscard]] std::optional<std::int64_t> lost_bytes() const;
+  // The two witnesses that were sent the most, if anything.
+  [[nodiscard]] wire::Few<const Witness*, 2> carriers() const;
+  // The lesser of those two. None if neither has answered.
+  [[nodiscard]] std::optional<Duration> carriers_growth() const;
+  [[nodiscard]] double lost_share() const;
 
   std::uint8_t number_;
   wire::Few<Witness, kMostWitnesses> witnesses_;

@@ -13,7 +13,10 @@ bool takes_padding(Instant now, const Seats& seats, NeighborId neighbor) {
 std::optional<Transmit> Prober::poll_ping(Instant now, ByteSpan buffer) {
   if (uplink_.probe_due(now)) start(now);
   while (const auto ping = uplink_.poll_ping(now)) {
-    if (Neighbor* to = neighbors_.find(ping->to)) return send(now, *to, {.ping = ping->id}, buffer);
+    Neighbor* to = neighbors_.find(ping->to);
+    if (to == nullptr) continue;
+    uplink_.note_ping_sent(neighbors_.next_counter(*to));
+    return send(now, *to, {.ping = ping->id}, buffer);
   }
   return std::nullopt;
 }
@@ -50,7 +53,7 @@ void Prober::start(Instant now) {
     if (!takes_padding(now, neighbors_.seats(), neighbor->id) && witnesses.size() < witnesses.capacity())
       witnesses.push_back(neighbor->id);
   }
-  uplink_.start_probe(now, {witnesses.data(), witnesses.size()}, sinks_.size());
+  uplink_.start_probe(now, {witnesses.data(), witnesses.size()});
 }
 
 Transmit Prober::send(Instant now, Neighbor& to, wire::Probe probe, ByteSpan buffer) {

@@ -72,8 +72,8 @@ bool Uplink::probe_due(Instant now) const {
   return now - probed_ >= rest(pacer_.busy_for(now) > kShortestProbe);
 }
 
-void Uplink::start_probe(Instant now, std::span<const NeighborId> witnesses, std::size_t sinks) {
-  probe_.emplace(++probes_, witnesses, sinks, probe_load(), probe_pace());
+void Uplink::start_probe(Instant now, std::span<const NeighborId> witnesses) {
+  probe_.emplace(++probes_, witnesses, probe_load(), probe_pace());
   probe_pacer_ = pacer_;
   probe_pacer_.note_drained_at(gauge_.seems_short() ? now + pacer_.burst() / 2 : now);
 }

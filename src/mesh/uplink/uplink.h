@@ -39,10 +39,11 @@ class Uplink {
   void handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors);
 
   [[nodiscard]] bool probe_due(Instant now) const;
-  // The first `sinks` of the witnesses are those who will be sent the load. There is at least one.
-  void start_probe(Instant now, std::span<const NeighborId> witnesses, std::size_t sinks);
+  // The witnesses begin with those who may be sent the load. There is at least one.
+  void start_probe(Instant now, std::span<const NeighborId> witnesses);
   // It is to be sent at once.
   [[nodiscard]] std::optional<Probe::Ping> poll_ping(Instant now);
+  void note_ping_sent(std::uint16_t link_counter) { probe_->note_ping_sent(link_counter); }
   // Whether every chance to send must be taken, with padding if there is nothing else.
   [[nodiscard]] bool wants_load() const { return probe_ && probe_->loading(); }
   // For when there is nobody left to send the load to.
