@@ -67,7 +67,7 @@ void Scout::tick(Instant now, const Situation& situation) {
 // A handshake costs as much CPU as twenty packets. On a host that is short of it, lanes look bad for that
 // very reason, and searching would make them worse. So it is with one that is short of upload.
 Duration Scout::rest() const {
-  return 4 * exchange_.neighbors.strain() + (exchange_.hushed() ? tuning::kHushRest : 0ms);
+  return 6 * exchange_.neighbors.strain() + (exchange_.hushed() ? tuning::kHushRest : 0ms);
 }
 
 Duration Scout::search_period(Instant now, const Situation& situation) const {
