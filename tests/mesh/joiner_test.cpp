@@ -173,6 +173,18 @@ TEST(Joiner, AfterAPausePlaysNothingStale) {
   EXPECT_EQ(screen.ages.size(), played);
 }
 
+TEST(Joiner, AfterAPauseIsNotTakenBackByTheRepairOfAnOldSegment) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  const auto played = screen.ages.size();
+  screen.time += 4s;
+  screen.run_until(8300ms);
+  screen.deliver(100, 120);
+  screen.run_until(9s);
+  EXPECT_EQ(screen.ages.size(), played);
+}
+
 TEST(Joiner, AfterAPauseHeedsNoAdvertThatHasWaitedInTheSocket) {
   Screen screen;
   screen.deliver(25, 100);

@@ -37,7 +37,8 @@ void Joiner::note_verified(Instant now, const HeldSegment& segment) {
   note_contact(now, now);
   if (state_ == State::kPlaying && segment.born() > began_)
     playback_.jitter_buffer().note_decoded(now, now - segment.born());
-  if (state_ == State::kResuming && !target_) aim(now, playback_.cursor());
+  // The repair of a segment from before a fault is no sign that the stream has come back.
+  if (state_ == State::kResuming && !target_ && segment.born() > back_) aim(now, playback_.cursor());
   // The neighbor that told us of the edge was lying.
   if (const SegmentId id = segment.header().id;
       id + store_.segments_in(now - segment.born() + kAbsence) < edge_) {
