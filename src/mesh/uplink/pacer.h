@@ -13,7 +13,7 @@ class Pacer {
  public:
   [[nodiscard]] bool may_send(Instant now) const { return drained_at_ - now < burst_; }
   // When to go on after may_send() has turned false.
-  [[nodiscard]] Instant resume_at() const { return drained_at_ - kBurst / 3; }
+  [[nodiscard]] Instant resume_at() const { return drained_at_ - kBurst / 2; }
   // For how long the line has had no rest.
   [[nodiscard]] Duration busy_for(Instant now) const { return now < drained_at_ ? now - busy_since_ : 0ms; }
   [[nodiscard]] Duration burst() const { return burst_; }
@@ -28,7 +28,7 @@ class Pacer {
 
  private:
   // How far ahead of the line we send. It saves wakeups, and is all the queue that we cause.
-  static constexpr Duration kBurst = 9ms;
+  static constexpr Duration kBurst = 6ms;
   static constexpr Duration kLongestBurst = 22ms;  // Less than what passes for a queue.
 
   Instant drained_at_ = kLongAgo;
