@@ -31,6 +31,11 @@ they need a record of every datagram sent, and the pings give the same two point
 Probing costs 0.4 to 0.5 points of `overhead` on finals and homes, and 2 on jitter. Pacing 6% above the estimate took 5 to 15 ms off the
 median, did nothing for the 99th percentile, and raised the modem's queue from 9 to 24 ms on homes. We left it.
 
+Queues are a small part of the slowest 1% on finals (26 ms, beside 171 of flight and 160 of repair and backlog), so pacing has little to give.
+Means of six seeds, simulated, finals with 400 viewers: sending 5 or 6 ms ahead of the line in place of 9 took 5 ms off `decode_p99_ms`. A status
+to receivers every 450 ms in place of 250 took 0.3 points off `overhead`, and cost nothing. We took both. Slowing those to suppliers
+too gave 0.2 more, but their echoes are what finds a throttle.
+
 ## Real processes
 
 150 processes on one 8-core VM against the simulator, seed 1, 3,000 ms, at 78207fe:
@@ -69,7 +74,7 @@ since with a quarter BBR once got less than half. BBR in that buffer is the hard
 | Cut to the delivery rate first, and yield if the queue stays | 3 of 6: after our pause BBR had left no queue |
 | Yield at once; 4% loss makes a short queue count | 6 of 36: the shaper's burst made probes read 13% high, and we overflowed the buffer ourselves |
 | A lead-in before the first volley | 1 of 36 |
-| **1% is enough once a probe has overflowed the buffer** | 0 of 12 |
+| **1% is enough once a probe has overflowed the buffer** | 0 of 36; the least was 0.53 |
 
 ## What we got wrong on the way
 

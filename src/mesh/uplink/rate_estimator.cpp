@@ -10,6 +10,8 @@ constexpr Rate kLeast = Rate::kbps(200);
 // What the first probe is sized for.
 constexpr Rate kModest = Rate::kbps(1'250);
 constexpr double kHeadroom = 0.97;
+// The standard error that an estimate may have.
+constexpr double kPrecision = 0.05;
 // Rates that differ by more than this factor differ by more than noise.
 constexpr double kClearly = 1.2;
 // With each probe, so that a line that has become slower for good is not probed for ever.
@@ -38,8 +40,8 @@ bool RateEstimator::diminished() const {
 }
 
 bool RateEstimator::confirmed() const {
-  if (results_.size() != 2) return results_.size() > 2;
-  return std::min(results_[0], results_[1]) * 1.1 > rate_;
+  if (evidence_ < 1 || results_.size() < 2) return false;
+  return results_.size() > 2 || std::min(results_[0], results_[1]) * (1 + 2 * kPrecision) > rate_;
 }
 
 bool RateEstimator::congested() const {
@@ -55,6 +57,9 @@ void RateEstimator::note_probe(const Probe::Result& result) {
   const auto rate_over = [&](Duration time) {
     return std::clamp(Rate::of(result.bytes - result.lost_bytes, time) * kHeadroom, kLeast, credible);
   };
+  // Inverse variances add up. However noisy they are, five probes must do.
+  const double precision = kPrecision * to_ms(span) / to_ms(std::max(result.error, wire::kStampStep));
+  evidence_ += std::max(precision * precision, 0.2);
   grew_ = rate_over(span) > rate_ * kClearly;
   grew_ ? replace(std::max(rate_, rate_over(span + result.error))) : add_result(rate_over(span));
   MIXCAST_TRACE("uplink.probed", {"rate_kbps", rate_}, {"bytes", result.bytes},
@@ -74,6 +79,7 @@ void RateEstimator::add_result(Rate rate) {
 void RateEstimator::replace(Rate rate) {
   rate_ = rate;
   results_.clear();
+  evidence_ = 0;
 }
 
 std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge::Reading& reading,

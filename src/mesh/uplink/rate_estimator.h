@@ -33,7 +33,7 @@ class RateEstimator {
   // it.
   [[nodiscard]] bool provisional() const { return results_.empty(); }
   [[nodiscard]] bool growing() const { return grew_; }
-  // Whether it rests on three probes, or on two that agree.
+  // Whether it rests on three probes, or on two that agree, and on more if they met much noise.
   [[nodiscard]] bool confirmed() const;
   // Whether the line has lately been much faster, and so may be again.
   [[nodiscard]] bool diminished() const;
@@ -71,6 +71,7 @@ class RateEstimator {
   Rate rate_;
   Rate best_;
   wire::Few<Rate, 3> results_;  // Of probes, the newest last.
+  double evidence_ = 0;         // Of all since it was provisional. At 1, together they are precise enough.
   bool grew_ = false;
 
   State state_ = State::kClear;
