@@ -32,9 +32,9 @@ Probing costs 0.4 to 0.5 points of `overhead` on finals and homes, and 2 on jitt
 median, did nothing for the 99th percentile, and raised the modem's queue from 9 to 24 ms on homes. We left it.
 
 Queues are a small part of the slowest 1% on finals (26 ms, beside 171 of flight and 160 of repair and backlog), so pacing has little to give.
-Means of six seeds, simulated, finals with 400 viewers: sending 5 or 6 ms ahead of the line in place of 9 took 5 ms off `decode_p99_ms`. A status
-to receivers every 450 ms in place of 250 took 0.3 points off `overhead`, and cost nothing. We took both. Slowing those to suppliers
-too gave 0.2 more, but their echoes are what finds a throttle.
+Means of six seeds, simulated, finals with 400 viewers: sending 5 or 6 ms ahead of the line in place of 9 took 5 ms off `decode_p99_ms`. We took that.
+A status to receivers every 450 ms in place of 250 took 0.3 points off `overhead`, and to suppliers too, 0.5. We left both: their echoes find a
+queue, and with three neighbors the first made us late beside TCP in 5 runs of 24.
 
 ## Real processes
 

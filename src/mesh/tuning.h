@@ -9,12 +9,11 @@ namespace mixcast::tuning {
 inline constexpr Duration kTick = 20ms;
 
 // Liveness.
-inline constexpr Duration kStatusPeriod = 250ms;       // To a supplier.
-inline constexpr Duration kGrantStatusPeriod = 450ms;  // To a receiver, which hears our pushes anyway.
-inline constexpr Duration kIdleStatusPeriod = 600ms;   // To others.
-inline constexpr Duration kKeepalive = 45ms;           // A supplier is never quiet for longer.
-inline constexpr Duration kLease = 1200ms;             // A silent receiver loses its places,
-inline constexpr Duration kLinkTimeout = 2000ms;       // and then its link.
+inline constexpr Duration kStatusPeriod = 250ms;      // Between neighbors that have an order between them.
+inline constexpr Duration kIdleStatusPeriod = 600ms;  // Between others.
+inline constexpr Duration kKeepalive = 45ms;          // A supplier is never quiet for longer.
+inline constexpr Duration kLease = 1200ms;            // A silent receiver loses its places,
+inline constexpr Duration kLinkTimeout = 2000ms;      // and then its link.
 
 // Shares of an uplink that standing orders may take. The rest is for keyframes and repair.
 inline constexpr double kBookable = 0.78;

@@ -20,12 +20,6 @@ Seed link_seed(const Channel& channel, const ExchangeConfig& config, const Seed&
                                    : derived;
 }
 
-Duration status_period(const Neighbor& to, const wire::Status& status) {
-  if (to.missing_us) return tuning::kKeepalive;
-  if (!status.orders.empty()) return tuning::kStatusPeriod;
-  return status.grants.empty() ? tuning::kIdleStatusPeriod : tuning::kGrantStatusPeriod;
-}
-
 }  // namespace
 
 Exchange::Exchange(const Channel& channel, ExchangeConfig config, const Seed& seed)
@@ -310,7 +304,10 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   wire::write(draft, message);
   if (draft.size() > room) return;
   if (!withheld) out.bytes(draft.written());
-  to.status_due = now + status_period(to, status);
+  const bool busy = !status.orders.empty() || !status.grants.empty();
+  to.status_due = now + (to.missing_us ? tuning::kKeepalive
+                         : busy        ? tuning::kStatusPeriod
+                                       : tuning::kIdleStatusPeriod);
 }
 
 }  // namespace mixcast
