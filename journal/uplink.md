@@ -34,7 +34,7 @@ median, did nothing for the 99th percentile, and raised the modem's queue from 9
 Queues are a small part of the slowest 1% on finals (26 ms, beside 171 of flight and 160 of repair and backlog), so pacing has little to give.
 Means of six seeds, simulated, finals with 400 viewers: sending 5 or 6 ms ahead of the line in place of 9 took 5 ms off `decode_p99_ms`. We took that.
 A status to receivers every 450 ms in place of 250 took 0.3 points off `overhead`, and to suppliers too, 0.5. We left both: their echoes find a
-queue, and with three neighbors the first made us late beside TCP in 5 runs of 24.
+queue, and with three neighbors the first made readings half as frequent.
 
 ## Real processes
 
@@ -80,6 +80,7 @@ since with a quarter BBR once got less than half. BBR in that buffer is the hard
 
 - **Smaller probes for a short buffer.** Two datagrams measure nothing. The load now stays, and is sent more gently.
 - **Scaling loss by who answered.** A full buffer drops the second ping to the very neighbor that lost the load: 1,431 kbit/s were read on a line of 850.
+- **Never counting the worst neighbor's loss.** With a single receiver, nobody else loses anything: TCP got under half in 11 runs of 24.
 - **Short-buffer rules on slow lines.** At 700 kbit/s, 50 ms are three datagrams, which our own bursts fill. With that and the last mistake,
   `hard/seed-488.toml` failed in 19 of 24 shuffles, against none before; without them, in 1 of 18.
 

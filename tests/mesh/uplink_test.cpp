@@ -215,6 +215,17 @@ TEST_F(Estimate, DoesNotTakeOneNeighborsLossForAShortBuffer) {
   });
 }
 
+TEST_F(Estimate, YieldsToAShortQueueWithASingleReceiver) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.receivers = 1;
+    line.run_for(5s);
+    line.others_queue = 12ms;
+    line.loss = 0.15;
+    line.run_for(3s);
+    EXPECT_LT(note("estimate / rate", ratio(line)), 0.5);
+  });
+}
+
 TEST_F(Estimate, FollowsAThrottleInAShortBuffer) {
   on_every_seed(8'000, [&](Line& line) {
     line.buffer = 20ms;

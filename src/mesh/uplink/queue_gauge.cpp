@@ -68,9 +68,16 @@ QueueGauge::Reading QueueGauge::close_round() {
   return reading;
 }
 
+// The neighbor that usually loses most, unless it gets so much that the rest can tell nothing.
+const QueueGauge::Sample* QueueGauge::outlier() const {
+  int datagrams = 0;
+  for (const Sample& sample : round_) datagrams += sample.datagrams;
+  const Sample& worst = *std::ranges::max_element(round_, {}, &Sample::usual_loss);
+  return round_.size() > 2 && 4 * worst.datagrams < 3 * datagrams ? &worst : nullptr;
+}
+
 double QueueGauge::pool_loss(bool explained) {
-  const Sample* worst =
-      round_.size() > 2 ? &*std::ranges::max_element(round_, {}, &Sample::usual_loss) : nullptr;
+  const Sample* worst = outlier();
   double datagrams = 0;
   double lost = 0;
   for (const Sample& sample : round_) {

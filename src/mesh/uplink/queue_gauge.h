@@ -74,6 +74,7 @@ class QueueGauge {
 
   [[nodiscard]] Sample measure(Instant now, const Feedback& feedback);
   [[nodiscard]] Reading close_round();
+  [[nodiscard]] const Sample* outlier() const;
   [[nodiscard]] double pool_loss(bool explained);
 
   std::vector<Path> paths_;  // By link.
