@@ -304,7 +304,8 @@ void Exchange::write_status(Instant now, Neighbor& to, Writer& out, std::size_t 
   wire::write(draft, message);
   if (draft.size() > room) return;
   if (!withheld) out.bytes(draft.written());
-  const bool busy = !status.orders.empty() || !status.grants.empty();
+  // In a tiny mesh, every reading of a neighbor's queue waits for our echo.
+  const bool busy = !status.orders.empty() || !status.grants.empty() || neighbors.size() <= 3;
   to.status_due = now + (to.missing_us ? tuning::kKeepalive
                          : busy        ? tuning::kStatusPeriod
                                        : tuning::kIdleStatusPeriod);
