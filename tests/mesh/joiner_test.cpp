@@ -233,6 +233,13 @@ TEST(Joiner, DoesNotStartOnAnOldKeyframeWithMostOfWhatFollowsMissing) {
   EXPECT_TRUE(screen.ages.empty());
 }
 
+TEST(Joiner, DoesNotTakeTheEndOfAnOldBacklogForTheLiveEdge) {
+  Screen screen;
+  screen.deliver(25, 34, 2500ms);
+  screen.run_until(4500ms);
+  EXPECT_TRUE(screen.ages.empty());
+}
+
 TEST(Joiner, ExpectsThePeaksThatItsNeighborsHaveSeen) {
   Screen screen;
   screen.run_until(3900ms);

@@ -212,7 +212,11 @@ bool Joiner::ready(Instant now) const {
   // Repair can carry a lane, but only as a last resort.
   if (state_ != State::kResuming && !supplied_ && waited_ < tuning::kLongWait) return false;
   const Duration held = last->born() - born;
-  const SegmentId to_come = std::max(edge_ - 1, store_.holdings().newest) - last->header().id;
+  // The edge has moved on since we were told of it.
+  const SegmentId born_since =
+      state_ == State::kResuming ? 0 : store_.segments_in(now - last->born() - kAbsence);
+  const SegmentId to_come =
+      std::max(std::max(edge_ - 1, store_.holdings().newest) - last->header().id, born_since);
   // With a third in hand, the rest of a backlog stays ahead if it comes at two thirds of the stream's pace.
   const bool ahead = to_come <= 2 * store_.segments_in(held) && 3 * held >= 2 * (now - aimed_);
   return held >= Playback::kCushion && (to_come <= store_.segments_in(Playback::kCushion) || ahead);
