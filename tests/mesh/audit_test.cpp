@@ -101,7 +101,7 @@ TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
   EXPECT_EQ(neighbor_.credit.highest(3), wire::kHighestBid);
 }
 
-TEST_F(Audited, ARationAllowsHalfALaneOfRepairs) {
+TEST_F(Audited, ARationAllowsAQuarterOfALaneInRepairs) {
   verdict_ = {.overdrawn = true, .lanes = 0b1};
   neighbor_.served_lanes = 0b1;
   Duration pushed{};
@@ -109,7 +109,7 @@ TEST_F(Audited, ARationAllowsHalfALaneOfRepairs) {
     run_for(100ms);
     for (; audit_.allows_extras(now_, neighbor_); pushed += 5ms) audit_.note_pushed(now_, neighbor_, 5ms);
   }
-  EXPECT_NEAR(to_seconds(pushed), 100 * 1.5 / wire::kLanes, 0.5);
+  EXPECT_NEAR(to_seconds(pushed), 100 * 1.25 / wire::kLanes, 0.5);
 }
 
 TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {

@@ -8,6 +8,9 @@ namespace {
 // Time for a neighbor's statement to reach the trackers before ours.
 constexpr Duration kCheck = 400ms;
 constexpr Duration kDistrust = 10s;
+// In streams. Less than the allowance, since lanes on trust and each supplier's first second come on top.
+constexpr double kRation = 1.25;
+static_assert(kRation < tracking::kAllowance);
 
 }  // namespace
 
@@ -29,7 +32,7 @@ std::optional<Instant> Ration::review(Instant now, const Standing& standing, Ins
 }
 
 void Ration::note_pushed(Instant now, Duration share, std::uint8_t served) {
-  const double streams = tracking::kAllowance * std::max(std::popcount(served), 1) / wire::kLanes;
+  const double streams = kRation * std::max(std::popcount(served), 1) / wire::kLanes;
   paid_off_ = std::min(std::max(paid_off_, now) + from_ms(to_ms(share) / streams), now + kDistrust);
 }
 

@@ -4,8 +4,8 @@
 
 namespace mixcast {
 
-// What one overdrawn neighbor gets: the lanes for which it names us to the trackers, and half as much again
-// in repairs. It names one supplier for each lane, so that makes 1.5 streams from the whole mesh.
+// What one overdrawn neighbor gets: the lanes for which it names us to the trackers, and a quarter more
+// in repairs. It names one supplier for each lane, so that makes 1.25 streams from the whole mesh.
 //
 // It may have been slandered, and must be able to change suppliers. So it gets one more lane on trust, until
 // the trackers have been asked whether it names us for that one too. If it does not, trust ends for a while.
