@@ -29,9 +29,10 @@ const span = (s) => (s < 7200 ? `${Math.floor(s / 60)} min` : s < 172_800 ? `${M
 function showFigures(status, now) {
   const ifReported = (text) => (now.playing ? text : "–");
   const waiting = now.waiting ? `, ${now.waiting.toLocaleString("en")} waiting for a place` : "";
+  const browsers = now.browsers ? `, ${now.browsers.toLocaleString("en")} in browsers` : "";
   show({
     audience: now.viewers.toLocaleString("en"),
-    "audience-note": `${now.playing.toLocaleString("en")} playing${waiting}${now.relays ? `, ${now.relays} ${now.relays === 1 ? "relay" : "relays"}` : ""}`,
+    "audience-note": `${now.playing.toLocaleString("en")} playing${waiting}${browsers}${now.relays ? `, ${now.relays} ${now.relays === 1 ? "relay" : "relays"}` : ""}`,
     age: ifReported(`${now.decode_p50_ms} ms`),
     "age-note": now.playing ? `median; 99% within ${now.decode_p99_ms} ms` : "",
     "on-time": ifReported(`${(Math.floor(now.on_time * 1e4) / 100).toFixed(2)}%`),

@@ -47,6 +47,7 @@ class Network final : public RecentTraffic {
   // Ignores steps that concern a process.
   void apply(const Step& step);
 
+  [[nodiscard]] Duration path_delay(HostId from, HostId to) const;
   // No flight arrives sooner than this after it is sent.
   [[nodiscard]] Duration least_delay() const;
   void list_hot(HostId host, HotMemory& hot) const { hot.add(lines_[host]); }
@@ -82,7 +83,6 @@ class Network final : public RecentTraffic {
   };
 
   [[nodiscard]] Duration disturb(Duration leaves, HostId from, HostId to);
-  [[nodiscard]] Duration path_delay(HostId from, HostId to) const;
 
   AddressPlan addresses_;
   std::vector<std::vector<Duration>> region_rtt_;

@@ -45,6 +45,9 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   if (std::ranges::any_of(scenario.audience.classes, has_skew) && !can_skew_clocks()) {
     return fail("clock_skew_s needs the package libfaketime");
   }
+  const auto is_native = [](const auto& kind) { return kind.client == Client::kNative; };
+  if (!std::ranges::all_of(scenario.audience.classes, is_native))
+    return fail("browsers are only simulated here; bench/browsers.mjs runs real ones");
   Commands commands;
   if (scenario.origin.tickets) {
     const auto key = read_key_file(venue.key);

@@ -61,6 +61,7 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .loss_burst = kind.loss_burst,
       .clock_skew = random.between(kind.clock_skew.low, kind.clock_skew.high),
       .nat = kind.nat,
+      .client = kind.client,
       .behavior = particular(kind.behavior, random)};
 }
 

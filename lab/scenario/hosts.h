@@ -35,6 +35,7 @@ struct Host {
   Duration clock_skew{};
   NatKind nat = NatKind::kNone;
   std::optional<HostId> shares_address_of;  // An earlier host.
+  Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
   int member = 0;  // How many earlier hosts have its behavior.
 };

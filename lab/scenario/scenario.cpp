@@ -74,6 +74,7 @@ ViewerClass read_class(Section& section) {
   section.read("per_address", kind.per_address, {1, 10'000});
   section.read("clock_skew_s", kind.clock_skew, {-1e9, 1e9});
   section.choose("nat", kind.nat, kNatNames);
+  section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);
   section.reject_unknown_keys();
   return kind;

@@ -43,6 +43,9 @@ struct NetworkSpec {
 };
 
 enum class NatKind { kNone, kPortRestricted, kSymmetric };
+enum class Client { kNative, kBrowser, kPhone };
+inline constexpr std::array<std::string_view, 3> kClientNames{"native", "browser", "phone"};
+
 inline constexpr std::array<std::string_view, 3> kNatNames{"none", "port_restricted", "symmetric"};
 
 struct ViewerClass {
@@ -61,6 +64,7 @@ struct ViewerClass {
   Range<Duration> clock_skew;
   NatKind nat = NatKind::kNone;
   int per_address = 1;
+  Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
 };
 

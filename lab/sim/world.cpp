@@ -33,7 +33,8 @@ World::World(Scenario plan, const Options& options, int threads)
       key(draw_key(scenario, crypto)),
       trackers(tracker_addresses(scenario)),
       network(scenario, hosts),
-      record(facts_of(scenario, options, Mode::kSimulation), threads) {}
+      record(facts_of(scenario, options, Mode::kSimulation), threads),
+      channels(hosts.size()) {}
 
 EventTime World::wall_clock(HostId host, Duration now) const {
   return kEventStart + now + hosts[host].clock_skew;

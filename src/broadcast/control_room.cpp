@@ -25,9 +25,9 @@ void append(json& list, json item, std::size_t limit) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, decode_p50_ms, decode_p99_ms,
-                                   on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps, disk_free_mb,
-                                   disk_lasts_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
+                                   decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
+                                   disk_free_mb, disk_lasts_s)
 
 struct ControlRoom::Site {
   const std::string folder;

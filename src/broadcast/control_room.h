@@ -22,6 +22,7 @@ struct Sample {
   std::int64_t playing = 0;  // Those that have a picture. The figures are over them.
   std::int64_t waiting = 0;  // For a place.
   std::int64_t relays = 0;
+  std::int64_t browsers = 0;
   std::int64_t decode_p50_ms = 0;
   std::int64_t decode_p99_ms = 0;
   double on_time = 1;

@@ -38,6 +38,7 @@ Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const 
   Stock stock{.has_input = gauge_.input().live(now), .vitals = gauge_.vitals(now, stats)};
   stock.conditions = conditions(now, stats, own, audience);
   stock.sample = sample(audience, stock.conditions);
+  stock.sample.browsers = own.stats().browsers;
   stock.vitals.add(tracker_vitals(own, audience));
   stock.vitals.add({metrics_of(stock.conditions)});
   return stock;

@@ -46,6 +46,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"tracker_refusals_total", "Times that a viewer was told to retry.", stats.refusals},
            {"tracker_introductions_total", "Introductions sent.", stats.introductions},
            {"audience_viewers", "Viewers known to the tracker.", all.viewers},
+           {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
            {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
            {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
            {"audience_relays", "Relays known to the tracker.", all.relays},
