@@ -34,3 +34,9 @@ only remembers who named whom. Both sides make offers, so two calls that cross n
 
 A relay could proxy UDP, as TURN does. It would then be an open proxy to be fenced in, and would carry the stream twice. Instead it is such a
 browser's only neighbor, and answers its tracker requests from its own beacon and clock.
+
+## What it costs, at 9cda584, one run each
+
+- A channel takes 41 kB at a tracker (200 opened from one Chromium). Most of that should go if the keys were taken out of OpenSSL after the handshake; not tried.
+- `mixcast view` peaked at 10.7 MB, and at 14.4 MB once a browser had called it and OpenSSL had started.
+- Chromium refused a page's 501st connection, although all were closed. With a large buffer allocated after every 50, as `peer.js` does, it made 1,500.

@@ -29,6 +29,21 @@ TEST(Overhead, DoesNotGrowWithTheDelay) {
   EXPECT_NEAR(overhead_at(5000ms), overhead_at(1000ms), 0.02);
 }
 
+TEST(Browsers, CarryTheStreamForEachOtherThroughSctpsWindows) {
+  Mesh mesh({.viewers = 30,
+             .toml = R"(
+    [network]
+    region_shares = [1.0]
+    region_rtt_ms = [[80]]
+    [[audience.class]]
+    client = "browser"
+    nat = "port_restricted")",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("origin_share"), 0.2);
+}
+
 // With up to 20 viewers, nobody could have too many neighbors.
 TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
   for (const double kbps : {500, 2500}) {
