@@ -70,9 +70,10 @@ void RateEstimator::note_probe(const Probe::Result& result) {
 void RateEstimator::add_result(Rate rate) {
   if (results_.size() == results_.capacity()) results_.erase(results_.begin());
   results_.push_back(rate);
-  auto sorted = results_;
-  std::ranges::sort(sorted);
-  rate_ = sorted[sorted.size() / 2];
+  auto ranked = results_;
+  const auto median = ranked.begin() + std::ssize(ranked) / 2;
+  std::ranges::nth_element(ranked, median);
+  rate_ = *median;
   if (state_ != State::kYielding) best_ = std::max(best_ * kForgetting, rate_);
 }
 
