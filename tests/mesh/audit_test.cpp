@@ -144,6 +144,11 @@ TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
   EXPECT_LT(neighbor_.credit.highest(1), wire::kHighestBid);
 }
 
+TEST_F(AtTheOrigin, AStrangersBidsCountInTwoLanesOnly) {
+  audit_.assess(now_, neighbor_, {});
+  EXPECT_THAT(believed_bids(neighbor_.credit), ElementsAre(30, 30, 30, 30, 90, 130));
+}
+
 TEST_F(AtTheOrigin, ANewKeyAtTheSameSiteGetsNoNewTrial) {
   neighbor_.served_lanes = 0b1;
   run_for(5s);

@@ -54,6 +54,30 @@ TEST(Joiner, PassesOverAKeyframeWithAHoleCloseBehindIt) {
   }
 }
 
+// Whether it plays a keyframe that is just due, if it then gets so many segments from there on.
+bool starts_holding(int segments) {
+  Screen screen{1800ms, 33ms};
+  screen.gop = 100;
+  for (int i = 0; i < segments; ++i) screen.deliver(100 + i, 101 + i, 1800ms - i * 33ms);
+  screen.run_until(100 * 33ms + 2300ms);
+  return !screen.ages.empty();
+}
+
+TEST(Joiner, PassesOverAKeyframeAfterWhichNothingHasCome) {
+  EXPECT_FALSE(starts_holding(1));
+  EXPECT_TRUE(starts_holding(30));
+}
+
+TEST(Joiner, BackFromAFaultPassesOverAKeyframeWithAHoleBehindIt) {
+  Screen screen{1800ms};
+  screen.trackers_answer = false;
+  screen.run_until(10'800ms);
+  screen.trackers_answer = true;
+  for (const SegmentId id : {250, 260}) screen.deliver(id, id + 1);
+  screen.run_until(13s);
+  EXPECT_TRUE(screen.ages.empty());
+}
+
 TEST(Joiner, DoesNotStartOnABacklogThatComesSlowerThanItPlays) {
   Screen screen;
   screen.gop = 100;

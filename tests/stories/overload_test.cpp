@@ -11,16 +11,17 @@ int waiting(Mesh& mesh, int viewers) {
 
 // Joiners too are owed a picture or a reason all along, and their turn once there is room.
 TEST(Overload, IsShedAndAllAreLetInSoonAfterItEnds) {
-  Mesh mesh({.viewers = 100, .duration = 56s, .bitrate_kbps = 1500, .toml = R"(overload_s = [8, 34]
-    event = [{at_s = 8, action = 'throttle', share = 0.8, factor = 0.35, for_s = [26, 26]},
+  Mesh mesh({.viewers = 150, .duration = 56s, .toml = R"(overload_s = [8, 32]
+    event = [{at_s = 8, action = 'throttle', share = 0.8, factor = 0.35, for_s = [24, 24]},
              {at_s = 12, over_s = 6, action = 'join', share = 0.1}])"});
   mesh.run_for(30s);
-  EXPECT_GE(waiting(mesh, 110), 20);
+  EXPECT_GE(waiting(mesh, 165), 30);
 
-  mesh.run_for(4s + 10s);
+  mesh.run_for(2s + 9500ms);
 
-  EXPECT_EQ(waiting(mesh, 110), 0);
+  EXPECT_EQ(waiting(mesh, 165), 0);
   EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("start_p99_ms"), 20'000 + 9500);  // The first joins 20 s before there is room.
   EXPECT_GE(mesh.figure("whole_share"), 0.35);
   EXPECT_LE(mesh.figure("patchy_share"), 0.1);
 }

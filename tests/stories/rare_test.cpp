@@ -60,12 +60,16 @@ TEST(Partition, FarViewersWhoKeptEachOtherCompanyPlayAllThatIsBornAfterIt) {
 }
 
 TEST(Joiners, WhoWaitedForATrackerDoNotStartOnAKeyframeWithHolesBehindIt) {
-  Mesh mesh({.viewers = 12, .seed = 2, .duration = 50s, .toml = R"(event = [
+  constexpr std::string_view kToml = R"(event = [
     {at_s = 4, action = 'tracker_restart', count = 2, for_s = [9, 9]},
-    {at_s = 5, action = 'join', share = 2}])"});
+    {at_s = 5, action = 'join', share = 2}])";
+  // The shorter story forgives fewer misses, and in the longer one every joiner is sure to be judged.
+  Mesh shorter({.viewers = 12, .seed = 2, .toml = kToml});
+  Mesh longer({.viewers = 12, .seed = 2, .duration = 50s, .toml = kToml});
 
-  EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_EQ(mesh.figure("long_stretches"), 36);  // The joiners' too.
+  EXPECT_TRUE(shorter.kept_promises());
+  EXPECT_TRUE(longer.kept_promises());
+  EXPECT_EQ(longer.figure("long_stretches"), 36);
 }
 
 TEST(Joiners, WhoTakeAllSpareUploadLeaveThoseWhoPlayTheirLateRepairs) {

@@ -23,7 +23,7 @@ TEST_P(Rivals, CarryTheStreamThroughChurnInTheirOwnWay) {
 
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_EQ(mesh.report().at("strategy"), rival.name);
-  EXPECT_LE(mesh.figure("decode_p99_ms"), rival.p99_ms);
+  EXPECT_LE(mesh.figure("decode_all_p99_ms"), rival.p99_ms);
   EXPECT_LE(mesh.figure("neighbors_max"), 20);
   EXPECT_GE(mesh.figure("repair_share"), rival.least_repair_share);
   EXPECT_LE(mesh.figure("repair_share"), rival.most_repair_share);

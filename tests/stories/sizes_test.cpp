@@ -11,7 +11,7 @@ TEST_P(AnySize, PlaysWithoutTuning) {
   Mesh mesh({.viewers = viewers, .bitrate_kbps = static_cast<double>(kbps)});
 
   EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_LE(mesh.figure("decode_p99_ms"), 1000);
+  EXPECT_LE(mesh.figure("decode_all_p99_ms"), 1000);
   EXPECT_LE(mesh.figure("start_p99_ms"), 4000);
   EXPECT_LE(mesh.figure("neighbors_max"), std::min(viewers, 20));
   EXPECT_EQ(mesh.figure("long_stretches"), viewers);
@@ -46,13 +46,14 @@ TEST(Browsers, CarryTheStreamForEachOtherThroughSctpsWindows) {
 
 // With up to 20 viewers, nobody could have too many neighbors.
 TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
-  for (const double kbps : {500, 2500}) {
-    Mesh mesh({.viewers = 60, .bitrate_kbps = kbps});
+  Mesh mesh({.viewers = 60, .bitrate_kbps = 500});
 
-    EXPECT_TRUE(mesh.kept_promises());
-    EXPECT_LE(mesh.figure("neighbors_max"), 20);
-  }
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("decode_all_p99_ms"), 1000);
+  EXPECT_LE(mesh.figure("neighbors_max"), 20);
 }
+
+INSTANTIATE_TEST_SUITE_P(Crowd, AnySize, testing::Values(std::tuple{60, 2500}));
 
 }  // namespace
 }  // namespace mixcast::lab
