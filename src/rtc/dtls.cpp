@@ -76,6 +76,21 @@ void use_host_identity(SSL_CTX* context) {
   MIXCAST_CHECK(SSL_CTX_use_PrivateKey_ASN1(EVP_PKEY_EC, context, bytes_of(key).data(), key.size()) == 1);
 }
 
+// Whether it consists of whole DTLS 1.2 records, of which the sealed ones have room for their nonce and tag.
+// OpenSSL 3.0.20 ends a session on a shorter one, which anyone can forge.
+bool is_well_formed(ByteView datagram) {
+  constexpr std::size_t kHeader = 13;
+  constexpr std::size_t kNonceAndTag = 8 + 16;
+  while (datagram.size() >= kHeader) {
+    const auto u16_at = [&](std::size_t at) -> std::size_t { return datagram[at] << 8 | datagram[at + 1]; };
+    const std::size_t version = u16_at(1), epoch = u16_at(3), length = u16_at(11);
+    if (version != DTLS1_2_VERSION || length > datagram.size() - kHeader) return false;
+    if (epoch > 0 && length < kNonceAndTag) return false;
+    datagram = datagram.subspan(kHeader + length);
+  }
+  return datagram.empty();
+}
+
 }  // namespace
 
 struct DtlsSession::State {
@@ -101,6 +116,7 @@ DtlsSession::~DtlsSession() = default;
 
 void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
                           const std::function<void(ByteSpan)>& deliver) {
+  if (established() && !is_well_formed(datagram)) return;
   state_->wire.incoming = datagram;
   std::array<std::uint8_t, kMaxDatagram> plaintext;
   while (!state_->ended) {
