@@ -1,2 +1,2 @@
-# Read by ctest once it has found the tests. This one takes far longer than any other, so it starts first.
+# Read by ctest once it has found the tests. This one is the longest under the sanitizers, so it starts first.
 set_tests_properties(stories.Overload.IsShedAndAllAreLetInSoonAfterItEnds PROPERTIES COST 1000)
