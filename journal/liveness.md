@@ -37,7 +37,9 @@ viewers, `neighbors_max` fell from 22 to 20. Later runs have still shown 21, abo
 A trace of a poor Wi-Fi viewer showed the collapse. After its own hiccup of 1.5 s all six lanes looked hopeless, so it ordered
 them all again with their backlog. That filled its downlink, and they looked hopeless again. Lanes are now judged without our own delay.
 
-A standing queue cannot be seen that way: a link that opens behind it takes it for the path's base delay. So *choked* means that
+A link that opens behind our own queue takes it for the path's base delay, and would set the clock right by mistake. Such a link now
+counts only once the queue has been empty. On the first 50 s of `corners.toml` that took 2.9 violations off a run, and 3.3 s off `start_p99_ms`.
+A queue that never empties still cannot be seen. So *choked* means that
 over 15% of what is sent to us is lost. With 30 viewers, a tenth of them on 8 Mbit/s uplinks and cut to 1.5 Mbit/s down after 15 s,
 the others' p99 was (mean of 12 seeds):
 

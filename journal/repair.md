@@ -64,3 +64,16 @@ So timers are spent. What remains is four hops of about 27 ms, each with a round
 Over eight of the saved seeds, 48 shuffles each, these made no difference or did harm, and are gone: a leaf's patience with a silent
 supplier, a hushed viewer's ban on speculative orders, and giving up on undecoded neighbors after 350 ms. One rule came in: a broken
 lane prefers a neighbor that was heard from lately (p99.9 −80 ms in seed 250, p99 −115 in 4324).
+
+## What still broke promise 3 in homes
+
+| Found by | Cause | Now |
+| --- | --- | --- |
+| One seed of 36, with 372 violations | A keyframe took over 800 ms to leave the origin, which dropped its tail as stale. Nobody could decode it. | A push may wait for its burst as well: 1 violation. The origin rescues up to the deadline. |
+| Every lane cut off at every keyframe | The pieces of a keyframe appear at once, and then nothing new does. | The test for a flowing stream allows for all of them: 0.5 points less overhead. |
+| Single viewers that missed 2.3 s | Two hiccups in a row outlasted the links, and were taken for a cut. | Datagrams for closed links show that it was a hiccup, and nothing is skipped. |
+| Viewers behind symmetric NATs that never played | Open hosts' places went to relays, and these viewers were shed. | They outbid others at any open host but a root (2 violations fewer a run in corners), and are not shed. |
+
+**Lost:** leads to open hosts only, and more lanes from one host, for those viewers (nothing); rationing repairs behind our own queue
+(nothing); counting half of a whole keyframe at the ends of the rate's window (`play_p50_ms` +11). Booking 12% less takes 24 ms off the
+p99 of homes, and adds 7 to the finals'. It should follow the stream's bursts, but we have not measured what it costs when upload is short.

@@ -219,8 +219,7 @@ void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing)
 bool Origin::has_stuck_segment(Instant now) const {
   return std::ranges::any_of(exchange_.store.from(0), [&](const Store::Entry& entry) {
     const Duration age = now - entry.segment->born();
-    return age > kStuck && age < tuning::horizon(delay_) - kStuck / 2 &&
-           is_stuck(entry.id, exchange_.neighbors.all());
+    return age > kStuck && age < delay_ - kStuck / 2 && is_stuck(entry.id, exchange_.neighbors.all());
   });
 }
 

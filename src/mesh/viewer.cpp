@@ -52,9 +52,11 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
     return handle_tracker_news(now);
   }
   wire::Packet packet;
+  const std::uint64_t dropped = exchange_.neighbors.dropped();
   if (Neighbor* from = exchange_.receive(now, datagram, packet)) {
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
+  if (exchange_.neighbors.dropped() > dropped) joiner_.note_stray_datagram();
   for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
   if (now >= playback_.next_due()) play(now);
 }
@@ -223,6 +225,7 @@ void Viewer::handle_verified(Instant now, const HeldSegment& segment, const wire
 
 void Viewer::add_orders(Instant now, NeighborId to, wire::Status& status) const {
   lanes_.add_orders(to, status);
+  status.offer.captive = captive();
   status.offer.peak_age = playback_.jitter_buffer().peak();
   status.alarm = assembler_.alarm().left(now);
 }
@@ -266,9 +269,10 @@ void Viewer::tick(Instant now) {
   reporter_.tick(now, admission_.waits());
 }
 
+// A captive viewer is not shed: its lanes are sold out long before the mesh is short of upload.
 void Viewer::admit(Instant now) {
   if (exchange_.stream_in_reach(now) && now - exchange_.neighbors.heard() < tuning::kStatusPeriod &&
-      !exchange_.supplier.is_relay())
+      !exchange_.supplier.is_relay() && (!captive() || admission_.waits()))
     admission_.update(now, outlook_of(now, exchange_, lanes_));
   joiner_.suspend(admission_.waits());
   if (!admission_.waits()) return;
@@ -316,7 +320,7 @@ std::string_view Viewer::hindrance(Instant now) const {
     return "no tracker answers: the event may be over, or this machine offline";
   if (exchange_.neighbors.size() == 0) return "no neighbor answers";
   if (!exchange_.stream_in_reach(now)) return "no video yet: the event has not started, or is interrupted";
-  if (admission_.waits() && trackers_.reach() == Reach::kSymmetric)
+  if (captive() && lanes_.any_urgent(now))
     return "this network can reach only viewers with an open port, and those have no upload to spare";
   if (admission_.waits()) return "the audience has too little upload for everyone: waiting for a place";
   return lanes_.any_urgent(now) ? "the neighbors have no upload to spare" : "waiting for a keyframe";
@@ -335,7 +339,7 @@ Situation Viewer::situation(Instant now) const {
           .wary = assembler_.alarm().on(now) || !exchange_.mixes(),
           .live_edge = joiner_.live_edge(),
           .duty = succession_.duty(now),
-          .symmetric = trackers_.reach() == Reach::kSymmetric,
+          .symmetric = captive(),
           .admission = admission_.state()};
 }
 

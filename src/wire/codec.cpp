@@ -57,7 +57,7 @@ void put(Writer& out, const Offer& m) {
   }
   out.u8(std::min<int>(m.room, 15) | std::min<int>(m.urgent_room, 15) << 4);
   out.u8(m.repair_room);
-  out.u8(m.pressing_room);
+  out.u8(std::min<int>(m.pressing_room, 127) | m.captive << 7);
   put_steps(out, m.packet_time, kPacketTimeStep);
   out.u16(std::min<std::int64_t>(m.stream_rate.bits_per_second / 1000, UINT16_MAX));
   put_steps(out, m.interval, kIntervalStep);
@@ -74,7 +74,9 @@ void get(Reader& in, Offer& m) {
   m.room = rooms & 15;
   m.urgent_room = rooms >> 4;
   m.repair_room = in.u8();
-  m.pressing_room = in.u8();
+  const int flags = in.u8();
+  m.pressing_room = flags & 127;
+  m.captive = flags >> 7 & 1;
   m.packet_time = in.u8() * kPacketTimeStep;
   m.stream_rate = Rate::kbps(in.u16());
   m.interval = in.u8() * kIntervalStep;

@@ -111,6 +111,7 @@ struct Offer {
     [[nodiscard]] bool affordable(Bid bid) const { return bid >= price && price < UINT8_MAX; }
   };
   std::array<LaneOffer, kLanes> lanes;
+  bool captive = false;            // Its NAT lets it reach open hosts only.
   std::uint8_t room = 0;           // Free places.
   std::uint8_t urgent_room = 0;    // Free places for urgent orders.
   std::uint8_t repair_room = 0;    // Packets of repair that it would take on now.

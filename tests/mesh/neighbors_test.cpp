@@ -59,6 +59,16 @@ TEST(ReceiveClock, RunsLateWhileEverythingQueues) {
   EXPECT_EQ(clock.now(), kStart);
 }
 
+TEST(ReceiveClock, ALinkThatOpenedBehindOurQueueDoesNotHideIt) {
+  ReceiveClock clock;
+  clock.note(kStart, {{1}, kStart, 800ms});
+  clock.note(kStart, {.from = {2}, .at = kStart, .calibrated = false});
+  EXPECT_EQ(clock.own_delay(kStart), 800ms);
+  // Unless there is no other, as after a cut.
+  clock.note(kStart + 5s, {.from = {2}, .at = kStart + 5s, .calibrated = false});
+  EXPECT_EQ(clock.own_delay(kStart + 5s), 0ms);
+}
+
 TEST(ReceiveClock, OneNeighborsHiccupIsNoStallButTwoAtOnceAre) {
   ReceiveClock clock;
   EXPECT_FALSE(clock.note(kStart, {{1}, kStart, 130ms, 110ms}));

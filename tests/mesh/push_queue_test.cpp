@@ -22,6 +22,14 @@ TEST(PushQueue, TheEarliestTurnGoesFirstWithinAClass) {
   EXPECT_EQ(queue.take(kNow)->segment, 4);
 }
 
+// The origin once dropped the tail of such a keyframe, and then nobody could decode it.
+TEST(PushQueue, APushIsNotStaleWhileAHugeKeyframeExplainsItsWait) {
+  PushQueue queue{1000};
+  queue.add({.turn = kNow, .queued = kNow, .segment = 1});
+  queue.add({.turn = kNow, .queued = kNow, .burst = 900ms, .segment = 2});
+  EXPECT_EQ(queue.take(kNow + 900ms)->segment, 2);
+}
+
 TEST(PushQueue, RescueGoesFirstAndBacklogLast) {
   PushQueue queue{1000};
   add(queue, SendClass::kBacklog, 1);

@@ -66,6 +66,7 @@ struct Neighbor {
   Bytes notes;                  // Encoded messages that wait for one,
   std::uint8_t note_count = 0;  // and how many they are.
   BaseDelay inbound_delay;
+  bool calibrated = false;  // That has been measured while our downlink had no queue.
   Instant favors_from = kLongAgo;
   PassState pass;
 

@@ -214,8 +214,10 @@ void Neighborhood::forget(Neighbor& neighbor) {
 
 void Neighborhood::note_arrival(Instant now, Instant arrived, Neighbor& neighbor) {
   const Duration queued = neighbor.inbound_delay.excess(now, *neighbor.echo);
-  if (const auto stall = clock_.note(now, {neighbor.id, arrived, queued, neighbor.liveness.spike(queued)}))
+  if (const auto stall = clock_.note(
+          now, {neighbor.id, arrived, queued, neighbor.liveness.spike(queued), neighbor.calibrated}))
     seats_.note_outage(now - *stall, now);
+  neighbor.calibrated = neighbor.calibrated || clock_.own_delay(arrived) == 0ms;
   neighbor.heard = std::max(neighbor.heard, arrived);
   neighbor.liveness.note_arrival(arrived, queued);
   heard_ = std::max(heard_, arrived);

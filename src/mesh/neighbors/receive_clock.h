@@ -22,11 +22,15 @@ class ReceiveClock {
     Instant at;
     Duration queued{};  // Beyond the fastest datagram on its path.
     Duration spike{};   // The part of that which is new, and more than the path's jitter explains.
+    // A path that has only been seen behind our own queue takes that for its base delay.
+    bool calibrated = true;
   };
 
   // Returns the length of the stall that the datagram shows to have ended, if any.
   std::optional<Duration> note(Instant now, const Arrival& arrival) {
-    until_ = std::max(until_, arrival.at - arrival.queued);
+    if (arrival.calibrated) calibrated_at_ = arrival.at;
+    if (arrival.calibrated || arrival.at - calibrated_at_ > tuning::kIdleStatusPeriod)
+      until_ = std::max(until_, arrival.at - arrival.queued);
     lag_.note(now, arrival.at);
     const bool spiked = arrival.spike > kShortestStall;
     const bool shared = spiked && arrival.from != spiked_.from && arrival.at - spiked_.at < kLongestGrace;
@@ -53,6 +57,7 @@ class ReceiveClock {
   static constexpr Duration kGraceFade = kLongestGrace / (2 * tuning::kIdleStatusPeriod / tuning::kTick);
 
   Instant until_ = kLongAgo;
+  Instant calibrated_at_ = kLongAgo;
   Arrival spiked_{.at = kLongAgo};
   Duration grace_{};
   Lag lag_;

@@ -54,12 +54,15 @@ void Joiner::note_supply(bool in_reach, bool supplied) {
 
 void Joiner::advance(Instant now) {
   // The process itself has not run.
-  if (now - std::exchange(advanced_, now) > kAbsence) note_contact(now, now);
+  const bool paused = now - std::exchange(advanced_, now) > kAbsence;
+  if (paused) note_contact(now, now);
+  paused_ = paused || (paused_ && state_ == State::kResuming);
   if (state_ == State::kSuspended) return;
   if (state_ == State::kPlaying) {
     if (!away(now)) return;
     MIXCAST_TRACE("play.interrupted", {"next", playback_.cursor()});
     state_ = State::kResuming;
+    strays_ = 0;
     left_off_ = store_.holdings().newest + 1;
     target_.reset();
     has_edge_ = false;
@@ -144,6 +147,9 @@ void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
   };
   SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
   if (playback_.cursor() >= born_since(kLongestHiccup)) owed = playback_.cursor();
+  // It was a hiccup that outlasted the links, so all is owed that can still be played.
+  if (!paused_ && strays_ > wire::kLanes * 2)
+    owed = std::min(owed, std::max(playback_.cursor(), born_since(playback_.deadline() - kFetchTime)));
   if (owed < born_since(playback_.deadline())) owed = born_since(kAbsence);
   // The first neighbor's word stands, unless it was far behind: it may be back from a fault itself.
   const bool behind = target_ && owed > *target_ + store_.segments_in(kAbsence) && away(now);

@@ -23,6 +23,8 @@ class Joiner {
   Joiner(Instant now, const Store& store, const std::vector<Neighbor*>& neighbors, Playback& playback);
 
   void note_tracker(Instant now) { note_contact(now, now); }
+  // For a link that we have closed. After a cut none come, and after a hiccup all that it held back.
+  void note_stray_datagram() { ++strays_; }
   void note_holdings(Instant now, const Neighbor& from);
   void note_verified(Instant now, const HeldSegment& segment);
   // Starts playback, or interrupts it. Call it before Playback::advance().
@@ -67,6 +69,8 @@ class Joiner {
   Instant contact_;          // The last sign of a world that has the stream.
   Instant back_ = kLongAgo;  // The earliest that the last fault can have ended.
   Instant advanced_;
+  int strays_ = 0;       // Since playback was interrupted.
+  bool paused_ = false;  // That was what interrupted it.
   Duration waited_{};
 };
 

@@ -30,10 +30,10 @@ class Store {
   // Of the newest keyframe, which joiners ask for. kNever if it was born before `since`.
   [[nodiscard]] Instant keyframe_born(Instant since) const;
   [[nodiscard]] const wire::Holdings& holdings() const { return holdings_; }
-  // Whether new segments keep appearing, verified or not.
+  // Whether new segments keep appearing, verified or not. The pieces of a large keyframe all appear at once.
   [[nodiscard]] bool flowing(Instant now) const {
     return now - last_new_ <
-           150ms + 2 * interval_ + (entries_.empty() ? 0ms : entries_.back().segment->burst().own);
+           150ms + 2 * interval_ + (entries_.empty() ? 0ms : entries_.back().segment->burst().total());
   }
   [[nodiscard]] Instant last_verified() const { return last_verified_; }
   // A supplier's word will do until a segment has been verified.

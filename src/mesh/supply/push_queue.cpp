@@ -33,7 +33,7 @@ std::optional<Push> PushQueue::take(Instant now) {
     const Push push = heap.back();
     heap.pop_back();
     --size_;
-    if (now - push.queued < kStale) return push;
+    if (now - push.queued < kStale + push.burst) return push;
   }
   return std::nullopt;
 }

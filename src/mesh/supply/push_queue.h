@@ -18,6 +18,7 @@ enum class SendClass : std::uint8_t {
 struct Push {
   Instant turn;  // Orders it within its class.
   Instant queued;
+  Duration burst{};  // How long the stream's own unevenness may keep it waiting.
   SegmentId segment = 0;
   NeighborId neighbor;
   std::optional<std::uint8_t> lane;  // None for a repair.

@@ -50,7 +50,7 @@ void Pusher::release(Instant now, HeldSegment& segment) {
           const bool evicted = place.standing == wire::Standing::kEvicted && !supplier_.retired();
           const Duration behind = from_ms(to_ms(tuning::kHeadStart) * place.rank) + step * kRoundSpacing +
                                   (evicted ? tuning::kEvictedLag : 0ms);
-          queue_.add({now + behind, now, id, place.neighbor, lane, released, sealed,
+          queue_.add({now + behind, now, segment.burst().total(), id, place.neighbor, lane, released, sealed,
                       is_backlog(place, segment) ? SendClass::kBacklog : SendClass::kLive,
                       segment.holdup(lane, released)});
         }
@@ -83,8 +83,8 @@ void Pusher::push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& 
     if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
     const bool first = succeeds && now - segment->born() < tuning::kSuccession;
     for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
-      queue_.add({segment->born() + index * kRoundSpacing, now, id, to.id, order.lane, index, order.sealed,
-                  first ? SendClass::kLive : SendClass::kBacklog, wire::Holdup::kBacklog});
+      queue_.add({segment->born() + index * kRoundSpacing, now, 0ms, id, to.id, order.lane, index,
+                  order.sealed, first ? SendClass::kLive : SendClass::kBacklog, wire::Holdup::kBacklog});
     }
   }
 }

@@ -11,6 +11,7 @@ constexpr int kStatusBytes = 100;
 // Time for a standby to notice by itself that its root has failed.
 constexpr Duration kCall = 300ms;
 constexpr Duration kSettlingIn = 4s;
+constexpr int kCaptiveBonus = wire::kHighestBid / 2;
 
 }  // namespace
 
@@ -118,6 +119,8 @@ int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (neighbor.credit.appointed) return -wire::kHighestBid;
   const int bonus = neighbor.heard - neighbor.succeeded < kSettlingIn ? tuning::kSuccessorBonus : 0;
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap) - bonus;
+  // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
+  if (neighbor.offer.captive && feeds_[lane].path.size() > 1) return -kCaptiveBonus;
   return at_home_in(lane) ? 0 : tuning::kOffLaneHandicap;
 }
 
