@@ -274,6 +274,8 @@ void Viewer::admit(Instant now) {
   if (exchange_.stream_in_reach(now) && now - exchange_.neighbors.heard() < tuning::kStatusPeriod &&
       !exchange_.supplier.is_relay() && (!captive() || admission_.waits()))
     admission_.update(now, outlook_of(now, exchange_, lanes_));
+  else
+    admission_.excuse();
   joiner_.suspend(admission_.waits());
   if (!admission_.waits()) return;
   exchange_.store.forget_holdings();

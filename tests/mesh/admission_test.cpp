@@ -41,6 +41,13 @@ TEST(Admission, ShortBreaksDoNotAddUp) {
   }
 }
 
+TEST(Admission, WhatLackedBeforeAnOutageIsForgottenAfterIt) {
+  Viewer viewer;
+  for (int tick = 0; tick < 70; ++tick) viewer.admission.update(viewer.now += tuning::kTick, kStarved);
+  viewer.admission.excuse();
+  EXPECT_GE(viewer.stay(kStarved), 1500ms);
+}
+
 TEST(Admission, GiversAreTheLastOutAndTheFirstIn) {
   Viewer giver{.giving = 1};
   Viewer taker{.giving = 0};

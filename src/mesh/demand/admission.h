@@ -36,6 +36,10 @@ class Admission {
 
   // Only while the stream is in reach: an outage is no shortage.
   void update(Instant now, const Outlook& outlook);
+  // Otherwise. What was lacking as the outage began showed no shortage either.
+  void excuse() {
+    if (state_ == State::kWatching) pressure_ = 0ms;
+  }
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool waits() const { return state_ != State::kWatching; }

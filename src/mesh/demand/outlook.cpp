@@ -11,12 +11,19 @@ bool is_served(const Subscription& lane) {
   return lane.current() && lane.current()->standing != wire::Standing::kEvicted && !lane.cut_off();
 }
 
+// Segments are counted by their numbers, so that a source that was silent owes none.
 bool decodes(Instant now, const Store& store) {
-  const auto decoded = std::ranges::count_if(store.from(0), [&](const Store::Entry& entry) {
-    const Duration age = now - entry.segment->born();
-    return age > kSettled && age <= 2 * kSettled && entry.segment->body();
-  });
-  return decoded >= store.segments_in(kSettled) * 9 / 10;
+  const auto held = store.from(0);
+  const auto younger_than = [&](Duration age) {
+    return std::ranges::find_if(
+        held, [&](const Store::Entry& entry) { return now - entry.segment->born() <= age; });
+  };
+  const auto first = younger_than(2 * kSettled);
+  const auto end = younger_than(kSettled);
+  if (end == held.end() || now - store.last_verified() > kSettled) return false;
+  const auto decoded =
+      std::count_if(first, end, [](const Store::Entry& entry) { return entry.segment->body().has_value(); });
+  return decoded >= std::min<SegmentId>(end->id - first->id, store.segments_in(kSettled)) * 9 / 10;
 }
 
 // Neighbors that seem silent count too: then the fault is likelier our own line's than a shortage.
