@@ -7,7 +7,7 @@ namespace mixcast {
 namespace {
 
 // A broken lane is mended well within this time, if there is any room.
-constexpr Duration kLeastPatience = 1500ms;
+constexpr Duration kLeastPatience = 2500ms;
 // Viewers leave and come back over this time, so that the rest feel the relief before all have gone.
 constexpr Duration kSpread = 3s;
 // Time to search for six lanes, and to order them.

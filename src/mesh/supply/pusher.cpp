@@ -5,7 +5,7 @@
 namespace mixcast {
 namespace {
 
-constexpr Duration kRepairWait = 160ms;
+constexpr Duration kRepairWait = 250ms;
 constexpr std::size_t kMaxWaiting = 256;
 // A repair that would wait longer for its turn is refused.
 constexpr Duration kRepairHorizon = 200ms;
