@@ -56,3 +56,9 @@ A crowd of 300 in 2 s had a p99 about 15% higher, and we did not find out why.
 
 While hosts are wary, a tracker of the least size is near the limit of its uplink. With 200,000 viewers a heartbeat takes 10 s, so a new glutton has five times
 as long; that has not been run.
+
+## The alarm's quorum
+
+At first a viewer took up the alarm from a majority of its neighbors. When the first poison reached less than half of the audience, the rest
+never heard, and were poisoned later: 4 of 32 seeds of the story in `hostile_test.cpp`. A fifth, and at least three, is now enough. One or two
+liars still cannot turn mixing off, but a tenth of the audience probably can.

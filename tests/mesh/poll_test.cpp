@@ -32,11 +32,11 @@ TEST_F(Poll, OneAdvertFarAheadDoesNotHideAStuckSegment) {
   EXPECT_FALSE(is_stuck(99, all_));
 }
 
-TEST_F(Poll, OnlyAMajorityOfThreeOrMoreRaisesTheAlarm) {
-  neighbors_[0].alarm = neighbors_[1].alarm = neighbors_[2].alarm = 10min;
+TEST_F(Poll, ItTakesThreeToRaiseTheAlarm) {
+  neighbors_[0].alarm = neighbors_[1].alarm = 10min;
   EXPECT_EQ(polled_alarm(all_), 0ms);
   EXPECT_EQ(polled_alarm(std::span{all_}.first(2)), 0ms);
-  neighbors_[3].alarm = 1min;
+  neighbors_[2].alarm = 1min;
   EXPECT_EQ(polled_alarm(all_), 1min);
 }
 
