@@ -65,6 +65,7 @@ bool starts_holding(int segments) {
 
 TEST(Joiner, PassesOverAKeyframeAfterWhichNothingHasCome) {
   EXPECT_FALSE(starts_holding(1));
+  EXPECT_FALSE(starts_holding(8));
   EXPECT_TRUE(starts_holding(30));
 }
 

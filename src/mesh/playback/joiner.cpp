@@ -213,7 +213,8 @@ bool Joiner::ready(Instant now) const {
       next->body() && now - next->born() < playback_.delay() + Playback::kCushion)
     return false;
   // What is still missing must have time to come.
-  const bool hole = last->header().id < store_.holdings().newest;
+  const bool hole = last->header().id < store_.holdings().newest ||
+                    (state_ != State::kResuming && now - last->born() > kAbsence);
   if (now - last->born() > playback_.deadline() / (hole ? 2 : 1)) return false;
   // Repair can carry a lane, but only as a last resort.
   if (state_ != State::kResuming && !supplied_ && waited_ < tuning::kLongWait) return false;
