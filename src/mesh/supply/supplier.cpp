@@ -117,6 +117,11 @@ int Supplier::load() const {
 
 int Supplier::handicap(const Neighbor& neighbor, wire::Lane lane) const {
   if (neighbor.credit.appointed) return -wire::kHighestBid;
+  // Whoever has failed its trial at the origin keeps a place only while nobody else calls, however near it
+  // is.
+  if (is_origin_ && neighbor.credit.ceiling <= tuning::kPlayingBid && !neighbor.offer.captive &&
+      (neighbor.credit.vouched >> lane & 1) == 0)
+    return UINT8_MAX;
   const int bonus = neighbor.heard - neighbor.succeeded < kSettlingIn ? tuning::kSuccessorBonus : 0;
   if (is_origin_) return static_cast<int>(to_ms(neighbor.round_trip) * tuning::kFarHandicap) - bonus;
   // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
