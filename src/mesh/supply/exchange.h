@@ -58,7 +58,7 @@ class Exchange {
   }
   [[nodiscard]] bool mixes() const { return !config_.conduct || config_.conduct->mixes(); }
   [[nodiscard]] bool stream_in_reach(Instant now) const;
-  // Whether control traffic is eating the upload that it is looking for. A hushed viewer asks for less.
+  // Whether control traffic is eating the upload that it is looking for. A hushed viewer searches less.
   [[nodiscard]] bool hushed() const { return hushed_; }
 
   struct Counters {
