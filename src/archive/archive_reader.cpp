@@ -1,6 +1,10 @@
 #include "archive/archive_reader.h"
 
+#include <map>
+#include <ranges>
+
 #include "archive/archive_chunk.h"
+#include "archive/seam.h"
 #include "base/term.h"
 
 namespace mixcast {
@@ -10,7 +14,7 @@ struct Listed {
   Path path;
   SegmentId first = 0;
   bool may_be_torn = false;
-  EventTime superseded_from = EventTime::max();  // The first birth of any later term.
+  SegmentId superseded_from = SegmentRange{}.last;  // Its term's seam.
 };
 
 // A reader that an origin overtakes sees zeros with records behind them. Real damage is there a second time.
@@ -41,13 +45,46 @@ Result<std::vector<Listed>> list_with_copies(const Path& folder) {
   });
 }
 
+// A term's segments within the seam's reach of `time`, and the next one if there is any.
+std::vector<Segment> segments_around(std::span<const Listed> term, EventTime time) {
+  std::map<SegmentId, Segment> around;
+  for (const Listed& listed : std::views::reverse(term)) {
+    Chunk chunk = read_chunk(listed.path).value_or(Chunk{});
+    if (!chunk.segments.empty() && chunk.segments.back().born < time - kSeamReach) break;
+    for (Segment& segment : chunk.segments) {
+      const Duration after = segment.born - time;
+      if (after >= -kSeamReach) around.emplace(segment.id, std::move(segment));
+      if (after > kSeamReach) break;
+    }
+    while (around.size() > 1 && std::next(around.rbegin())->second.born > time + kSeamReach)
+      around.erase(around.rbegin()->first);
+  }
+  std::vector<Segment> segments;
+  for (auto& entry : around) segments.push_back(std::move(entry.second));
+  return segments;
+}
+
 // A chunk's numbers are consecutive, so a term begins with one.
+std::size_t start_of_last_term(std::span<const Listed> chunks) {
+  std::size_t start = chunks.size() - 1;
+  while (start > 0 && !is_new_term(chunks[start - 1].first, chunks[start].first)) --start;
+  return start;
+}
+
+// A term yields to the later one that begins earliest.
 void find_takeovers(std::span<Listed> chunks) {
-  for (std::size_t i = chunks.size(); i-- > 1;) {
-    EventTime& from = chunks[i - 1].superseded_from = chunks[i].superseded_from;
-    if (!is_new_term(chunks[i - 1].first, chunks[i].first)) continue;
-    const auto chunk = read_chunk(chunks[i].path);
-    if (chunk && !chunk->segments.empty()) from = std::min(from, chunk->segments.front().born);
+  std::vector<Segment> successor;
+  while (!chunks.empty()) {
+    const std::span term = chunks.subspan(start_of_last_term(chunks));
+    chunks = chunks.first(chunks.size() - term.size());
+    if (!successor.empty()) {
+      const auto seam = find_seam(segments_around(term, successor.front().born), successor);
+      for (Listed& listed : term) listed.superseded_from = seam.value_or(listed.superseded_from);
+    }
+    if (chunks.empty()) return;
+    std::vector<Segment> start = read_chunk(term.front().path).value_or(Chunk{}).segments;
+    if (!start.empty() && (successor.empty() || start.front().born < successor.front().born))
+      successor = std::move(start);
   }
 }
 
@@ -74,7 +111,7 @@ Result<> read_archive(const Path& folder, const std::function<Result<>(const Seg
     if (outcome) outcome = chunk.and_then([&](const Chunk& read) { return check_intact(listed, read); });
     if (!chunk) continue;
     for (const Segment& segment : chunk->segments) {
-      if (!range.contains(segment.id) || segment.born >= listed.superseded_from) continue;
+      if (!range.contains(segment.id) || segment.id >= listed.superseded_from) continue;
       range.first = segment.id + 1;  // It may have been copied twice.
       if (auto visited = visit(segment); !visited) return visited;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.h"
@@ -31,6 +32,13 @@ class TsPacket {
     const ByteView pes = payload();
     if (!starts_unit() || pes.size() < 4 || pes[0] != 0 || pes[1] != 0 || pes[2] != 1) return std::nullopt;
     return pes[3];
+  }
+
+  // The payload without any PES header.
+  [[nodiscard]] ByteView elementary_bytes() const {
+    const ByteView pes = payload();
+    if (!pes_stream() || pes.size() < 9) return pes;
+    return pes.subspan(std::min<std::size_t>(9 + pes[8], pes.size()));
   }
 
   // The time at which to decode the PES packet that begins here, if it has one. Unlike the presentation

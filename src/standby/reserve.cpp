@@ -28,9 +28,7 @@ struct Pictures {
   void add(const TsPacket& packet, const VideoFinder& finder) {
     stream.insert(stream.end(), packet.bytes().begin(), packet.bytes().end());
     if (!finder.is_video(packet)) return;
-    ByteView payload = packet.payload();
-    if (packet.pes_stream() && payload.size() >= 9)
-      payload = payload.subspan(std::min<std::size_t>(9 + payload[8], payload.size()));
+    const ByteView payload = packet.elementary_bytes();
     video.insert(video.end(), payload.begin(), payload.end());
     packets.push_back({video.size(), stream.size()});
   }

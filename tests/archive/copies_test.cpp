@@ -2,6 +2,7 @@
 
 #include "archive/archive.h"
 #include "archive/archive_reader.h"
+#include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {
@@ -56,6 +57,55 @@ TEST_F(Copies, AnElectedOriginsNumbersAreNotTakenForTimes) {
   const Archive archive = Archive::open(own, disk).value();
   EXPECT_EQ(archive.last_stored(), kBegin + 1s);
   EXPECT_EQ(archive.last_term(), 2);
+}
+
+// Two origins publish frames of one stream, and the second dates them differently.
+class Takeover : public Copies, public ::testing::WithParamInterface<int> {
+ protected:
+  // Numbered `base` + frame. Every tenth is a keyframe.
+  void publish(SegmentId base, int from, int to, Duration skew = {}, int encoder = 0) {
+    Archive archive = Archive::open(base == kFirst ? own : copies_in(own), disk).value();
+    for (int i = from; i < to; ++i) {
+      Bytes media = frame(2, i % 10 == 0, 40ms * i + skew + 1s);
+      media.back() = static_cast<std::uint8_t>(i + 100 * encoder);
+      const Segment segment{base + i, kBegin + 40ms * i + skew, i % 10 == 0, media.size(), media};
+      ASSERT_TRUE(archive.commit({&segment, 1}));
+    }
+  }
+  std::vector<SegmentId> frames() {
+    std::vector<SegmentId> ids = read(Versions::kElected);
+    for (SegmentId& id : ids) id -= id < kSecond ? kFirst : kSecond;
+    return ids;
+  }
+  static Duration skew() { return GetParam() * 1ms; }
+};
+
+TEST_P(Takeover, AtAKeyframeThatWasPublishedLeavesEachFrameOnce) {
+  publish(kFirst, 8, 13);
+  publish(kSecond, 10, 14, skew());
+  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11, 12, 13));
+}
+
+TEST_P(Takeover, BetweenKeyframesLeavesEachFrameOnce) {
+  publish(kFirst, 10, 14);
+  publish(kSecond, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+TEST_P(Takeover, WithTheVeryNextFrameLosesNone) {
+  publish(kFirst, 10, 13);
+  publish(kSecond, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+INSTANTIATE_TEST_SUITE_P(SkewInMs, Takeover, ::testing::Values(-200, -45, -3, 0, 3, 45, 200));
+
+using TwoEncoders = Takeover;
+
+TEST_F(TwoEncoders, AreJoinedByBirth) {
+  publish(kFirst, 8, 16);
+  publish(kSecond, 10, 12, 0ms, 1);
+  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11));
 }
 
 }  // namespace

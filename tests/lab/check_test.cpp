@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/term.h"
 #include "tests/lab/story.h"
 
 namespace mixcast::lab {
@@ -78,6 +79,44 @@ TEST_F(Exact, CatchesAStartWithoutAKeyframe) {
 TEST_F(Exact, CatchesAnOriginThatChangesItsInput) {
   published[70].is_input = false;
   EXPECT_EQ(broken(), "exact");
+}
+
+// The last ten segments are a successor's, which begins `shift` bytes from where its predecessor ended.
+struct NewTerm : Checker {
+  void take_over(int shift) {
+    omit(590, kLastSegment);
+    for (Publication& segment : std::span{published}.subspan(590)) {
+      segment.segment += kTermSpan;
+      segment.offset += shift;
+    }
+  }
+  void play_successor() {
+    for (SegmentId id = 590; id <= kLastSegment; ++id)
+      add(born(id) + facts.delay, Output{id + kTermSpan, 188, output(id).fingerprint});
+  }
+  Json breaches() const { return report()["violations"]["exact"]; }
+};
+
+TEST_F(NewTerm, MayPublishAMomentAgain) {
+  take_over(-188);
+  EXPECT_EQ(breaches(), 0);
+}
+
+TEST_F(NewTerm, IsCaughtLeavingInputOut) {
+  take_over(188);
+  EXPECT_EQ(breaches(), 1);
+}
+
+TEST_F(NewTerm, IsPlayedFromWhereTheLastEnded) {
+  take_over(0);
+  play_successor();
+  EXPECT_EQ(breaches(), 0);
+}
+
+TEST_F(NewTerm, CatchesAViewerPlayingAMomentAgain) {
+  take_over(-188);
+  play_successor();
+  EXPECT_EQ(breaches(), 1);
 }
 
 // The origin's first segment is born at 10 s. Until then the viewer says that it is waiting.

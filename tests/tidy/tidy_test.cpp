@@ -30,7 +30,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"os", {"base"}},
     {"net", {"base", "os"}},
     {"router", {"base", "net", "os"}},
-    {"archive", {"base", "crypto", "os"}},
+    {"archive", {"base", "crypto", "media", "os"}},
     {"recording", {"archive", "base", "media", "os"}},
     {"standby", {"archive", "base", "crypto", "http", "media", "net", "os"}},
     {"roles",
