@@ -31,6 +31,8 @@ export async function launchChromium(show, home) {
 
 // Playwright drives only a Firefox of its own making. This page has the same evaluate() and textContent().
 export async function openInFirefox(show, url) {
+  const release = Number(execSync("firefox-esr --version").toString().match(/\d+/));
+  if (release < 144) throw new Error(`Firefox ${release} cannot join the mesh: install Debian's security updates`);
   const browser = await require("puppeteer-core").launch({
     product: "firefox",
     protocol: "webDriverBiDi",
