@@ -11,6 +11,7 @@ const jose = createRequire(join(process.env.MIXCAST_BUILD, "product/"))("jose");
 
 async function watchWith(show, ticket) {
   const events = join(show.folder, `${show.newHost()}.events`);
+  writeFileSync(events, ""); // The viewer prints its address before it opens this.
   const viewer = await show.watch("--events", events, ...(ticket ? ["--ticket", ticket] : []));
   const lines = () => readFileSync(events, "utf8").split("\n").slice(0, -1).map((line) => JSON.parse(line));
   return Object.assign(viewer, { events: (kind) => lines().filter(({ event }) => event === kind) });
