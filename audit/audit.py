@@ -7,6 +7,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import operating_stories, pair_stories  # They add to STORIES.
 from stories import STORIES
 
 HERE = Path(__file__).parent
@@ -27,9 +28,10 @@ def main(programs, out, *names):
         return result.returncode == 0
 
     names = names or [*STORIES, "commands", "sabotage", *sorted(path.stem for path in HERE.glob("scenarios/*.toml"))]
+    last = [name for name in names if name.startswith("run_") or name == "sabotage"]  # They need a quiet machine, or others' records.
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        passed = list(pool.map(run, [name for name in names if not name.startswith("run_")]))
-    passed += [run(name) for name in names if name.startswith("run_")]
+        passed = list(pool.map(run, [name for name in names if name not in last]))
+    passed += map(run, last)
     print(f"{sum(passed)} of {len(passed)} passed")
     return not all(passed)
 

@@ -110,6 +110,27 @@ def a_viewer_stops_though_its_event_pipe_is_full():
         return child.wait(2) is not None
 
 
+def frames(name):
+    count = ["-select_streams", "v", "-count_packets", "-show_entries", "stream=nb_read_packets", "-of", "json"]
+    return sum(int(stream["nb_read_packets"]) for stream in json.loads(run("ffprobe", *count, name).stdout)["streams"])
+
+
+def an_export_after_two_crashes_has_both_encoders():
+    stored, before = 0, 0
+    for first_pid in 256, 481:
+        encoder = f"""ffmpeg -v quiet -re -f lavfi -i testsrc2=r=30 -f lavfi -i sine -t 9 -c:v libx264 -tune zerolatency -g 30
+            -pix_fmt yuv420p -c:a aac -mpegts_start_pid {first_pid} -f mpegts -""".split()
+        with subprocess.Popen(encoder, stdin=DEVNULL, stdout=PIPE) as source:
+            with subprocess.Popen(origin("crashed"), stdin=source.stdout, stderr=DEVNULL) as child:
+                time.sleep(4.4)
+                child.kill()
+        stream = run(MIXCAST, "archive", "export", "--data", "crashed").stdout
+        Path("part.ts").write_bytes(stream[before:])
+        stored, before = stored + frames("part.ts"), len(stream)
+    whole = run(MIXCAST, "archive", "export", "--data", "crashed", "--out", "crashed.mp4").returncode == 0
+    return whole and stored > 120 and stored - 2 <= frames("crashed.mp4") <= stored  # A crash may cut a frame short.
+
+
 def a_tracker_does_not_amplify_junk():
     noise, sender = random.Random(1), socket.socket(type=socket.SOCK_DGRAM)
     sender.settimeout(0.002)
@@ -152,6 +173,7 @@ CHECKS = [
     a_viewer_stops_though_nobody_opens_its_event_pipe,
     an_origin_stops_though_nobody_opens_its_event_pipe,
     a_viewer_stops_though_its_event_pipe_is_full,
+    an_export_after_two_crashes_has_both_encoders,
     a_tracker_does_not_amplify_junk,
     the_lab_exits_2_and_names_an_unknown_key,
     the_lab_exits_1_when_the_stream_cannot_get_through,

@@ -7,6 +7,8 @@ import subprocess
 RULES = """
 table ip audit {
   set cut { type inet_service; }
+  set cut_tcp { type inet_service; }
+  set unfed { type inet_service; }
   set island { type inet_service; }
   set listening { type inet_service; }
   set trackers { type inet_service; }
@@ -24,6 +26,9 @@ table ip audit {
     ip frag-off & 0x3fff != 0 counter name oversize
     udp sport @cut drop
     udp dport @cut drop
+    udp dport @unfed udp sport != @trackers udp length > 600 drop
+    tcp sport @cut_tcp drop
+    tcp dport @cut_tcp drop
     udp sport @island udp dport != @island drop
     udp dport @island udp sport != @island drop
     numgen random mod 1000 < %d drop
@@ -57,6 +62,14 @@ class Network:
 
     async def set_rate(self, port, kbps):
         await asyncio.to_thread(shell, f"tc class change dev lo classid 1:{port} htb rate {kbps}kbit quantum 1514")
+
+    async def choke(self, port, kbps):
+        """Narrows a downlink, with a queue of 200 ms."""
+        await asyncio.to_thread(shell, f"""ip link add down{port} up type ifb
+            tc qdisc add dev down{port} root tbf rate {kbps}kbit burst 10k latency 200ms
+            tc qdisc replace dev lo ingress
+            tc filter add dev lo ingress protocol ip prio 1 u32 match ip dport {port} 0xffff \
+                action mirred egress redirect dev down{port}""")
 
     async def edit(self, verb, name, hosts):
         ports = ", ".join(str(host.port) for host in hosts)

@@ -7,21 +7,25 @@ import shutil
 import sys
 from pathlib import Path
 
+from audit import STORIES
+from pair import Pair
+from pair_promises import PairJudge
 from promises import Judge
 from stage import Stage
-from stories import STORIES
 
 
 def main(program, folder, name):
     story, setting = STORIES[name]
-    stage = Stage(program, Path(folder), **setting)
+    Cast, Court = (Pair, PairJudge) if name.startswith("standby_") else (Stage, Judge)
+    stage = Cast(program, Path(folder), **setting)
     asyncio.run(stage.perform(story))
-    judge = Judge(stage.record)
+    judge = Court(stage.record)
     complaints = collections.defaultdict(list)
     for promise, text in judge.complaints():
         complaints[promise].append(text)
     print(f"{len(judge.ages)} plays, oldest {max(judge.ages, default=0):.2f} s; {len(judge.stretches)} stretches, "
-          f"worst {min(judge.stretches, default=1):.2%}; recorder up to {stage.record.worst_lag * 1000:.0f} ms late")
+          f"worst {min(judge.stretches, default=1):.2%}, most lost {max(judge.losses, default=0):.2f} s; "
+          f"recorder up to {stage.record.worst_lag * 1000:.0f} ms late")
     for promise, texts in complaints.items():
         print(f"    {promise} x{len(texts)}: " + "\n        ".join(texts[:4]))
     for disk in filter(Path.is_dir, Path(folder).iterdir()):

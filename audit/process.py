@@ -2,6 +2,8 @@
 
 import asyncio
 import collections
+import contextlib
+import fcntl
 import hashlib
 import json
 import os
@@ -18,7 +20,7 @@ class Process:
         self.host, self.port, self.record = host, host.port, stage.record
         self.loop = asyncio.get_running_loop()
         self.text, self.output, self.chunks, self.claims = b"", bytearray(), collections.deque(), collections.deque()
-        self.events = None
+        self.events, self.unwritten = None, bytearray()
         if events:
             path = stage.folder / f"{name}.events"
             os.mkfifo(path) if events == "fifo" else path.touch()
@@ -26,7 +28,7 @@ class Process:
             self.loop.add_reader(self.events, self.read_events) if events == "fifo" else stage.polled.append(self)
             command = [*command, "--events", path]
         self.life = Life(name, now())
-        with open(stage.folder / f"{name}.log", "wb") as log:
+        with open(full_pipe() if stage.full_stderr else stage.folder / f"{name}.log", "wb") as log:
             self.child = subprocess.Popen(map(str, command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
         self.stdout, self.gone = self.child.stdout.fileno(), asyncio.Event()
         os.set_blocking(self.stdout, False)
@@ -37,6 +39,13 @@ class Process:
 
     def listen(self, wanted):
         self.loop.add_reader(self.stdout, self.read_output) if wanted else self.loop.remove_reader(self.stdout)
+
+    def write(self, data=b""):
+        """What its stdin has no room for waits for the next call."""
+        self.unwritten += data
+        if self.unwritten:
+            with contextlib.suppress(BlockingIOError, BrokenPipeError):
+                del self.unwritten[: os.write(self.child.stdin.fileno(), self.unwritten)]
 
     def read_events(self):
         *lines, self.text = (self.text + drain(self.events)).split(b"\n")
@@ -88,6 +97,13 @@ class Process:
         except TimeoutError:
             os.kill(self.child.pid, signal.SIGKILL)
             await self.gone.wait()
+
+
+def full_pipe():
+    """The writing end of a pipe that stays open and is never read."""
+    _, end = os.pipe()
+    os.write(end, bytes(fcntl.fcntl(end, fcntl.F_GETPIPE_SZ)))
+    return end
 
 
 def drain(descriptor):

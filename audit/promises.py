@@ -5,6 +5,7 @@ import hashlib
 from collections import namedtuple
 from signal import SIGTERM
 
+from glitches import time_lost
 from record import NEVER
 from stream import PACKET
 
@@ -14,15 +15,15 @@ READ_SKEW = 0.05  # Two pipes are not read at the same instant.
 
 class Judge:
     def __init__(self, record):
-        self.record, self.segments, self.stretches, self.ages = record, {}, [], []
+        self.record, self.segments, self.stretches, self.ages, self.losses = record, {}, [], [], []
 
     def complaints(self):
         found = list(self.numbers()) + list(self.wire())
         for life in self.record.origins:
             found += self.about(life, self.input_is_published, self.archive, self.exit)
         for life in self.record.viewers:
-            found += self.about(life, self.exact, self.live, self.smooth, self.starts, self.settles,
-                                self.speaks, self.exit, self.ends)
+            owed = [self.gets_nothing] if life.barred else [self.exact, self.live, self.smooth, self.starts, self.settles, self.ends]
+            found += self.about(life, *owed, self.speaks, self.exit)
         for life in self.record.trackers:
             found += self.about(life, self.exit)
         return found
@@ -158,11 +159,18 @@ class Judge:
         return {number for number, _, done in plays
                 if done - self.segments[number].born <= self.record.delay + 0.25 or done <= plays[0][2] + 2}
 
+    def origin_outages(self):
+        origins = self.record.origins
+        return [(min(a.stopped, a.exited) - 2, b.started + 2) for a, b in zip(origins, origins[1:])]
+
+    def show(self):
+        """The segments that viewers are owed, in order."""
+        return self.segments
+
     def smooth(self, life):
         plays = self.plays(life)
         on_time = self.on_time(plays)
-        origins = self.record.origins
-        outages = [(min(a.stopped, a.exited) - 2, b.started + 2) for a, b in zip(origins, origins[1:])]
+        outages = self.origin_outages() + self.record.excused
         outages += [(since - self.record.delay, until + 15) for since, until in self.record.overloads]
         for start, end in self.free_times(life):
             first_born = start
@@ -170,7 +178,7 @@ class Judge:
                 if not plays:
                     continue
                 start, first_born = plays[0][2], self.segments[plays[0][0]].born
-            due = [number for number, segment in self.segments.items()
+            due = [number for number, segment in self.show().items()
                    if first_born <= segment.born <= end - 6 and not any(a <= segment.born <= b for a, b in outages)]
             if end - start >= 30 and due:
                 missed = [self.segments[number].born for number in due if number not in on_time]
@@ -178,6 +186,18 @@ class Judge:
                 if len(missed) > 0.01 * len(due):
                     yield "smooth", (f"missed {len(missed)} of {len(due)} in its stretch from {self.clock(start)}, "
                                      f"born {self.clock(missed[0])} to {self.clock(missed[-1])}")
+                if not self.record.in_step:
+                    # A write that began before the fault ended lay in the pipe, out of the viewer's hands.
+                    played = {number: done for number, told, done in plays if first_born < start or told >= start - READ_SKEW}
+                    self.losses.append(lost := time_lost(self.show(), set(due), played, after_fault=first_born == start))
+                    if lost > 0.01 * (end - start) + 3:
+                        yield "frozen", f"lost {lost:.2f} s in its stretch from {self.clock(start)} to {self.clock(end)}"
+
+    def gets_nothing(self, life):
+        if life.lines("decoded", "played") or life.unclaimed:
+            yield "tickets", "got video without a valid ticket"
+        if not any("ticket" in line["reason"] for _, line in life.lines("retry_later")):
+            yield "tickets", "was never told that its ticket is the reason"
 
     def starts(self, life):
         first = min((done for _, _, done in self.plays(life)), default=NEVER)

@@ -24,6 +24,7 @@ class Life:
     # A viewer's:
     writes: list = empty()  # (time of the last byte, SHA-256) for each `played` line
     flawless_s: float = 0  # For so long from its first segment, it may miss none.
+    barred: bool = False  # It has no valid ticket, so it is owed a reason and no video.
     unclaimed: int = 0  # Output that no `played` line accounts for.
     # An origin's:
     input: bytearray = empty(bytearray)
@@ -32,6 +33,12 @@ class Life:
     inherited: list = empty()  # `published` lines that its disk should hold from earlier runs
     archive: list = None  # `archive list` after it exited
     export_matches: bool = False
+    disk: str = ""  # With a standby: the folder that it ran on.
+
+    def note_input(self, due, data, keyframe):
+        self.due.append((len(self.input), due))
+        self.keyframes += [len(self.input)] * keyframe
+        self.input += data
 
     def lines(self, *kinds):
         return [(time, line) for time, line in self.events if line["event"] in kinds]
@@ -46,6 +53,10 @@ class Record:
     trackers: list = empty()
     viewers: list = empty()
     overloads: list = empty()  # (from, to)
+    excused: list = empty()  # (from, to), by birth: the source was late, or an origin with a standby failed.
+    blackouts: list = empty()  # With a standby: (from, to) while both were down, and the wait for a keyframe after.
+    source: Life = None  # With a standby: all that the one encoder wrote.
+    exports: dict = empty(dict)  # With a standby: each last disk's `archive export`.
     began: float = 0
     input_ended: float = NEVER
     counters: dict = empty(dict)

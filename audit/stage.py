@@ -1,10 +1,8 @@
 """What a story can do: start the roles exactly as the contract says, feed the origin, and hurt them."""
 
 import asyncio
-import contextlib
 import hashlib
 import json
-import os
 import shutil
 import subprocess
 from collections import namedtuple
@@ -28,7 +26,9 @@ def with_clock_error(seconds, command):
 
 class Stage:
     def __init__(self, program, folder, viewers, trackers=2, delay_ms=1800, stream=Stream(), loss=0.005,
-                 one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS, origin_kbps=10000):
+                 one_address=False, sync_fault=None, sync_delay=0, uplinks_kbps=UPLINKS_KBPS, origin_kbps=10000,
+                 full_stderr=False, second_address=False, tickets=False):
+        self.full_stderr, self.second_address, self.tickets, self.stalled_until = full_stderr, second_address, tickets, 0
         self.program, self.folder, self.stream, self.sync_fault = program, folder, stream, sync_fault
         self.delay_flag = ["--delay-ms", delay_ms] if delay_ms else []
         self.record = Record((delay_ms or 5500) / 1000, sync_delay, bool(delay_ms))
@@ -43,7 +43,7 @@ class Stage:
         self.origin_host, self.tracker_hosts, self.free_hosts = hosts[0], hosts[1 : 1 + trackers], hosts[1 + trackers :]
         self.tracker_flags = [word for host in self.tracker_hosts for word in ("--tracker", host.address)]
         self.origin, self.trackers, self.viewers, self.polled, self.tasks = None, {}, [], [], []
-        self.data, self.on_disk, self.unwritten, self.source = folder / "new" / "data", [], bytearray(), None
+        self.data, self.on_disk, self.source = folder / "new" / "data", [], None
 
     def run(self, *words):
         return subprocess.run([self.program, *words], stdout=subprocess.PIPE).stdout
@@ -76,22 +76,32 @@ class Stage:
     def meanwhile(self, *actions):
         self.tasks += map(asyncio.ensure_future, actions)
 
+    def bound(self, server):
+        """Bound to all addresses, a server is asked at one that the kernel would not choose for its answers."""
+        return f"0.0.0.0:{server.port}" if self.second_address else server.address
+
     # Trackers and viewers.
 
     def start_trackers(self, clock_errors_s=(0, 0)):
         for host, error in zip(self.tracker_hosts, clock_errors_s):
             if host not in self.trackers:
-                command = [self.program, "tracker", "--channel", self.channel, "--listen", host.address]
+                command = [self.program, "tracker", "--channel", self.channel, "--listen", self.bound(host)]
                 self.trackers[host] = Process(self, host, f"tracker{len(self.record.trackers)}", with_clock_error(error, command))
                 self.record.trackers.append(self.trackers[host].life)
 
     async def kill_trackers(self, count):
         await asyncio.gather(*(self.trackers.pop(host).stop(SIGKILL) for host in list(self.trackers)[:count]))
 
-    def join(self, count=1, host=None):
+    def ticket(self, *words, key="key"):
+        return self.run("ticket", "--key", self.folder / key, *words).decode().strip()
+
+    def join(self, count=1, host=None, ticket=None):
+        """If the event has tickets, each gets one of its own unless `ticket` says otherwise."""
         for _ in range(count):
             home, n = host or self.free_hosts.pop(0), len(self.viewers)
             command = [self.program, "view", "--channel", self.channel, "--listen", home.address, *self.tracker_flags]
+            if self.tickets and ticket != "":
+                command += ["--ticket", ticket or self.ticket("--subject", f"seat{n}")]
             self.viewers.append(Process(self, home, f"viewer{n}", [*command, "--output", "-"], "fifo" if n % 3 else "file"))
             self.record.viewers.append(self.viewers[-1].life)
         return self.viewers[-count:]
@@ -131,6 +141,11 @@ class Stage:
         await asyncio.sleep(seconds)
         await self.network.set_rate(victim.port, victim.host.kbps)
 
+    async def choke(self, victim, kbps):
+        """For good, and below the stream's rate, so that it is owed no smooth picture."""
+        victim.life.faults.append(["choke", now(), NEVER])
+        await self.network.choke(victim.port, kbps)
+
     # The origin, its disk and its source.
 
     def start_origin(self, disk=None, clock_error_s=0):
@@ -139,13 +154,13 @@ class Stage:
         if disk:
             self.data, self.on_disk = (self.folder / f"{name}-data", []) if disk == "empty" else disk
         command = [self.program, "origin", "--key", self.folder / "key", "--data", self.data, "--input", "-",
-                   "--listen", self.origin_host.address, *self.tracker_flags,
-                   "--upload-kbps", self.origin_host.kbps, *self.delay_flag]
+                   "--listen", self.bound(self.origin_host), *self.tracker_flags,
+                   "--upload-kbps", self.origin_host.kbps, *self.delay_flag, *["--tickets"] * self.tickets]
         command = with_clock_error(clock_error_s, command)
         if self.sync_fault:
             command = ["strace", "-Df", "--seccomp-bpf", "-o", self.folder / f"{name}.syncs", "-e", "trace=fsync,fdatasync",
                        "-e", f"inject=fsync,fdatasync:{self.sync_fault}", *command]
-        self.origin, self.unwritten = Process(self, self.origin_host, name, command, "fifo"), bytearray()
+        self.origin = Process(self, self.origin_host, name, command, "fifo")
         self.origin.life.inherited = self.on_disk
         self.record.origins.append(self.origin.life)
 
@@ -178,22 +193,27 @@ class Stage:
     async def feed(self, start):
         for seconds, data, keyframe in self.stream.writes():
             await asyncio.sleep(start + seconds - now())
-            life = self.origin.life
-            if life.stopped == life.exited == NEVER:
-                life.due.append((len(life.input), start + seconds))
-                life.keyframes += [len(life.input)] * keyframe
-                life.input += data
-                self.unwritten += data
-                self.flush_input()
+            if self.stalled_until > now():
+                self.record.excused.append((start + seconds, self.stalled_until - 0.25))
+                await asyncio.sleep(self.stalled_until - now() + 0.001)
+            self.deliver(start + seconds, data, keyframe)
+
+    def deliver(self, due, data, keyframe):
+        if self.origin.life.stopped == self.origin.life.exited == NEVER:
+            self.origin.life.note_input(due, data, keyframe)
+            self.origin.write(data)
 
     def flush_input(self):
-        if self.unwritten:
-            with contextlib.suppress(BlockingIOError, BrokenPipeError):
-                del self.unwritten[: os.write(self.origin.child.stdin.fileno(), self.unwritten)]
+        if self.origin:
+            self.origin.write()
+
+    def stall_source(self, seconds):
+        """The encoder writes nothing for so long, and then all that it owes at once."""
+        self.stalled_until = now() + seconds
 
     async def end_input(self):
         self.source.cancel()
-        while self.unwritten and self.origin.life.exited == NEVER:
+        while self.origin.unwritten and self.origin.life.exited == NEVER:
             await asyncio.sleep(0.005)
         self.record.input_ended = now()
         self.origin.child.stdin.close()

@@ -362,13 +362,14 @@ async def slow_joiners(s):
 async def pause_before_first_picture(s, viewer, after):
     await asyncio.sleep(after)
     assert not viewer.life.lines("played"), f"{viewer.life.name} played before its pause"
-    await s.hurt("pause", [viewer], 8)
+    await asyncio.gather(s.hurt("pause", [viewer], 8), s.network.edit("delete", "unfed", [viewer]))
 
 
 @story(viewers=30, stream=Stream(fps=60))
 async def paused_joiners(s):
     """Sixteen joiners are paused before their first picture. They wake at every distance from a keyframe, and a root dies."""
     await s.open(14)
+    await s.network.edit("add", "unfed", s.free_hosts)  # Media would reach them before the pause does.
     for n in range(16):
         await s.at(8 + 0.31 * n)
         s.meanwhile(pause_before_first_picture(s, s.join()[0], 0.1 + 0.1 * (n % 4)))

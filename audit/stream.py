@@ -18,6 +18,7 @@ class Stream:
     write_bytes: int = 0  # 0: a frame in one write. Else writes of this size, spread over the frame's time.
     video_type: int = 0x1B
     sound: bool = False  # Listed first, and every packet of it is a random access point. Also tables between keyframes.
+    timestamps: bool = False  # A PTS in every frame, and a PCR too.
     odd_tables: str = ""  # Any of: network (program 0 first), pointer, stuffed, long (a PMT of two packets).
 
     def writes(self):
@@ -69,10 +70,16 @@ class Muxer:
         head = struct.pack(">HH", 0xE000 | VIDEO_PID, 0xF000 | len(notes)) + notes
         return self.table(0, section(0, 1, programs)) + self.table(PMT_PID, section(2, 9, head + streams))
 
+    def stamps(self, n, key):
+        ticks = 90000 + n * 90000 // self.stream.fps
+        pts = struct.pack(">BHH", 0x21 | ticks >> 29 & 0x0E, ticks >> 14 & 0xFFFF | 1, ticks << 1 & 0xFFFF | 1)
+        return b"\x80\x05" + pts, bytes([0x10 | key << 6]) + (ticks << 15 | 0x7E00).to_bytes(6, "big")
+
     def frame(self, n, key, packets):
         noise = self.random.randbytes
         data = self.tables() if key or (self.stream.sound and n % 4 == 0) else b""
-        data += self.packet(VIDEO_PID, b"\0\0\1\xe0\0\0\x80\0\0" + noise(184), True, b"\x40" if key else None)
+        header, adaptation = self.stamps(n, key) if self.stream.timestamps else (b"\0\0", b"\x40" if key else None)
+        data += self.packet(VIDEO_PID, b"\0\0\1\xe0\0\0\x80" + header + noise(184), True, adaptation)
         data += b"".join(self.packet(VIDEO_PID, noise(184)) for _ in range(packets - 1))
         if self.stream.sound:
             data += self.packet(AUDIO_PID, b"\0\0\1\xc0\0\xb0\x80\0\0" + noise(184), True, b"\x40")
