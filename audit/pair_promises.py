@@ -100,7 +100,7 @@ class PairJudge(Judge):
         if not places or self.born(places[-1][1]) < self.times[-1] - 2:
             yield "complete", "nobody published the end of the input"
             return
-        edges = [places[0][0], *(edge for gap in gaps for edge in gap), places[-1][1]]
+        edges = [places[0][0], *(edge for gap in gaps for edge in gap), len(source)]  # The last may be stored and not yet published.
         whole = b"".join(source[a:b] for a, b in zip(edges[::2], edges[1::2]))
         tail = len(source) - self.offsets[bisect.bisect_left(self.times, self.times[-1] - 2)]
         for name, export in self.record.exports.items():

@@ -7,7 +7,7 @@ documents, and checked them with a source, a recorder and a checker of their own
 uplinks of 1 to 8 Mbit/s and a 10 Mbit/s origin (or a fifth of that, for a slow stream), 0.5% loss, an MTU of 1,500. It records every input byte, event line and
 output byte on one clock. Events come through a FIFO or a file. There is no path delay and no NAT in the stories, so six
 fresh scenario files add those, and up to 1,000 viewers, through `mixcast-lab`; these rest on the lab's checkers.
-`sabotage` spoils a good record in 16 ways, to show that the checker notices.
+`sabotage` spoils two good records in 24 ways, to show that the checker notices.
 
 ## The promises
 
@@ -20,6 +20,7 @@ The first column is the name under which the checker complains.
 | skips | Every published number between two played ones is reported as skipped, before the next `played`, and is not played later. | kills, pauses, cuts, a partition |
 | order, live | Played numbers rise, and nothing is older than 6 s. | pauses of 0.4 to 9 s at a delay of 5,500; stuck players; a paused origin; a 7 s sync |
 | smooth | 99% on time in every stretch of 30 s. | all faults; delays of 800 to 5,500; 8 Mbit/s with large keyframes; restarts with no tracker up; an unnamed relay that is killed and returns; 500 kbit/s, with the origin's receivers killed and paused in waves; 60 frames a second, with joiners paused before their first picture, and a root killed every 1.5 s |
+| frozen | Without `--delay-ms`, the time lost in a stretch is at most 1% of it plus 3 s. | the stories whose names have `_own`; a fault every second; an encoder that stalls and catches up; three choked downlinks among 30; a full stderr; servers asked at a second address |
 | starts, stays | A viewer plays within 15 s, and nobody exits by itself. | all started at once; viewers first; one tracker; origin stopped by SIGTERM; joiners that wait 7 to 10 s for the origin, or are paused for 8 s |
 | settles | A joiner misses nothing in its first 4 s. This asks more than the contract does. | 500 kbit/s at 15 frames a second, joining at every distance from a keyframe |
 | speaks, retry | Never 4 s without a word; `after_ms` is at most 5,000, with a reason. | no tracker, no origin, no first byte; a stalled encoder; cuts |
@@ -30,13 +31,15 @@ The first column is the name under which the checker complains.
 | paced | A segment is written at its playback time: here, at most 250 ms early. | every story |
 | output, decoded, events | `played` lines add up to the output; each segment is `decoded` once, before it; one JSON object a line. | every story |
 | ends | When the input ends, all of it is published, viewers play what is left, and all exit 0. | viewers paused or cut across the end; a second event under the same key; no tracker up |
+| versions, twice, recording | With a standby: no number has two versions, no moment plays twice, each archive lists what either server published, and each export is the encoder's stream. | three etcd members; the acting origin killed, frozen, cut off, handed over or without its encoder; kept, old and empty disks; every server lost at once |
+| tickets | A missing, damaged, forged, foreign or shared ticket gets a reason and no video. The others play on. | trackers that die and forget; an empty disk; a seat that changes hands |
 | sigterm | SIGTERM stops any role within 2 s. | a stuck player; an event pipe that is full, or never opened |
 | ports, mtu, trackers | No port but `--listen`; no fragments; trackers carry no media. | nftables counters, every story |
 | `commands` | `keygen` prints the id alone; `--data` is created; a delay over 5,500 is refused; a tracker amplifies no junk; the lab exits 1 and 2 as it should. | one call each |
 | the lab's | The report has every key. At most 20 neighbors. No honest viewer is banned. NATs and wrong clocks do no harm. Standbys replace the origin's receivers. | the scenario files |
 
 **Promised, and not audited:** all of `broadcast`, `watch` and `doctor`; a named relay; config, metrics, pruning and the package;
-IPv6, moving addresses and small MTUs; yielding to a TCP upload, in a long or a short buffer; a nearly full disk; an encoder that catches up after a stall;
+IPv6, moving addresses and small MTUs; yielding to a TCP upload, in a long or a short buffer; a nearly full disk; browsers and HLS; a ticket's expiry; two separate encoders;
 two origins with one key; the links' secrecy and bounds;
 floods; attacks beyond free riders, liars and polluters; a true power cut; a viewer that lies to a restarted origin; the rules inside a link (seats, hushing, who gets a root's place, when a dead root's backlog goes first, how a fault sets a joiner's wait back), but for what they do to playback; the trackers' limits and choice of candidates; the simulator's determinism and `--shuffle`; and every figure of speed or scale.
 
@@ -147,3 +150,23 @@ In `run_everything` the lab warned that the machine was a limit (packets up to 1
   so it does not reproduce the joiners that never played before f6e78ed.
 - In `waiting_joiners`, 12 wait for a dead origin, and then five roots die 1.5 s apart: 100%. It passes at 554a08f too.
 - After the round, the same opening lines of `churn` and `slow_stream` became one function. On a mock stage both make the same calls as before.
+
+**2958d1a, by a seventh auditor: 44 of the old 48 passed as they were, and 30 of 38 new ones.** Three to six ran at a time on each of three otherwise idle 8-core VMs.
+No wrong byte, wrong order, age over 6 s, silence, reused number or lost archive line. The recorder was at worst 267 ms late.
+Three of the twelve others were not the system's: `run_everything` lacked libfaketime, and `paused_joiners` and `paused_joiners_own` lost their premise (below). All three then passed.
+
+| Failed | What happened |
+| --- | --- |
+| `stuck_players`, `stuck_players_own`, `stalled_encoder` in three forms | Viewers took a silent encoder for a shortage of upload and were shed. Up to three missed 16 to 78 live segments after it; the worst had **94.2%**. After b209570 three of the five still failed: viewers were now shed in the first second after the silence. |
+| `held_input_slow` | All six viewers missed the first half second after their cut, with 1.8 s left to fetch it: 98.1%. |
+| `standby_half_filled`, both forms | A successor with an empty disk began at a keyframe that its predecessor had published. Both exports had that keyframe twice. |
+| `waiting_joiners_own` | A viewer with a delay of 214 ms skipped six segments at an age of 0.4 s, in a stretch of 31 s: 98.7%. |
+
+A whole round at daec236 failed the same way, but for `waiting_joiners_own`. Besides, in `longest_delay` one viewer dropped the event's last 52 segments (95.8%),
+and in `stuck_players_own` one said `decoded` twice.
+
+| Change to the audit | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The adaptation to this contract (791dc74, 09eb306) | Outdated. | As far as it went. It lacked time lost and the two new excuses, and no story ran without `--delay-ms`. `paced` now only asks for 5% a second towards the event's delay; the contract names no pace. The 15 s still run on in an overload, which is stricter than the contract. |
+| `paused_joiners` drops media to its joiners until their pause | Outdated: a joiner now plays before the pause comes, and the story stopped at its own assertion. | Its times, limits and assertion are unchanged. |
+| Three mistakes in the new checks, each mended and the same record judged again | Yes. The first late write of a stall was not excused; what lay in a stuck player's pipe counted as its first age after the fault; a last segment, stored but not yet published, counted against the export. | Yes. Every other complaint in those records stayed. |
