@@ -271,8 +271,9 @@ void Viewer::tick(Instant now) {
 
 // A captive viewer is not shed: its lanes are sold out long before the mesh is short of upload.
 void Viewer::admit(Instant now) {
-  if (exchange_.stream_in_reach(now) && now - exchange_.neighbors.heard() < tuning::kStatusPeriod &&
-      !exchange_.supplier.is_relay() && (!captive() || admission_.waits()))
+  const bool judged = admission_.waits() ? exchange_.stream_in_reach(now) : exchange_.stream_moves(now);
+  if (judged && now - exchange_.neighbors.heard() < tuning::kStatusPeriod && !exchange_.supplier.is_relay() &&
+      (!captive() || admission_.waits()))
     admission_.update(now, outlook_of(now, exchange_, lanes_));
   else
     admission_.excuse();

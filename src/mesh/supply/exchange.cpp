@@ -104,6 +104,10 @@ std::optional<tracking::Statement> Exchange::poll_statement(Instant now, const t
   return statement;
 }
 
+bool Exchange::stream_moves(Instant now) const {
+  return store.flowing(now) || now - advanced_ < 2 * tuning::kIdleStatusPeriod + store.interval();
+}
+
 bool Exchange::stream_in_reach(Instant now) const {
   return store.flowing(now) || std::ranges::any_of(neighbors.all(), &Neighbor::has_stream);
 }
@@ -145,6 +149,7 @@ void Exchange::handle(Instant now, Instant arrived, Neighbor& from, const wire::
 void Exchange::handle_status(Instant now, Instant arrived, Neighbor& from, const wire::Status& status) {
   if (!from.status_heard) audit.assess(now, from, neighbors.contact(from).address);
   from.status_heard = arrived;
+  if (from.holdings.newest != 0 && status.holdings.newest > from.holdings.newest) advanced_ = now;
   from.holdings = status.holdings;
   from.offer = audit.believed(now, from, status.offer);
   from.alarm = status.alarm;

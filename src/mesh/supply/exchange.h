@@ -57,6 +57,9 @@ class Exchange {
     return config_.conduct ? config_.conduct->solver() : schedule::assign;
   }
   [[nodiscard]] bool mixes() const { return !config_.conduct || config_.conduct->mixes(); }
+  // Whether new segments are reaching us or our neighbors. While the source is silent they still hold old
+  // ones.
+  [[nodiscard]] bool stream_moves(Instant now) const;
   [[nodiscard]] bool stream_in_reach(Instant now) const;
   // Whether control traffic is eating the upload that it is looking for. A hushed viewer searches less.
   [[nodiscard]] bool hushed() const { return hushed_; }
@@ -98,6 +101,7 @@ class Exchange {
   Random random_;
   Prober prober_{neighbors, uplink};
   ControlLoad control_;
+  Instant advanced_ = kLongAgo;  // When a neighbor last told of a newer segment.
   bool hushed_ = false;
 };
 
