@@ -165,6 +165,10 @@ Three of the twelve others were not the system's: `run_everything` lacked libfak
 A whole round at daec236 failed the same way, but for `waiting_joiners_own`. Besides, in `longest_delay` one viewer dropped the event's last 52 segments (95.8%),
 and in `stuck_players_own` one said `decoded` twice.
 
+**c42f9e0, after fixes to shedding and to the export: 79 of 84**, without `commands` and `run_everything`. `held_input_slow` still fails (98.1%), and in `large_keyframes` a joiner
+said `decoded` twice. `standby_cut` (97.9%), `standby_half_filled` (98.1%) and `standby_blackout_own` (7.8 s lost) failed on a VM whose host was taking 23% of its time,
+with recorders 322 to 517 ms late. That points to the machine, but does not prove it. They were not rerun.
+
 | Change to the audit | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
 | The adaptation to this contract (791dc74, 09eb306) | Outdated. | As far as it went. It lacked time lost and the two new excuses, and no story ran without `--delay-ms`. `paced` now only asks for 5% a second towards the event's delay; the contract names no pace. The 15 s still run on in an overload, which is stricter than the contract. |
