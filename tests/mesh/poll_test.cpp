@@ -40,6 +40,16 @@ TEST_F(Poll, ItTakesThreeToRaiseTheAlarm) {
   EXPECT_EQ(polled_alarm(all_), 1min);
 }
 
+TEST(PollOfTwenty, ItTakesMoreThanAFifthToRaiseTheAlarm) {
+  std::array<Neighbor, 20> neighbors;
+  std::vector<Neighbor*> all;
+  for (Neighbor& neighbor : neighbors) all.emplace_back(&neighbor)->status_heard = Instant{};
+  for (int i = 0; i < 4; ++i) neighbors[i].alarm = 10min;
+  EXPECT_EQ(polled_alarm(all), 0ms);
+  neighbors[4].alarm = 1min;
+  EXPECT_EQ(polled_alarm(all), 1min);
+}
+
 TEST_F(Poll, StrangersHaveNoVote) {
   for (int i = 0; i < 4; ++i) neighbors_[i] = {.holdings = {.newest = 100, .bits = 1}};
   EXPECT_TRUE(is_stuck(100, all_));

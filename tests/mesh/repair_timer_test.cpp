@@ -23,6 +23,14 @@ TEST(Burst, AKeyframeDelaysTheFramesBehindItUntilTheQueueHasDrained) {
   EXPECT_NEAR(frames, 30, 2);
 }
 
+// Otherwise no usual age would ever be learnt from such a stream.
+TEST(Burst, AnEvenStreamOfTenFramesASecondIsCalm) {
+  Burst burst;
+  for (int i = 0; i < 10; ++i) burst = burst.next(100ms, kStream.bytes_in(100ms), kStream);
+  burst.interval = 100ms;
+  EXPECT_TRUE(burst.calm());
+}
+
 TEST(RepairTimer, WaitsOutAKeyframeOnALaneThatKeepsBringingIt) {
   EXPECT_GT(RepairTimer{}.overdue_at({kDue, kDue + 600ms}, keyframe()), kDue + 600ms);
 }

@@ -143,7 +143,7 @@ void Joiner::aim_at_keyframe(Instant now, const Neighbor& from) {
 // too late for both.
 void Joiner::aim_at_gap(Instant now, const Neighbor& from) {
   const auto born_since = [&](Duration span) {
-    return from.holdings.newest - store_.segments_in(span - from.offer.decode_age);
+    return from.holdings.newest - store_.segments_in(std::max<Duration>(span - from.offer.decode_age, 0ms));
   };
   SegmentId owed = std::max(playback_.cursor(), born_since(std::min<Duration>(now - back_, 1min)));
   if (playback_.cursor() >= born_since(kLongestHiccup)) owed = playback_.cursor();

@@ -17,12 +17,13 @@ struct Burst {
   // Headers can be made up, and an encoder can exceed its mean for long.
   static constexpr Duration kLongest = 1s;
 
-  Duration queued{};  // Behind earlier segments.
-  Duration own{};     // For its own bytes.
+  Duration queued{};    // Behind earlier segments.
+  Duration own{};       // For its own bytes.
+  Duration interval{};  // Of the stream. At a low frame rate, every segment takes long.
 
   [[nodiscard]] Duration total() const { return queued + own; }
   // Whether its age says anything about the paths that it took.
-  [[nodiscard]] bool calm() const { return total() < kCalm; }
+  [[nodiscard]] bool calm() const { return total() < std::max(kCalm, interval); }
   // Of a segment that is born `later` than this one.
   [[nodiscard]] Burst next(Duration later, std::int64_t bytes, Rate stream) const {
     if (stream == Rate{}) return {};

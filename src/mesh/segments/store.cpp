@@ -25,9 +25,10 @@ HeldSegment* Store::add(Instant now, const Channel& channel, const wire::Segment
   }
   at->segment = std::make_unique<HeldSegment>(channel, header, born);
   const HeldSegment* before = at == entries_.begin() ? nullptr : std::prev(at)->segment.get();
-  at->segment->set_burst(before != nullptr
-                             ? before->burst().next(born - before->born(), header.size, stream_rate_)
-                             : Burst{}.next(0ms, header.size, stream_rate_));
+  Burst burst = before != nullptr ? before->burst().next(born - before->born(), header.size, stream_rate_)
+                                  : Burst{}.next(0ms, header.size, stream_rate_);
+  burst.interval = interval_;
+  at->segment->set_burst(burst);
   return at->segment.get();
 }
 
