@@ -17,7 +17,7 @@ runs in pairs with complementary settings, fitted by least squares; we quote tho
 | `Seats`: one table of who must leave how many free | Five reserves, compared with both `<` and `<=` |
 
 With these alone, `finals.toml` did not move (p99 364 ± 3 against 367 ± 3 ms, 8 seeds, old definition). On `homes.toml` with 500
-viewers, `neighbors_max` fell from 22 to 20. Later runs have still shown 21, about one in ten.
+viewers, `neighbors_max` fell from 22 to 20. Runs during the work still showed 21 or 22 now and then. No simulated run at b4d4234 did, but one of three with real processes showed 22. We have not found how.
 
 ## Wrong guesses
 

@@ -257,6 +257,74 @@ Two VMs, divided by a blank row. It alternated with the baseline (at a delay of 
 - `build/bench/origin_bench`, three runs: 1,017 to 1,018 Mbit/s on 1.10, 0.79 and 0.74 cores. Keeping a count of the origin's silent places, instead of
   counting them for each status, gave 1.06, 0.76 and 0.77 alternately, and was not kept. A VM that was also simulating gave 935 to 1,014 Mbit/s on 1.2 to 1.4 cores.
 
+## 11. The redesigned core
+
+**1,000 real processes** on an otherwise idle 32-core EPYC VM: `mixcast-lab run scenarios/NAME.toml --seed N`, seeds 1, 2 and 3, old and new in turn.
+New is b4d4234 with own delays. Old is 0e5c83c's mesh under the new lab, at 1,800 ms. Three small fixes to the mesh and the archive came after b4d4234.
+
+| | finals, old | finals, new | homes, new |
+| --- | --- | --- | --- |
+| Broken promises | 4: 0, 1, 1 (its new sentence) | none | **3: 1, 2, 2** |
+| `decode_p99_ms` | 371, 367, 383 | 367, 379, 371 | 894, 863, 853 |
+| `decode_all_p99_ms` | 385, 379, 395 | 389, 404, 393 | 948, 927, 923 |
+| `decode_p50_ms` | 215, 217, 217 | 216, 218, 221 | 345, 360, 353 |
+| `decode_p999_ms` | 503, 449, 486 | 457, 486, 452 | 1,306, 1,318, 1,241 |
+| `play_p50_ms` | 1,812 | 581, 602, 596 | 1,192, 1,155, 1,131 |
+| `play_p99_ms` | 1,823 | 824, 794, 759 | 2,110, 2,105, 2,069 |
+| `clean_share`, % | 100 | 97.6, 99.4, 99.9 | 82.5, 84.9, 85.2 |
+| `frozen_share`, % | 0 | 0.004, 0.002, 0 | 0.11, 0.09, 0.08 |
+| `start_p50_ms` | 1,950, 1,946, 1,945 | 702, 716, 664 | 1,196, 1,197, 1,175 |
+| `start_p99_ms` | 3,235, 3,117, 2,982 | 2,335, 2,217, 1,826 | 4,536, 5,466, 4,511 |
+| `backlog_p99_ms` | 0 | 304, 310, 302 | 559, 512, 521 |
+| Told to retry, % | 0, 0.1, 0.1 | 0, 0.1, 0.1 | 1.8, 4.2, 2.0 |
+| `overhead`, % | 12.4 | 12.2, 12.2, 12.1 | 18.0, 18.0, 17.9 |
+| `origin_share`, % | 0.47, 0.46, 0.46 | 0.51, 0.51, 0.50 | 0.50, 0.51, 0.50 |
+| `neighbors_max` | 19, 21, 19 | 19 | **22**, 19, 19 |
+| CPU, % of a core | 1.89, 1.86, 1.86 | 2.02, 2.00, 2.00 | 2.11, 2.12, 2.11 |
+| Memory, MB | 7.8 | 12.1, 12.0, 12.0 | 12.4, 12.5, 12.5 |
+
+**The p99 of the finals did not move.** The gain is in when viewers play and start, and it cost 7% more CPU and 4 MB. The figures of homes do not count.
+
+**Simulated** on 8-core VMs at b4d4234: `mixcast-lab sim scenarios/NAME.toml --seed N [--delay-ms D]`, at each file's own size. The worst of seeds 1 to 3, in ms.
+"Old" is 0e5c83c's mesh under today's lab. No other promise than 3 broke for the new code.
+
+| Scenario, delay | Viewers that broke promise 3 | `decode_p99_ms` (with backlog) | `play_p50_ms` | Start p50 / p99 | Overhead | Told to retry |
+| --- | --- | --- | --- | --- | --- | --- |
+| finals, 1,800, old | 0, 0, 0 | 367 (381) | 1,814 | 1,940 / 3,160 | 13.8% | 0.1% |
+| finals, 1,800 | 0, 0, 0 | 363 (385) | 1,804 | 666 / 1,985 | 12.9% | 0.1% |
+| finals, own | 0, 0, 0 | 359 (383) | 568 | 659 / 2,052 | 12.3% | 0.1% |
+| homes, 3,000, old | 5, 2, 3 | 1,006 (1,024) | 3,013 | 3,920 / 8,880 | 27.1% | 0.8% |
+| homes, 3,000 | **1**, 0, 0 | 857 (908) | 3,001 | 1,148 / 4,930 | 19.5% | 3.4% |
+| homes, 5,500 | **1**, 0, 0 | 860 (925) | 5,500 | 1,154 / 5,105 | 20.2% | 3.4% |
+| homes, own | **1**, 0, **2** | 858 (920) | 1,146 | 1,145 / 4,850 | 19.1% | 3.6% |
+| jitter, 3,000 | 0, 0, 0 | 961 (986) | 3,004 | 2,789 / 8,364 | 19.3% | 36% |
+| jitter, 5,500 | 0, 0, 0 | 950 (971) | 5,303 | 2,780 / 7,865 | 19.4% | 33% |
+| jitter, own | 0, 0, 0 | 974 (999) | 1,290 | 2,543 / 8,032 | 19.2% | 33% |
+| corners, 3,000 | 0, **1**, 0 | 725 (745) | 3,003 | 4,355 / 10,136 | 17.6% | 58% |
+| corners, 5,500 | 0, 0, 0 | 719 (758) | 5,502 | 3,574 / 9,136 | 16.8% | 50% |
+| corners, own | 0, 0, 0 | 715 (752) | 960 | 3,603 / 9,700 | 16.6% | 50% |
+| flash, own | 0, 0, 0 | 525 (562) | 707 | 801 / 2,205 | 12.6% | 0 |
+| uneven, own | 0, 0, 0 | 449 (498) | 689 | 1,162 / 3,160 | 12.7% | 0.3% |
+| outage, own | 0, 0, 0 | 425 (454) | 624 | 722 / 6,300 | 14.2% | 1.8% |
+| overload, own | 0, 0, 0 | 357 (391) | 2,581 | 803 / 10,574 | 18.4% | 6.6% |
+| hostile, own | 0, 0, 0 | 487 (533) | 748 | 1,361 / 4,500 | 19.9% | 2.6% |
+| takers, own | 0, 0, 0 | 537 (558) | 994 | 1,660 / 9,740 | 31.9% | 25% |
+
+By the contract, figures do not count where over 1% were told to retry. The old mesh said `skipped` instead, which now breaks promise 4.
+`scarce.toml` had 81 to 84% of its windows whole, and under 1% patchy.
+
+At c42f9e0, also simulated:
+
+- Finals with 20,000 viewers, one seed: every promise held, p99 361 ms, `origin_share` 0.27%.
+- Homes with 10,000 viewers at 5,500 ms, one seed: **two** viewers broke promise 3. With 1,000 at 3,000 ms and `per_address = 100`, three seeds held.
+- `mixcast-lab sweep --seed 20001 --count 400`, with own delays: **43 broke promise 3**, most often by time lost. No other promise broke.
+- Of `scenarios/hard/open`, on three shuffles each: 2189, 5718, 6525 and 6671 held; 1206 broke once; 2618, 3487 and 4324 broke every time.
+
+**The margins are thin.** Seeds 250 and 516, which CI runs, each fail about one shuffle in five, against one in ten and none in seven before.
+The squatter story fails 4 seeds of 48. So about every other change to the mesh tips one of them.
+
+The viewer that we traced in homes is a phone. After a long hiccup its downlink stays full for 15 s, while it goes on ordering repairs and moving lanes.
+
 ## Not measured
 
 - At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the tracker's benchmark last ran in series 9,

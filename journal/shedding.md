@@ -44,3 +44,9 @@ crowd nobody is yet. Offering 128, three in a batch, gave 1.2 s. Promise 3 still
 
 On `homes`, promise 3 broke for 8, 9 and 7 viewers, against 7, 3 and 4 one commit earlier. Those that we looked at had started late. A viewer that is
 shed loses at least 1.5 s, which a short local shortage need not have cost it.
+
+## Afterwards
+
+The least patience rose from 1.5 to 2.5 s; at 3 s the finals' p99.9 was 12 ms lower. The audit then found viewers shed while the *encoder* was silent:
+their lanes had lapsed, and the origin's were sold out. Forgetting the pressure when the stream is out of reach was not enough, since neighbors
+still held old segments. A shortage now counts only while new segments reach us or a neighbor (c42f9e0).
