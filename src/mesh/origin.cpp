@@ -186,16 +186,16 @@ Dealing Origin::deal(const Segment& segment) {
 void Origin::recall_rate() {
   const Rate rate = polled_rate(exchange_.neighbors.all());
   exchange_.supplier.expect_rate(rate);
-  recalled_rate_ = rate > Rate{};
+  rate_known_ = rate > Rate{};
 }
 
 Rate Origin::measure_rate(const Segment& segment) {
   recent_sizes_.emplace_back(segment.born, segment.size);
   while (segment.born - recent_sizes_.front().first > kRateWindow - 10ms) recent_sizes_.pop_front();
   const Duration span = segment.born - recent_sizes_.front().first;
-  if (span < (recalled_rate_ ? kFairWindow : 300ms)) return stream_rate_;
+  if (span < (rate_known_ ? kFairWindow : 300ms)) return stream_rate_;
   // After a pause of the source, the old rate is a better guess than a short window.
-  recalled_rate_ = recalled_rate_ || span >= kFairWindow;
+  rate_known_ = rate_known_ || span >= kFairWindow;
   // The two at the ends count half, or a short window would read high whenever both are keyframes.
   std::int64_t bytes = -static_cast<std::int64_t>(recent_sizes_.front().second + segment.size) / 2;
   for (const auto& [born, size] : recent_sizes_) bytes += static_cast<std::int64_t>(size);

@@ -100,7 +100,7 @@ class Origin final : public Node {
   Instant next_parting_ = kLongAgo;
   Instant next_knock_ = kNever;
   Instant stop_at_ = kNever;
-  bool recalled_rate_ = false;
+  bool rate_known_ = false;
   bool stopping_ = false;
   bool finished_ = false;
 };

@@ -107,7 +107,6 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   wary_ = situation.wary;
   timer_.advance(now, exchange_.neighbors.jitter());
   const Duration delay = situation.delay;
-  const SegmentId first = situation.live_edge;
   std::erase_if(open_, [&](const Open& open) { return now > open.born + delay + 200ms; });
   // A join or a fault opens ten times as many as are usual.
   if (open_.capacity() > 4 * open_.size() + 16) open_.shrink_to_fit();
@@ -115,11 +114,11 @@ bool Repairs::plan(Instant now, const Situation& situation) {
   const auto& neighbors = exchange_.neighbors.all();
   schedule::RepairSnapshot snapshot;
   std::vector<Open*> short_of;
+  const Instant clock = std::min(now, exchange_.neighbors.heard_until() + tuning::kTick);
 
   for (Open& open : open_) {
-    if (open.id < first) continue;
-    const auto [packets, late_lanes] =
-        shortfall(std::min(now, exchange_.neighbors.heard_until() + tuning::kTick), open);
+    if (open.id < situation.live_edge) continue;
+    const auto [packets, late_lanes] = shortfall(clock, open);
     if (packets <= 0) continue;
     open.pressing = presses(now, open, situation);
     open.late_lanes = late_lanes;

@@ -41,9 +41,6 @@ class Assembler {
   [[nodiscard]] std::vector<PeerId> take_convicted();
   [[nodiscard]] std::uint64_t poisoned() const { return poisoned_; }
 
-  // Whether it accepts mixes from senders that have not verified the segment.
-  [[nodiscard]] bool takes_mixes(Instant now) const { return !alarm_.on(now) || now < mixes_until_; }
-
  private:
   using Claims = std::vector<HeldSegment::Claim>;
 
@@ -51,6 +48,7 @@ class Assembler {
   // `root` is that of the packet's seal, and authentic.
   Outcome add(Instant now, const wire::Coded& packet, const Arrival& arrival,
               const std::optional<SignedRoot>& root);
+  [[nodiscard]] bool takes_mixes(Instant now) const { return !alarm_.on(now) || now < mixes_until_; }
   [[nodiscard]] bool may_open(Instant now, const wire::Coded& packet, PeerId sender, Outcome& outcome);
   [[nodiscard]] bool may_replace(Instant now, HeldSegment& held, const wire::Coded& packet, PeerId sender,
                                  bool proven, Outcome& outcome);

@@ -41,10 +41,11 @@ void Store::note_verified(Instant now, const HeldSegment& segment) {
 
   // It falls fast and rises slowly, so that keyframes and repairs do not count as typical.
   const Duration change = now - segment.born() - decode_age_;
-  if (segment.burst().calm() || last_verified_ == kLongAgo)
-    decode_age_ += last_verified_ == kLongAgo ? change
-                   : change < 0ms             ? change / 4
-                                              : std::min<Duration>(change / 8, 6ms);
+  if (last_verified_ == kLongAgo) {
+    decode_age_ += change;
+  } else if (segment.burst().calm()) {
+    decode_age_ += change < 0ms ? change / 4 : std::min<Duration>(change / 8, 6ms);
+  }
   last_verified_ = now;
 }
 
