@@ -8,6 +8,7 @@
 #include "lab/sim/sim.h"
 #include "lab/strategy/ablations.h"
 #include "lab/strategy/strategy.h"
+#include "lab/sweep/random_scenario.h"
 #include "lab/sweep/sweep.h"
 
 // jemalloc's settings. A simulation walks through gigabytes, which huge pages make cheaper.
@@ -97,6 +98,12 @@ CLI::App& add_sweep(CLI::App& app, SweepOptions& options) {
   return sweep;
 }
 
+CLI::App& add_draw(CLI::App& app, SweepOptions& options) {
+  CLI::App& draw = *app.add_subcommand("draw", "Prints the scenario that the sweep draws from a seed");
+  draw.add_option("SEED", options.seed)->required();
+  return draw;
+}
+
 // Hidden: only `run` starts it.
 CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   CLI::App& peer = *app.add_subcommand("peer")->group("");
@@ -154,6 +161,7 @@ Result<int> run(int argc, char** argv) {
   std::vector<std::filesystem::path> records;
   const CLI::App& judge = add_judge(app, arguments, records);
   const CLI::App& sweep = add_sweep(app, sweep_options);
+  const CLI::App& draw = add_draw(app, sweep_options);
   PeerOptions peer_options;
   const CLI::App& peer = add_peer(app, peer_options);
   try {
@@ -165,6 +173,10 @@ Result<int> run(int argc, char** argv) {
   }
   if (peer.parsed()) return run_peer(peer_options, argv).map([] { return 0; });
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
+  if (draw.parsed()) {
+    fmt::print("{}", random_scenario(sweep_options.seed, sweep_options.max_viewers));
+    return 0;
+  }
   if (ablation(arguments.options.strategy) && (processes.parsed() || host.parsed()))
     return fail("strategy {} is only simulated", arguments.options.strategy);
   const auto scenario = prepare(arguments);
