@@ -1,9 +1,8 @@
 #pragma once
 
 #include "base/node.h"
-#include "mesh/demand/backlog.h"
+#include "mesh/demand/fetcher.h"
 #include "mesh/demand/outlook.h"
-#include "mesh/demand/repairs.h"
 #include "mesh/demand/scout.h"
 #include "mesh/demand/succession.h"
 #include "mesh/neighbors/introducers.h"
@@ -62,8 +61,7 @@ class Viewer final : public Node {
   Assembler assembler_;
   Admission admission_{random_};
   Lanes lanes_;
-  Repairs repairs_;
-  Backlog backlog_;
+  Fetcher fetcher_;
   Scout scout_;
   Succession succession_;
   Playback playback_;

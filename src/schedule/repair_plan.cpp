@@ -12,7 +12,7 @@ int cost_of(Duration span) { return static_cast<int>(to_ms(span)); }
 
 // Tiers of 2, 4, 8, ... packets follow a queue's rising wait closely enough, with few arcs.
 void add_tiers(int supplier, const RepairSnapshot::Neighbor& neighbor, std::vector<Tier>& tiers) {
-  for (int ahead = 0, size = 2; ahead < neighbor.room; ahead += size, size *= 2) {
+  for (int ahead = neighbor.queued, size = 2; ahead < neighbor.room; ahead += size, size *= 2) {
     const int units = std::min(size, neighbor.room - ahead);
     tiers.push_back({supplier, units, cost_of(neighbor.packet_time * (ahead + units / 2))});
   }

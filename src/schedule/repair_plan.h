@@ -15,6 +15,7 @@ struct RepairSnapshot {
   struct Neighbor {
     int room = 0;            // Packets that it has room to push.
     Duration packet_time{};  // How much later each further packet comes.
+    int queued = 0;          // Packets of that room that earlier orders have taken.
   };
   struct Option {
     int deficit = 0;

@@ -8,12 +8,13 @@ namespace mixcast {
 
 // What the rest of the viewer knows, and a new order depends on.
 struct Situation {
-  Duration delay{};    // The age at which a segment is given up.
+  Duration deadline{};    // The age at which a segment is given up.
   Duration playout{};  // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
   bool wary = false;
-  SegmentId live_edge = 0;         // What lies before it is Backlog's to fetch.
+  SegmentId first_wanted = 0;
+  SegmentId live_edge = 0;  // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool symmetric = false;          // Its NAT lets it reach only open hosts.
   Admission::State admission = Admission::State::kWatching;

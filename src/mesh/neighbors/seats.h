@@ -14,13 +14,10 @@ inline constexpr Duration kSeatCooling = 1250ms;
 
 // What a seat is wanted for. The value is how many others must stay free for more important uses.
 enum class SeatUse {
-  kBrokenLane = 0,      // To order a lane that has no supplier.
-  kLane = 1,            // To grant a lane, or to move one.
-  kOwnRescue = 1,       // To order a segment that is near its deadline.
-  kRescue = 3,          // To serve such an order.
-  kRepair = 4,          // To order or serve anything else.
-  kBacklog = 8,         // To order a joiner's backlog, while its lanes still need theirs.
-  kRepairAtStandby = 9  // A standby may need seats for all its root's receivers at any moment.
+  kBrokenLane = 0,  // To order a lane that has no supplier.
+  kLane = 1,        // To grant a lane or move one, or to order a segment that is nearly due.
+  kRepair = 3,      // To order or serve any other.
+  kBacklog = 8,     // To order a joiner's backlog, while its lanes still need theirs.
 };
 
 // Bounds the number of hosts that a viewer exchanges coded packets with in any second. Nothing is ordered

@@ -26,9 +26,9 @@ void PushQueue::add(const Push& push) {
   ++size_;
 }
 
-std::optional<Push> PushQueue::take(Instant now) {
+std::optional<Push> PushQueue::take(Instant now, bool repair_first) {
   while (!empty()) {
-    Heap& heap = *std::ranges::find_if_not(heaps_, &Heap::empty);
+    Heap& heap = repair_first && presses(now) ? this->heap(SendClass::kRepair) : *std::ranges::find_if_not(heaps_, &Heap::empty);
     std::ranges::pop_heap(heap, leaves_later);
     const Push push = heap.back();
     heap.pop_back();
@@ -36,6 +36,11 @@ std::optional<Push> PushQueue::take(Instant now) {
     if (now - push.queued < kStale + push.burst) return push;
   }
   return std::nullopt;
+}
+
+bool PushQueue::presses(Instant now) const {
+  const Heap& repairs = heap(SendClass::kRepair);
+  return !repairs.empty() && repairs.front().turn <= now && size(SendClass::kLive) > 0;
 }
 
 Duration PushQueue::lag(Instant now) const {

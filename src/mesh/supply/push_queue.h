@@ -8,10 +8,9 @@ namespace mixcast {
 
 // In order of priority.
 enum class SendClass : std::uint8_t {
-  kRescue,   // Repair of a segment that is near its deadline. Goes first, and is admitted sparingly.
   kLive,     // What standing orders are owed, and what replaces their losses.
-  kRepair,   // Admitted as far as standing orders leave the uplink free.
-  kBacklog,  // The past, for a new order. Leaves only when nothing else waits.
+  kRepair,   // What was ordered with a deadline.
+  kBacklog,  // The past, for a joiner or a new standing order.
 };
 
 // One coded packet that is owed. It is mixed only when it leaves, from all that is held by then.
@@ -39,7 +38,9 @@ class PushQueue {
 
   void add(const Push& push);
   // Skips what has waited so long that its receiver will have turned elsewhere.
-  [[nodiscard]] std::optional<Push> take(Instant now);
+  [[nodiscard]] std::optional<Push> take(Instant now, bool repair_first = false);
+  // Whether the next repair's turn has come, and live packets are in its way.
+  [[nodiscard]] bool presses(Instant now) const;
   // How long the next live push has been waiting.
   [[nodiscard]] Duration lag(Instant now) const;
   [[nodiscard]] int size(SendClass send_class) const { return static_cast<int>(heap(send_class).size()); }
@@ -63,7 +64,7 @@ class PushQueue {
 
   std::size_t capacity_;
   std::size_t size_ = 0;
-  std::array<Heap, 4> heaps_;
+  std::array<Heap, 3> heaps_;
   std::vector<Sent> sent_;  // A ring.
   std::size_t sent_count_ = 0;
 };

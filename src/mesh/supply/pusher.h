@@ -20,12 +20,12 @@ class Pusher {
   // Queues what the gates let through before this order came.
   void push_backlog(Instant now, Neighbor& to, const wire::StandingOrder& order);
   void handle_repair(Instant now, Neighbor& from, const wire::RepairOrder& order);
-  void handle_backlog(Instant now, Neighbor& from, const wire::BacklogOrder& order);
   void handle_missing(Instant now, Neighbor& from, const wire::Missing& missing);
 
   // For an origin that replaces one that has failed: every root that comes now has lost its supplier.
   void expect_roots(Instant now) { roots_expected_ = now; }
 
+  [[nodiscard]] std::optional<Push> take(Instant now);
   // Queues it again, to leave when nothing else waits.
   void put_off(Push push);
 
@@ -38,21 +38,18 @@ class Pusher {
   struct Waiting {
     NeighborId neighbor;
     wire::RepairOrder order;
-    Instant until;
+    Instant placed;
   };
 
   [[nodiscard]] bool takes_over(Instant now, const Neighbor& to, const wire::StandingOrder& order) const;
   [[nodiscard]] Duration spare_spacing() const;
-  [[nodiscard]] bool has_repair_seat(Instant now, const Neighbor& to) const;
-  [[nodiscard]] int repair_room(Instant now) const;
-  [[nodiscard]] int backlog_room(Instant now, const Neighbor& to) const;
+  [[nodiscard]] int repair_room(Instant now, const Neighbor& to, bool has_deadline) const;
   [[nodiscard]] double pressing_share() const;
-  [[nodiscard]] int pressing_room(Instant now, const Neighbor& to) const;
+  [[nodiscard]] int pressing_room(Instant now) const;
   [[nodiscard]] bool allow_extras(Instant now, Neighbor& to, int packets) const;
-  [[nodiscard]] bool push_pressing(Instant now, Neighbor& to, const HeldSegment& segment, int count);
   // Pushes as much of the waiting orders for this segment as is sure to be new to their receivers.
   void serve_waiting(Instant now, const HeldSegment& segment);
-  void push_repair(Instant now, NeighborId to, const HeldSegment& segment, int count, SendClass send_class);
+  void push_repair(Instant now, const Waiting& waiting, int count);
 
   Neighborhood& neighbors_;
   const Store& store_;

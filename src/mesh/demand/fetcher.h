@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "mesh/demand/lanes.h"
+#include "mesh/demand/repair_timer.h"
+#include "mesh/poison/assembler.h"
+#include "schedule/repair_plan.h"
+
+namespace mixcast {
+
+// Orders every packet that the lanes do not bring: a lost one, a broken lane's, or a joiner's whole backlog.
+// With no lanes at all, it carries the stream by itself, slowly.
+//
+// It keeps one *want* for each segment that is of use and not yet verified. For each it counts on the packets
+// that lanes still owe, until they are overdue, and on open orders, until they run out. What the deficit
+// exceeds that count by is ordered, with the time that is left, from the neighbors that min-cost flow picks.
+// A neighbor need not have decoded: whatever it has of the lanes that we lack is new to us.
+//
+// The oldest goes first, and arrivals clock the next orders as acknowledgements clock TCP, so a large hole
+// cannot flood a narrow downlink.
+class Fetcher {
+ public:
+  Fetcher(Exchange& exchange, const Lanes& lanes, const Assembler& assembler);
+
+  // Learns of segments of which no packet has come.
+  void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
+  void note_packet(Instant now, NeighborId from, const wire::Coded& packet, const Assembler::Outcome& outcome);
+  void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
+  void clear() { wants_.clear(); }
+  // Whether it ran the solver.
+  bool plan(Instant now, const Situation& situation);
+
+  [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
+
+ private:
+  struct Order {
+    NeighborId supplier;
+    int count = 0;  // Still to come.
+    Instant expires;
+  };
+  struct Want {
+    SegmentId id = 0;
+    Instant born;  // A guess, until a packet has come.
+    // When each lane last brought a packet of this segment or an earlier one, and so was still on its way.
+    std::array<Instant, wire::kLanes> lane_moved{};
+    wire::Few<Order, 8> orders;
+    bool repaired = false;
+
+    [[nodiscard]] int on_order(Instant now) const;
+  };
+  // A want that nothing is counted on to fill.
+  struct Shortfall {
+    Want* want = nullptr;
+    int packets = 0;
+    unsigned late_lanes = 0;        // One bit for each that owes packets and is no longer counted on.
+    bool mixes = false;             // Rows of a segment that the sender has not verified will do.
+    std::optional<Duration> slack;  // Until it is due to play. None before playback has begun.
+
+    [[nodiscard]] SeatUse seat_use() const;
+  };
+
+  [[nodiscard]] Want* find(SegmentId id);
+  Want* add(SegmentId id, Instant born);
+  void close(Instant now, Want& want, const HeldSegment& segment);
+  [[nodiscard]] int window(Instant now, Instant clock);
+  [[nodiscard]] int packets_in(Duration span) const;
+  [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane) const;
+  [[nodiscard]] Shortfall shortfall(Instant clock, Want& want, const Situation& situation) const;
+  // How long its first packet would take, if the neighbor can be asked.
+  [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor,
+                                                 const Shortfall& shortfall) const;
+  [[nodiscard]] std::optional<Duration> guess_wait(Instant now, const Neighbor& neighbor,
+                                                   const Shortfall& shortfall) const;
+  [[nodiscard]] std::vector<schedule::RepairSnapshot::Neighbor> rooms(Instant clock) const;
+  void order(Instant now, Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait);
+
+  Exchange& exchange_;
+  const Lanes& lanes_;
+  const Assembler& assembler_;
+  std::vector<Want> wants_;  // In the order of their numbers.
+  std::array<Instant, wire::kLanes> lane_moved_{};
+  RepairTimer timer_;
+  std::deque<Instant> arrivals_;  // Of the packets that it ordered, lately.
+  Instant next_plan_ = kLongAgo;
+};
+
+}  // namespace mixcast
