@@ -8,14 +8,13 @@ namespace mixcast::lab {
 // What a viewer points to, and will probably touch when it next runs. A wrong guess costs only speed.
 inline void list_hot_parts(const Viewer& viewer, HotMemory& hot) {
   constexpr std::size_t kSegmentsUnderWay = 6;
-  const Exchange& exchange = viewer.exchange();
-  hot.add_all(exchange.supplier.places(0));
-  hot.add_all(exchange.neighbors.all());
-  for (const Neighbor* neighbor : exchange.neighbors.all()) {
+  hot.add_all(viewer.exchange().supplier().auction(0).places());
+  hot.add_all(viewer.neighbors().all());
+  for (const Neighbor* neighbor : viewer.neighbors().all()) {
     hot.add(*neighbor);
-    hot.add(exchange.neighbors.contact(*neighbor), sizeof(linking::Table::Slot));  // Its keys lie behind it.
+    hot.add(viewer.neighbors().contact(*neighbor), sizeof(linking::Table::Slot));  // Its keys lie behind it.
   }
-  const auto held = exchange.store.from(0);
+  const auto held = viewer.store().from(0);
   hot.add_all(held);
   if (!held.empty()) hot.add(*held.front().segment);
   for (const Store::Entry& entry : held.last(std::min(held.size(), kSegmentsUnderWay))) {

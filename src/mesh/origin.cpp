@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
 constexpr Duration kFairWindow = 2s;
-// By this age, its neighbors have normally decoded a segment and said so.
-constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
@@ -36,18 +34,13 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
     : key_(config.event.key),
       channel_{crypto, key_.channel, config.omit_media},
       delay_(config.event.delay.value_or(kMaxDelay)),
-      exchange_(channel_,
-                {.max_links = server_links(config.uplink),
-                 .kind = HostKind::kOrigin,
-                 .known_uplink = config.uplink,
-                 .relays = std::move(config.relays)},
-                seed),
-      announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
+      neighbors_(crypto, {key_.channel, server_links(config.uplink)}, INT_MAX, crypto.derive(seed, "links")),
+      exchange_(crypto, neighbors_, store_, policy_, {.known_uplink = config.uplink, .relays = std::move(config.relays)}, seed),
+      announcer_(now, crypto, std::move(config.event), neighbors_.self(),
                  crypto.derive(seed, "announcer")),
       next_tick_(now) {
-  exchange_.supplier.expect_rate({});
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
-  exchange_.passes.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.set_feed(lane, {.age = 0ms});
+  exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
 }
 
 Instant Origin::next_number_at() const {
@@ -70,7 +63,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
   stream_rate_ = measure_rate(segment);
   if (withheld_until_ && segment.keyframe && segment.born > *withheld_until_ && !awaits_roots(now)) {
     withheld_until_.reset();
-    exchange_.pusher.expect_roots(now);
+    policy_.expect_roots(now);
   }
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
     return std::nullopt;
@@ -82,7 +75,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
 void Origin::follow(Instant now, const Segment& segment) {
   if (!ready()) {
     stream_rate_ = measure_rate(segment);
-    exchange_.store.hear_pace(stream_rate_, exchange_.store.interval());
+    store_.hear_pace(stream_rate_, store_.interval());
   } else if (next_knock_ != kNever && segment.dealing) {
     spread(now, segment, *segment.dealing);
   }
@@ -110,15 +103,15 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
   if (is_tracker_datagram(datagram.bytes)) {
     announcer_.handle_datagram(now, datagram);
-    while (const auto caller = announcer_.poll_introduction()) exchange_.neighbors.punch(now, *caller);
-    if (const auto verdicts = announcer_.poll_verdicts()) exchange_.books.handle_verdicts(now, *verdicts);
+    while (const auto caller = announcer_.poll_introduction()) neighbors_.punch(now, *caller);
+    if (const auto verdicts = announcer_.poll_verdicts()) exchange_.handle_verdicts(now, *verdicts);
     return;
   }
   wire::Packet packet;
-  Neighbor* from = exchange_.receive(now, datagram, packet);
+  const Neighbor* from = exchange_.receive(now, datagram, packet);
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
-    if (const auto* standby = std::get_if<wire::Standby>(&message)) from->standby = standby->contact.id;
+    if (const auto* standby = std::get_if<wire::Standby>(&message)) policy_.name_standby(*from, standby->contact.id);
   }
 }
 
@@ -129,15 +122,14 @@ void Origin::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
   if (published_ == 0) recall_rate();
-  exchange_.passes.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
+  exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
                                    ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
-  exchange_.tick(now, delay_);
-
-  exchange_.pusher.set_rescuing(has_stuck_segment(now));
+  store_.drop_born_before(std::min(now - delay_ - 400ms, store_.keyframe_born(now - kMaxDelay)));
+  exchange_.tick(now);
   part_with_idlers(now);
   if (now >= next_knock_) knock_at_roots(now);
   if (auto statement = exchange_.poll_statement(now, {})) announcer_.state(now, std::move(*statement));
-  announcer_.set_spare_lanes(exchange_.supplier.free_places());
+  announcer_.set_spare_lanes(exchange_.supplier().free_places());
 }
 
 void Origin::handle_stop(Instant /*now*/) {
@@ -161,10 +153,10 @@ Instant Origin::next_wakeup() const {
 
 OriginStats Origin::stats() const {
   return {.published = published_,
-          .coded_sent = exchange_.counters.coded_sent,
-          .bytes_sent = exchange_.counters.bytes_sent,
-          .dropped = exchange_.neighbors.dropped() + announcer_.dropped(),
-          .neighbors = exchange_.neighbors.size(),
+          .coded_sent = exchange_.counters().coded_sent,
+          .bytes_sent = exchange_.counters().bytes_sent,
+          .dropped = neighbors_.dropped() + announcer_.dropped(),
+          .neighbors = neighbors_.size(),
           .stream_rate = stream_rate_,
           .audience = announcer_.audience(next_tick_),
           .rival = announcer_.rival(next_tick_),
@@ -184,8 +176,8 @@ Dealing Origin::deal(const Segment& segment) {
 // After a restart, viewers know the stream's rate before we do. With it, all places are taken again by the
 // time of the first segment.
 void Origin::recall_rate() {
-  const Rate rate = polled_rate(exchange_.neighbors.all());
-  exchange_.supplier.expect_rate(rate);
+  const Rate rate = polled_rate(neighbors_.all());
+  policy_.expect_rate(rate);
   rate_known_ = rate > Rate{};
 }
 
@@ -209,48 +201,40 @@ Rate Origin::measure_rate(const Segment& segment) {
 void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing) {
   const wire::SegmentHeader header = header_of(segment, dealing);
   HeldSegment* held =
-      exchange_.store.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
+      store_.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
   held->set_body(Body::sign(channel_, key_, header, segment, dealing.stream_rate, dealing.resumes));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
-  exchange_.store.note_verified(now, *held);
-  exchange_.pusher.release(now, *held);
-}
-
-// Whether few of our receivers have been able to decode some segment that is still of use.
-bool Origin::has_stuck_segment(Instant now) const {
-  return std::ranges::any_of(exchange_.store.from(0), [&](const Store::Entry& entry) {
-    const Duration age = now - entry.segment->born();
-    return age > kStuck && age < delay_ - kStuck / 2 && is_stuck(entry.id, exchange_.neighbors.all());
-  });
+  store_.note_verified(now, *held);
+  exchange_.release(now, *held);
 }
 
 bool Origin::awaits_roots(Instant now) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (now < await_roots_until_ && exchange_.supplier.receivers(lane) == 0) return true;
+    if (now < await_roots_until_ && exchange_.supplier().receivers(lane) == 0) return true;
   }
   return false;
 }
 
 void Origin::knock_at_roots(Instant now) {
   next_knock_ = now + 2 * tuning::kTick;
-  for (const Neighbor* root : exchange_.neighbors.all()) {
-    if (root->served_lanes != 0) announcer_.send_to_trackers(exchange_.neighbors.contact(*root).address);
+  for (const Neighbor* root : neighbors_.all()) {
+    if (root->served_lanes != 0) announcer_.send_to_trackers(neighbors_.contact(*root).address);
   }
 }
 
 void Origin::part_with_idlers(Instant now) {
   if (now < next_parting_) return;
   next_parting_ = now + kVisit / 10;
-  const auto& all = exchange_.neighbors.all();
+  const auto& all = neighbors_.all();
   std::vector<PeerId> standbys;
   for (const Neighbor* root : all) {
-    if (root->served_lanes != 0 && root->standby) standbys.push_back(*root->standby);
+    if (const auto standby = policy_.standby_of(*root); standby && root->served_lanes != 0) standbys.push_back(*standby);
   }
   std::ranges::sort(standbys);
   for (std::size_t i = all.size(); i-- > 0;) {
-    const bool idle = now - std::max(all[i]->opened, exchange_.neighbors.seats().until(all[i]->id)) > kVisit;
-    if (idle && !std::ranges::binary_search(standbys, all[i]->peer)) exchange_.neighbors.part(*all[i]);
+    const bool idle = now - std::max(all[i]->opened, neighbors_.seats().until(all[i]->id)) > kVisit;
+    if (idle && !std::ranges::binary_search(standbys, all[i]->peer)) neighbors_.part(*all[i]);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "base/node.h"
 #include "base/segment.h"
 #include "mesh/supply/exchange.h"
+#include "mesh/supply/origin_policy.h"
 #include "tracker/announcer.h"
 
 namespace mixcast {
@@ -75,7 +76,6 @@ class Origin final : public Node {
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment, const Dealing& dealing);
-  [[nodiscard]] bool has_stuck_segment(Instant now) const;
   [[nodiscard]] bool awaits_roots(Instant now) const;
   void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);
@@ -83,6 +83,9 @@ class Origin final : public Node {
   EventKey key_;
   Channel channel_;
   Duration delay_;
+  Neighborhood neighbors_;
+  Store store_;
+  OriginPolicy policy_{neighbors_};
   Exchange exchange_;
   Announcer announcer_;
 

@@ -2,9 +2,9 @@
 
 namespace mixcast {
 
-Reporter::Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Playback& playback,
+Reporter::Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange, const Lanes& lanes, const Playback& playback,
                    TrackerClient& trackers, bool relay)
-    : exchange_(exchange),
+    : neighbors_(neighbors), store_(store), exchange_(exchange),
       lanes_(lanes),
       playback_(playback),
       trackers_(trackers),
@@ -13,28 +13,28 @@ Reporter::Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Pl
 
 void Reporter::tick(Instant now, bool shed) {
   if (auto statement = exchange_.poll_statement(now, sources(now))) trackers_.state(std::move(*statement));
-  const bool receiving = exchange_.store.flowing(now) || now - exchange_.store.last_verified() < 1s;
+  const bool receiving = store_.flowing(now) || now - store_.last_verified() < 1s;
   if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
-  const auto sent = static_cast<std::int64_t>(exchange_.counters.bytes_sent - reported_bytes_);
+  const auto sent = static_cast<std::int64_t>(exchange_.counters().bytes_sent - reported_bytes_);
   trackers_.set_presence({.receiving = receiving,
-                          .spare_lanes = exchange_.supplier.free_places(),
-                          .upload_capacity = exchange_.uplink.capacity(),
+                          .spare_lanes = exchange_.supplier().free_places(),
+                          .upload_capacity = exchange_.uplink().capacity(),
                           .upload_used = Rate::of(sent, now - reported_),
-                          .decode_age = exchange_.store.decode_age(),
+                          .decode_age = store_.decode_age(),
                           .on_time_share = playback_.on_time_share(),
                           .waiting = !playback_.playing(),
                           .relay = relay_,
                           .play_age = playback_.delay(),
                           .shed = shed});
   reported_ = now;
-  reported_bytes_ = exchange_.counters.bytes_sent;
+  reported_bytes_ = exchange_.counters().bytes_sent;
 }
 
 tracking::Sources Reporter::sources(Instant now) const {
   tracking::Sources sources;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto& placed = lanes_[lane].changing() ? lanes_[lane].next() : lanes_[lane].current();
-    const Neighbor* supplier = placed ? exchange_.neighbors.find(placed->supplier) : nullptr;
+    const Neighbor* supplier = placed ? neighbors_.find(placed->supplier) : nullptr;
     if (supplier == nullptr) continue;
     sources[lane] = {supplier->peer, lanes_[lane].changing() ? std::uint16_t{0} : lanes_[lane].root(now)};
   }

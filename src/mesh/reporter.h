@@ -9,7 +9,7 @@ namespace mixcast {
 // What a viewer tells the trackers: how it fares, where its lanes come from, and whom it serves.
 class Reporter {
  public:
-  Reporter(Instant now, Exchange& exchange, const Lanes& lanes, const Playback& playback,
+  Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange, const Lanes& lanes, const Playback& playback,
            TrackerClient& trackers, bool relay);
 
   void tick(Instant now, bool shed);
@@ -17,6 +17,8 @@ class Reporter {
  private:
   [[nodiscard]] tracking::Sources sources(Instant now) const;
 
+  const Neighborhood& neighbors_;
+  const Store& store_;
   Exchange& exchange_;
   const Lanes& lanes_;
   const Playback& playback_;

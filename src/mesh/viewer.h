@@ -8,6 +8,7 @@
 #include "mesh/neighbors/introducers.h"
 #include "mesh/playback/joiner.h"
 #include "mesh/reporter.h"
+#include "mesh/supply/viewer_policy.h"
 #include "mesh/viewer_types.h"
 
 namespace mixcast {
@@ -27,15 +28,17 @@ class Viewer final : public Node {
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
+  [[nodiscard]] const Neighborhood& neighbors() const { return neighbors_; }
+  [[nodiscard]] const Store& store() const { return store_; }
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }
   [[nodiscard]] const TrackerClient& trackers() const { return trackers_; }
   [[nodiscard]] const Introducers& introducers() const { return introducers_; }
 
  private:
   void handle_tracker_news(Instant now);
-  void handle_message(Instant now, Neighbor& from, const wire::Message& message);
-  void handle_coded(Instant now, Neighbor& from, const wire::Coded& packet);
-  void handle_status(Instant now, Neighbor& from, const wire::Status& status);
+  void handle_message(Instant now, const Neighbor& from, const wire::Message& message);
+  void handle_coded(Instant now, const Neighbor& from, const wire::Coded& packet);
+  void handle_status(Instant now, const Neighbor& from, const wire::Status& status);
   void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
   void add_orders(Instant now, NeighborId to, wire::Status& status) const;
   void ban(Instant now, PeerId culprit);
@@ -56,6 +59,9 @@ class Viewer final : public Node {
   Duration (*stopwatch_)();
   Random random_;
   std::deque<ViewerEvent> events_;
+  Neighborhood neighbors_;
+  Store store_;
+  ViewerPolicy policy_;
   Exchange exchange_;
   TrackerClient trackers_;
   Assembler assembler_;

@@ -2,6 +2,7 @@
 
 #include "mesh/demand/situation.h"
 #include "mesh/supply/exchange.h"
+#include "mesh/supply/viewer_policy.h"
 
 namespace mixcast {
 
@@ -12,24 +13,23 @@ namespace mixcast {
 // have a large fan-out, and the tree is shallow.
 class Bidder {
  public:
-  Bidder(Exchange& exchange, Random& random);
+  Bidder(const Exchange& exchange, ViewerPolicy& policy, Random& random);
 
-  // `cost` gives the age at which a lane reaches us.
-  void tick(Instant now, const Situation& situation, const std::function<Duration(wire::Lane)>& cost);
+  void tick(const Situation& situation);
 
   [[nodiscard]] wire::Lane home() const { return home_; }
   [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bids_[lane]; }
   [[nodiscard]] int receivers(wire::Lane lane) const { return receivers_[lane]; }
 
  private:
-  void choose_home(Instant now, const Situation& situation, const std::function<Duration(wire::Lane)>& cost);
+  void choose_home(const Situation& situation);
   void set_bids(const Situation& situation);
 
-  Exchange& exchange_;
+  const Exchange& exchange_;
+  ViewerPolicy& policy_;
   std::array<wire::Bid, wire::kLanes> bids_{};
   std::array<int, wire::kLanes> receivers_{};
   wire::Lane home_;
-  Instant home_served_ = kNever;  // When anyone last took our home lane.
 };
 
 }  // namespace mixcast

@@ -34,24 +34,23 @@ SeatUse Fetcher::Shortfall::seat_use() const {
   return !slack ? SeatUse::kBacklog : *slack < tuning::kTwoTries ? SeatUse::kLane : SeatUse::kRepair;
 }
 
-Fetcher::Fetcher(Exchange& exchange, const Lanes& lanes, const Assembler& assembler)
-    : exchange_(exchange), lanes_(lanes), assembler_(assembler) {
+Fetcher::Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes, const Assembler& assembler)
+    : neighbors_(neighbors), store_(store), solver_(solver), lanes_(lanes), assembler_(assembler) {
   lane_moved_.fill(kLongAgo);
 }
 
 void Fetcher::note_holdings(Instant now, const Neighbor& from, const Situation& situation) {
-  const Store& store = exchange_.store;
   const SegmentId newest = from.holdings.newest;
   // While the stream flows, anything far ahead of it is made up.
-  if (newest - store.holdings().newest > store.segments_in(1s) && store.flowing(now)) return;
+  if (newest - store_.holdings().newest > store_.segments_in(1s) && store_.flowing(now)) return;
 
-  const Duration age = from.one_way() + from.offer.decode_age;
+  const Duration age = from.path.one_way() + from.offer.decode_age;
   SegmentId id = std::max(situation.first_wanted,
-                          newest - store.segments_in(situation.deadline - tuning::kTwoTries - age));
-  if (const HeldSegment* last = store.last_in_row(id)) id = last->header().id + 1;
+                          newest - store_.segments_in(situation.deadline - tuning::kTwoTries - age));
+  if (const HeldSegment* last = store_.last_in_row(id)) id = last->header().id + 1;
   for (; id <= newest && wants_.size() < kMaxWants / 2; ++id) {
-    if (from.holdings.has(id) && store.find(id) == nullptr && find(id) == nullptr)
-      add(id, now - age - store.interval() * (newest - id));
+    if (from.holdings.has(id) && store_.find(id) == nullptr && find(id) == nullptr)
+      add(id, now - age - store_.interval() * (newest - id));
   }
 }
 
@@ -90,14 +89,14 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
-  timer_.advance(now, exchange_.neighbors.jitter());
+  timer_.advance(now, neighbors_.jitter());
   const Duration oldest = situation.deadline + tuning::kOverdue;
   std::erase_if(wants_, [&](const Want& want) { return now - want.born > oldest; });
   // A join or a fault opens ten times as many as are usual.
   if (wants_.capacity() > 4 * wants_.size() + 16) wants_.shrink_to_fit();
 
-  const auto& neighbors = exchange_.neighbors.all();
-  const Instant clock = std::min(now, exchange_.neighbors.heard_until() + tuning::kTick);
+  const auto& neighbors = neighbors_.all();
+  const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;
   int room = window(now, clock);
@@ -115,11 +114,11 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     snapshot.deficits.push_back({std::min(shortfall.packets, room), want.born + oldest - now});
     if (snapshot.options.size() > options) room -= shortfall.packets;
   }
-  next_plan_ = now + std::min(kRestPerShortfall * std::ssize(shortfalls), exchange_.neighbors.strain());
+  next_plan_ = now + std::min(kRestPerShortfall * std::ssize(shortfalls), neighbors_.clock().lag().strain());
   if (snapshot.options.empty()) return false;
 
   snapshot.neighbors = rooms(clock);
-  for (const schedule::Share& share : schedule::plan_repairs(snapshot, exchange_.solver())) {
+  for (const schedule::Share& share : schedule::plan_repairs(snapshot, solver_)) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
     });
@@ -151,7 +150,7 @@ Fetcher::Want* Fetcher::add(SegmentId id, Instant born) {
 void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
   if (want.repaired) MIXCAST_TRACE("repair.done", {"segment", want.id}, {"age_ms", now - segment.born()});
   const auto tell = [&](NeighborId supplier) {
-    if (Neighbor* neighbor = exchange_.neighbors.find(supplier)) exchange_.neighbors.send_status(*neighbor);
+    if (const Neighbor* neighbor = neighbors_.find(supplier)) neighbors_.send_status(*neighbor);
   };
   for (const Order& order : want.orders) {
     if (order.count > 0) tell(order.supplier);
@@ -166,37 +165,36 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
 // How many more packets may be ordered.
 int Fetcher::window(Instant now, Instant clock) {
   while (!arrivals_.empty() && now - arrivals_.front() > wire::kRoomSpan) arrivals_.pop_front();
-  int room = std::max(packets_in(exchange_.neighbors.full() ? KMS(FULLWIN, 150) : KMS(WIN, 600)), kLeastWindow);
-  if (KNOB(GROW, 1) && !exchange_.neighbors.choked()) room = std::max<int>(room, arrivals_.size());
+  int room = std::max(packets_in(neighbors_.full() ? KMS(FULLWIN, 150) : KMS(WIN, 600)), kLeastWindow);
+  if (KNOB(GROW, 1) && !neighbors_.full()) room = std::max<int>(room, arrivals_.size());
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
 
 int Fetcher::packets_in(Duration span) const {
-  return static_cast<int>(exchange_.store.stream_rate().bytes_in(span) / kPacketBytes) + 1;
+  return static_cast<int>(store_.stream_rate().bytes_in(span) / kPacketBytes) + 1;
 }
 
 bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) const {
   const Placed* placed = lanes_[lane].covering(want.id);
-  const Neighbor* supplier = placed != nullptr ? exchange_.neighbors.find(placed->supplier) : nullptr;
+  const Neighbor* supplier = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
   if (supplier == nullptr) return false;
   const Duration age = std::min<Duration>(
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), tuning::kStillLive);
-  const Instant due = std::max(want.born + age, placed->placed + supplier->round_trip);
-  const HeldSegment* segment = exchange_.store.find(want.id);
+  const Instant due = std::max(want.born + age, placed->placed + supplier->path.round_trip());
+  const HeldSegment* segment = store_.find(want.id);
   return clock <
          timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{});
 }
 
 Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation& situation) const {
-  const Store& store = exchange_.store;
-  const HeldSegment* segment = store.find(want.id);
+  const HeldSegment* segment = store_.find(want.id);
   // Until a packet tells its size: a segment that has passed all lanes by alone is a small one.
-  const int guess = store.find(want.id + 1) != nullptr ? 2 : packets_in(store.interval());
+  const int guess = store_.find(want.id + 1) != nullptr ? 2 : packets_in(store_.interval());
   Shortfall result{.want = &want, .packets = segment != nullptr ? segment->deficit() : guess};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : guess;
-    if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= 1U << lane;
+    if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
   result.packets -= want.on_order(clock);
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
@@ -213,41 +211,41 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
   if (neighbor.offer.repair_room == 0 || neighbor.holdings.newest == 0 ||
-      !exchange_.neighbors.takes_orders(now, neighbor) || std::ranges::any_of(want.orders, failed) ||
+      !neighbors_.takes_orders(now, neighbor) || std::ranges::any_of(want.orders, failed) ||
       assembler_.suspects(want.id, neighbor.peer) ||
-      !exchange_.neighbors.seats().available(now, neighbor.id, shortfall.seat_use())) {
+      !neighbors_.seats().available(now, neighbor.id, shortfall.seat_use())) {
     return std::nullopt;
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  return neighbor.round_trip + neighbor.offer.packet_time + neighbor.doubt + *more;
+  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more;
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
 // it.
 std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbor,
                                             const Shortfall& shortfall) const {
-  const HeldSegment* segment = exchange_.store.find(shortfall.want->id);
+  const HeldSegment* segment = store_.find(shortfall.want->id);
   if (segment == nullptr || now - segment->born() > tuning::kLiveAge + segment->burst().total())
     return std::nullopt;
   const Instant paced = segment->born() + segment->burst().total() * 3 / 4;
   const Instant decodes = paced + neighbor.offer.decode_age;
-  bool unlikely = *neighbor.status_heard - neighbor.one_way() > decodes + 50ms;
+  bool unlikely = *neighbor.status_heard - neighbor.path.one_way() > decodes + 50ms;
   Duration lanes_age{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if ((shortfall.late_lanes >> lane & 1) == 0) continue;
+    if (!wire::contains(shortfall.late_lanes, lane)) continue;
     const auto& age = neighbor.offer.lanes[lane].age;
     unlikely = unlikely || !age || lanes_[lane].uses(neighbor.id);
     lanes_age = std::max(lanes_age, age.value_or(kMaxDelay));
   }
   const Instant ready = shortfall.mixes ? std::min(decodes, paced + lanes_age) : decodes;
-  const Duration left = ready - now - neighbor.one_way();
+  const Duration left = ready - now - neighbor.path.one_way();
   if (left > kEarliest) return std::nullopt;
   return std::max<Duration>(left, 0ms) + (unlikely ? kUnlikely : kUnsure);
 }
 
 std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) const {
-  const auto& neighbors = exchange_.neighbors.all();
+  const auto& neighbors = neighbors_.all();
   std::vector<schedule::RepairSnapshot::Neighbor> rooms;
   for (const Neighbor* neighbor : neighbors) {
     const Duration spacing = KNOB(SPACING, 1) ? wire::kRoomSpan / std::max<int>(neighbor->offer.repair_room, 1) : 0ms;
@@ -265,30 +263,29 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) co
   return rooms;
 }
 
-void Fetcher::order(Instant now, Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait) {
+void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait) {
   Want& want = *shortfall.want;
   if (want.orders.size() == want.orders.capacity()) {
     const auto oldest = std::ranges::min_element(want.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
     want.orders.erase(oldest);
   }
-  HeldSegment* segment = exchange_.store.find(want.id);
+  HeldSegment* segment = store_.find(want.id);
   wire::RepairOrder message{want.id, static_cast<std::uint8_t>(count), shortfall.slack};
   if (shortfall.mixes) {
     message.lanes = shortfall.late_lanes;
     // Orders that are still open may bring the same packets.
     message.held = std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
   }
-  if (!exchange_.neighbors.seats().take(now, supplier.id, shortfall.seat_use(),
-                                        supplier.round_trip + kRepairSeatHold) ||
-      !exchange_.neighbors.post(supplier, message))
+  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) ||
+      !neighbors_.post(supplier, message))
     return;
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
-  const Instant expires = now + wait - supplier.doubt + tuning::kRepairMargin + timer_.margin();
+  const Instant expires = now + wait - supplier.path.penalty() + tuning::kRepairMargin + timer_.margin();
   want.repaired = true;
   want.orders.push_back({supplier.id, count, expires});
-  if (!supplier.delivered) supplier.doubt += kUntried;
+  if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);
   if (segment != nullptr && supplier.holdings.has(want.id)) segment->expect_repair(expires);
 }
 

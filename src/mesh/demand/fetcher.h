@@ -21,7 +21,7 @@ namespace mixcast {
 // cannot flood a narrow downlink.
 class Fetcher {
  public:
-  Fetcher(Exchange& exchange, const Lanes& lanes, const Assembler& assembler);
+  Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes, const Assembler& assembler);
 
   // Learns of segments of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
@@ -53,7 +53,7 @@ class Fetcher {
   struct Shortfall {
     Want* want = nullptr;
     int packets = 0;
-    unsigned late_lanes = 0;        // One bit for each that owes packets and is no longer counted on.
+    wire::LaneSet late_lanes = 0;  // Those that owe packets and are no longer counted on.
     bool mixes = false;             // Rows of a segment that the sender has not verified will do.
     std::optional<Duration> slack;  // Until it is due to play. None before playback has begun.
 
@@ -73,9 +73,11 @@ class Fetcher {
   [[nodiscard]] std::optional<Duration> guess_wait(Instant now, const Neighbor& neighbor,
                                                    const Shortfall& shortfall) const;
   [[nodiscard]] std::vector<schedule::RepairSnapshot::Neighbor> rooms(Instant clock) const;
-  void order(Instant now, Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait);
+  void order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait);
 
-  Exchange& exchange_;
+  Neighborhood& neighbors_;
+  const Store& store_;
+  schedule::Solver solver_;
   const Lanes& lanes_;
   const Assembler& assembler_;
   std::vector<Want> wants_;  // In the order of their numbers.

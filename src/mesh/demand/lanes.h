@@ -9,9 +9,9 @@ namespace mixcast {
 // A viewer's standing orders: one for each lane, kept with the neighbor that delivers it soonest.
 class Lanes {
  public:
-  Lanes(Exchange& exchange, Random& random);
+  Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy, Random& random);
 
-  void handle_status(Instant now, Neighbor& from, const wire::Status& status, PeerId origin);
+  void handle_status(Instant now, const Neighbor& from, const wire::Status& status, PeerId origin);
   void set_fallback(wire::Lane lane, const Fallback& fallback) { lanes_[lane].set_fallback(fallback); }
   void note_segment(const HeldSegment& segment);
   void note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment);
@@ -55,11 +55,14 @@ class Lanes {
                    schedule::LaneSnapshot& snapshot) const;
 
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Situation& situation) const;
-  void order(Instant now, Neighbor& supplier, wire::Lane lane, const Situation& situation);
+  void order(Instant now, const Neighbor& supplier, wire::Lane lane, const Situation& situation);
 
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
+  Neighborhood& neighbors_;
+  const Store& store_;
   Exchange& exchange_;
+  ViewerPolicy& policy_;
   std::array<Subscription, wire::kLanes> lanes_;
   Bidder bidder_;
   std::array<Instant, wire::kLanes> sealed_until_{};

@@ -39,18 +39,18 @@ bool is_sold_out(wire::Lane lane, wire::Bid bid, const Neighborhood& neighbors) 
 
 }  // namespace
 
-Admission::Outlook outlook_of(Instant now, const Exchange& exchange, const Lanes& lanes) {
+Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store, const Supplier& supplier, const Lanes& lanes) {
   bool served = true;
   bool sold_out = false;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (is_served(lanes[lane])) continue;
     served = false;
-    sold_out = sold_out || is_sold_out(lane, lanes.bid(lane), exchange.neighbors);
+    sold_out = sold_out || is_sold_out(lane, lanes.bid(lane), neighbors);
   }
   return {.served = served,
           .sold_out = sold_out,
-          .whole = served || decodes(now, exchange.store),
-          .giving = exchange.supplier.bookable_lanes() / wire::kLanes};
+          .whole = served || decodes(now, store),
+          .giving = supplier.bookable_lanes() / wire::kLanes};
 }
 
 }  // namespace mixcast

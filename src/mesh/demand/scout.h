@@ -10,10 +10,10 @@ namespace mixcast {
 // stranded.
 class Scout {
  public:
-  Scout(Exchange& exchange, const Lanes& lanes, TrackerClient& trackers, Random& random);
+  Scout(Neighborhood& neighbors, const Store& store, const Exchange& exchange, const ViewerPolicy& policy, const Lanes& lanes, TrackerClient& trackers, Random& random);
 
   void handle_candidates(Instant now, const Candidates& candidates);
-  void handle_lead(Instant now, Neighbor& from, const wire::Lead& lead);
+  void handle_lead(Instant now, const Neighbor& from, const wire::Lead& lead);
   void tick(Instant now, const Situation& situation);
 
  private:
@@ -24,7 +24,10 @@ class Scout {
   void call_for_help(Instant now);
   void prune(Instant now);
 
-  Exchange& exchange_;
+  Neighborhood& neighbors_;
+  const Store& store_;
+  const Exchange& exchange_;
+  const ViewerPolicy& policy_;
   const Lanes& lanes_;
   TrackerClient& trackers_;
   Random& random_;

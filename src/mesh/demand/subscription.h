@@ -32,16 +32,16 @@ struct Fallback {
 // once it is granted, the current one is told to end there.
 class Subscription {
  public:
-  void place(Instant now, Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
+  void place(Instant now, const Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
              Neighborhood& neighbors);
   // Asks the same supplier again, from this segment on.
   void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
   void cancel(Instant now, Neighborhood& neighbors);
-  void handle_grant(Instant now, Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
+  void handle_grant(Instant now, const Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
   void set_fallback(const Fallback& fallback) { fallback_ = fallback; }
   void note_owed(Instant born) { owed_since_ = std::min(owed_since_, born); }
   void note_packet(Instant now, NeighborId from, const HeldSegment& segment);
-  // Gives up on suppliers that are gone or do not answer, and holds seats for the others.
+  // Gives up on suppliers that are gone or do not answer.
   void tick(Instant now, Neighborhood& neighbors, const Store& store);
   void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
 
@@ -51,6 +51,10 @@ class Subscription {
   [[nodiscard]] bool changing() const { return next_.has_value(); }
   [[nodiscard]] bool awaits(NeighborId neighbor) const { return next_ && next_->supplier == neighbor; }
   [[nodiscard]] bool uses(NeighborId neighbor) const;
+  // What was pushed before we withdrew an order may have lain in a queue since, and is still welcome.
+  [[nodiscard]] bool expects(Instant now, NeighborId neighbor) const {
+    return uses(neighbor) || (KNOB(FORMER, 1) && neighbor == former_ && now - withdrawn_ < tuning::kLongestHiccup);
+  }
   // The order that should bring this segment's packets, if any.
   [[nodiscard]] const Placed* covering(SegmentId id) const;
   // At which the lane's packets arrive when all is well, or have been overdue while nothing comes. Our own
@@ -66,7 +70,7 @@ class Subscription {
   // The origin's receiver through which the lane's packets are coming, or 0.
   [[nodiscard]] std::uint16_t root(Instant now) const;
   // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
-  [[nodiscard]] Neighbor* liar(const Neighborhood& neighbors, const Store& store) const;
+  [[nodiscard]] const Neighbor* liar(const Neighborhood& neighbors, const Store& store) const;
   // For how long the supplier has been overdue to say anything. Until another is found, it may yet come back.
   [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
     return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;
@@ -78,22 +82,21 @@ class Subscription {
   [[nodiscard]] bool falling_back(Instant now) const {
     return fallback(now) && (silent_since_ || fallback_.due);
   }
-  // When it last gained or lost a supplier.
-  [[nodiscard]] Instant changed() const { return changed_; }
   // Whether the last supplier was the origin, or was fed by it.
   [[nodiscard]] bool near_origin() const { return near_origin_; }
 
  private:
   void watch_supplier(Instant now, Neighborhood& neighbors, const Store& store);
   void take_over(Instant now, Neighborhood& neighbors);
-  static void withdraw(std::optional<Placed>& placed, Instant refusing_until, Neighborhood& neighbors);
+  void withdraw(std::optional<Placed>& placed, Instant backoff_until, Neighborhood& neighbors);
 
   std::optional<Placed> ending_;
   std::optional<Placed> current_;
   std::optional<Placed> next_;
+  NeighborId former_;
+  Instant withdrawn_ = kLongAgo;
   Fallback fallback_;
   std::uint8_t serial_ = 0;
-  Instant repeat_at_ = kNever;
   Instant changed_ = kLongAgo;
   std::optional<Instant> silent_since_;
   std::optional<Instant> cut_off_since_;

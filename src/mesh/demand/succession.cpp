@@ -17,31 +17,30 @@ constexpr int kStrongEnough = 120;
 
 }  // namespace
 
-Succession::Succession(Exchange& exchange, Lanes& lanes, TrackerClient& trackers)
-    : exchange_(exchange), lanes_(lanes), trackers_(trackers) {}
+Succession::Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers)
+    : neighbors_(neighbors), supplier_(supplier), policy_(policy), lanes_(lanes), trackers_(trackers) {}
 
-void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby& standby) {
-  Neighborhood& neighbors = exchange_.neighbors;
+void Succession::handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby) {
   const auto& current = lanes_[standby.lane].current();
   if (!current || current->supplier != from.id || current->path.size() != 1 || !trackers_.origin()) return;
-  const bool chosen = standby.contact.id == neighbors.self();
+  const bool chosen = standby.contact.id == neighbors_.self();
   const Contact fallback = chosen ? *trackers_.origin() : standby.contact;
   lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving});
-  if (neighbors.find(fallback.id) != nullptr || !from.grant_favor(now)) return;
-  if (!chosen) neighbors.post(from, wire::Introduce{fallback.id});
-  neighbors.dial(now, fallback);
+  if (neighbors_.find(fallback.id) != nullptr || !neighbors_.grant_favor(now, from)) return;
+  if (!chosen) neighbors_.post(from, wire::Introduce{fallback.id});
+  neighbors_.dial(now, fallback);
 }
 
 void Succession::tick(Instant now) {
   follow_origin(now);
   // So that the origin can tell at once when a place falls free.
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (Neighbor* origin = origin_in(lane)) exchange_.neighbors.keep_alive(now, *origin);
+    if (const Neighbor* origin = origin_in(lane)) neighbors_.keep_alive(now, *origin);
   }
   const wire::Lane lane = lanes_.home();
-  Neighbor* origin = origin_in(lane);
-  if (origin == nullptr || exchange_.supplier.is_relay()) return standby_.reset();
-  if (exchange_.supplier.retired()) return hand_over(lane, *origin);
+  const Neighbor* origin = origin_in(lane);
+  if (origin == nullptr || policy_.is_relay()) return standby_.reset();
+  if (policy_.retired()) return hand_over(lane, *origin);
   if (now - announced_ < (standby_ ? kAnnouncePeriod : kLookPeriod)) return;
   announced_ = now;
   const Neighbor* standby = choose(lane);
@@ -56,31 +55,31 @@ void Succession::follow_origin(Instant now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const Neighbor* supplier = origin_in(lane);
     if (supplier == nullptr) continue;
-    if (has_standby && now - supplier->heard > kEarliestTakeover) trackers_.check_origin(now);
+    if (has_standby && now - supplier->path.heard() > kEarliestTakeover) trackers_.check_origin(now);
     if (!replaced || supplier->peer == origin_) continue;
     lanes_.set_fallback(lane, {origin_, now + kTerm, true});
-    exchange_.neighbors.dial(now, *origin);
+    neighbors_.dial(now, *origin);
   }
 }
 
-void Succession::hand_over(wire::Lane lane, Neighbor& origin) {
+void Succession::hand_over(wire::Lane lane, const Neighbor& origin) {
   const auto chosen = std::exchange(standby_, std::nullopt);
-  const Neighbor* standby = chosen ? exchange_.neighbors.find(*chosen) : nullptr;
+  const Neighbor* standby = chosen ? neighbors_.find(*chosen) : nullptr;
   if (standby == nullptr) return;
-  exchange_.neighbors.send_status(origin);  // With a bid of nothing.
+  neighbors_.send_status(origin);  // With a bid of nothing.
   announce(lane, *standby, origin);
 }
 
 std::optional<wire::Lane> Succession::duty(Instant now) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const auto fallback = lanes_[lane].fallback(now);
-    if (fallback && fallback == trackers_.beacon()->origin && !exchange_.supplier.is_relay()) return lane;
+    if (fallback && fallback == trackers_.beacon()->origin && !policy_.is_relay()) return lane;
   }
   return std::nullopt;
 }
 
-Neighbor* Succession::origin_in(wire::Lane lane) const {
-  return lanes_[lane].from_origin() ? exchange_.neighbors.find(lanes_[lane].current()->supplier) : nullptr;
+const Neighbor* Succession::origin_in(wire::Lane lane) const {
+  return lanes_[lane].from_origin() ? neighbors_.find(lanes_[lane].current()->supplier) : nullptr;
 }
 
 // The one that would be the best root. None in a small audience, which has room at the top and no uplink to
@@ -90,15 +89,15 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
   double best_merit = 0;
   int receivers = 0;
   int relaying = 0;
-  for (const Auction::Place& place : exchange_.supplier.places(lane)) {
-    const Neighbor* neighbor = exchange_.neighbors.find(place.neighbor);
+  for (const Auction::Place& place : supplier_.auction(lane).places()) {
+    const Neighbor* neighbor = neighbors_.find(place.neighbor);
     if (place.order.lane != lane || neighbor == nullptr) continue;
     ++receivers;
     if (place.order.bid < tuning::kRelayBid || place.silent || place.standing == wire::Standing::kEvicted)
       continue;
     ++relaying;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
-                         to_ms(neighbor->round_trip) * tuning::kStandbyDistance +
+                         to_ms(neighbor->path.round_trip()) * tuning::kStandbyDistance +
                          (neighbor->id == standby_ ? tuning::kStandbyLoyalty : 0);
     if (best != nullptr && merit <= best_merit) continue;
     best = neighbor;
@@ -107,13 +106,12 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
   return relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
 }
 
-void Succession::announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin) {
-  Neighborhood& neighbors = exchange_.neighbors;
-  const wire::Standby message{lane, exchange_.supplier.retired(), neighbors.contact(standby)};
-  neighbors.post(origin, message);
-  for (const Auction::Place& place : exchange_.supplier.places(lane)) {
-    Neighbor* receiver = neighbors.find(place.neighbor);
-    if (place.order.lane == lane && receiver != nullptr) neighbors.post(*receiver, message);
+void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {
+  const wire::Standby message{lane, policy_.retired(), neighbors_.contact(standby)};
+  neighbors_.post(origin, message);
+  for (const Auction::Place& place : supplier_.auction(lane).places()) {
+    const Neighbor* receiver = neighbors_.find(place.neighbor);
+    if (place.order.lane == lane && receiver != nullptr) neighbors_.post(*receiver, message);
   }
 }
 

@@ -14,9 +14,9 @@ namespace mixcast {
 // When the origin itself is replaced, the roots fall back on the new one in the same way.
 class Succession {
  public:
-  Succession(Exchange& exchange, Lanes& lanes, TrackerClient& trackers);
+  Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers);
 
-  void handle_standby(Instant now, Neighbor& from, const wire::Standby& standby);
+  void handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby);
   void tick(Instant now);
 
   // The lane in which this viewer stands by.
@@ -24,12 +24,14 @@ class Succession {
 
  private:
   void follow_origin(Instant now);
-  [[nodiscard]] Neighbor* origin_in(wire::Lane lane) const;
+  [[nodiscard]] const Neighbor* origin_in(wire::Lane lane) const;
   [[nodiscard]] const Neighbor* choose(wire::Lane lane) const;
-  void hand_over(wire::Lane lane, Neighbor& origin);
-  void announce(wire::Lane lane, const Neighbor& standby, Neighbor& origin);
+  void hand_over(wire::Lane lane, const Neighbor& origin);
+  void announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin);
 
-  Exchange& exchange_;
+  Neighborhood& neighbors_;
+  const Supplier& supplier_;
+  const ViewerPolicy& policy_;
   Lanes& lanes_;
   TrackerClient& trackers_;
   std::optional<NeighborId> standby_;  // Ours, while we are a root.

@@ -4,21 +4,19 @@
 
 namespace mixcast {
 
-int LossDetector::note_arrival(Instant arrived, std::uint64_t counter) {
+void LossDetector::note_arrival(Instant arrived, std::uint64_t counter) {
   ++arrivals_;
   if (counter < next_) {
     window_ = std::clamp<Duration>((arrived - last_gap_) * 5 / 4, window_, kWidestWindow);
     const auto hole = std::ranges::find(holes_, counter, &Hole::counter);
     if (hole != holes_.end()) holes_.erase(hole);
-    return 0;
+    return;
   }
   if (counter > next_) last_gap_ = arrived;
-  const std::size_t before = holes_.size();
   if (counter - next_ <= holes_.capacity() - holes_.size()) {
     for (; next_ < counter; ++next_) holes_.push_back({next_, arrived});
   }
   next_ = counter + 1;
-  return static_cast<int>(holes_.size() - before);
 }
 
 std::optional<wire::Missing> LossDetector::poll_lost(Instant now) {

@@ -13,8 +13,7 @@ namespace mixcast {
 // would take too long: a lane brings one every 30 ms.
 class LossDetector {
  public:
-  // Returns how many datagrams it has newly found missing.
-  int note_arrival(Instant arrived, std::uint64_t counter);
+  void note_arrival(Instant arrived, std::uint64_t counter);
   // Each loss is given out once.
   [[nodiscard]] std::optional<wire::Missing> poll_lost(Instant now);
   // How many datagrams before the newest have not come, ever.

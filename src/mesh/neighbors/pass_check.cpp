@@ -17,34 +17,38 @@ void PassCheck::set_credentials(const std::optional<ticket::PublicKeys>& keys, c
                                 std::optional<EventTime> clock) {
   clock_ = clock.value_or(clock_);
   if (std::exchange(keys_, keys) != keys) {
-    for (Neighbor* neighbor : neighbors_.all()) neighbor->pass = {};
+    for (const Neighbor* neighbor : neighbors_.all()) states_[*neighbor] = {};
   }
   if (own == nullptr) return own_.reset();
   if (std::exchange(own_, *own) == *own) return;
   note_issue(ticket::read_pass(*own).issued);
-  for (Neighbor* neighbor : neighbors_.all()) show(*neighbor);
+  for (const Neighbor* neighbor : neighbors_.all()) show(*neighbor);
 }
 
-bool PassCheck::admit(Instant now, Neighbor& from, const wire::Packet& packet) {
+bool PassCheck::admit(Instant now, const Neighbor& from, const wire::Packet& packet) {
   if (!keys_) return true;
   for (const wire::Message& message : packet.messages) {
     const auto* shown = std::get_if<wire::Pass>(&message);
     if (shown == nullptr) continue;
-    if (shown->wants_yours && from.grant_favor(now)) show(from);
+    if (shown->wants_yours && neighbors_.grant_favor(now, from)) show(from);
     take(from, shown->pass);
   }
-  const Duration rest = good(from) ? Duration{1s} : from.round_trip + kAskPeriod;
-  if (!good(from, kAskAhead) && now - std::max(from.pass.asked, from.opened - from.round_trip) > rest) {
-    from.pass.asked = now;
-    from.pass.wanted = true;
+  const Duration rest = good(from) ? Duration{1s} : from.path.round_trip() + kAskPeriod;
+  if (!good(from, kAskAhead) && now - std::max(states_[from].asked, from.opened - from.path.round_trip()) > rest) {
+    states_[from].asked = now;
+    states_[from].wanted = true;
     show(from);
   }
   return good(from);
 }
 
-void PassCheck::write(Neighbor& to, Writer& out) const {
-  if (!own_ || std::exchange(to.pass.shown, true)) return;
-  wire::write(out, wire::Pass{*own_, std::exchange(to.pass.wanted, false)});
+void PassCheck::write(const Neighbor& to, Writer& out) {
+  if (!own_ || std::exchange(states_[to].shown, true)) return;
+  wire::write(out, wire::Pass{*own_, std::exchange(states_[to].wanted, false)});
+}
+
+void PassCheck::write(Writer& out) const {
+  if (own_) wire::write(out, wire::Pass{*own_});
 }
 
 void PassCheck::tick(Instant now) {
@@ -62,16 +66,16 @@ void PassCheck::tick(Instant now) {
 }
 
 // Only a newer pass is worth a verification, and a false one is the last that its sender is granted.
-void PassCheck::take(Neighbor& from, const ticket::SignedPass& held) {
+void PassCheck::take(const Neighbor& from, const ticket::SignedPass& held) {
   const ticket::Pass pass = ticket::read_pass(held);
-  if (from.pass.forged || (from.pass.theirs && pass.issued <= from.pass.theirs->issued)) return;
+  if (states_[from].forged || (states_[from].theirs && pass.issued <= states_[from].theirs->issued)) return;
   const auto shares_seat = [&](const Neighbor* other) {
-    return other != &from && other->pass.theirs && other->pass.theirs->seat == pass.seat;
+    return other != &from && states_[*other].theirs && states_[*other].theirs->seat == pass.seat;
   };
   if (std::ranges::any_of(neighbors_.all(), shares_seat)) return;
-  from.pass.forged = !ticket::is_authentic(crypto_, keys_->passes, from.peer, held);
-  if (from.pass.forged) return;
-  from.pass.theirs = pass;
+  states_[from].forged = !ticket::is_authentic(crypto_, keys_->passes, from.peer, held);
+  if (states_[from].forged) return;
+  states_[from].theirs = pass;
   note_issue(pass.issued);
 }
 
@@ -82,13 +86,13 @@ void PassCheck::note_issue(EventTime issued) {
 }
 
 // With a status, since the neighbor has ignored all earlier ones.
-void PassCheck::show(Neighbor& to) {
-  to.pass.shown = false;
+void PassCheck::show(const Neighbor& to) {
+  states_[to].shown = false;
   neighbors_.send_status(to);
 }
 
 bool PassCheck::good(const Neighbor& neighbor, Duration margin) const {
-  const auto& pass = neighbor.pass.theirs;
+  const auto& pass = states_[neighbor].theirs;
   return pass && clock_ < pass->expires && (!newest_ || newest_->back() + margin < pass->issued + kStale);
 }
 

@@ -2,6 +2,7 @@
 
 #include "mesh/neighbors/neighborhood.h"
 #include "ticket/keys.h"
+#include "ticket/pass.h"
 
 namespace mixcast {
 
@@ -14,15 +15,17 @@ namespace mixcast {
 // can renew, no pass grows older, and when they are back everyone has time to.
 class PassCheck {
  public:
-  PassCheck(const Crypto& crypto, Neighborhood& neighbors) : crypto_(crypto), neighbors_(neighbors) {}
+  PassCheck(const Crypto& crypto, Neighborhood& neighbors) : crypto_(crypto), neighbors_(neighbors), states_(neighbors.max_links()) {}
 
   // No keys: the event has no tickets. `own` may be null.
   void set_credentials(const std::optional<ticket::PublicKeys>& keys, const ticket::SignedPass* own,
                        std::optional<EventTime> clock);
   // Takes a packet's pass. Whether its other messages count.
-  [[nodiscard]] bool admit(Instant now, Neighbor& from, const wire::Packet& packet);
+  [[nodiscard]] bool admit(Instant now, const Neighbor& from, const wire::Packet& packet);
   // Adds our pass to a control datagram, if it is due.
-  void write(Neighbor& to, Writer& out) const;
+  void write(const Neighbor& to, Writer& out);
+  // And to a greeting.
+  void write(Writer& out) const;
   // Parts with those that have no good pass.
   void tick(Instant now);
 
@@ -30,13 +33,22 @@ class PassCheck {
   [[nodiscard]] bool ready() const { return !keys_ || own_; }
 
  private:
-  void take(Neighbor& from, const ticket::SignedPass& held);
+  struct State {
+    std::optional<ticket::Pass> theirs;
+    Instant asked = kLongAgo;
+    bool forged = false;
+    bool wanted = false;
+    bool shown = false;  // Ours.
+  };
+
+  void take(const Neighbor& from, const ticket::SignedPass& held);
   void note_issue(EventTime issued);
-  void show(Neighbor& to);
+  void show(const Neighbor& to);
   [[nodiscard]] bool good(const Neighbor& neighbor, Duration margin = {}) const;
 
   const Crypto& crypto_;
   Neighborhood& neighbors_;
+  PerNeighbor<State> states_;
   std::optional<ticket::PublicKeys> keys_;
   std::optional<ticket::SignedPass> own_;
   EventTime clock_;

@@ -5,7 +5,7 @@ namespace {
 
 // The most that more than one in `parts` of them say, and at least `quorum`. Zero if there are too few.
 template <typename T, typename Vote>
-T poll(std::span<Neighbor* const> neighbors, std::size_t parts, std::size_t quorum, Vote vote) {
+T poll(std::span<const Neighbor* const> neighbors, std::size_t parts, std::size_t quorum, Vote vote) {
   std::vector<T> votes;
   for (const Neighbor* neighbor : neighbors) {
     if (neighbor->status_heard) votes.push_back(vote(*neighbor));
@@ -18,24 +18,12 @@ T poll(std::span<Neighbor* const> neighbors, std::size_t parts, std::size_t quor
 
 }  // namespace
 
-Rate polled_rate(std::span<Neighbor* const> neighbors) {
+Rate polled_rate(std::span<const Neighbor* const> neighbors) {
   return poll<Rate>(neighbors, 2, 1, [](const Neighbor& neighbor) { return neighbor.offer.stream_rate; });
 }
 
-Duration polled_alarm(std::span<Neighbor* const> neighbors) {
+Duration polled_alarm(std::span<const Neighbor* const> neighbors) {
   return poll<Duration>(neighbors, 5, 3, [](const Neighbor& neighbor) { return neighbor.alarm; });
-}
-
-bool is_stuck(SegmentId segment, std::span<Neighbor* const> neighbors) {
-  int receivers = 0;
-  int holders = 0;
-  for (const Neighbor* neighbor : neighbors) {
-    if (neighbor->served_lanes == 0) continue;
-    ++receivers;
-    // An advert reaches back 64 segments.
-    holders += neighbor->holdings.has(segment) || neighbor->holdings.newest - segment >= 64;
-  }
-  return 4 * holders <= receivers;
 }
 
 }  // namespace mixcast

@@ -14,12 +14,12 @@ bool Seats::available(Instant now, NeighborId neighbor, SeatUse use) const {
 
 bool Seats::take(Instant now, NeighborId neighbor, SeatUse use, Duration span) {
   if (!available(now, neighbor, use)) return false;
-  keep(neighbor, now + span);
+  until_[neighbor.link] = std::max(until_[neighbor.link], now + span);
   return true;
 }
 
-void Seats::keep(NeighborId neighbor, Instant until) {
-  until_[neighbor.link] = std::max(until_[neighbor.link], until);
+void Seats::extend(NeighborId neighbor, Instant until) {
+  if (until_[neighbor.link] != kLongAgo)   until_[neighbor.link] = std::max(until_[neighbor.link], until);
 }
 
 void Seats::vacate(Instant now, NeighborId neighbor) {

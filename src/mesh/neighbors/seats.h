@@ -33,9 +33,10 @@ class Seats {
   [[nodiscard]] Instant until(NeighborId neighbor) const { return until_[neighbor.link]; }
   [[nodiscard]] bool available(Instant now, NeighborId neighbor, SeatUse use) const;
 
+  // The only way to get one.
   [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);
-  // For a neighbor that holds a seat, or whose packets have come or may come whether we like it or not.
-  void keep(NeighborId neighbor, Instant until);
+  // For a neighbor whose packets have come, or may come. It does nothing for one that has never had a seat.
+  void extend(NeighborId neighbor, Instant until);
   // The link is gone. Its seat stays taken for as long as it would have.
   void vacate(Instant now, NeighborId neighbor);
   // Our own link carried nothing from `since` until now, so its buffers are about to drain.

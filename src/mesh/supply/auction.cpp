@@ -15,12 +15,11 @@ bool ranks_before(const Auction::Place& a, const Auction::Place& b) {
   return key(a) < key(b);
 }
 
-}  // namespace
-
-void Auction::set_room(Room normal, Room urgent) {
-  normal_ = normal;
-  urgent_ = urgent;
+auto held_by(const Neighbor& holder, wire::Lane lane) {
+  return [id = holder.id, lane](const Auction::Place& place) { return place.neighbor == id && place.order.lane == lane; };
 }
+
+}  // namespace
 
 bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const {
   if (order.urgent && urgent_room(bidder) > 0) return true;
@@ -33,27 +32,35 @@ wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
   return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
 }
 
-Auction::Place* Auction::find(NeighborId neighbor, wire::Lane lane) {
-  const auto found = std::ranges::find_if(
-      places_, [&](const Place& place) { return place.neighbor == neighbor && place.order.lane == lane; });
-  return found == places_.end() ? nullptr : &*found;
+const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
+  return wire::contains(held_[holder], lane) ? &*std::ranges::find_if(places_, held_by(holder, lane)) : nullptr;
 }
 
-void Auction::add(const Place& place) { places_.push_back(place); }
+void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap) {
+  places_.push_back({.neighbor = bidder.id, .order = order, .handicap = handicap, .since = now});
+  held_[bidder] |= wire::only(order.lane);
+  settle(now);
+}
 
-void Auction::give_up(Instant now, Neighbor& holder, wire::Lane lane) {
-  holder.served_lanes &= ~(1U << lane);
-  remove(holder.id, lane);
+void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, int handicap) {
+  Place& place = *std::ranges::find_if(places_, held_by(holder, order.lane));
+  place.order.bid = order.bid;
+  place.order.until = order.until;
+  place.handicap = handicap;
+}
+
+void Auction::remove(const Neighbor& holder, wire::Lane lane) {
+  std::erase_if(places_, held_by(holder, lane));
+  held_[holder] &= ~wire::only(lane);
+}
+
+void Auction::give_up(Instant now, const Neighbor& holder, wire::Lane lane) {
+  remove(holder, lane);
   last_loss_ = now;
 }
 
-void Auction::remove(NeighborId neighbor, wire::Lane lane) {
-  std::erase_if(places_,
-                [&](const Place& place) { return place.neighbor == neighbor && place.order.lane == lane; });
-}
-
-void Auction::settle(Instant now, Neighborhood& neighbors) {
-  drop_lapsed(now, neighbors);
+void Auction::settle(Instant now) {
+  drop_lapsed(now);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
   least_price_ = now < reserved_until_ ? reserve_ : 1;
@@ -69,14 +76,14 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
     const auto fits = [&](Room room) {
       return needed.places <= room.places && (!new_host || needed.hosts <= room.hosts);
     };
-    const Standing standing = fits(normal_)   ? Standing::kGranted
-                              : fits(urgent_) ? Standing::kCrowded
+    const Standing standing = fits(rooms_.normal)   ? Standing::kGranted
+                              : fits(rooms_.urgent) ? Standing::kCrowded
                                               : Standing::kEvicted;
     if (std::exchange(place.standing, standing) != standing) {
-      Neighbor& receiver = *neighbors.find(place.neighbor);
+      const Neighbor& receiver = *neighbors_.find(place.neighbor);
       MIXCAST_TRACE("place.changed", {"lane", place.order.lane}, {"peer", receiver.peer},
-                    {"standing", name_of(standing)}, {"bid", place.order.bid}, {"room", normal_.places});
-      neighbors.send_status(receiver);
+                    {"standing", name_of(standing)}, {"bid", place.order.bid}, {"room", rooms_.normal.places});
+      neighbors_.send_status(receiver);
     }
 
     if (standing == Standing::kEvicted) {
@@ -95,46 +102,43 @@ void Auction::settle(Instant now, Neighborhood& neighbors) {
 void Auction::note_contest(Instant now) {
   const auto relays =
       std::ranges::count_if(places_, [&](const Place& place) { return place.order.bid >= reserve_; });
-  if (relays >= normal_.places) contested_until_ = now + 2 * tuning::kSearchPeriod;
+  if (relays >= rooms_.normal.places) contested_until_ = now + 2 * tuning::kSearchPeriod;
   contested_ = now < contested_until_;
 }
 
-void Auction::end_grace(Instant now, Neighborhood& neighbors) {
+void Auction::end_grace(Instant now) {
   const auto oldest = std::ranges::find(places_, Standing::kEvicted, &Place::standing);
   if (oldest == places_.end()) return;
   oldest->since = kLongAgo;
-  drop_lapsed(now, neighbors);
+  drop_lapsed(now);
 }
 
 int Auction::room_for(const Neighbor& bidder, Room room) const {
-  if (bidder.served_lanes == 0 && taken_.hosts >= room.hosts) return 0;
+  if (held_[bidder] == 0 && taken_.hosts >= room.hosts) return 0;
   return std::max(room.places - taken_.places, 0);
 }
 
-void Auction::drop_lapsed(Instant now, Neighborhood& neighbors) {
+void Auction::drop_lapsed(Instant now) {
   for (Place& place : places_) {
-    Neighbor* neighbor = neighbors.find(place.neighbor);
-    if (neighbor == nullptr) continue;
+    const Neighbor* holder = neighbors_.find(place.neighbor);
+    if (holder == nullptr) continue;
     // Credit that runs out must not wait for the bidder's next status, which it could withhold.
-    place.order.bid = std::min(place.order.bid, neighbor->credit.highest(place.order.lane));
-    const bool was_silent = std::exchange(place.silent, silent(*neighbor, neighbors));
+    place.order.bid = std::min(place.order.bid, holder->credit.highest(place.order.lane));
+    const bool was_silent = std::exchange(place.silent, neighbors_.suspects(*holder, cadence_));
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
-    if (evicted || !neighbor->credit.allows(place.order.lane, neighbor->served_lanes) ||
-        now - neighbor->status_heard.value_or(kLongAgo) > tuning::kLease) {
-      MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", neighbor->peer},
-                    {"evicted", evicted});
-      neighbor->served_lanes &= ~(1U << place.order.lane);
-      neighbors.send_status(*neighbor);
-    } else {
-      neighbors.seats().keep(neighbor->id, now + 2 * tuning::kStatusPeriod);
+    if (evicted || !holder->credit.allows(place.order.lane, held_[*holder]) ||
+        now - holder->status_heard.value_or(kLongAgo) > tuning::kLease) {
+      MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", holder->peer}, {"evicted", evicted});
+      held_[*holder] &= ~wire::only(place.order.lane);
+      neighbors_.send_status(*holder);
     }
   }
   std::erase_if(places_, [&](const Place& place) {
-    const Neighbor* neighbor = neighbors.find(place.neighbor);
-    return neighbor == nullptr || (neighbor->served_lanes >> place.order.lane & 1) == 0;
+    const Neighbor* holder = neighbors_.find(place.neighbor);
+    return holder == nullptr || !wire::contains(held_[*holder], place.order.lane);
   });
 }
 

@@ -9,6 +9,10 @@ struct Room {
   int places = 0;
   int hosts = 0;
 };
+struct Rooms {
+  Room normal;
+  Room urgent;
+};
 
 // Decides whose standing orders a sender serves. The highest bids win, and a bid is how many others the
 // bidder can pass the lane on to. Whoever is outbid moves down, often to the very host that displaced it. So
@@ -27,7 +31,6 @@ class Auction {
     Instant since;    // Of its admission, or its eviction.
     double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
     bool silent = false;
-    bool joiner = false;  // It held nothing when it was admitted.
 
     [[nodiscard]] bool stays_in(wire::Lane lane) const {
       return order.lane == lane && standing != wire::Standing::kEvicted;
@@ -37,39 +40,39 @@ class Auction {
 
   // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
   // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
-  Auction(Cadence cadence, wire::Bid reserve) : cadence_(cadence), reserve_(reserve) {}
+  Auction(Neighborhood& neighbors, Cadence cadence, wire::Bid reserve)
+      : neighbors_(neighbors), cadence_(cadence), reserve_(reserve), held_(neighbors.max_links()) {}
 
-  void set_room(Room normal, Room urgent);
+  void set_room(const Rooms& rooms) { rooms_ = rooms; }
+  void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap);
+  // For an order that is repeated under its old serial.
+  void update(const Neighbor& holder, const wire::StandingOrder& order, int handicap);
+  void remove(const Neighbor& holder, wire::Lane lane);
+  // Removes a place whose holder is taken for dead.
+  void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
+  // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
+  void settle(Instant now);
+  // Drops one evicted place at once.
+  void end_grace(Instant now);
+
   [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
   // The least bid that admits() would take without urgency. 0 if there is room.
   [[nodiscard]] wire::Bid price(const Neighbor& bidder, int handicap) const;
-  [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, normal_); }
-  [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, urgent_); }
-  [[nodiscard]] int free_places() const { return std::max(normal_.places - taken_.places, 0); }
-
-  [[nodiscard]] bool silent(const Neighbor& receiver, const Neighborhood& neighbors) const {
-    return neighbors.suspects(receiver, cadence_);
-  }
+  [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.normal); }
+  [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.urgent); }
+  [[nodiscard]] int free_places() const { return std::max(rooms_.normal.places - taken_.places, 0); }
   // When a receiver was last seen to be silent.
   [[nodiscard]] Instant last_loss() const { return last_loss_; }
-
-  [[nodiscard]] Place* find(NeighborId neighbor, wire::Lane lane);
-  void add(const Place& place);
-  // Removes a place whose holder is taken for dead.
-  void give_up(Instant now, Neighbor& holder, wire::Lane lane);
-  void remove(NeighborId neighbor, wire::Lane lane);
-  // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
-  void settle(Instant now, Neighborhood& neighbors);
-
-  void end_grace(Instant now, Neighborhood& neighbors);
-
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+  [[nodiscard]] wire::LaneSet lanes_of(const Neighbor& holder) const { return held_[holder]; }
+  [[nodiscard]] const Place* find(const Neighbor& holder, wire::Lane lane) const;
 
  private:
   [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
   void note_contest(Instant now);
-  void drop_lapsed(Instant now, Neighborhood& neighbors);
+  void drop_lapsed(Instant now);
 
+  Neighborhood& neighbors_;
   Cadence cadence_;
   wire::Bid reserve_;
   wire::Bid least_price_ = 1;
@@ -77,12 +80,11 @@ class Auction {
   Instant reserved_until_ = kLongAgo;
   Instant contested_until_ = kLongAgo;
   bool contested_ = false;
-  Room normal_;
-  Room urgent_;
+  Rooms rooms_;
   Room taken_;
   std::optional<int> to_beat_;  // What displaces the lowest granted place.
-
   std::vector<Place> places_;
+  PerNeighbor<wire::LaneSet> held_;  // An index of the places.
 };
 
 }  // namespace mixcast

@@ -19,7 +19,7 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   scarce_ = neighbors.size() >= tuning::kFewestNeighbors && free_places < 2 * wire::kLanes;
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
-  for (Neighbor* neighbor : neighbors.all()) {
+  for (const Neighbor* neighbor : neighbors.all()) {
     const Credit::Extras before = neighbor->credit.extras;
     assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
     if (neighbor->credit.extras == before) continue;
@@ -32,7 +32,7 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   trials_.forget_old(now);
 }
 
-void Audit::assess(Instant now, Neighbor& neighbor, const Address& address, Duration on_trial) {
+void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial) {
   Credit& credit = neighbor.credit = {};
   credit.appointed = relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0;
   if (credit.appointed) return;
@@ -56,7 +56,7 @@ void Audit::assess(Instant now, Neighbor& neighbor, const Address& address, Dura
 
 wire::Offer Audit::believed(Instant now, const Neighbor& from, wire::Offer offer) {
   std::ranges::transform(offer.lanes, docket(from).offered.begin(), &wire::Offer::LaneOffer::age);
-  if (!wary(now) || from.delivered) return offer;
+  if (!wary(now) || from.path.has_delivered()) return offer;
   const auto& verdict = books_.record(from).verdict;
   const Duration doubt = verdict && verdict->given > 0 ? 0ms : kUnproven;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -87,7 +87,7 @@ Audit::Docket& Audit::docket(const Neighbor& neighbor) {
 }
 
 // Those who also give nothing bid nothing. They share one trust, or each new link would bring them a lane.
-void Audit::put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& record) {
+void Audit::put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record) {
   note_cheat(now);
   Docket& docket = this->docket(neighbor);
   const bool taker = neighbor.credit.given == 0;
@@ -99,7 +99,7 @@ void Audit::put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& 
     books_.inquire(neighbor, *ask_at);
 }
 
-Duration Audit::median_offer(wire::Lane lane, std::span<Neighbor* const> neighbors) {
+Duration Audit::median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors) {
   std::vector<Duration> ages;
   for (const Neighbor* neighbor : neighbors) {
     if (const auto age = docket(*neighbor).offered[lane]) ages.push_back(*age);

@@ -28,7 +28,7 @@ class Audit {
   // Trials run only while there is a stream to pass on.
   void tick(Instant now, Neighborhood& neighbors, bool flowing, int free_places);
   // Sets its credit, which must be done before its orders are heard.
-  void assess(Instant now, Neighbor& neighbor, const Address& address, Duration on_trial = {});
+  void assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial = {});
   [[nodiscard]] wire::Offer believed(Instant now, const Neighbor& from, wire::Offer offer);
   void note_cheat(Instant now);
   // `share` is the length of stream that the packet amounts to.
@@ -49,8 +49,8 @@ class Audit {
   };
 
   Docket& docket(const Neighbor& neighbor);
-  void put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& record);
-  [[nodiscard]] Duration median_offer(wire::Lane lane, std::span<Neighbor* const> neighbors);
+  void put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record);
+  [[nodiscard]] Duration median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors);
 
   Books& books_;
   std::optional<std::vector<Address>> relays_;

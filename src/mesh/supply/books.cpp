@@ -22,7 +22,7 @@ void Books::inquire(const Neighbor& neighbor, Instant at) {
   next_inquiry_ = std::min(next_inquiry_, at);
 }
 
-std::optional<Statement> Books::poll_statement(Instant now, std::span<Neighbor* const> neighbors,
+std::optional<Statement> Books::poll_statement(Instant now, std::span<const Neighbor* const> neighbors,
                                                const Sources& sources, int pace) {
   // Until a tracker has answered, it may not know us yet.
   const Duration period = period_ / (answered_ == kLongAgo ? kInquiriesPerPeriod : pace);
@@ -64,7 +64,7 @@ void Books::handle_verdicts(Instant now, const Verdicts& verdicts) {
   }
 }
 
-void Books::begin_round(Instant now, std::span<Neighbor* const> neighbors) {
+void Books::begin_round(Instant now, std::span<const Neighbor* const> neighbors) {
   round_ = now;
   in_round_ = true;
   std::vector<bool> linked(records_.size());

@@ -29,7 +29,7 @@ class Books {
 
   // `pace` shortens the period that the trackers ask for.
   [[nodiscard]] std::optional<tracking::Statement> poll_statement(Instant now,
-                                                                  std::span<Neighbor* const> neighbors,
+                                                                  std::span<const Neighbor* const> neighbors,
                                                                   const tracking::Sources& sources, int pace);
   void handle_verdicts(Instant now, const tracking::Verdicts& verdicts);
 
@@ -47,7 +47,7 @@ class Books {
     bool answered = false;
   };
 
-  void begin_round(Instant now, std::span<Neighbor* const> neighbors);
+  void begin_round(Instant now, std::span<const Neighbor* const> neighbors);
   static bool list(Instant now, Record& record, tracking::Statement& statement, Sent& sent);
   Record& open(const Neighbor& neighbor);
   void close(Record& record);

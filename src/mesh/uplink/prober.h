@@ -14,11 +14,11 @@ class Prober {
   [[nodiscard]] std::optional<Transmit> poll_ping(Instant now, ByteSpan buffer);
   // When there is no coded packet to send.
   [[nodiscard]] std::optional<Transmit> poll_padding(Instant now, ByteSpan buffer);
-  void handle_probe(Instant arrived, Neighbor& from, const wire::Probe& probe);
+  void handle_probe(const Neighbor& from, const wire::Probe& probe);
 
  private:
   void start(Instant now);
-  [[nodiscard]] Transmit send(Instant now, Neighbor& to, wire::Probe probe, ByteSpan buffer);
+  [[nodiscard]] Transmit send(Instant now, const Neighbor& to, wire::Probe probe, ByteSpan buffer);
 
   Neighborhood& neighbors_;
   Uplink& uplink_;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+
+#include "mesh/neighbors/neighbor.h"
+#include "wire/codec.h"
+
+namespace mixcast {
+
+// What waits to be said to each neighbor, and who is owed a control datagram.
+class Outbox {
+ public:
+  explicit Outbox(int max_links) : entries_(max_links) {}
+
+  // False if the neighbor's next datagram is full, and the message is not sent.
+  bool post(const Neighbor& to, const wire::Message& message);
+  void send_status(const Neighbor& to);
+  // Sends an empty datagram, if we have been quiet toward it for as long as a supplier may.
+  void keep_alive(Instant now, const Neighbor& to);
+  // Sends a status if its period is over.
+  void tick(Instant now, const Neighbor& to);
+
+  [[nodiscard]] std::optional<NeighborId> poll();
+  // Whether it is so soon that the status should ride along with this datagram.
+  [[nodiscard]] bool status_due(Instant now, const Neighbor& to) const;
+  // The posted messages, encoded. The neighbor may then be queued again.
+  [[nodiscard]] Bytes take_notes(const Neighbor& to);
+  void note_status(const Neighbor& to, Instant next) { entries_[to].status_due = next; }
+  void note_sent(Instant now, const Neighbor& to) { entries_[to].sent = now; }
+
+ private:
+  struct Entry {
+    Instant sent = kLongAgo;
+    Instant status_due = kLongAgo;
+    Bytes notes;
+    std::uint8_t note_count = 0;
+    bool queued = false;
+  };
+
+  void queue(const Neighbor& to);
+
+  PerNeighbor<Entry> entries_;
+  std::deque<NeighborId> queue_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,71 @@
+#include "mesh/supply/origin_policy.h"
+
+namespace mixcast {
+namespace {
+
+// Or a root could fall silent for a moment, and then order its past again and again.
+constexpr Duration kHurryRest = 2s;
+
+}  // namespace
+
+// Everybody pays for a queue here, so it takes fewer repairs than a viewer does.
+OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
+    : Policy({.auctions = wire::kLanes,
+              .cadence = Cadence::kKeepalive,
+              .reserve_price = tuning::kRelayBid,
+              .bookable = 0.81,
+              .behind = 50ms,
+              .pressing_share = 0.02}),
+      neighbors_(neighbors),
+      roots_(neighbors.max_links()) {}
+
+// No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
+Rooms OriginPolicy::rooms(Instant /*now*/, int auction, double lanes) const {
+  const Room share{std::max((static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes, 1), INT_MAX};
+  return {share, share};
+}
+
+int OriginPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& /*feed*/) const {
+  if (bidder.credit.appointed) return -wire::kHighestBid;
+  // Whoever has failed its trial keeps a place only while nobody else calls, however near it is.
+  if (bidder.credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
+      !wire::contains(bidder.credit.vouched, lane))
+    return UINT8_MAX;
+  return static_cast<int>(to_ms(bidder.path.round_trip()) * tuning::kFarHandicap);
+}
+
+Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
+                                     const Auction& auction) {
+  // Witnesses name a root by its tag, and a key can be chosen for its tag. So no two roots of a lane share one.
+  const auto is_root = [&](const Neighbor* other) { return auction.lanes_of(*other) != 0; };
+  if (std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), is_root)) return {.refused = true};
+  if (!order.urgent) return {};
+
+  for (const Auction::Place& place : auction.places()) {
+    const Neighbor* root = neighbors_.find(place.neighbor);
+    if (root == nullptr || standby_of(*root) != bidder.peer) continue;
+    // The standby's word that its root has failed is worth one keepalive.
+    const bool silent = root->path.liveness().silence(neighbors_.clock().now()) >= tuning::kKeepalive + tuning::kTick;
+    if (!silent && place.order.bid != 0) continue;
+    MIXCAST_TRACE("place.succeeded", {"lane", order.lane}, {"peer", bidder.peer}, {"root", root->peer});
+    roots_[bidder].succeeded = now;
+    return {.replaces = root};
+  }
+  return {};
+}
+
+// What was sent to a root that has failed, nobody below it has got.
+bool OriginPolicy::hurries(Instant now, const Neighbor& to, const wire::StandingOrder& order,
+                           const Auction& auction) {
+  Root& root = roots_[to];
+  const bool rested = root.hurried == now || now - root.hurried > kHurryRest;
+  const bool successor = rested && (order.bid >= tuning::kRelayBid || root.succeeded == now) &&
+                         now - auction.last_loss() < tuning::kSuccession;
+  if (!successor && now - roots_expected_ >= 2 * tuning::kSuccession) return false;
+  root.hurried = now;
+  return true;
+}
+
+Rate OriginPolicy::expected_rate() const { return expected_rate_ > Rate{} ? expected_rate_ : Rate::kbps(2500); }
+
+}  // namespace mixcast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "mesh/supply/auction.h"
+
+namespace mixcast {
+
+// How a lane reaches this host.
+struct Feed {
+  std::optional<Duration> age;  // Of its packets on arrival. None if it has no supplier.
+  wire::Path path;              // Ends with this host.
+};
+
+// All that the origin and a viewer do differently when they serve others. See OriginPolicy and ViewerPolicy.
+class Policy {
+ public:
+  struct Terms {
+    int auctions = 1;  // One for all lanes, or one for each.
+    Cadence cadence = Cadence::kStatus;
+    wire::Bid reserve_price = 1;
+    double bookable = tuning::kBookable;
+    Duration behind = tuning::kBehind;
+    double pressing_share = tuning::kPressingShare;
+  };
+  struct Ruling {
+    bool refused = false;
+    const Neighbor* replaces = nullptr;  // The order takes this one's place, whatever it bids.
+  };
+
+  explicit Policy(const Terms& terms) : terms(terms) {}
+  virtual ~Policy() = default;
+
+  // `lanes` is how many the whole uplink could carry, with the fraction.
+  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, double lanes) const = 0;
+  // Taken off the neighbor's bid.
+  [[nodiscard]] virtual int handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const = 0;
+  // On a new order, before it goes to the auction.
+  [[nodiscard]] virtual Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
+                                       const Auction& auction) = 0;
+  // Whether the past of an order that was just admitted goes ahead of live packets.
+  [[nodiscard]] virtual bool hurries(Instant /*now*/, const Neighbor& /*to*/, const wire::StandingOrder& /*order*/,
+                                     const Auction& /*auction*/) {
+    return false;
+  }
+  [[nodiscard]] virtual bool offers_places() const { return true; }
+  // What to book by, until the stream has been measured.
+  [[nodiscard]] virtual Rate expected_rate() const { return {}; }
+
+  const Terms terms;
+};
+
+}  // namespace mixcast
