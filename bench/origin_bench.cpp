@@ -82,8 +82,8 @@ class Receiver {
     next_status_ = now + tuning::kStatusPeriod;
     neighbors_.tick(now);
     if (neighbors_.size() == 0) return neighbors_.dial(now, origin_);
-    Neighbor& origin = *neighbors_.all().front();
-    wire::Status status{.echo = origin.echo};
+    const Neighbor& origin = *neighbors_.all().front();
+    wire::Status status{.echo = origin.path.echo()};
     if (order_.from != 0) status.orders.push_back(order_);
     Writer out = Neighborhood::begin(now, socket_.send_buffer());
     wire::write(out, status);

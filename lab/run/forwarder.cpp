@@ -9,11 +9,6 @@ namespace {
 constexpr Duration kPollPeriod = 500us;
 constexpr int kReadsPerPoll = 256;
 
-// Datagrams are encrypted, so only its size tells a coded packet. A thin stream has smaller blocks.
-int least_coded_bytes(Rate bitrate) {
-  return std::clamp(static_cast<int>(bitrate.to_kbps() / 2), 250, 400) + 28;
-}
-
 }  // namespace
 
 Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, std::vector<Fd> devices,
@@ -21,7 +16,7 @@ Forwarder::Forwarder(const Scenario& scenario, const std::vector<Host>& hosts, s
     : clock_(clock),
       network_(scenario, hosts),
       first_viewer_(first_viewer(scenario)),
-      least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate)),
+      least_coded_bytes_(least_coded_bytes(scenario.stream.bitrate) + 28),
       neighbors_(hosts.size()) {
   for (const Host& host : hosts) hostile_.push_back(host.behavior != Behavior::kHonest);
   for (Fd& device : devices) workers_.emplace_back(std::make_unique<Worker>())->device = std::move(device);

@@ -185,11 +185,15 @@ void Machine::send(Desk& desk, const Transmit& transmit, ByteView bytes) {
   Traffic& traffic = desk.tally.traffic;
   role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
-  if (transmit.coded) process_->note_coded(tick(desk), to.host);
+  // As an observer outside would count, and the small coded packets too.
+  const Scenario& scenario = desk.world.scenario;
+  const bool with_tracker = role_ == Role::kTracker || (to.host > kOriginHost && to.host < first_viewer(scenario));
+  const bool coded = transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker);
+  if (coded) process_->note_coded(tick(desk), to.host);
   if (!sent.flight) return;
   Parcel parcel{.flight = *sent.flight,
                 .size = static_cast<std::uint16_t>(transmit.size),
-                .coded = transmit.coded,
+                .coded = coded,
                 .from_browser = channels_ != nullptr};
   parcel.flight.arrives = std::max(parcel.flight.arrives, now_ + desk.least_flight);
   desk.post.send(desk.thread, parcel, bytes.first(transmit.size));

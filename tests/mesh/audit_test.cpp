@@ -56,7 +56,7 @@ class Audited : public testing::Test {
   Books books_{4};
   Audit audit_;
   Neighbor neighbor_{.id = {1, 1}, .peer = PeerId{7}};
-  std::vector<Neighbor*> linked_{&neighbor_};
+  Neighbors linked_{&neighbor_};
   tracking::Verdict verdict_;
   Duration reported_{};
   Instant now_{1h};
@@ -122,7 +122,7 @@ TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {
   EXPECT_FALSE(audit_.allows_extras(now_, neighbor_));
   EXPECT_GT(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).room, 1);
-  neighbor_.delivered = true;
+  neighbor_.path.note_delivery();
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
 }
 

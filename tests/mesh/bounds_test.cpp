@@ -38,12 +38,13 @@ TEST(Bounds, NotesForOneNeighborFitInADatagramThatParses) {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     Writer out = Neighborhood::begin(kNow, buffer);
     wire::write(out, wire::Status{});
-    out.bytes(neighbor.notes);
+    const Bytes notes = neighbors.take_notes(neighbor);
+    out.bytes(notes);
     wire::Packet packet;
     EXPECT_TRUE(wire::parse(out.written(), packet));
     EXPECT_GT(accepted, 0);
     EXPECT_EQ(packet.messages.size(), accepted + 1);
-    EXPECT_LT(neighbor.notes.size(), kMaxDatagram / 2);
+    EXPECT_LT(notes.size(), kMaxDatagram / 2);
   }
 }
 

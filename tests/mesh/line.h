@@ -4,6 +4,7 @@
 #include <map>
 
 #include "mesh/supply/exchange.h"
+#include "mesh/supply/viewer_policy.h"
 
 namespace mixcast {
 
@@ -23,11 +24,11 @@ class Line {
   Line(Rate rate, std::uint64_t seed, int neighbors = 5);
 
   void run_for(Duration span);
-  [[nodiscard]] Rate estimate() const { return hosts_[0].uplink.capacity(); }
+  [[nodiscard]] Rate estimate() const { return hosts_[0].exchange.uplink().capacity(); }
   // Of the waits in the buffer since the last call.
   [[nodiscard]] Duration take_queue_p95();
   [[nodiscard]] std::int64_t bytes_sent() const {
-    return static_cast<std::int64_t>(hosts_[0].counters.bytes_sent);
+    return static_cast<std::int64_t>(hosts_[0].exchange.counters().bytes_sent);
   }
   // The line carries nothing for so long, and its buffer keeps what it is handed.
   void hiccup(Duration length) { idle_at_ = std::max(idle_at_, now_) + length; }
@@ -46,6 +47,14 @@ class Line {
   std::vector<Path> paths;
 
  private:
+  struct Host {
+    Host(int max_links, ExchangeConfig config, const Seed& seed);
+
+    Neighborhood neighbors;
+    Store store;
+    ViewerPolicy policy{false};
+    Exchange exchange;
+  };
   struct Flight {
     int from;
     int to;
@@ -62,7 +71,7 @@ class Line {
   [[nodiscard]] std::optional<Instant> leave_buffer(Path& path, std::size_t bytes);
 
   Random random_;
-  std::deque<Exchange> hosts_;  // The viewer is the first.
+  std::deque<Host> hosts_;  // The viewer is the first.
   Instant now_{1h};
   Instant idle_at_ = now_;
   Instant next_filler_ = now_;

@@ -118,10 +118,16 @@ int take_all(Seats& seats, Instant now, SeatUse use, std::uint16_t first_link = 
 
 TEST(Seats, LesserUsesLeaveSeatsForGreater) {
   Seats seats{kViewerSeats, 64};
-  EXPECT_EQ(take_all(seats, kStart, SeatUse::kRepair), 15);
+  EXPECT_EQ(take_all(seats, kStart, SeatUse::kRepair), 16);
   EXPECT_EQ(take_all(seats, kStart, SeatUse::kLane), 18);
   EXPECT_EQ(take_all(seats, kStart, SeatUse::kBrokenLane), 19);
   EXPECT_TRUE(seats.available(kStart, {3}, SeatUse::kRepair));
+}
+
+TEST(Seats, PacketsThatNobodyOrderedTakeNone) {
+  Seats seats{kViewerSeats, 64};
+  seats.extend({0}, kStart + 1s);
+  EXPECT_FALSE(seats.held_by(kStart, {0}));
 }
 
 TEST(Seats, ASeatOutlastsItsLink) {

@@ -71,9 +71,10 @@ class Passes : public testing::Test {
   void transmit(Host& host) {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto sent = host.neighbors.poll_transmit(now, buffer)) deliver(host, *sent, buffer);
-    while (Neighbor* to = host.neighbors.next_to_tell()) {
+    while (const Neighbor* to = host.neighbors.next_to_tell()) {
       Writer out = Neighborhood::begin(now, buffer);
       host.passes.write(*to, out);
+      out.bytes(host.neighbors.take_notes(*to));
       const Transmit sent = host.neighbors.finish(now, *to, buffer, out);
       if (&host == &hosts[0] || out.size() == wire::kStampBytes || passes_to_lose-- <= 0)
         deliver(host, sent, buffer);
@@ -82,7 +83,7 @@ class Passes : public testing::Test {
   void deliver(const Host& from, const Transmit& sent, ByteSpan buffer) {
     Host& to = hosts[sent.to.port - 1];
     wire::Packet packet;
-    Neighbor* sender = to.neighbors.receive(now, {from.address, buffer.first(sent.size), now}, packet);
+    const Neighbor* sender = to.neighbors.receive(now, {from.address, buffer.first(sent.size), now}, packet);
     if (sender != nullptr && to.passes.admit(now, *sender, packet)) ++to.heard;
   }
 };

@@ -9,13 +9,13 @@ class Poll : public testing::Test {
  protected:
   Poll() {
     for (Neighbor& neighbor : neighbors_) {
-      neighbor = {.status_heard = Instant{1h}, .holdings = {.newest = 99, .bits = 1}, .served_lanes = 1};
+      neighbor = {.status_heard = Instant{1h}};
       all_.push_back(&neighbor);
     }
   }
 
   std::array<Neighbor, 6> neighbors_;
-  std::vector<Neighbor*> all_;
+  Neighbors all_;
 };
 
 TEST_F(Poll, OneLiarDoesNotSetTheRateBeforeTheFirstSegment) {
@@ -24,12 +24,6 @@ TEST_F(Poll, OneLiarDoesNotSetTheRateBeforeTheFirstSegment) {
   EXPECT_EQ(polled_rate(std::span{all_}.first(2)), Rate{});
   for (int i = 1; i < 5; ++i) neighbors_[i].offer.stream_rate = Rate::kbps(2500);
   EXPECT_EQ(polled_rate(all_), Rate::kbps(2500));
-}
-
-TEST_F(Poll, OneAdvertFarAheadDoesNotHideAStuckSegment) {
-  neighbors_[0].holdings.newest = 100 + 64;
-  EXPECT_TRUE(is_stuck(100, all_));
-  EXPECT_FALSE(is_stuck(99, all_));
 }
 
 TEST_F(Poll, ItTakesThreeToRaiseTheAlarm) {
@@ -42,17 +36,12 @@ TEST_F(Poll, ItTakesThreeToRaiseTheAlarm) {
 
 TEST(PollOfTwenty, ItTakesMoreThanAFifthToRaiseTheAlarm) {
   std::array<Neighbor, 20> neighbors;
-  std::vector<Neighbor*> all;
-  for (Neighbor& neighbor : neighbors) all.emplace_back(&neighbor)->status_heard = Instant{};
+  Neighbors all;
+  for (Neighbor& neighbor : neighbors) all.push_back(&(neighbor = {.status_heard = Instant{}}));
   for (int i = 0; i < 4; ++i) neighbors[i].alarm = 10min;
   EXPECT_EQ(polled_alarm(all), 0ms);
   neighbors[4].alarm = 1min;
   EXPECT_EQ(polled_alarm(all), 1min);
-}
-
-TEST_F(Poll, StrangersHaveNoVote) {
-  for (int i = 0; i < 4; ++i) neighbors_[i] = {.holdings = {.newest = 100, .bits = 1}};
-  EXPECT_TRUE(is_stuck(100, all_));
 }
 
 }  // namespace

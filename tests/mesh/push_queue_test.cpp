@@ -30,13 +30,12 @@ TEST(PushQueue, APushIsNotStaleWhileAHugeKeyframeExplainsItsWait) {
   EXPECT_EQ(queue.take(kNow + 900ms)->segment, 2);
 }
 
-TEST(PushQueue, RescueGoesFirstAndBacklogLast) {
+TEST(PushQueue, LivePacketsGoFirstAndBacklogLast) {
   PushQueue queue{1000};
   add(queue, SendClass::kBacklog, 1);
   add(queue, SendClass::kRepair, 2);
   add(queue, SendClass::kLive, 3);
-  add(queue, SendClass::kRescue, 4);
-  for (const SegmentId segment : {4, 3, 2, 1}) EXPECT_EQ(queue.take(kNow)->segment, segment);
+  for (const SegmentId segment : {3, 2, 1}) EXPECT_EQ(queue.take(kNow)->segment, segment);
 }
 
 TEST(Allowance, AReceiverThatReportsEverythingLostGetsAQuarterAgain) {

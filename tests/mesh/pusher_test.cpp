@@ -1,62 +1,118 @@
-#include <gtest/gtest.h>
+#include "mesh/supply/pusher.h"
 
-#include "lab/stand_in_crypto.h"
-#include "mesh/supply/exchange.h"
+#include <gmock/gmock.h>
+
+#include "mesh/supply/origin_policy.h"
+#include "mesh/supply/viewer_policy.h"
+#include "tests/mesh/stranger.h"
 
 namespace mixcast {
 namespace {
 
+using testing::ElementsAre;
+
 constexpr Instant kNow{1h};
+constexpr SegmentId kOld = 10;
+constexpr SegmentId kLive = 11;
+
+// A host with 10 Mbit/s that serves lane 0 to one neighbor, and may be asked for repairs by another.
+struct Sender {
+  explicit Sender(bool is_origin = false) : policy(is_origin ? static_cast<Policy&>(as_origin) : as_viewer) {
+    store.hear_pace(Rate::kbps(2500), 33ms);
+    supplier.set_feed(0, {.age = 0ms});
+    supplier.tick(kNow, Rate::kbps(10'000), {});
+    const Neighbor& receiver = meet_stranger(kNow, neighbors);
+    neighbors.note_status_heard(kNow, receiver, {}, {});
+    std::ignore = supplier.handle_orders(kNow, receiver, {{.lane = 0, .bid = 100, .from = kLive}});
+    neighbors.note_status_heard(kNow, asker, {}, {.plays = true});
+    verify(kOld, 60'000);
+  }
+
+  HeldSegment& verify(SegmentId id, std::uint16_t size) {
+    const wire::SegmentHeader header{.id = id, .size = size};
+    HeldSegment& segment = *store.add(kNow, channel, header, kNow);
+    segment.set_body(Body::sign(channel, key, header, {}, {}));
+    return segment;
+  }
+  // The segments of all that leaves, in order.
+  std::vector<SegmentId> drain(Instant now) {
+    std::vector<SegmentId> segments;
+    while (const auto push = pusher.take(now)) segments.push_back(push->segment);
+    return segments;
+  }
+
+  const EventKey key = lab::stand_in_crypto().event_key({});
+  const Channel channel{lab::stand_in_crypto(), key.channel, true};
+  Neighborhood neighbors{channel.crypto, {.max_links = 8}, kViewerSeats, {}};
+  const Neighbor& asker = meet_stranger(kNow, neighbors);
+  Store store;
+  OriginPolicy as_origin{neighbors};
+  ViewerPolicy as_viewer{false};
+  Policy& policy;
+  Supplier supplier{neighbors, store, policy};
+  Pusher pusher{neighbors, store, supplier, policy};
+};
 
 // The packets of repair that a host offers, and that it takes on, when a live packet has been waiting so
 // long.
-std::pair<int, int> repairs_at(HostKind kind, Duration waiting) {
-  const EventKey key = lab::stand_in_crypto().event_key({});
-  const Channel channel{lab::stand_in_crypto(), key.channel, true};
-  Exchange host{channel, {.max_links = 8, .kind = kind, .known_uplink = Rate::kbps(10'000)}, {}};
-  const wire::SegmentHeader header{.id = 10, .size = 9000};
-  host.store.add(kNow, channel, header, kNow)->set_body(Body::sign(channel, key, header, {}, {}));
-  host.tick(kNow, 1800ms);
-  host.pusher.queue().add({.queued = kNow - waiting, .segment = 10, .lane = 0});
-
-  Neighbor asker;
+std::pair<int, int> repairs_at(bool is_origin, Duration waiting) {
+  Sender host{is_origin};
+  host.pusher.release(kNow, host.verify(kLive, 9000));
+  const Instant now = kNow + waiting;
   wire::Offer offer;
-  host.pusher.describe(kNow, asker, offer);
-  host.pusher.handle_repair(kNow, asker, {.segment = 10, .count = 3});
-  int taken = 0;
-  while (const auto push = host.pusher.queue().take(kNow)) taken += push->lane ? 0 : 1;
-  return {offer.repair_room, taken};
+  host.pusher.describe(now, host.asker, offer);
+  host.pusher.handle_repair(now, host.asker, {.segment = kOld, .count = 3, .slack = 1s});
+  return {offer.repair_room, std::ranges::count(host.drain(now), kOld)};
 }
 
 // An origin that served them kept its lanes late, and so kept everyone asking for more.
 TEST(Pusher, AHostThatIsBehindTakesNoRepairs) {
-  EXPECT_EQ(repairs_at(HostKind::kOrigin, 10ms).second, 3);
-  EXPECT_EQ(repairs_at(HostKind::kOrigin, 100ms), std::pair(0, 0));
+  EXPECT_EQ(repairs_at(true, 10ms).second, 3);
+  EXPECT_EQ(repairs_at(true, 100ms), std::pair(0, 0));
   // One keyframe puts a home's uplink that far behind.
-  EXPECT_EQ(repairs_at(HostKind::kViewer, 100ms).second, 3);
-  EXPECT_EQ(repairs_at(HostKind::kViewer, 250ms), std::pair(0, 0));
+  EXPECT_EQ(repairs_at(false, 100ms).second, 3);
+  EXPECT_EQ(repairs_at(false, 250ms), std::pair(0, 0));
+}
+
+TEST(Pusher, ARepairPassesLivePacketsOnlyOnceItIsNearlyDue) {
+  const auto order_with = [](std::optional<Duration> slack) {
+    Sender host;
+    host.pusher.release(kNow, host.verify(kLive, 3000));
+    host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 1, .slack = slack});
+    return host.drain(kNow + 20ms);
+  };
+  EXPECT_THAT(order_with(100ms), ElementsAre(kOld, kLive));
+  EXPECT_THAT(order_with(600ms), ElementsAre(kLive, kOld));
+  EXPECT_THAT(order_with(std::nullopt), ElementsAre(kLive, kOld));
+}
+
+TEST(Pusher, RepairsThatAreDueHoldLivePacketsUpOnlyBriefly) {
+  Sender host;
+  host.pusher.release(kNow, host.verify(kLive, 3000));
+  for (int i = 0; i < 4; ++i) host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 40, .slack = 0ms});
+  const std::vector<SegmentId> sent = host.drain(kNow + 200ms);
+  const auto ahead = std::ranges::find(sent, kLive) - sent.begin();
+  EXPECT_GT(std::ssize(sent), ahead + 1);
+  EXPECT_LE(Rate::kbps(10'000).time_for(ahead * kPacketBytes), tuning::kPressingBurst);
 }
 
 TEST(Pusher, RepairsFromUndecodedRowsOnlyWhatIsSureToBeNew) {
-  const Channel channel{lab::stand_in_crypto(), {}, true};
-  Exchange host{channel, {.max_links = 8, .known_uplink = Rate::kbps(10'000)}, {}};
-  const wire::SegmentHeader header{.id = 10, .size = 40'000};
-  HeldSegment& segment = *host.store.add(kNow, channel, header, kNow);
-  host.tick(kNow, 1800ms);
-  const Bytes row(channel.stored_shape(header).row_bytes(), 1);
+  Sender host;
+  const wire::SegmentHeader header{.id = kOld, .size = 40'000};
+  HeldSegment& segment = *host.store.add(kNow, host.channel, header, kNow);
+  const Bytes row(host.channel.stored_shape(header).row_bytes(), 1);
   const auto pushes_after = [&](wire::Lane lane) {
     segment.add({.header = header, .lane = lane, .row = row}, {});
     host.pusher.release(kNow, segment);
-    return host.pusher.queue().size(SendClass::kRepair);
+    return host.drain(kNow).size();
   };
 
-  Neighbor asker;
-  host.pusher.handle_repair(kNow, asker, {.segment = 10, .count = 2, .lanes = 1 << 3, .held = 1});
+  host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 2, .slack = 1s, .lanes = 1 << 3, .held = 1});
   EXPECT_EQ(pushes_after(0), 0);
   EXPECT_EQ(pushes_after(3), 0);
   EXPECT_EQ(pushes_after(3), 1);
-  EXPECT_EQ(pushes_after(3), 2);
-  EXPECT_EQ(pushes_after(3), 2);
+  EXPECT_EQ(pushes_after(3), 1);
+  EXPECT_EQ(pushes_after(3), 0);
 }
 
 }  // namespace

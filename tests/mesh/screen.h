@@ -60,7 +60,7 @@ class Screen {
 
  private:
   std::deque<ViewerEvent> events_;
-  std::vector<Neighbor*> neighbors_{&neighbor};
+  Neighbors neighbors_{&neighbor};
 
  public:
   Playback playback{now(), store, events_};

@@ -95,6 +95,12 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   // A join or a fault opens ten times as many as are usual.
   if (wants_.capacity() > 4 * wants_.size() + 16) wants_.shrink_to_fit();
 
+  int overdue = 0;
+  for (const Want& want : wants_) {
+    if (situation.playing && want.id >= situation.first_wanted && now - want.born > tuning::kLiveAge) overdue += deficit(want.id);
+  }
+  debt_ = Duration{1s} * overdue / packets_in(1s);
+
   const auto& neighbors = neighbors_.all();
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
   schedule::RepairSnapshot snapshot;
@@ -171,6 +177,12 @@ int Fetcher::window(Instant now, Instant clock) {
   return room;
 }
 
+// Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
+int Fetcher::deficit(SegmentId id) const {
+  if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
+  return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
+}
+
 int Fetcher::packets_in(Duration span) const {
   return static_cast<int>(store_.stream_rate().bytes_in(span) / kPacketBytes) + 1;
 }
@@ -189,11 +201,9 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) const 
 
 Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation& situation) const {
   const HeldSegment* segment = store_.find(want.id);
-  // Until a packet tells its size: a segment that has passed all lanes by alone is a small one.
-  const int guess = store_.find(want.id + 1) != nullptr ? 2 : packets_in(store_.interval());
-  Shortfall result{.want = &want, .packets = segment != nullptr ? segment->deficit() : guess};
+  Shortfall result{.want = &want, .packets = deficit(want.id)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const int owed = segment != nullptr ? segment->owed(lane) : guess;
+    const int owed = segment != nullptr ? segment->owed(lane) : deficit(want.id);
     if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
   result.packets -= want.on_order(clock);

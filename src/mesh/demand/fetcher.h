@@ -27,10 +27,12 @@ class Fetcher {
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
   void note_packet(Instant now, NeighborId from, const wire::Coded& packet, const Assembler::Outcome& outcome);
   void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
-  void clear() { wants_.clear(); }
+  void clear() { wants_.clear(); debt_ = {}; }
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
 
+  // How much of the stream should have come by now, and has not.
+  [[nodiscard]] Duration debt() const { return debt_; }
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
 
  private:
@@ -64,6 +66,7 @@ class Fetcher {
   Want* add(SegmentId id, Instant born);
   void close(Instant now, Want& want, const HeldSegment& segment);
   [[nodiscard]] int window(Instant now, Instant clock);
+  [[nodiscard]] int deficit(SegmentId id) const;
   [[nodiscard]] int packets_in(Duration span) const;
   [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane) const;
   [[nodiscard]] Shortfall shortfall(Instant clock, Want& want, const Situation& situation) const;
@@ -84,6 +87,7 @@ class Fetcher {
   std::array<Instant, wire::kLanes> lane_moved_{};
   RepairTimer timer_;
   std::deque<Instant> arrivals_;  // Of the packets that it ordered, lately.
+  Duration debt_{};
   Instant next_plan_ = kLongAgo;
 };
 

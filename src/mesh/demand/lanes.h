@@ -57,6 +57,7 @@ class Lanes {
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Situation& situation) const;
   void order(Instant now, const Neighbor& supplier, wire::Lane lane, const Situation& situation);
 
+  void make_room(Instant now);
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
   Neighborhood& neighbors_;

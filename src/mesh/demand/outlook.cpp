@@ -8,7 +8,7 @@ constexpr Duration kSettled = 1s;
 
 // A lane that is merely late has a place, and waiting would not help it.
 bool is_served(const Subscription& lane) {
-  return lane.current() && lane.current()->standing != wire::Standing::kEvicted && !lane.cut_off();
+  return lane.current() && lane.current()->standing != wire::Standing::kEvicted && lane.state() != Subscription::State::kCutOff;
 }
 
 // Segments are counted by their numbers, so that a source that was silent owes none.

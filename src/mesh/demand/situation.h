@@ -12,6 +12,7 @@ struct Situation {
   Duration playout{};  // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
+  Duration debt{};  // Of the stream, that should have come and has not.
   bool wary = false;
   SegmentId first_wanted = 0;
   SegmentId live_edge = 0;  // Where the lanes begin.

@@ -32,10 +32,19 @@ struct Fallback {
 // once it is granted, the current one is told to end there.
 class Subscription {
  public:
+  enum class State {
+    kSeeking,  // It has no supplier.
+    kFlowing,
+    kCutOff,  // The supplier says that the lane does not reach it either.
+    kSilent,  // The supplier is overdue to say anything. Until another is found, it may yet come back.
+  };
+
   void place(Instant now, const Neighbor& supplier, const wire::StandingOrder& order, Duration promised,
              Neighborhood& neighbors);
   // Asks the same supplier again, from this segment on.
   void renew(Instant now, SegmentId from, bool sealed, Neighborhood& neighbors);
+  // Keeps the place, but takes nothing until that segment is born.
+  void pause(Instant now, SegmentId resumed, Instant until, Neighborhood& neighbors);
   void cancel(Instant now, Neighborhood& neighbors);
   void handle_grant(Instant now, const Neighbor& from, const wire::Grant& grant, Neighborhood& neighbors);
   void set_fallback(const Fallback& fallback) { fallback_ = fallback; }
@@ -45,6 +54,9 @@ class Subscription {
   void tick(Instant now, Neighborhood& neighbors, const Store& store);
   void add_order(NeighborId to, wire::Bid bid, wire::Status& status) const;
 
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Duration in_state_for(Instant now) const { return now - state_since_; }
+  [[nodiscard]] bool paused(Instant now) const { return now < paused_until_; }
   [[nodiscard]] const std::optional<Placed>& current() const { return current_; }
   [[nodiscard]] const std::optional<Placed>& next() const { return next_; }
   [[nodiscard]] bool from_origin() const { return current_ && current_->path.empty(); }
@@ -62,31 +74,23 @@ class Subscription {
   [[nodiscard]] Duration age(Instant now) const;
   [[nodiscard]] Duration usual_age() const { return age_; }
   [[nodiscard]] SegmentId last_segment() const { return last_segment_; }
-  // For how long the supplier has been saying that the lane does not reach it either.
-  [[nodiscard]] Duration cut_off_for(Instant now) const {
-    return cut_off_since_ ? now - *cut_off_since_ : 0ms;
-  }
-  [[nodiscard]] bool cut_off() const { return cut_off_since_.has_value(); }
   // The origin's receiver through which the lane's packets are coming, or 0.
   [[nodiscard]] std::uint16_t root(Instant now) const;
   // The supplier, if it has granted the lane, says that the lane flows, and has never sent a packet.
   [[nodiscard]] const Neighbor* liar(const Neighborhood& neighbors, const Store& store) const;
-  // For how long the supplier has been overdue to say anything. Until another is found, it may yet come back.
-  [[nodiscard]] std::optional<Duration> silent_for(Instant now) const {
-    return silent_since_ ? std::optional{now - *silent_since_} : std::nullopt;
-  }
   [[nodiscard]] std::optional<PeerId> fallback(Instant now) const {
     return now < fallback_.until ? std::optional{fallback_.peer} : std::nullopt;
   }
   // Whether it is time to order from the fallback.
   [[nodiscard]] bool falling_back(Instant now) const {
-    return fallback(now) && (silent_since_ || fallback_.due);
+    return fallback(now) && (state_ == State::kSilent || fallback_.due);
   }
   // Whether the last supplier was the origin, or was fed by it.
   [[nodiscard]] bool near_origin() const { return near_origin_; }
 
  private:
   void watch_supplier(Instant now, Neighborhood& neighbors, const Store& store);
+  void enter(Instant now, State state);
   void take_over(Instant now, Neighborhood& neighbors);
   void withdraw(std::optional<Placed>& placed, Instant backoff_until, Neighborhood& neighbors);
 
@@ -98,8 +102,9 @@ class Subscription {
   Fallback fallback_;
   std::uint8_t serial_ = 0;
   Instant changed_ = kLongAgo;
-  std::optional<Instant> silent_since_;
-  std::optional<Instant> cut_off_since_;
+  State state_ = State::kSeeking;
+  Instant state_since_ = kLongAgo;
+  Instant paused_until_ = kLongAgo;
   Instant rooted_ = kLongAgo;  // When the lane's root last changed.
   Instant last_packet_ = kLongAgo;
   Duration age_{};
