@@ -22,11 +22,23 @@ struct Cut {
   Bytes media;  // `size` bytes, or none in a simulation.
 };
 
+// All hosts book their uplinks as if the stream were faster by this factor, so that its bursts pass sooner.
+struct Headroom {
+  static constexpr double kStep = 0.02;
+  static constexpr int kMostSteps = 15;
+
+  std::uint8_t steps = 0;
+
+  [[nodiscard]] double factor() const { return 1 + kStep * steps; }
+};
+
 // What an origin chose when it pushed a segment. With it, a partner can push the very same packets.
 struct Dealing {
   std::uint8_t first_lane = 0;
   Rate stream_rate;
   bool resumes = false;  // The segments just before it were never pushed.
+  Headroom headroom;
+  bool spare = false;  // It gets one even if it is small.
 };
 
 // A cut that has its number.

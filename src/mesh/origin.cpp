@@ -24,7 +24,7 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
                              .keyframe = segment.keyframe};
-  header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
+  header.spares = std::clamp<int>(shape_of(header).blocks / tuning::kBlocksPerSpare, dealing.spare ? 1 : 0, wire::kMaxSpares);
   return header;
 }
 
@@ -67,7 +67,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
   }
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
     return std::nullopt;
-  const Dealing dealing = deal(segment);
+  const Dealing dealing = deal(now, segment);
   spread(now, segment, dealing);
   return dealing;
 }
@@ -94,7 +94,7 @@ void Origin::retire(Instant now) {
 void Origin::end_event(Instant now) {
   if (!ready()) return handle_stop(now);
   const Segment marker = number({.born = now});
-  spread(now, marker, deal(marker));
+  spread(now, marker, deal(now, marker));
   announcer_.end_event(now, marker.id);
   stop_at_ = now + delay_ + 500ms;
 }
@@ -165,10 +165,14 @@ OriginStats Origin::stats() const {
 
 SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }
 
-Dealing Origin::deal(const Segment& segment) {
+Dealing Origin::deal(Instant now, const Segment& segment) {
   const SegmentId expected =
       std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
-  const Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected};
+  burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
+  surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
+                  stream_rate_ > Rate{} ? announcer_.audience(now) : std::nullopt);
+  Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected, surplus_.headroom()};
+  dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
   next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
   return dealing;
 }
@@ -203,7 +207,7 @@ void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing)
   HeldSegment* held =
       store_.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
-  held->set_body(Body::sign(channel_, key_, header, segment, dealing.stream_rate, dealing.resumes));
+  held->set_body(Body::sign(channel_, key_, header, segment, dealing));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   store_.note_verified(now, *held);
   exchange_.release(now, *held);

@@ -4,6 +4,7 @@
 #include "base/segment.h"
 #include "mesh/supply/exchange.h"
 #include "mesh/supply/origin_policy.h"
+#include "mesh/supply/surplus.h"
 #include "tracker/announcer.h"
 
 namespace mixcast {
@@ -72,7 +73,7 @@ class Origin final : public Node {
 
  private:
   [[nodiscard]] SegmentId next_number() const;
-  [[nodiscard]] Dealing deal(const Segment& segment);
+  [[nodiscard]] Dealing deal(Instant now, const Segment& segment);
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment, const Dealing& dealing);
@@ -98,6 +99,9 @@ class Origin final : public Node {
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
   Rate stream_rate_;
+  Burst burst_;
+  EventTime last_dealt_;
+  Surplus surplus_;
 
   Instant next_tick_;
   Instant next_parting_ = kLongAgo;

@@ -77,6 +77,7 @@ class Viewer final : public Node {
 
   ViewerStats stats_;
   Instant next_tick_;
+  Instant scheduled_ = kLongAgo;
   Instant leave_at_ = kNever;
 
   bool schedule_due_ = false;

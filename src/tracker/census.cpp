@@ -22,6 +22,7 @@ void Census::count(const Presence& presence, int sign) {
   if (presence.relay || presence.shed) return;
   receiving_viewers_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
+  uploads_[std::min<std::int64_t>(presence.upload_capacity.to_kbps() / kUploadStepKbps, kUploadSteps)] += sign;
   if (presence.waiting) return;
   playing_viewers_ += sign;
   on_time_ppm_ += sign * std::lround(presence.on_time_share * 1e6);
@@ -31,20 +32,21 @@ AudienceSummary Census::summary(int viewers, int relays) const {
   return {
       .viewers = viewers,
       .receiving = receiving_viewers_,
-      .decode_age_p50 = age_percentile(0.5),
-      .decode_age_p90 = age_percentile(0.9),
-      .decode_age_p99 = age_percentile(0.99),
+      .decode_age_p50 = percentile(ages_, 0.5) * kAgeStep,
+      .decode_age_p90 = percentile(ages_, 0.9) * kAgeStep,
+      .decode_age_p99 = percentile(ages_, 0.99) * kAgeStep,
       .on_time_share = playing_viewers_ == 0 ? 1 : static_cast<double>(on_time_ppm_) / 1e6 / playing_viewers_,
       .upload_capacity = capacity_,
       .upload_used = used_,
+      .upload_median = Rate::kbps(percentile(uploads_, 0.5) * kUploadStepKbps),
       .playing_share = viewers_ == 0 ? 1 : static_cast<double>(playing_viewers_) / viewers_,
       .relays = relays};
 }
 
-Duration Census::age_percentile(double share) const {
+int Census::percentile(std::span<const int> histogram, double share) const {
   int step = 0;
-  for (int seen = ages_[0]; seen < share * receiving_viewers_; seen += ages_[step]) ++step;
-  return step * kAgeStep;
+  for (int seen = histogram[0]; seen < share * receiving_viewers_; seen += histogram[step]) ++step;
+  return step;
 }
 
 }  // namespace mixcast::tracking

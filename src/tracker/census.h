@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "tracker/presence.h"
 
@@ -22,9 +23,12 @@ class Census {
  private:
   static constexpr Duration kAgeStep = 10ms;
   static constexpr Duration kOldestAge = 6s;
+  static constexpr int kUploadStepKbps = 50;
+  static constexpr int kUploadSteps = 2000;
 
   void count(const Presence& presence, int sign);
-  [[nodiscard]] Duration age_percentile(double share) const;
+  // The step that so many of the receiving viewers are at or below.
+  [[nodiscard]] int percentile(std::span<const int> histogram, double share) const;
 
   int size_ = 0;
   int receiving_ = 0;
@@ -32,6 +36,7 @@ class Census {
   int receiving_viewers_ = 0;
   int playing_viewers_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
+  std::array<int, kUploadSteps + 1> uploads_{};
   std::int64_t on_time_ppm_ = 0;
   Rate capacity_;
   Rate used_;

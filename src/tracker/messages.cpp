@@ -252,6 +252,7 @@ void layout(Io& io, Field<Io, AudienceSummary>& audience) {
   io.share(audience.on_time_share);
   io.kbps(audience.upload_capacity);
   io.kbps(audience.upload_used);
+  io.kbps(audience.upload_median);
   io.share(audience.playing_share);
   io.u32(audience.relays);
 }

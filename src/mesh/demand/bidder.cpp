@@ -51,7 +51,7 @@ void Bidder::set_bids(const Situation& situation) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth =
         policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    const double use = std::max({worth, 10.0 * receivers_[lane], giving});
+    const double use = std::max(std::max(worth, 10.0 * receivers_[lane]) / (1 + KNOB(DBID, 0) * std::max(situation.downtime - KNOB(DFREE, 0.017), 0.0)), giving);
     const double bid = std::max(seniority + use, situation.symmetric ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] =

@@ -63,6 +63,7 @@ void Fetcher::note_packet(Instant now, NeighborId from, const wire::Coded& packe
 
   if (packet.lane) {
     lane_moved_[*packet.lane] = now;
+    stalled_ &= ~wire::only(*packet.lane);
     for (Want& each : wants_) {
       if (each.id >= id) each.lane_moved[*packet.lane] = now;
     }
@@ -73,7 +74,7 @@ void Fetcher::note_packet(Instant now, NeighborId from, const wire::Coded& packe
       if (KNOB(EXTEND, 1)) order->expires = std::max(order->expires, now + tuning::kRepairMargin);
       if (--order->count == 0) want->orders.erase(order);
     }
-    if (!outcome.useful) timer_.note_needless();
+    if (!outcome.useful && want->repaired) timer_.note_needless();
   }
   if (outcome.verified && want != nullptr) close(now, *want, *outcome.segment);
 }
@@ -89,7 +90,9 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
+  keyframe_ = situation.playing ? 0 : situation.first_wanted;
   timer_.advance(now, neighbors_.jitter());
+  timer_.eager = store_.headroom().steps > 0 && store_.headroom().steps < 8;
   const Duration oldest = situation.deadline + tuning::kOverdue;
   std::erase_if(wants_, [&](const Want& want) { return now - want.born > oldest; });
   // A join or a fault opens ten times as many as are usual.
@@ -110,6 +113,10 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     if (room <= 0) break;
     if (want.id < situation.first_wanted) continue;
     const Shortfall shortfall = this->shortfall(clock, want, situation);
+    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+      if (KNOB(STALL, 1) && (store_.headroom().steps > 0 || KNOB(STALL, 1) > 1) && wire::contains(shortfall.late_lanes, lane) && store_.find(want.id) != nullptr && lanes_[lane].covering(want.id) != nullptr &&
+          lane_moved_[lane] < want.born + lanes_[lane].usual_age() && clock - lane_moved_[lane] > KMS(STALLMS, 60) + timer_.margin()) stalled_ |= wire::only(lane);
+    }
     if (shortfall.packets <= 0) continue;
     const std::size_t options = snapshot.options.size();
     for (int i = 0; i < std::ssize(neighbors); ++i) {
@@ -159,7 +166,7 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
     if (const Neighbor* neighbor = neighbors_.find(supplier)) neighbors_.send_status(*neighbor);
   };
   for (const Order& order : want.orders) {
-    if (order.count > 0) tell(order.supplier);
+    if (order.count > 0 && want.repaired) tell(order.supplier);
   }
   for (wire::Lane lane = 0; lane < wire::kLanes && want.repaired; ++lane) {
     const Placed* placed = lanes_[lane].covering(want.id);
@@ -173,6 +180,10 @@ int Fetcher::window(Instant now, Instant clock) {
   while (!arrivals_.empty() && now - arrivals_.front() > wire::kRoomSpan) arrivals_.pop_front();
   int room = std::max(packets_in(neighbors_.full() ? KMS(FULLWIN, 150) : KMS(WIN, 600)), kLeastWindow);
   if (KNOB(GROW, 1) && !neighbors_.full()) room = std::max<int>(room, arrivals_.size());
+  if (KNOB(QT, 250) > 0) {
+    const double open = std::min(1 - to_ms(neighbors_.clock().own_delay(now)) / KNOB(QT, 250), 1 - (neighbors_.loss() - 0.04) / KNOB(LT, 0.12));
+    room = std::max(packets_in(from_ms(std::max(KNOB(WIN, 600) * std::min(open, 1.0), KNOB(MINWIN, 100)))), kLeastWindow);
+  }
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
@@ -180,6 +191,7 @@ int Fetcher::window(Instant now, Instant clock) {
 // Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
 int Fetcher::deficit(SegmentId id) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
+  if (id == keyframe_ && KNOB(KEYGUESS, 4) > 0) return packets_in(store_.interval()) * KNOB(KEYGUESS, 4);
   return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
 }
 
@@ -191,9 +203,11 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) const 
   const Placed* placed = lanes_[lane].covering(want.id);
   const Neighbor* supplier = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
   if (supplier == nullptr) return false;
+  if (KNOB(NOCUT, 0) && lanes_[lane].state() == Subscription::State::kCutOff && placed == &*lanes_[lane].current()) return false;
   const Duration age = std::min<Duration>(
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), tuning::kStillLive);
   const Instant due = std::max(want.born + age, placed->placed + supplier->path.round_trip());
+  if (wire::contains(stalled_, lane) && clock > placed->placed + supplier->path.round_trip() + timer_.margin() && lane_moved_[lane] + timer_.margin() < clock) return false;
   const HeldSegment* segment = store_.find(want.id);
   return clock <
          timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{});
@@ -206,11 +220,18 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
     const int owed = segment != nullptr ? segment->owed(lane) : deficit(want.id);
     if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
+  if (KNOB(SPARE, 0) > 0 && segment != nullptr && situation.playing && result.late_lanes == 0 && !want.spared && result.packets <= 0 &&
+      store_.decode_age() + segment->burst().total() > KMS(SPARE, 0)) {
+    result.packets += 1;
+    result.spare = true;
+  }
   result.packets -= want.on_order(clock);
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
-  if (situation.playing) result.slack = want.born + std::min(situation.playout, tuning::kLiveAge) - clock;
-  if (situation.playing && KNOB(OLDSLACK, 1) && want.id < situation.live_edge)
-    result.slack = want.born + situation.playout - clock;
+  const bool live = want.id >= situation.live_edge;
+  const Duration slack = want.born + situation.playout - clock;
+  if (situation.playing && (live || slack < KMS(SOON, 9000))) result.slack = live ? std::min(slack, want.born + tuning::kLiveAge - clock) : slack;
+  if (situation.playing && live && result.packets <= KNOB(PRESS, 0)) result.slack = KMS(PRESSAT, 250);
+  if (!situation.playing && live && KNOB(JLIVE, 1)) result.slack = tuning::kLiveAge;
   return result;
 }
 
@@ -228,7 +249,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more;
+  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more + (neighbors_.seats().held_by(now, neighbor.id) ? 0ms : KMS(NEWSEAT, 0));
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
@@ -250,8 +271,8 @@ std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbo
   }
   const Instant ready = shortfall.mixes ? std::min(decodes, paced + lanes_age) : decodes;
   const Duration left = ready - now - neighbor.path.one_way();
-  if (left > kEarliest) return std::nullopt;
-  return std::max<Duration>(left, 0ms) + (unlikely ? kUnlikely : kUnsure);
+  if (left > KMS(EARLIEST, 80)) return std::nullopt;
+  return std::max<Duration>(left, 0ms) + (unlikely ? KMS(UNLIKELY, 120) : KMS(UNSURE, 20));
 }
 
 std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) const {
@@ -292,8 +313,8 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
     return;
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
-  const Instant expires = now + wait - supplier.path.penalty() + tuning::kRepairMargin + timer_.margin();
-  want.repaired = true;
+  const Instant expires = now + wait - supplier.path.penalty() + KMS(RMARGIN, 50) + timer_.margin();
+  (shortfall.spare ? want.spared : want.repaired) = true;
   want.orders.push_back({supplier.id, count, expires});
   if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);
   if (segment != nullptr && supplier.holdings.has(want.id)) segment->expect_repair(expires);

@@ -48,6 +48,7 @@ class Fetcher {
     std::array<Instant, wire::kLanes> lane_moved{};
     wire::Few<Order, 8> orders;
     bool repaired = false;
+    bool spared = false;
 
     [[nodiscard]] int on_order(Instant now) const;
   };
@@ -56,6 +57,7 @@ class Fetcher {
     Want* want = nullptr;
     int packets = 0;
     wire::LaneSet late_lanes = 0;  // Those that owe packets and are no longer counted on.
+    bool spare = false;
     bool mixes = false;             // Rows of a segment that the sender has not verified will do.
     std::optional<Duration> slack;  // Until it is due to play. None before playback has begun.
 
@@ -85,9 +87,11 @@ class Fetcher {
   const Assembler& assembler_;
   std::vector<Want> wants_;  // In the order of their numbers.
   std::array<Instant, wire::kLanes> lane_moved_{};
+  wire::LaneSet stalled_ = 0;
   RepairTimer timer_;
   std::deque<Instant> arrivals_;  // Of the packets that it ordered, lately.
   Duration debt_{};
+  SegmentId keyframe_ = 0;
   Instant next_plan_ = kLongAgo;
 };
 

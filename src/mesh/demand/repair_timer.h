@@ -20,19 +20,20 @@ class RepairTimer {
     Instant stirred;  // When the lane last brought one of them, or an earlier one.
   };
 
-  void note_needless() { patience_ = std::min(patience_ + kPatienceStep, kMostPatience); }
+  void note_needless() { patience_ = std::min(patience_ + KMS(PSTEP, 3), kMostPatience); }
   void advance(Instant now, Duration jitter) {
     patience_ -= std::min(patience_, (now - std::exchange(advanced_, now)) / kPatienceFade);
     jitter_ = jitter;
   }
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
-    const Instant stopped = std::max(lane.due + kLate, lane.stirred + kStill);
+    const Instant stopped = std::max(lane.due + (eager ? KMS(LATE, 30) : kLate), lane.stirred + KMS(STILL, 35));
     return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
   }
   // For anything that crosses the network, as in TCP's retransmission timer.
-  [[nodiscard]] Duration margin() const { return patience_ + 4 * jitter_; }
+  [[nodiscard]] Duration margin() const { return patience_ + from_ms(KNOB(JIT, 4) * to_ms(jitter_)); }
 
+  bool eager = false;
  private:
   static constexpr Duration kLate = 70ms;   // A loss is noticed within a frame, and replaced in a round trip.
   static constexpr Duration kStill = 35ms;  // Longer than between two packets of a busy lane.

@@ -13,6 +13,7 @@ struct Situation {
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
   Duration debt{};  // Of the stream, that should have come and has not.
+  double downtime = 0;
   bool wary = false;
   SegmentId first_wanted = 0;
   SegmentId live_edge = 0;  // Where the lanes begin.

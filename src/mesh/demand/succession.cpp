@@ -103,7 +103,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     best = neighbor;
     best_merit = merit;
   }
-  return relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
+  return KNOB(STANDBYS, 1) && relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {

@@ -33,6 +33,8 @@ class FailureDetector {
     fresh_ = std::max(fresh_, arrived - std::max<Duration>(queued - kChoked, 0ms));
   }
 
+  // When the newest datagram came, or would have come but for a long queue.
+  [[nodiscard]] Instant fresh() const { return fresh_; }
   [[nodiscard]] Duration silence(Instant clock) const { return clock - fresh_; }
   [[nodiscard]] Duration jitter() const { return jitter_; }
   // A delay with an exponential tail exceeds this once in several thousand datagrams.
@@ -40,7 +42,7 @@ class FailureDetector {
   // By how much a datagram that queued this long exceeds the last one and the margin.
   [[nodiscard]] Duration spike(Duration queued) const { return queued - queued_ - margin(); }
   [[nodiscard]] bool suspect(Instant clock, Cadence cadence) const {
-    const Duration period = cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick
+    const Duration period = cadence == Cadence::kKeepalive ? KMS(DEAD, 110)
                                                            : tuning::kIdleStatusPeriod + tuning::kKeepalive;
     return silence(clock) > period + margin();
   }

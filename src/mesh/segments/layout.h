@@ -68,12 +68,13 @@ struct Channel {
 class Body {
  public:
   static Body sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
-                   const Segment& segment, Rate stream_rate, bool resumes = false);
+                   const Segment& segment, const Dealing& dealing);
   static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
                                     const coding::Generation& rows);
 
   [[nodiscard]] EventTime born() const;
   [[nodiscard]] Rate stream_rate() const;
+  [[nodiscard]] Headroom headroom() const;
   // The segments just before it were never pushed, so nobody should wait for them.
   [[nodiscard]] bool resumes() const;
   [[nodiscard]] ByteView media() const;

@@ -1,5 +1,7 @@
 #include "mesh/supply/origin_policy.h"
 
+#include <cmath>
+
 namespace mixcast {
 namespace {
 
@@ -13,15 +15,19 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
     : Policy({.auctions = wire::kLanes,
               .cadence = Cadence::kKeepalive,
               .reserve_price = tuning::kRelayBid,
-              .bookable = 0.81,
+              .bookable = KNOB(OBOOK, 0.81),
               .behind = 50ms,
               .pressing_share = 0.02}),
       neighbors_(neighbors),
       roots_(neighbors.max_links()) {}
 
 // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
-Rooms OriginPolicy::rooms(Instant /*now*/, int auction, double lanes) const {
-  const Room share{std::max((static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes, 1), INT_MAX};
+Rooms OriginPolicy::rooms(Instant /*now*/, int auction, double lanes, Headroom headroom) const {
+  int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;
+  // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the queue.
+  const double each = lanes * terms.bookable / wire::kLanes;
+  if (headroom.steps > 0) places = std::min<int>(std::lround(each / headroom.factor()), each * KNOB(OVER, 1.05));
+  const Room share{std::max(places, 1), INT_MAX};
   return {share, share};
 }
 
@@ -31,7 +37,7 @@ int OriginPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& 
   if (bidder.credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
       !wire::contains(bidder.credit.vouched, lane))
     return UINT8_MAX;
-  return static_cast<int>(to_ms(bidder.path.round_trip()) * tuning::kFarHandicap);
+  return static_cast<int>(to_ms(bidder.path.round_trip()) * KNOB(FAR, 1.3));
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

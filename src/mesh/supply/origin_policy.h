@@ -21,7 +21,7 @@ class OriginPolicy final : public Policy {
   void name_standby(const Neighbor& root, PeerId standby) { roots_[root].standby = standby; }
   [[nodiscard]] std::optional<PeerId> standby_of(const Neighbor& root) const { return roots_[root].standby; }
 
-  [[nodiscard]] Rooms rooms(Instant now, int auction, double lanes) const override;
+  [[nodiscard]] Rooms rooms(Instant now, int auction, double lanes, Headroom headroom) const override;
   [[nodiscard]] int handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;

@@ -17,7 +17,7 @@ class Policy {
     int auctions = 1;  // One for all lanes, or one for each.
     Cadence cadence = Cadence::kStatus;
     wire::Bid reserve_price = 1;
-    double bookable = tuning::kBookable;
+    double bookable = KNOB(BOOK, 0.78);
     Duration behind = tuning::kBehind;
     double pressing_share = tuning::kPressingShare;
   };
@@ -30,7 +30,7 @@ class Policy {
   virtual ~Policy() = default;
 
   // `lanes` is how many the whole uplink could carry, with the fraction.
-  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, double lanes) const = 0;
+  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, double lanes, Headroom headroom) const = 0;
   // Taken off the neighbor's bid.
   [[nodiscard]] virtual int handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const = 0;
   // On a new order, before it goes to the auction.

@@ -26,7 +26,7 @@ class Supplier {
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes the whole uplink could carry, with the fraction, and how many it may be booked for.
   [[nodiscard]] double lanes() const;
-  [[nodiscard]] double bookable_lanes() const { return lanes() * policy_.terms.bookable; }
+  [[nodiscard]] double bookable_lanes() const { return lanes() * policy_.terms.bookable / (KNOB(BIDRES, 1) ? store_.headroom().factor() : 1); }
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
 

@@ -21,7 +21,7 @@ class ViewerPolicy final : public Policy {
   [[nodiscard]] bool standing_by() const { return standing_by_; }
   [[nodiscard]] bool retired() const { return retired_; }
 
-  [[nodiscard]] Rooms rooms(Instant now, int auction, double lanes) const override;
+  [[nodiscard]] Rooms rooms(Instant now, int auction, double lanes, Headroom headroom) const override;
   [[nodiscard]] int handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;

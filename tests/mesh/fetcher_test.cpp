@@ -1,0 +1,89 @@
+#include "mesh/demand/fetcher.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "tests/mesh/stranger.h"
+
+namespace mixcast {
+namespace {
+
+// A viewer at 60 frames a second that has no lanes, and one neighbor that holds the last 5 s.
+class Fetching : public testing::Test {
+ protected:
+  static constexpr SegmentId kNewest = 1000;
+
+  Fetching() { store_.hear_pace(Rate::kbps(2500), 16ms); }
+
+  void hear_advert(int room = 200) {
+    const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = 1ms};
+    neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest, ~std::uint64_t{0}, 0, {{300, 64}}}}, offer);
+    fetcher_.note_holdings(now_, other_, situation_);
+  }
+  std::vector<wire::RepairOrder> plan() {
+    fetcher_.plan(now_, situation_);
+    Bytes plaintext(wire::kStampBytes);
+    std::ranges::copy(neighbors_.take_notes(other_), std::back_inserter(plaintext));
+    wire::Packet packet;
+    EXPECT_TRUE(wire::parse(plaintext, packet));
+    std::vector<wire::RepairOrder> orders;
+    for (const wire::Message& message : packet.messages) orders.push_back(std::get<wire::RepairOrder>(message));
+    return orders;
+  }
+
+  Instant now_{1h};
+  const Channel channel_{lab::stand_in_crypto(), {}, true};
+  Random random_{1};
+  Neighborhood neighbors_{channel_.crypto, {.max_links = 8}, kViewerSeats, {}};
+  const Neighbor& other_ = meet_stranger(now_, neighbors_);
+  Store store_;
+  ViewerPolicy policy_{false};
+  Exchange exchange_{channel_.crypto, neighbors_, store_, policy_, {}, {}};
+  Lanes lanes_{neighbors_, store_, exchange_, policy_, random_};
+  Assembler assembler_{channel_, store_};
+  Fetcher fetcher_{neighbors_, store_, schedule::assign, lanes_, assembler_};
+  Situation situation_{.deadline = 4800ms, .playout = 3s, .playing = true, .first_wanted = kNewest - 150};
+};
+
+// Adverts once reached back only 64 segments, and an older hole was never ordered.
+TEST_F(Fetching, OrdersTheOldestOfAHoleFirstHoweverOldItIs) {
+  hear_advert();
+  const auto orders = plan();
+  ASSERT_FALSE(orders.empty());
+  EXPECT_EQ(orders.front().segment, kNewest - 150);
+  EXPECT_TRUE(fetcher_.ordered(kNewest - 150, other_.id));
+  EXPECT_FALSE(fetcher_.ordered(kNewest, other_.id));
+}
+
+TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
+  situation_.live_edge = kNewest + 1;
+  situation_.playing = false;
+  hear_advert();
+  EXPECT_EQ(plan().at(0).slack, std::nullopt);
+  situation_.playing = true;
+  EXPECT_NE(plan().at(0).slack, std::nullopt);
+}
+
+TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
+  hear_advert(10);
+  int packets = 0;
+  for (int round = 0; round < 3; ++round) {
+    for (const wire::RepairOrder& order : plan()) packets += order.count;
+    hear_advert(10);
+  }
+  EXPECT_EQ(packets, 10);
+}
+
+TEST_F(Fetching, OrdersAgainWhatWasRefusedButNotAtOnce) {
+  situation_.first_wanted = kNewest;
+  hear_advert();
+  ASSERT_EQ(plan().size(), 1U);
+  fetcher_.handle_refusal(now_, other_, kNewest);
+  EXPECT_TRUE(plan().empty());
+  now_ += 400ms;
+  EXPECT_EQ(plan().size(), 1U);
+}
+
+}  // namespace
+}  // namespace mixcast
