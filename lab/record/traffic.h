@@ -7,8 +7,11 @@
 
 namespace mixcast::lab {
 
-// Datagrams are encrypted, so from outside only its size tells a coded packet. A thin stream has smaller blocks.
-inline int least_coded_bytes(Rate bitrate) { return std::clamp(static_cast<int>(bitrate.to_kbps() / 2), 250, 400); }
+// Datagrams are encrypted, so from outside only its size tells a coded packet. A thin stream has smaller
+// blocks.
+inline int least_coded_bytes(Rate bitrate) {
+  return std::clamp(static_cast<int>(bitrate.to_kbps() / 2), 250, 400);
+}
 
 // The hosts that one viewer exchanged coded packets with, in any window of one second.
 class NeighborCounter {

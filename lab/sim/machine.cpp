@@ -187,7 +187,8 @@ void Machine::send(Desk& desk, const Transmit& transmit, ByteView bytes) {
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
   // As an observer outside would count, and the small coded packets too.
   const Scenario& scenario = desk.world.scenario;
-  const bool with_tracker = role_ == Role::kTracker || (to.host > kOriginHost && to.host < first_viewer(scenario));
+  const bool with_tracker =
+      role_ == Role::kTracker || (to.host > kOriginHost && to.host < first_viewer(scenario));
   const bool coded = transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker);
   if (coded) process_->note_coded(tick(desk), to.host);
   if (!sent.flight) return;

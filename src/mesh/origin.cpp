@@ -24,7 +24,8 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
                              .keyframe = segment.keyframe};
-  header.spares = std::clamp<int>(shape_of(header).blocks / tuning::kBlocksPerSpare, dealing.spare ? 1 : 0, wire::kMaxSpares);
+  header.spares = std::clamp<int>(shape_of(header).blocks / tuning::kBlocksPerSpare, dealing.spare ? 1 : 0,
+                                  wire::kMaxSpares);
   return header;
 }
 
@@ -35,9 +36,9 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       channel_{crypto, key_.channel, config.omit_media},
       delay_(config.event.delay.value_or(kMaxDelay)),
       neighbors_(crypto, {key_.channel, server_links(config.uplink)}, INT_MAX, crypto.derive(seed, "links")),
-      exchange_(crypto, neighbors_, store_, policy_, {.known_uplink = config.uplink, .relays = std::move(config.relays)}, seed),
-      announcer_(now, crypto, std::move(config.event), neighbors_.self(),
-                 crypto.derive(seed, "announcer")),
+      exchange_(crypto, neighbors_, store_, policy_,
+                {.known_uplink = config.uplink, .relays = std::move(config.relays)}, seed),
+      announcer_(now, crypto, std::move(config.event), neighbors_.self(), crypto.derive(seed, "announcer")),
       next_tick_(now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.set_feed(lane, {.age = 0ms});
   exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
@@ -111,7 +112,8 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
   const Neighbor* from = exchange_.receive(now, datagram, packet);
   if (from == nullptr) return;
   for (const wire::Message& message : packet.messages) {
-    if (const auto* standby = std::get_if<wire::Standby>(&message)) policy_.name_standby(*from, standby->contact.id);
+    if (const auto* standby = std::get_if<wire::Standby>(&message))
+      policy_.name_standby(*from, standby->contact.id);
   }
 }
 
@@ -123,7 +125,7 @@ void Origin::handle_wakeup(Instant now) {
   next_tick_ = now + tuning::kTick;
   if (published_ == 0) recall_rate();
   exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
-                                   ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
+                            ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
   store_.drop_born_before(std::min(now - delay_ - 400ms, store_.keyframe_born(now - kMaxDelay)));
   exchange_.tick(now);
   part_with_idlers(now);
@@ -171,7 +173,8 @@ Dealing Origin::deal(Instant now, const Segment& segment) {
   burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
                   stream_rate_ > Rate{} ? announcer_.audience(now) : std::nullopt);
-  Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected, surplus_.headroom()};
+  Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected,
+                  surplus_.headroom()};
   dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
   next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
   return dealing;
@@ -204,8 +207,7 @@ Rate Origin::measure_rate(const Segment& segment) {
 
 void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing) {
   const wire::SegmentHeader header = header_of(segment, dealing);
-  HeldSegment* held =
-      store_.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
+  HeldSegment* held = store_.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
   if (held == nullptr) return;
   held->set_body(Body::sign(channel_, key_, header, segment, dealing));
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
@@ -233,7 +235,8 @@ void Origin::part_with_idlers(Instant now) {
   const auto& all = neighbors_.all();
   std::vector<PeerId> standbys;
   for (const Neighbor* root : all) {
-    if (const auto standby = policy_.standby_of(*root); standby && root->served_lanes != 0) standbys.push_back(*standby);
+    if (const auto standby = policy_.standby_of(*root); standby && root->served_lanes != 0)
+      standbys.push_back(*standby);
   }
   std::ranges::sort(standbys);
   for (std::size_t i = all.size(); i-- > 0;) {

@@ -2,9 +2,11 @@
 
 namespace mixcast {
 
-Reporter::Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange, const Lanes& lanes, const Playback& playback,
-                   TrackerClient& trackers, bool relay)
-    : neighbors_(neighbors), store_(store), exchange_(exchange),
+Reporter::Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange,
+                   const Lanes& lanes, const Playback& playback, TrackerClient& trackers, bool relay)
+    : neighbors_(neighbors),
+      store_(store),
+      exchange_(exchange),
       lanes_(lanes),
       playback_(playback),
       trackers_(trackers),

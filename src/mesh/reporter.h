@@ -9,8 +9,8 @@ namespace mixcast {
 // What a viewer tells the trackers: how it fares, where its lanes come from, and whom it serves.
 class Reporter {
  public:
-  Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange, const Lanes& lanes, const Playback& playback,
-           TrackerClient& trackers, bool relay);
+  Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange,
+           const Lanes& lanes, const Playback& playback, TrackerClient& trackers, bool relay);
 
   void tick(Instant now, bool shed);
 

@@ -22,7 +22,8 @@ void Census::count(const Presence& presence, int sign) {
   if (presence.relay || presence.shed) return;
   receiving_viewers_ += sign;
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
-  uploads_[std::min<std::int64_t>(presence.upload_capacity.to_kbps() / kUploadStepKbps, kUploadSteps)] += sign;
+  uploads_[std::min<std::int64_t>(presence.upload_capacity.to_kbps() / kUploadStepKbps, kUploadSteps)] +=
+      sign;
   if (presence.waiting) return;
   playing_viewers_ += sign;
   on_time_ppm_ += sign * std::lround(presence.on_time_share * 1e6);

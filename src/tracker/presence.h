@@ -40,7 +40,7 @@ struct AudienceSummary {
   double on_time_share = 1;
   Rate upload_capacity;  // In all.
   Rate upload_used;
-  Rate upload_median;  // Of one viewer's capacity.
+  Rate upload_median;        // Of one viewer's capacity.
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
 

@@ -18,7 +18,8 @@ class Fetching : public testing::Test {
 
   void hear_advert(int room = 200) {
     const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = 1ms};
-    neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest, ~std::uint64_t{0}, 0, {{300, 64}}}}, offer);
+    neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest, ~std::uint64_t{0}, 0, {{300, 64}}}},
+                                 offer);
     fetcher_.note_holdings(now_, other_, situation_);
   }
   std::vector<wire::RepairOrder> plan() {
@@ -28,7 +29,8 @@ class Fetching : public testing::Test {
     wire::Packet packet;
     EXPECT_TRUE(wire::parse(plaintext, packet));
     std::vector<wire::RepairOrder> orders;
-    for (const wire::Message& message : packet.messages) orders.push_back(std::get<wire::RepairOrder>(message));
+    for (const wire::Message& message : packet.messages)
+      orders.push_back(std::get<wire::RepairOrder>(message));
     return orders;
   }
 
@@ -62,6 +64,7 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   hear_advert();
   EXPECT_EQ(plan().at(0).slack, std::nullopt);
   situation_.playing = true;
+  now_ += 600ms;
   EXPECT_NE(plan().at(0).slack, std::nullopt);
 }
 

@@ -89,7 +89,8 @@ TEST(Pusher, ARepairPassesLivePacketsOnlyOnceItIsNearlyDue) {
 TEST(Pusher, RepairsThatAreDueHoldLivePacketsUpOnlyBriefly) {
   Sender host;
   host.pusher.release(kNow, host.verify(kLive, 3000));
-  for (int i = 0; i < 4; ++i) host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 40, .slack = 0ms});
+  for (int i = 0; i < 4; ++i)
+    host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 40, .slack = 0ms});
   const std::vector<SegmentId> sent = host.drain(kNow + 200ms);
   const auto ahead = std::ranges::find(sent, kLive) - sent.begin();
   EXPECT_GT(std::ssize(sent), ahead + 1);
@@ -107,7 +108,8 @@ TEST(Pusher, RepairsFromUndecodedRowsOnlyWhatIsSureToBeNew) {
     return host.drain(kNow).size();
   };
 
-  host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 2, .slack = 1s, .lanes = 1 << 3, .held = 1});
+  host.pusher.handle_repair(kNow, host.asker,
+                            {.segment = kOld, .count = 2, .slack = 1s, .lanes = 1 << 3, .held = 1});
   EXPECT_EQ(pushes_after(0), 0);
   EXPECT_EQ(pushes_after(3), 0);
   EXPECT_EQ(pushes_after(3), 1);

@@ -78,7 +78,8 @@ class Screen {
     const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
     store.drop_born_before(now() - 6s);
     HeldSegment& segment = *store.add(now(), channel, header, now() - time + born);
-    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {.resumes = id == resumes_at}));
+    segment.set_body(
+        Body::sign(channel, key, header, {.born = EventTime{born}}, {.resumes = id == resumes_at}));
     store.note_verified(now(), segment);
     joiner.note_verified(now(), segment);
   }

@@ -49,13 +49,14 @@ void Bidder::set_bids(const Situation& situation) {
   const int seniority = is_senior(situation, bookable) ? tuning::kPlayingBid : 0;
   const double giving = leaf_bid(static_cast<int>(bookable)) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const double worth =
-        policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    const double use = std::max(std::max(worth, 10.0 * receivers_[lane]) / (1 + KNOB(DBID, 0) * std::max(situation.downtime - KNOB(DFREE, 0.017), 0.0)), giving);
+    const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
+    const double use =
+        std::max(std::max(worth, 10.0 * receivers_[lane]) /
+                     (1 + KNOB(DBID, 0) * std::max(situation.downtime - KNOB(DFREE, 0.017), 0.0)),
+                 giving);
     const double bid = std::max(seniority + use, situation.symmetric ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
-    bids_[lane] =
-        policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
+    bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
 }
 

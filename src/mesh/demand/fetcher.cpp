@@ -34,7 +34,8 @@ SeatUse Fetcher::Shortfall::seat_use() const {
   return !slack ? SeatUse::kBacklog : *slack < tuning::kTwoTries ? SeatUse::kLane : SeatUse::kRepair;
 }
 
-Fetcher::Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes, const Assembler& assembler)
+Fetcher::Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes,
+                 const Assembler& assembler)
     : neighbors_(neighbors), store_(store), solver_(solver), lanes_(lanes), assembler_(assembler) {
   lane_moved_.fill(kLongAgo);
 }
@@ -100,7 +101,8 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
 
   int overdue = 0;
   for (const Want& want : wants_) {
-    if (situation.playing && want.id >= situation.first_wanted && now - want.born > tuning::kLiveAge) overdue += deficit(want.id);
+    if (situation.playing && want.id >= situation.first_wanted && now - want.born > tuning::kLiveAge)
+      overdue += deficit(want.id);
   }
   debt_ = Duration{1s} * overdue / packets_in(1s);
 
@@ -114,8 +116,12 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     if (want.id < situation.first_wanted) continue;
     const Shortfall shortfall = this->shortfall(clock, want, situation);
     for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-      if (KNOB(STALL, 1) && (store_.headroom().steps > 0 || KNOB(STALL, 1) > 1) && wire::contains(shortfall.late_lanes, lane) && store_.find(want.id) != nullptr && lanes_[lane].covering(want.id) != nullptr &&
-          lane_moved_[lane] < want.born + lanes_[lane].usual_age() && clock - lane_moved_[lane] > KMS(STALLMS, 60) + timer_.margin()) stalled_ |= wire::only(lane);
+      if (KNOB(STALL, 1) && (store_.headroom().steps > 0 || KNOB(STALL, 1) > 1) &&
+          wire::contains(shortfall.late_lanes, lane) && store_.find(want.id) != nullptr &&
+          lanes_[lane].covering(want.id) != nullptr &&
+          lane_moved_[lane] < want.born + lanes_[lane].usual_age() &&
+          clock - lane_moved_[lane] > KMS(STALLMS, 60) + timer_.margin())
+        stalled_ |= wire::only(lane);
     }
     if (shortfall.packets <= 0) continue;
     const std::size_t options = snapshot.options.size();
@@ -181,8 +187,10 @@ int Fetcher::window(Instant now, Instant clock) {
   int room = std::max(packets_in(neighbors_.full() ? KMS(FULLWIN, 150) : KMS(WIN, 600)), kLeastWindow);
   if (KNOB(GROW, 1) && !neighbors_.full()) room = std::max<int>(room, arrivals_.size());
   if (KNOB(QT, 250) > 0) {
-    const double open = std::min(1 - to_ms(neighbors_.clock().own_delay(now)) / KNOB(QT, 250), 1 - (neighbors_.loss() - 0.04) / KNOB(LT, 0.12));
-    room = std::max(packets_in(from_ms(std::max(KNOB(WIN, 600) * std::min(open, 1.0), KNOB(MINWIN, 100)))), kLeastWindow);
+    const double open = std::min(1 - to_ms(neighbors_.clock().own_delay(now)) / KNOB(QT, 250),
+                                 1 - (neighbors_.loss() - 0.04) / KNOB(LT, 0.12));
+    room = std::max(packets_in(from_ms(std::max(KNOB(WIN, 600) * std::min(open, 1.0), KNOB(MINWIN, 100)))),
+                    kLeastWindow);
   }
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
@@ -203,11 +211,16 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) const 
   const Placed* placed = lanes_[lane].covering(want.id);
   const Neighbor* supplier = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
   if (supplier == nullptr) return false;
-  if (KNOB(NOCUT, 0) && lanes_[lane].state() == Subscription::State::kCutOff && placed == &*lanes_[lane].current()) return false;
+  if (KNOB(NOCUT, 0) && lanes_[lane].state() == Subscription::State::kCutOff &&
+      placed == &*lanes_[lane].current())
+    return false;
   const Duration age = std::min<Duration>(
       std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), tuning::kStillLive);
   const Instant due = std::max(want.born + age, placed->placed + supplier->path.round_trip());
-  if (wire::contains(stalled_, lane) && clock > placed->placed + supplier->path.round_trip() + timer_.margin() && lane_moved_[lane] + timer_.margin() < clock) return false;
+  if (wire::contains(stalled_, lane) &&
+      clock > placed->placed + supplier->path.round_trip() + timer_.margin() &&
+      lane_moved_[lane] + timer_.margin() < clock)
+    return false;
   const HeldSegment* segment = store_.find(want.id);
   return clock <
          timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{});
@@ -218,10 +231,11 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
   Shortfall result{.want = &want, .packets = deficit(want.id)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit(want.id);
-    if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
+    if (owed > 0)
+      counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
-  if (KNOB(SPARE, 0) > 0 && segment != nullptr && situation.playing && result.late_lanes == 0 && !want.spared && result.packets <= 0 &&
-      store_.decode_age() + segment->burst().total() > KMS(SPARE, 0)) {
+  if (KNOB(SPARE, 0) > 0 && segment != nullptr && situation.playing && result.late_lanes == 0 &&
+      !want.spared && result.packets <= 0 && store_.decode_age() + segment->burst().total() > KMS(SPARE, 0)) {
     result.packets += 1;
     result.spare = true;
   }
@@ -229,7 +243,8 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
   const bool live = want.id >= situation.live_edge;
   const Duration slack = want.born + situation.playout - clock;
-  if (situation.playing && (live || slack < KMS(SOON, 9000))) result.slack = live ? std::min(slack, want.born + tuning::kLiveAge - clock) : slack;
+  if (situation.playing && (live || slack < KMS(SOON, 9000)))
+    result.slack = live ? std::min(slack, want.born + tuning::kLiveAge - clock) : slack;
   if (situation.playing && live && result.packets <= KNOB(PRESS, 0)) result.slack = KMS(PRESSAT, 250);
   if (!situation.playing && live && KNOB(JLIVE, 1)) result.slack = tuning::kLiveAge;
   return result;
@@ -249,7 +264,8 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more + (neighbors_.seats().held_by(now, neighbor.id) ? 0ms : KMS(NEWSEAT, 0));
+  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
+         (neighbors_.seats().held_by(now, neighbor.id) ? 0ms : KMS(NEWSEAT, 0));
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
@@ -279,10 +295,12 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) co
   const auto& neighbors = neighbors_.all();
   std::vector<schedule::RepairSnapshot::Neighbor> rooms;
   for (const Neighbor* neighbor : neighbors) {
-    const Duration spacing = KNOB(SPACING, 1) ? wire::kRoomSpan / std::max<int>(neighbor->offer.repair_room, 1) : 0ms;
+    const Duration spacing =
+        KNOB(SPACING, 1) ? wire::kRoomSpan / std::max<int>(neighbor->offer.repair_room, 1) : 0ms;
     const Duration own = neighbor->offer.packet_time;
-    rooms.push_back({neighbor->offer.repair_room,
-                     std::max<Duration>(std::clamp<Duration>(spacing, 2 * own, int(KNOB(MAXSP, 4)) * own), 4ms)});
+    rooms.push_back(
+        {neighbor->offer.repair_room,
+         std::max<Duration>(std::clamp<Duration>(spacing, 2 * own, int(KNOB(MAXSP, 4)) * own), 4ms)});
   }
   for (const Want& want : wants_) {
     for (const Order& order : want.orders) {
@@ -294,7 +312,8 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) co
   return rooms;
 }
 
-void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait) {
+void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count,
+                    Duration wait) {
   Want& want = *shortfall.want;
   if (want.orders.size() == want.orders.capacity()) {
     const auto oldest = std::ranges::min_element(want.orders, {}, &Order::expires);
@@ -306,10 +325,10 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
   if (shortfall.mixes) {
     message.lanes = shortfall.late_lanes;
     // Orders that are still open may bring the same packets.
-    message.held = std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
+    message.held =
+        std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
   }
-  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) ||
-      !neighbors_.post(supplier, message))
+  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message))
     return;
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});

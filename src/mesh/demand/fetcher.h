@@ -21,13 +21,18 @@ namespace mixcast {
 // cannot flood a narrow downlink.
 class Fetcher {
  public:
-  Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes, const Assembler& assembler);
+  Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes,
+          const Assembler& assembler);
 
   // Learns of segments of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
-  void note_packet(Instant now, NeighborId from, const wire::Coded& packet, const Assembler::Outcome& outcome);
+  void note_packet(Instant now, NeighborId from, const wire::Coded& packet,
+                   const Assembler::Outcome& outcome);
   void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
-  void clear() { wants_.clear(); debt_ = {}; }
+  void clear() {
+    wants_.clear();
+    debt_ = {};
+  }
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
 

@@ -9,7 +9,8 @@ namespace mixcast {
 // A viewer's standing orders: one for each lane, kept with the neighbor that delivers it soonest.
 class Lanes {
  public:
-  Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy, Random& random);
+  Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy,
+        Random& random);
 
   void handle_status(Instant now, const Neighbor& from, const wire::Status& status, PeerId origin);
   void set_fallback(wire::Lane lane, const Fallback& fallback) { lanes_[lane].set_fallback(fallback); }

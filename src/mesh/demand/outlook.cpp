@@ -8,7 +8,8 @@ constexpr Duration kSettled = 1s;
 
 // A lane that is merely late has a place, and waiting would not help it.
 bool is_served(const Subscription& lane) {
-  return lane.current() && lane.current()->standing != wire::Standing::kEvicted && lane.state() != Subscription::State::kCutOff;
+  return lane.current() && lane.current()->standing != wire::Standing::kEvicted &&
+         lane.state() != Subscription::State::kCutOff;
 }
 
 // Segments are counted by their numbers, so that a source that was silent owes none.
@@ -39,7 +40,8 @@ bool is_sold_out(wire::Lane lane, wire::Bid bid, const Neighborhood& neighbors) 
 
 }  // namespace
 
-Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store, const Supplier& supplier, const Lanes& lanes) {
+Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store,
+                              const Supplier& supplier, const Lanes& lanes) {
   bool served = true;
   bool sold_out = false;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {

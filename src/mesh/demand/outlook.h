@@ -6,6 +6,7 @@
 namespace mixcast {
 
 // Reads from a viewer's lanes, segments and neighbors what its Admission decides by.
-[[nodiscard]] Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store, const Supplier& supplier, const Lanes& lanes);
+[[nodiscard]] Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store,
+                                            const Supplier& supplier, const Lanes& lanes);
 
 }  // namespace mixcast

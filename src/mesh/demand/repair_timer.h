@@ -27,13 +27,15 @@ class RepairTimer {
   }
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
-    const Instant stopped = std::max(lane.due + (eager ? KMS(LATE, 30) : kLate), lane.stirred + KMS(STILL, 35));
+    const Instant stopped =
+        std::max(lane.due + (eager ? KMS(LATE, 30) : kLate), lane.stirred + KMS(STILL, 35));
     return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
   }
   // For anything that crosses the network, as in TCP's retransmission timer.
   [[nodiscard]] Duration margin() const { return patience_ + from_ms(KNOB(JIT, 4) * to_ms(jitter_)); }
 
   bool eager = false;
+
  private:
   static constexpr Duration kLate = 70ms;   // A loss is noticed within a frame, and replaced in a round trip.
   static constexpr Duration kStill = 35ms;  // Longer than between two packets of a busy lane.

@@ -10,7 +10,8 @@ namespace mixcast {
 // stranded.
 class Scout {
  public:
-  Scout(Neighborhood& neighbors, const Store& store, const Exchange& exchange, const ViewerPolicy& policy, const Lanes& lanes, TrackerClient& trackers, Random& random);
+  Scout(Neighborhood& neighbors, const Store& store, const Exchange& exchange, const ViewerPolicy& policy,
+        const Lanes& lanes, TrackerClient& trackers, Random& random);
 
   void handle_candidates(Instant now, const Candidates& candidates);
   void handle_lead(Instant now, const Neighbor& from, const wire::Lead& lead);

@@ -8,15 +8,15 @@ namespace mixcast {
 
 // What the rest of the viewer knows, and a new order depends on.
 struct Situation {
-  Duration deadline{};    // The age at which a segment is given up.
-  Duration playout{};  // The age at which it is due to be played. The picture stands still from then on.
+  Duration deadline{};  // The age at which a segment is given up.
+  Duration playout{};   // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
-  Duration debt{};  // Of the stream, that should have come and has not.
+  Duration debt{};    // Of the stream, that should have come and has not.
   double downtime = 0;
   bool wary = false;
   SegmentId first_wanted = 0;
-  SegmentId live_edge = 0;  // Where the lanes begin.
+  SegmentId live_edge = 0;         // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool symmetric = false;          // Its NAT lets it reach only open hosts.
   Admission::State admission = Admission::State::kWatching;

@@ -17,7 +17,8 @@ constexpr int kStrongEnough = 120;
 
 }  // namespace
 
-Succession::Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers)
+Succession::Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy,
+                       Lanes& lanes, TrackerClient& trackers)
     : neighbors_(neighbors), supplier_(supplier), policy_(policy), lanes_(lanes), trackers_(trackers) {}
 
 void Succession::handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby) {

@@ -14,7 +14,8 @@ namespace mixcast {
 // When the origin itself is replaced, the roots fall back on the new one in the same way.
 class Succession {
  public:
-  Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes, TrackerClient& trackers);
+  Succession(Neighborhood& neighbors, const Supplier& supplier, const ViewerPolicy& policy, Lanes& lanes,
+             TrackerClient& trackers);
 
   void handle_standby(Instant now, const Neighbor& from, const wire::Standby& standby);
   void tick(Instant now);

@@ -34,7 +34,8 @@ bool PassCheck::admit(Instant now, const Neighbor& from, const wire::Packet& pac
     take(from, shown->pass);
   }
   const Duration rest = good(from) ? Duration{1s} : from.path.round_trip() + kAskPeriod;
-  if (!good(from, kAskAhead) && now - std::max(states_[from].asked, from.opened - from.path.round_trip()) > rest) {
+  if (!good(from, kAskAhead) &&
+      now - std::max(states_[from].asked, from.opened - from.path.round_trip()) > rest) {
     states_[from].asked = now;
     states_[from].wanted = true;
     show(from);

@@ -15,7 +15,8 @@ namespace mixcast {
 // can renew, no pass grows older, and when they are back everyone has time to.
 class PassCheck {
  public:
-  PassCheck(const Crypto& crypto, Neighborhood& neighbors) : crypto_(crypto), neighbors_(neighbors), states_(neighbors.max_links()) {}
+  PassCheck(const Crypto& crypto, Neighborhood& neighbors)
+      : crypto_(crypto), neighbors_(neighbors), states_(neighbors.max_links()) {}
 
   // No keys: the event has no tickets. `own` may be null.
   void set_credentials(const std::optional<ticket::PublicKeys>& keys, const ticket::SignedPass* own,

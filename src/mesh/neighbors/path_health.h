@@ -27,7 +27,8 @@ class PathHealth {
   PathHealth(Instant now, Duration round_trip, Duration jitter);
 
   // For each datagram. Returns what it shows about our own link.
-  [[nodiscard]] ReceiveClock::Arrival note_datagram(Instant arrived, std::uint64_t counter, wire::Stamp stamp);
+  [[nodiscard]] ReceiveClock::Arrival note_datagram(Instant arrived, std::uint64_t counter,
+                                                    wire::Stamp stamp);
   // Our own downlink had no queue when that datagram came, so the base delay is the path's own.
   void note_calibrated() { calibrated_ = true; }
   // For the echo in the newest datagram.

@@ -19,7 +19,7 @@ bool Seats::take(Instant now, NeighborId neighbor, SeatUse use, Duration span) {
 }
 
 void Seats::extend(NeighborId neighbor, Instant until) {
-  if (until_[neighbor.link] != kLongAgo)   until_[neighbor.link] = std::max(until_[neighbor.link], until);
+  if (until_[neighbor.link] != kLongAgo) until_[neighbor.link] = std::max(until_[neighbor.link], until);
 }
 
 void Seats::vacate(Instant now, NeighborId neighbor) {

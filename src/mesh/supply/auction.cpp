@@ -16,7 +16,9 @@ bool ranks_before(const Auction::Place& a, const Auction::Place& b) {
 }
 
 auto held_by(const Neighbor& holder, wire::Lane lane) {
-  return [id = holder.id, lane](const Auction::Place& place) { return place.neighbor == id && place.order.lane == lane; };
+  return [id = holder.id, lane](const Auction::Place& place) {
+    return place.neighbor == id && place.order.lane == lane;
+  };
 }
 
 }  // namespace
@@ -33,7 +35,8 @@ wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
 }
 
 const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
-  return wire::contains(held_[holder], lane) ? &*std::ranges::find_if(places_, held_by(holder, lane)) : nullptr;
+  return wire::contains(held_[holder], lane) ? &*std::ranges::find_if(places_, held_by(holder, lane))
+                                             : nullptr;
 }
 
 void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap) {
@@ -78,11 +81,12 @@ void Auction::settle(Instant now) {
     };
     const Standing standing = fits(rooms_.normal)   ? Standing::kGranted
                               : fits(rooms_.urgent) ? Standing::kCrowded
-                                              : Standing::kEvicted;
+                                                    : Standing::kEvicted;
     if (std::exchange(place.standing, standing) != standing) {
       const Neighbor& receiver = *neighbors_.find(place.neighbor);
       MIXCAST_TRACE("place.changed", {"lane", place.order.lane}, {"peer", receiver.peer},
-                    {"standing", name_of(standing)}, {"bid", place.order.bid}, {"room", rooms_.normal.places});
+                    {"standing", name_of(standing)}, {"bid", place.order.bid},
+                    {"room", rooms_.normal.places});
       neighbors_.send_status(receiver);
     }
 
@@ -93,7 +97,10 @@ void Auction::settle(Instant now) {
     taken_ = needed;
     if (new_host) hosts.push_back(place.neighbor);
     if (standing == Standing::kGranted)
-      to_beat_ = place.score() + static_cast<int>(place.order.bid * (place.order.bid > tuning::kRelayBid ? KNOB(OUTBID, 0.45) : 0.45)) + 4;
+      to_beat_ = place.score() +
+                 static_cast<int>(place.order.bid *
+                                  (place.order.bid > tuning::kRelayBid ? KNOB(OUTBID, 0.45) : 0.45)) +
+                 4;
   }
   note_contest(now);
 }

@@ -24,9 +24,11 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
 // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, double lanes, Headroom headroom) const {
   int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;
-  // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the queue.
+  // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the
+  // queue.
   const double each = lanes * terms.bookable / wire::kLanes;
-  if (headroom.steps > 0) places = std::min<int>(std::lround(each / headroom.factor()), each * KNOB(OVER, 1.05));
+  if (headroom.steps > 0)
+    places = std::min<int>(std::lround(each / headroom.factor()), each * KNOB(OVER, 1.05));
   const Room share{std::max(places, 1), INT_MAX};
   return {share, share};
 }
@@ -42,7 +44,8 @@ int OriginPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& 
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                      const Auction& auction) {
-  // Witnesses name a root by its tag, and a key can be chosen for its tag. So no two roots of a lane share one.
+  // Witnesses name a root by its tag, and a key can be chosen for its tag. So no two roots of a lane share
+  // one.
   const auto is_root = [&](const Neighbor* other) { return auction.lanes_of(*other) != 0; };
   if (std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), is_root)) return {.refused = true};
   if (!order.urgent) return {};
@@ -51,7 +54,8 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
     const Neighbor* root = neighbors_.find(place.neighbor);
     if (root == nullptr || standby_of(*root) != bidder.peer) continue;
     // The standby's word that its root has failed is worth one keepalive.
-    const bool silent = root->path.liveness().silence(neighbors_.clock().now()) >= tuning::kKeepalive + tuning::kTick;
+    const bool silent =
+        root->path.liveness().silence(neighbors_.clock().now()) >= tuning::kKeepalive + tuning::kTick;
     if (!silent && place.order.bid != 0) continue;
     MIXCAST_TRACE("place.succeeded", {"lane", order.lane}, {"peer", bidder.peer}, {"root", root->peer});
     roots_[bidder].succeeded = now;
@@ -72,6 +76,8 @@ bool OriginPolicy::hurries(Instant now, const Neighbor& to, const wire::Standing
   return true;
 }
 
-Rate OriginPolicy::expected_rate() const { return expected_rate_ > Rate{} ? expected_rate_ : Rate::kbps(2500); }
+Rate OriginPolicy::expected_rate() const {
+  return expected_rate_ > Rate{} ? expected_rate_ : Rate::kbps(2500);
+}
 
 }  // namespace mixcast

@@ -37,8 +37,8 @@ class Policy {
   [[nodiscard]] virtual Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                        const Auction& auction) = 0;
   // Whether the past of an order that was just admitted goes ahead of live packets.
-  [[nodiscard]] virtual bool hurries(Instant /*now*/, const Neighbor& /*to*/, const wire::StandingOrder& /*order*/,
-                                     const Auction& /*auction*/) {
+  [[nodiscard]] virtual bool hurries(Instant /*now*/, const Neighbor& /*to*/,
+                                     const wire::StandingOrder& /*order*/, const Auction& /*auction*/) {
     return false;
   }
   [[nodiscard]] virtual bool offers_places() const { return true; }

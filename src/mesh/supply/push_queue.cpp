@@ -28,7 +28,8 @@ void PushQueue::add(const Push& push) {
 
 std::optional<Push> PushQueue::take(Instant now, bool repair_first) {
   while (!empty()) {
-    Heap& heap = repair_first && presses(now) ? this->heap(SendClass::kRepair) : *std::ranges::find_if_not(heaps_, &Heap::empty);
+    Heap& heap = repair_first && presses(now) ? this->heap(SendClass::kRepair)
+                                              : *std::ranges::find_if_not(heaps_, &Heap::empty);
     std::ranges::pop_heap(heap, leaves_later);
     const Push push = heap.back();
     heap.pop_back();

@@ -26,7 +26,9 @@ class Supplier {
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes the whole uplink could carry, with the fraction, and how many it may be booked for.
   [[nodiscard]] double lanes() const;
-  [[nodiscard]] double bookable_lanes() const { return lanes() * policy_.terms.bookable / (KNOB(BIDRES, 1) ? store_.headroom().factor() : 1); }
+  [[nodiscard]] double bookable_lanes() const {
+    return lanes() * policy_.terms.bookable / (KNOB(BIDRES, 1) ? store_.headroom().factor() : 1);
+  }
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
 
@@ -49,7 +51,8 @@ class Supplier {
   Policy& policy_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
-  PerNeighbor<std::array<std::optional<std::uint8_t>, wire::kLanes>> refusals_;  // Serials, until they are sent.
+  PerNeighbor<std::array<std::optional<std::uint8_t>, wire::kLanes>>
+      refusals_;  // Serials, until they are sent.
   Rate capacity_;
   Rate control_;
   Instant next_news_ = kLongAgo;

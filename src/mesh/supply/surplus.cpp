@@ -24,14 +24,16 @@ constexpr double kMostSaved = 16;
 // allows for those who give nothing.
 double supply_of(const AudienceSummary& audience, Rate lanes) {
   // If viewers wait for a place, the upload that was reported is not to be had.
-  if (audience.receiving < kLeastAudience || audience.shed * 50 > audience.viewers || lanes == Rate{}) return 0;
+  if (audience.receiving < kLeastAudience || audience.shed * 50 > audience.viewers || lanes == Rate{})
+    return 0;
   const double mean = audience.upload_capacity.to_kbps() / audience.receiving;
   return std::min(mean, audience.upload_median.to_kbps()) / lanes.to_kbps();
 }
 
 }  // namespace
 
-void Surplus::update(Instant now, const Burst& burst, Rate lanes, const std::optional<AudienceSummary>& audience) {
+void Surplus::update(Instant now, const Burst& burst, Rate lanes,
+                     const std::optional<AudienceSummary>& audience) {
   const Duration elapsed = std::clamp<Duration>(now - std::min(std::exchange(updated_, now), now), 0ms, 1s);
   peak_burst_ = std::max(peak_burst_ - peak_burst_ * elapsed.count() / kBurstMemory.count(), burst.total());
 
@@ -41,14 +43,17 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes, const std::opt
   const int before = headroom().steps;
   // With a dead band, or the last place of every uplink would come and go.
   if (wanted < headroom().steps - 1 || wanted == 0) steps_ = wanted;
-  if (wanted >= headroom().steps + 1) steps_ = std::min(steps_ + to_seconds(elapsed) * kStepsPerSecond, wanted);
+  if (wanted >= headroom().steps + 1)
+    steps_ = std::min(steps_ + to_seconds(elapsed) * kStepsPerSecond, wanted);
   if (headroom().steps != before)
-    MIXCAST_TRACE("headroom.changed", {"factor", headroom().factor()}, {"affordable", affordable}, {"burst_ms", peak_burst_});
+    MIXCAST_TRACE("headroom.changed", {"factor", headroom().factor()}, {"affordable", affordable},
+                  {"burst_ms", peak_burst_});
 }
 
 bool Surplus::take_spare(const Burst& burst, int blocks) {
   spares_ = std::min(spares_ + blocks * kSpareShare, kMostSaved);
-  if (headroom().steps == 0 || peak_burst_ > kLongBurst / 2 || burst.total() < peak_burst_ * KNOB(SPEAK, 0.5) || spares_ < 1)
+  if (headroom().steps == 0 || peak_burst_ > kLongBurst / 2 ||
+      burst.total() < peak_burst_ * KNOB(SPEAK, 0.5) || spares_ < 1)
     return false;
   --spares_;
   return true;

@@ -8,8 +8,8 @@
 
 namespace mixcast {
 
-// How the origin spends the upload that the audience has beyond the stream. A viewer cannot tell whether there
-// is any. The origin can, from the trackers' census, and signs its choice into every segment.
+// How the origin spends the upload that the audience has beyond the stream. A viewer cannot tell whether
+// there is any. The origin can, from the trackers' census, and signs its choice into every segment.
 //
 // *A reserve.* A keyframe passes a lane at the pace of its fullest uplink, so it helps only if all hosts book
 // less at once. That makes the trees deeper, so the reserve follows the length of the stream's bursts.

@@ -13,18 +13,21 @@ Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, double lanes, Headroom h
   if (retired_ || (standing_by_ && now - called_ > kCall)) return {};
   lanes /= headroom.factor();
   return {{static_cast<int>(lanes * terms.bookable), relay_ ? INT_MAX : int(KNOB(RECV, 11))},
-          {static_cast<int>(lanes * (terms.bookable + KNOB(URG, 0.14))), relay_ ? INT_MAX : int(KNOB(RECV, 11)) + 1}};
+          {static_cast<int>(lanes * (terms.bookable + KNOB(URG, 0.14))),
+           relay_ ? INT_MAX : int(KNOB(RECV, 11)) + 1}};
 }
 
 int ViewerPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const {
   // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
   if (bidder.offer.captive && feed.path.size() > 1) return -kCaptiveBonus;
-  const int far = feed.path.size() == 1 && bidder.path.round_trip() > 80ms ? to_ms(bidder.path.round_trip() - 50ms) * KNOB(FAR2, 0) : 0;
+  const int far = feed.path.size() == 1 && bidder.path.round_trip() > 80ms
+                      ? to_ms(bidder.path.round_trip() - 50ms) * KNOB(FAR2, 0)
+                      : 0;
   return (at_home_in(lane) ? 0 : KNOB(OFFLANE, 12)) - far;
 }
 
-Policy::Ruling ViewerPolicy::rule_on(Instant now, const Neighbor& /*bidder*/, const wire::StandingOrder& order,
-                                     const Auction& /*auction*/) {
+Policy::Ruling ViewerPolicy::rule_on(Instant now, const Neighbor& /*bidder*/,
+                                     const wire::StandingOrder& order, const Auction& /*auction*/) {
   if (standing_by_ && order.urgent && order.lane == home_) called_ = now;
   return {.refused = retired_};
 }
