@@ -14,7 +14,7 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
     : crypto_(crypto),
       table_(config.max_links),
       outbox_(crypto, config.max_links),
-      noise_(crypto, config.channel, seed),
+      noise_(crypto, config.channel, seed, config.secret),
       gate_(crypto, seed, config.max_links),
       dialer_(crypto, seed, noise_, table_, outbox_),
       answerer_(noise_, gate_, table_, outbox_),

@@ -22,6 +22,7 @@ inline constexpr std::size_t kMaxPlaintext = kMaxDatagram - kLinkHeaderBytes - k
 struct LinkConfig {
   ChannelId channel{};
   int max_links = 0;
+  std::optional<Key> secret;  // Of the static key. By default it follows from the seed.
 };
 
 struct LinkOpened {

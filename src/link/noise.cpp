@@ -97,11 +97,13 @@ class Transcript {
 
 }  // namespace
 
-Noise::Noise(const Crypto& crypto, const ChannelId& channel, const Seed& seed)
+Noise::Noise(const Crypto& crypto, const ChannelId& channel, const Seed& seed,
+             const std::optional<Key>& secret)
     : crypto_(crypto),
       channel_(channel),
       ratchet_(crypto.derive(seed, "link keys")),
-      identity_(next_key_pair()),
+      identity_(secret ? KeyPair{.secret = *secret, .public_key = crypto.public_key(*secret)}
+                       : next_key_pair()),
       self_(fingerprint(identity_.public_key)) {}
 
 PeerId Noise::claimed_sender(const Greeting& greeting) const {

@@ -30,7 +30,8 @@ class Noise {
     SessionKeys keys;
   };
 
-  Noise(const Crypto& crypto, const ChannelId& channel, const Seed& seed);
+  Noise(const Crypto& crypto, const ChannelId& channel, const Seed& seed,
+        const std::optional<Key>& secret = {});
 
   [[nodiscard]] PeerId self() const { return self_; }
   // Who a greeting claims to be from.

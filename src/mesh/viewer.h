@@ -26,6 +26,8 @@ class Viewer final : public Node {
   [[nodiscard]] bool finished() const override { return finished_; }
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
+  // Replaces the `max_upload` of its config.
+  void limit_upload(std::optional<Rate> most) { exchange_.uplink.set_cap(most); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }

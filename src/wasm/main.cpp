@@ -85,6 +85,10 @@ class Peer {
 
   browser::Switchboard& switchboard() { return switchboard_; }
   void stop() { viewer_.handle_stop(read_clock()); }
+  void limit_upload(std::optional<Rate> most) {
+    viewer_.limit_upload(most);
+    showing_.set_max_upload(most);
+  }
   void open_video(int id) { showing_.feed().add_page(video_ = std::make_shared<WorkerStream>(id)); }
 
   void handle_message(ConnectionId id, ByteSpan message) {
@@ -164,6 +168,9 @@ std::optional<Peer> peer;
 
 std::string_view input_text(std::size_t size) { return {reinterpret_cast<const char*>(input.data()), size}; }
 
+// A negative limit is none.
+std::optional<Rate> limit_of(int kbps) { return kbps < 0 ? std::nullopt : std::optional{Rate::kbps(kbps)}; }
+
 TO_WORKER(input) std::uint8_t* input_address() { return input.data(); }
 TO_WORKER(inputSize) std::size_t input_size() { return input.size(); }
 
@@ -173,17 +180,18 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
       .has_value();
 }
 
-// The input is the channel id, a seed and any ticket. A negative limit is none. Without trackers, it goes
+// The input is the channel id, a seed, the link key's secret and any ticket. Without trackers, it goes
 // through a tunnel.
 TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events, double waited_ms) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
   config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
-  if (max_upload_kbps >= 0) config.max_upload = Rate::kbps(max_upload_kbps);
+  config.max_upload = limit_of(max_upload_kbps);
   Seed seed{};
   Reader in{ByteView{input}.first(size)};
   in.copy_to(config.channel);
   in.copy_to(seed);
+  in.copy_to(config.link_secret.emplace());
   for (const std::uint8_t letter : in.bytes(in.remaining())) config.ticket += static_cast<char>(letter);
   MIXCAST_CHECK(in.ok());
   static WorkerTracer tracer;
@@ -203,6 +211,7 @@ TO_WORKER(handleOpen) void handle_open(int id) {
 TO_WORKER(handleClose) void handle_close(int id) { peer->switchboard().handle_close(ConnectionId{id}); }
 // It ends the stream that was opened before.
 TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }
+TO_WORKER(limitUpload) void limit_upload(int kbps) { peer->limit_upload(limit_of(kbps)); }
 TO_WORKER(stop) void stop() { peer->stop(); }
 // Milliseconds until the next turn, or -1 for none.
 TO_WORKER(turn) double turn() { return to_ms(peer->turn().value_or(-1ms)); }

@@ -12,6 +12,7 @@ class Showing {
  public:
   explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
 
+  void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }
   void note(Instant now, ViewerEvent event);
   // About once a second.
   void update(Instant now, const ViewerStats& stats);

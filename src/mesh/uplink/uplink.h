@@ -21,6 +21,8 @@ class Uplink {
  public:
   // A server is told its rate. A viewer may be given a cap.
   Uplink(std::optional<Rate> known, std::optional<Rate> cap);
+  // Only for a viewer.
+  void set_cap(std::optional<Rate> cap);
 
   // Zero until it has been measured.
   [[nodiscard]] Rate capacity() const {
