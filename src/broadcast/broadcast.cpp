@@ -1,5 +1,7 @@
 #include "broadcast/broadcast.h"
 
+#include <thread>
+
 #include "broadcast/handouts.h"
 #include "broadcast/intake.h"
 #include "broadcast/stocktaker.h"
@@ -13,17 +15,20 @@ std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
 const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
 constexpr const char* kNotEnded =
     "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
+constexpr const char* kTunnelsFull =
+    "this uplink has no room for another browser whose network blocks UDP. A relay has: see --fallback";
 constexpr std::string_view kFarewell =
     "the event has ended. For a recording: mixcast archive export --data {} --event last --out event.mp4";
 
 // Looks after the show once a second, from the origin's loop.
 class Director {
  public:
-  Director(const BroadcastOptions& options, const Identity& identity, Intake intake, ControlRoom room,
-           const Report& report)
+  Director(const BroadcastOptions& options, const Identity& identity, Intake intake, WatchPage page,
+           ControlRoom room, const Report& report)
       : options_(options),
         identity_(identity),
         intake_(std::move(intake)),
+        page_(std::move(page)),
         room_(std::move(room)),
         report_(report),
         stocktaker_(options, identity) {}
@@ -32,7 +37,12 @@ class Director {
     OriginOptions origin = options_.origin;
     origin.input = intake_.fd();
     origin.on_started = [&] { hand_out(handouts, origin.data); };
-    origin.on_published = [&](const Segment& segment) { stocktaker_.note(host_now(), segment); };
+    origin.tunnels = &page_.connect_mail();
+    origin.on_tunnels = [&](bool full) { note_tunnels(full); };
+    origin.on_published = [&](const Segment& segment) {
+      stocktaker_.note(host_now(), segment);
+      room_.preview(segment);
+    };
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_news = origin.on_warning;
     origin.poll_wish = [&] {
@@ -55,11 +65,26 @@ class Director {
         inform(stop_requested() && !room_.end_requested()
                    ? kNotEnded
                    : fmt::format(kFarewell, options_.origin.data.string()));
+      if (outcome_ && !options_.exit_at_end) tell_latecomers();
       return outcome_;
     });
   }
 
  private:
+  void tell_latecomers() {
+    if (stop_requested()) return;
+    intake_.end();
+    page_.update({.ended = true});
+    inform("the link now tells latecomers so, until this command is stopped");
+    while (!stop_requested()) std::this_thread::sleep_for(100ms);
+  }
+
+  void note_tunnels(bool full) {
+    tunnels_full_ = full;
+    if (full && options_.page.fallbacks.empty() && !std::exchange(told_of_tunnels_, true))
+      tell(false, kTunnelsFull);
+  }
+
   void tend_input() {
     if (room_.end_requested()) return intake_.end();
     const auto news = intake_.tend();
@@ -80,6 +105,7 @@ class Director {
     if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
       tell(relays_ < before,
            fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
+    page_.update({.viewers = stock.sample.viewers, .tunnels_full = tunnels_full_});
     room_.update(verdict, stock.sample);
     stock.vitals.ailment = verdict.ailment;
     report_(std::move(stock.vitals));
@@ -93,11 +119,14 @@ class Director {
   const BroadcastOptions& options_;
   const Identity& identity_;
   Intake intake_;
+  WatchPage page_;
   ControlRoom room_;
   const Report& report_;
   Stocktaker stocktaker_;
   Judge judge_;
   std::int64_t relays_ = 0;
+  bool tunnels_full_ = false;
+  bool told_of_tunnels_ = false;
   const Tracker* tracker_ = nullptr;
   Result<> outcome_;
 };
@@ -132,7 +161,7 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
 
-  const auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
+  auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
   if (!page) return fail("the watch page: {}", page.error());
   std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);
   auto room = ControlRoom::open({.address = options.control,
@@ -143,7 +172,8 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   if (!room) return fail("--control: {}", room.error());
   handouts.push_back({"Control room", room->url(), identity->control_token});
   return Intake::start(options.sources, identity->stream_key).and_then([&](Intake intake) {
-    return Director{options, *identity, std::move(intake), std::move(*room), report}.run(handouts);
+    return Director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report}.run(
+        handouts);
   });
 }
 

@@ -18,9 +18,10 @@ struct BroadcastOptions {
   std::string stream_key;   // Empty is one that follows from the event's key.
   Address control;
   WatchPageOptions page;
+  bool exit_at_end = false;  // Otherwise the page stays, to say that the event has ended.
 };
 
-// Runs an origin, its tracker, the ingest and the control room, until the event ends or a stop is requested.
+// Runs an origin, its tracker, the ingest and the control room, until a stop is requested.
 Result<> run_broadcast(BroadcastOptions options, const Report& report);
 
 }  // namespace mixcast

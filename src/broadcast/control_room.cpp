@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "http/assets.h"
+#include "watch/feed.h"
 
 namespace mixcast {
 namespace {
@@ -32,6 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, br
 struct ControlRoom::Site {
   const std::string folder;
   json status;
+  PlayerFeed preview;
   std::atomic<bool> end_requested = false;
   std::atomic<bool> handover_requested = false;
 
@@ -47,6 +49,8 @@ struct ControlRoom::Site {
       return {.type = "application/json",
               .body = status.dump(-1, ' ', false, json::error_handler_t::replace)};
     }
+    if (name == "preview.ts")
+      return {.type = "video/mp2t", .stream = std::bind_front(&PlayerFeed::add_page, &preview)};
     if (name == "end" && request.method == "POST") {
       end_requested = true;
       return {};
@@ -101,6 +105,11 @@ void ControlRoom::notice(std::string text) {
   server_.post([site = site_, text = std::move(text)] {
     append(site->status["notices"], {{"text", text}}, kMaxNotices);
   });
+}
+
+void ControlRoom::preview(Segment segment) {
+  server_.post(
+      [site = site_, segment = std::move(segment)]() mutable { site->preview.play(std::move(segment)); });
 }
 
 bool ControlRoom::end_requested() const { return site_->end_requested; }

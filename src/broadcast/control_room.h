@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/segment.h"
 #include "broadcast/verdict.h"
 #include "http/server.h"
 
@@ -50,6 +51,7 @@ class ControlRoom {
   void update(Verdict verdict, Sample sample);
   void update(const standby::Status& status);
   void notice(std::string text);
+  void preview(Segment segment);
 
   [[nodiscard]] bool end_requested() const;
   [[nodiscard]] bool take_handover_request();

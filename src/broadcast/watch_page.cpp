@@ -2,10 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
+#include "crypto/hex.h"
 #include "http/assets.h"
+#include "relay/tunnel_sockets.h"
+#include "roles/origin_tunnels.h"
 
 namespace mixcast {
 namespace {
+
+using nlohmann::json;
+
+// Everyone who comes early fetches it, over the origin's uplink.
+constexpr std::size_t kMaxPosterBytes = 300'000;
 
 std::string percent_encoded(std::string_view text) {
   std::string encoded;
@@ -41,23 +51,77 @@ std::string url_of(const WatchPageOptions& options, const std::string& name, std
   return fmt::format("{}://{}/", options.web.certificate ? "https" : "http", host);
 }
 
-// Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
-http::Response respond(const http::Request& request) {
-  return http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
+Result<http::Response> read_poster(const Path& path) {
+  if (path.empty()) return http::not_found();
+  const auto bytes = read_file(path, kMaxPosterBytes);
+  if (!bytes) return fail("--poster, of at most {} kB: {}", kMaxPosterBytes / 1000, bytes.error());
+  std::string body{bytes->begin(), bytes->end()};
+  const char* type = body.starts_with("\xff\xd8")  ? "image/jpeg"
+                     : body.starts_with("\x89PNG") ? "image/png"
+                     : body.starts_with("RIFF")    ? "image/webp"
+                                                   : nullptr;
+  if (type == nullptr) return fail("--poster: give a JPEG, PNG or WebP");
+  return http::Response{.type = type, .body = std::move(body)};
 }
 
 }  // namespace
+
+struct WatchPage::Site {
+  const std::string folder;  // Only those who have the link know it.
+  const http::Response poster;
+  json event;
+  TunnelSockets sockets;
+  std::uint16_t last_guest = 0;
+
+  http::Response respond(const http::Request& request) {
+    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(next_guest());
+    if (request.path == folder + "poster") return poster;
+    if (request.path == folder + "event.json") {
+      return {.type = "application/json",
+              .body = event.dump(-1, ' ', false, json::error_handler_t::replace),
+              .cache = "public, max-age=1"};
+    }
+    // Only the watch page's files are built in compressed, and every browser that can run it takes gzip.
+    return http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
+  }
+
+  void note(const News& news) {
+    event["viewers"] = news.viewers;
+    event["tunnel"] = news.ended ? "closed" : news.tunnels_full ? "full" : "open";
+    event["ended"] = news.ended;
+  }
+
+  Address next_guest() {
+    while (++last_guest == 0 || sockets.has(OriginTunnels::guest_address(last_guest))) {
+    }
+    return OriginTunnels::guest_address(last_guest);
+  }
+};
 
 Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address& mesh_port,
                                   const EventLink& event) {
   const auto fragment = fragment_for(event, options);
   if (!fragment) return fail("{}", fragment.error());
-  return http::Server::start(options.web.listen.value_or(mesh_port), respond,
+  auto poster = read_poster(options.poster);
+  if (!poster) return fail("{}", poster.error());
+  const std::shared_ptr<Site> site{new Site{.folder = fmt::format("/{}/", to_hex(event.channel)),
+                                            .poster = std::move(*poster),
+                                            .event = {{"title", options.title},
+                                                      {"starts_at", options.starts_at},
+                                                      {"poster", options.poster.empty() ? "" : "poster"}}}};
+  site->note({});
+  return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})
       .map([&](http::Server server) {
         std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" + *fragment;
-        return WatchPage{std::move(server), std::move(link)};
+        return WatchPage{site, std::move(server), std::move(link)};
       });
+}
+
+TunnelMail& WatchPage::connect_mail() { return site_->sockets.connect_mail(server_); }
+
+void WatchPage::update(const News& news) {
+  server_.post([site = site_, news] { site->note(news); });
 }
 
 }  // namespace mixcast

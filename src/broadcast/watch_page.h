@@ -1,7 +1,9 @@
 #pragma once
 
 #include "http/server.h"
+#include "os/system.h"
 #include "roles/event_link.h"
+#include "roles/tunnels.h"
 
 namespace mixcast {
 
@@ -9,22 +11,37 @@ struct WatchPageOptions {
   http::PublicPort web;  // By default at the address and the number of the mesh's UDP port.
   std::string url;       // Where the audience finds the page, if not here: a proxy, or any web host.
   std::string title;
+  std::string starts_at;               // RFC 3339.
+  Path poster;                         // A picture, for while there is no video.
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
 };
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
-// event after its "#", which a browser keeps to itself.
+// event after its "#". Anyone can edit a link, so the page takes what it says about the event from
+// CHANNEL/event.json here. At /socket are the origin's tunnels.
 class WatchPage {
  public:
+  struct News {
+    std::int64_t viewers = 0;
+    bool tunnels_full = false;
+    bool ended = false;
+  };
+
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
   static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
                                 const EventLink& event);
 
+  // For the origin's loop, which must end before this object moves or goes.
+  [[nodiscard]] TunnelMail& connect_mail();
+  void update(const News& news);
   [[nodiscard]] const std::string& link() const { return link_; }
 
  private:
-  WatchPage(http::Server server, std::string link) : server_(std::move(server)), link_(std::move(link)) {}
+  struct Site;
+  WatchPage(std::shared_ptr<Site> site, http::Server server, std::string link)
+      : site_(std::move(site)), server_(std::move(server)), link_(std::move(link)) {}
 
+  std::shared_ptr<Site> site_;
   http::Server server_;
   std::string link_;
 };

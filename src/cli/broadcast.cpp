@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "broadcast/identity.h"
 #include "cli/role.h"
 #include "cli/web.h"
@@ -47,7 +49,12 @@ Result<> check(BroadcastFlags& flags) {
     if (!source->listens() && flags.inputs.size() > 1)
       return fail("--input: '{}' cannot be one of several", input);
     options.sources.push_back(*source);
+    // A script waits for these to finish.
+    options.exit_at_end = options.exit_at_end || source->kind == "file" || source->kind == "stdin";
   }
+  const std::regex moment{R"((\d{4}-\d\d-\d\dT\d\d:\d\d(:\d\d)?(Z|[+-]\d\d:\d\d))?)"};
+  if (!std::regex_match(options.page.starts_at, moment))
+    return fail("--starts-at: give a time with its zone, such as 2030-06-01T19:00+02:00");
   if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
     return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");
   }
@@ -63,6 +70,12 @@ Result<> check(BroadcastFlags& flags) {
 
 void add_page_flags(CLI::App& command, WatchPageOptions& page) {
   command.add_option("--title", page.title, "The event's name, for the watch page")->type_name("TEXT");
+  command
+      .add_option("--starts-at", page.starts_at,
+                  "When it begins, for those who come early: 2030-06-01T19:00+02:00")
+      ->type_name("TIME");
+  command.add_option("--poster", page.poster, "A picture that the page shows while there is no video")
+      ->type_name("FILE");
   add_web(command, page.web, "Where the watch page is served; by default on --listen's TCP port");
   command
       .add_option("--web-url", page.url,
@@ -109,6 +122,8 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
+  command.add_flag("--exit-at-end", options.exit_at_end,
+                   "Do not stay to tell latecomers that the event has ended");
   command
       .add_option("--tracker", options.tracker_names,
                   "Another tracker, to put in the link; repeat it for each")
@@ -119,7 +134,7 @@ void add_broadcast_command(CLI::App& app) {
   add_events(command, options.origin.events);
   command.footer(
       "Stopping it does not end the event: viewers wait, and go on when it is started again.\n"
-      "End the event in the control room. The end of a file or of stdin ends it too.");
+      "End the event in the control room. The end of a file or of stdin ends it too, and the command.");
   make_role(command,
             {.check = [flags] { return check(*flags); },
              .run = [flags](const Report& report) { return run_broadcast(flags->options, report); }});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/server.h"
+#include "mesh/viewer_types.h"
 #include "roles/tunnels.h"
 
 namespace mixcast {

@@ -6,6 +6,7 @@
 #include "net/loop.h"
 #include "roles/event_log.h"
 #include "roles/ingest.h"
+#include "roles/origin_tunnels.h"
 #include "roles/partnership.h"
 #include "roles/run_tracker.h"
 #include "roles/shared_port.h"
@@ -43,7 +44,10 @@ class OriginHost {
         config_(config),
         origin_(std::in_place, host_now(), real_crypto(), config, fresh_seed()),
         shared_port_(share_port(*origin_, config.event, options.own_tracker)),
-        gateway_(shared_port_ ? static_cast<Node&>(*shared_port_) : *origin_, real_crypto(),
+        tunnels_(shared_port_ ? std::make_unique<OriginTunnels>(*shared_port_, config.event.key.channel,
+                                                                *options.tunnels, config.uplink)
+                              : nullptr),
+        gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : *origin_, real_crypto(),
                  shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed()),
         ingest_(host_now(), options.input),
         partnership_(member ? std::make_unique<Partnership>(std::move(member), gateway_, *origin_, ingest_)
@@ -184,6 +188,8 @@ class OriginHost {
     if (partnership_ && options_.on_standby) options_.on_standby(partnership_->status(host_now()));
     events_.add(stats);
     if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
+    if (tunnels_) tunnels_->set_stream_rate(stats.stream_rate);
+    if (tunnels_ && options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
     if (options_.on_stats) options_.on_stats(stats);
   }
 
@@ -192,6 +198,7 @@ class OriginHost {
   OriginConfig config_;
   std::optional<Origin> origin_;  // One for each term, all in the same place.
   std::unique_ptr<SharedPort> shared_port_;
+  std::unique_ptr<OriginTunnels> tunnels_;
   rtc::Gateway gateway_;
   Ingest ingest_;
   std::unique_ptr<Partnership> partnership_;
@@ -224,6 +231,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   config.event.last_term = archive->last_term();
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
+  if (options.own_tracker) config.relays.push_back(OriginTunnels::guest_address(0));
   config.event.elected = !options.standby.partners.empty();
   auto member = config.event.elected ? standby::Member::open(options.standby, config.event.key,
                                                              options.listen, options.data, options.retention)

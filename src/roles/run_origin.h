@@ -10,6 +10,8 @@
 
 namespace mixcast {
 
+class TunnelMail;
+
 enum class Wish { kNone, kHandOver, kEnd };
 
 struct OriginOptions {
@@ -21,7 +23,8 @@ struct OriginOptions {
   Path events;               // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
-  standby::Config standby;  // Without partners it is the only origin.
+  TunnelMail* tunnels = nullptr;  // Needed with `own_tracker`.
+  standby::Config standby;        // Without partners it is the only origin.
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void()> on_started;
   std::function<void(const Segment&)> on_published;
@@ -30,6 +33,7 @@ struct OriginOptions {
   std::function<Wish()> poll_wish;                         // The organizer's, for the partners.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
+  std::function<void(bool full)> on_tunnels;               // Just before on_stats.
   std::function<void(const OriginStats&)> on_stats;        // Once a second.
 };
 

@@ -4,7 +4,7 @@
 #include "net/loop.h"
 #include "os/stop.h"
 #include "roles/playout.h"
-#include "roles/tunnels.h"
+#include "roles/relay_tunnels.h"
 #include "router/port_mapper.h"
 #include "rtc/gateway.h"
 
@@ -31,7 +31,7 @@ class ViewerHost {
         events_(events),
         mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
         viewer_(host_now(), real_crypto(), config, fresh_seed()),
-        tunnels_(options.tunnels ? std::make_unique<Tunnels>(viewer_, config.channel, *options.tunnels)
+        tunnels_(options.tunnels ? std::make_unique<RelayTunnels>(viewer_, config.channel, *options.tunnels)
                                  : nullptr),
         gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : viewer_, real_crypto(), most_channels(config),
                  fresh_seed()),

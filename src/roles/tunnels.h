@@ -4,13 +4,12 @@
 #include <mutex>
 #include <set>
 
-#include "mesh/viewer.h"
-#include "tracker/cookie_jar.h"
-#include "tracker/ticket_desk.h"
+#include "base/node.h"
+#include "tracker/messages.h"
 
 namespace mixcast {
 
-// Passes messages between a web server's thread, which has the WebSockets, and a viewer's loop.
+// Passes messages between a web server's thread, which has the WebSockets, and a host's loop.
 class TunnelMail {
  public:
   struct Letter {
@@ -30,33 +29,38 @@ class TunnelMail {
   std::vector<Letter> letters_;
 };
 
-// Serves browsers that UDP cannot reach. A tunnel carries the same messages as a data channel, but the relay
-// at its end is all of the mesh that such a browser sees: its one supplier, and its tracker too.
-class Tunnels final : public Node {
+// Serves *guests*: browsers that UDP cannot reach. A tunnel carries the same messages as a data channel, but
+// the host at its end is all of the mesh that a guest sees: its one supplier, and its tracker too.
+class Tunnels : public Node {
  public:
-  Tunnels(Viewer& viewer, const ChannelId& channel, TunnelMail& mail);
+  void handle_datagram(Instant now, const Datagram& datagram) final { host_.handle_datagram(now, datagram); }
+  void handle_wakeup(Instant now) final { host_.handle_wakeup(now); }
+  void handle_stop(Instant now) final { host_.handle_stop(now); }
+  // It reads the mail too. A server's loop turns every few milliseconds anyway.
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) final;
+  [[nodiscard]] Instant next_wakeup() const final { return host_.next_wakeup(); }
+  [[nodiscard]] bool finished() const final { return host_.finished(); }
 
-  void handle_datagram(Instant now, const Datagram& datagram) override {
-    viewer_.handle_datagram(now, datagram);
-  }
-  void handle_wakeup(Instant now) override { viewer_.handle_wakeup(now); }
-  void handle_stop(Instant now) override { viewer_.handle_stop(now); }
-  // It reads the mail too. A relay's loop turns every few milliseconds anyway.
-  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
-  [[nodiscard]] Instant next_wakeup() const override { return viewer_.next_wakeup(); }
-  [[nodiscard]] bool finished() const override { return viewer_.finished(); }
+ protected:
+  Tunnels(Node& host, const ChannelId& channel, TunnelMail& mail)
+      : host_(host), mail_(mail), channel_(channel) {}
+
+  void send_reply(const Address& guest, const tracking::Reply& reply);
 
  private:
-  void handle_letter(Instant now, TunnelMail::Letter& letter);
-  void stand_in(Instant now, const Address& from, const tracking::Request& request);
-  void check_ticket(Instant now, const Address& from, const tracking::Request& request,
-                    tracking::Reply& reply);
+  // `datagram` is the request as it came.
+  virtual void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) = 0;
+  // From a tracker in the host.
+  virtual void handle_reply(const Address& guest, tracking::Reply reply) { send_reply(guest, reply); }
+  virtual void handle_close(const Address& guest) = 0;
+  [[nodiscard]] virtual bool may_link(const Address& /*guest*/) const { return true; }
 
-  Viewer& viewer_;
+  void handle_letter(Instant now, TunnelMail::Letter& letter);
+  void pass_on(const Address& guest, ByteView datagram);
+
+  Node& host_;
   TunnelMail& mail_;
   ChannelId channel_;
-  tracking::CookieJar cookies_;
-  tracking::TicketDesk desk_;
   std::set<Address> open_;
   Instant mail_read_;
 };

@@ -67,6 +67,7 @@ export class Show {
   #cleanUps = [];
   origin = `${this.#network}.1`;
   enter = []; // The command under which mixcast runs.
+  atEventEnd = ["--exit-at-end"];
 
   // Runs `story` with a new Show, and leaves nothing behind.
   static async of(story) {
@@ -104,7 +105,7 @@ export class Show {
 
   async broadcast(...flags) {
     const at = (port) => `${this.origin}:${port}`;
-    const program = this.mixcast("broadcast", "--data", this.data, "--listen", at(7700), "--control", at(8701), ...flags);
+    const program = this.mixcast("broadcast", "--data", this.data, "--listen", at(7700), "--control", at(8701), ...this.atEventEnd, ...flags);
     this.page = await program.printed("Link to share");
     this.link = await program.printed("Link for relays");
     this.control = readFileSync(resolve(this.folder, this.data, "addresses.txt"), "utf8").match(/Control room +(.+)/)[1];
@@ -124,6 +125,13 @@ export class Show {
 
   controlRoom() {
     return getJson(`${this.control}status.json`);
+  }
+
+  // What `mixcast ticket` prints.
+  async ticket(...flags) {
+    const office = this.mixcast("ticket", "--key", join(this.data, "event.key"), ...flags);
+    if ((await office.exited) !== 0) throw new Error(office.err);
+    return office.out.trim();
   }
 
   endEvent() {

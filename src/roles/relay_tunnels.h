@@ -1,0 +1,26 @@
+#pragma once
+
+#include "mesh/viewer.h"
+#include "roles/tunnels.h"
+#include "tracker/cookie_jar.h"
+#include "tracker/ticket_desk.h"
+
+namespace mixcast {
+
+// A relay has no tracker, so for its guests it stands in for one.
+class RelayTunnels final : public Tunnels {
+ public:
+  RelayTunnels(Viewer& viewer, const ChannelId& channel, TunnelMail& mail);
+
+ private:
+  void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) override;
+  void handle_close(const Address& guest) override { desk_.release(guest); }
+  void check_ticket(Instant now, const Address& from, const tracking::Request& request,
+                    tracking::Reply& reply);
+
+  Viewer& viewer_;
+  tracking::CookieJar cookies_;
+  tracking::TicketDesk desk_;
+};
+
+}  // namespace mixcast

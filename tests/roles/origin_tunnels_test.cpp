@@ -1,0 +1,100 @@
+#include "roles/origin_tunnels.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace mixcast {
+namespace {
+
+using testing::ElementsAre;
+using tracking::Refusal;
+
+const ChannelId kChannel{1};
+
+// A tracker that answers every request with `refusal`, and an origin that notes who has reached it.
+struct Host final : Node {
+  void handle_datagram(Instant, const Datagram& datagram) override {
+    is_tracker_datagram(datagram.bytes) ? askers.push_back(datagram.from)
+                                        : linked.push_back(datagram.from.port);
+  }
+  std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
+    if (askers.empty()) return std::nullopt;
+    tracking::Reply reply{.proven = true, .refusal = refusal};
+    if (refusal == Refusal::kTicket) reply.flaw = ticket::Flaw::kForged;
+    const Transmit transmit{.to = askers.front(), .size = tracking::encode(kChannel, reply, buffer)};
+    askers.pop_front();
+    return transmit;
+  }
+  void handle_wakeup(Instant) override {}
+  void handle_stop(Instant) override {}
+  Instant next_wakeup() const override { return kNever; }
+  bool finished() const override { return false; }
+
+  Refusal refusal = Refusal::kNone;
+  std::deque<Address> askers;
+  std::vector<int> linked;
+};
+
+class OriginTunnelsTest : public testing::Test {
+ protected:
+  OriginTunnelsTest() {
+    mail.send = [this](const Address&, const Bytes& message) {
+      told = std::get<tracking::Reply>(tracking::decode(kChannel, message).value()).refusal;
+    };
+    tunnels.set_stream_rate(Rate::kbps(2000));
+  }
+
+  // In one turn of the loop.
+  void join(std::initializer_list<int> guests) {
+    Bytes request(kMaxDatagram);
+    request.resize(tracking::encode(kChannel, tracking::Request{}, request));
+    deliver(guests, request);
+  }
+
+  std::vector<int> who_gets_through() {
+    deliver({1, 2, 3, 4}, Bytes(30, 0x40));
+    return std::exchange(host.linked, {});
+  }
+
+  void deliver(std::initializer_list<int> guests, const Bytes& message) {
+    for (const int guest : guests) mail.deliver(OriginTunnels::guest_address(guest), message);
+    Bytes buffer(kMaxDatagram);
+    EXPECT_FALSE(tunnels.poll_transmit(now += 10ms, buffer));
+  }
+
+  Host host;
+  TunnelMail mail;
+  OriginTunnels tunnels{host, kChannel, mail, Rate::kbps(13'000)};
+  Instant now{1h};
+  Refusal told = Refusal::kNone;
+};
+
+TEST_F(OriginTunnelsTest, AThirdOfTheUplinkIsAllThatGuestsGetEvenIfTheyComeAtOnce) {
+  join({1, 2, 3, 4});
+  EXPECT_THAT(who_gets_through(), ElementsAre(1, 2));
+  join({3});
+  EXPECT_EQ(told, Refusal::kBusy);
+
+  deliver({1}, {});
+  join({3});
+  EXPECT_THAT(who_gets_through(), ElementsAre(2, 3));
+}
+
+TEST_F(OriginTunnelsTest, AGuestWhoseTicketIsRefusedNeitherTakesNorKeepsAPlace) {
+  join({1});
+  host.refusal = Refusal::kTicket;
+  join({1, 2, 3});
+  EXPECT_THAT(who_gets_through(), ElementsAre());
+}
+
+TEST_F(OriginTunnelsTest, TheNewestGoesWhenTheStreamOutgrowsHalfTheUplinkButNotAtASwing) {
+  join({2, 1});
+  tunnels.set_stream_rate(Rate::kbps(3000));
+  EXPECT_THAT(who_gets_through(), ElementsAre(1, 2));
+  tunnels.set_stream_rate(Rate::kbps(3500));
+  EXPECT_THAT(who_gets_through(), ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace mixcast
