@@ -7,7 +7,7 @@
 //   DELAY_MS   --delay-ms; without it the viewer chooses
 //   PLAYER     "mse" hides WebCodecs from the page, "steady" asks for fewer glitches
 //   SECONDS_WATCHED
-import { openPage, pictureAge, untilHeard } from "../tests/product/browser.mjs";
+import { chooseFewerGlitches, openPage, pictureAge, untilHeard } from "../tests/product/browser.mjs";
 import { Show, sleep, until } from "../tests/product/harness.mjs";
 import { listen, stampedSource } from "../tests/product/probe.mjs";
 
@@ -38,7 +38,7 @@ await Show.of(async (show) => {
   const page = await openPage(show, viewer.url, { webCodecs: PLAYER !== "mse" });
   await until("pictures are shown", async () => (await pictureAge(page)) !== null);
   await untilHeard(page);
-  if (PLAYER === "steady") await page.check("#steady");
+  if (PLAYER === "steady") await chooseFewerGlitches(page);
   await sleep(5000); // For the viewer to catch up.
 
   const heard = await listen(page);

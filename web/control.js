@@ -1,5 +1,8 @@
 import { chart } from "./charts.js";
 import { byId, poll, rate, seconds, show } from "./page.js";
+import { showPreview } from "./preview.js";
+
+showPreview();
 
 const charts = [
   chart(byId("audience-chart"), [["blue", (s) => s.viewers]]),

@@ -23,7 +23,7 @@ function(embed name path)
   set(rows "${rows}" PARENT_SCOPE)
 endfunction()
 
-file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/player/*.js ${web}/*.svg)
+file(GLOB pages RELATIVE ${web} ${web}/*.html ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg)
 foreach(name IN LISTS pages)
   embed(${name} ${web}/${name})
 endforeach()
@@ -34,10 +34,10 @@ embed(uplot.css ${modules}/uplot/dist/uPlot.min.css)
 # The watch page, as a folder for any web host. We serve it compressed.
 set(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page)
 file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
-file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/player/*.js ${web}/*.svg ${web}/index.html
+file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg ${web}/index.html
      ${modules}/mpegts.js/dist/mpegts.js
      ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js)
-list(FILTER page_files EXCLUDE REGEX "/(charts|control|watch)\\.js$")
+list(FILTER page_files EXCLUDE REGEX "/(charts|control|preview|watch)\\.js$")
 foreach(path IN LISTS page_files)
   string(REGEX MATCH "(player/)?[^/]+$" name ${path})
   if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)

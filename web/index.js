@@ -1,24 +1,21 @@
 // The watch page: it joins the event that its own address names, after the "#".
 
-import { canPlayHls, findHls, playHls } from "./hls.js";
-import { byId, show } from "./page.js";
-import { canRun, parseLink, Peer } from "./peer.js";
+import { serveEmbedder } from "./embedding.js";
+import { followEvent } from "./event.js";
+import { byId, storage } from "./page.js";
+import { canRun, newLinkSecret, parseLink, Peer } from "./peer.js";
+import { HlsPlayer } from "./player/hls_player.js";
 import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
 const ticket = link?.options.get("ticket");
-const hasHls = relays.length > 0 && canPlayHls();
-const route = new Route(relays);
+const hasHls = relays.length > 0 && HlsPlayer.available();
 const sharing = byId("sharing");
-
-const screen = new Screen(() => window.peer.openVideo(), {
-  link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
-  unsupported: () => ["Cannot join", "This browser cannot join", "Try a current Chrome, Edge or Firefox, with WebRTC allowed."],
-  unplayable: () => ["No player", "This browser cannot play the video", "It needs H.264 and AAC. Try Chrome, Edge or Firefox."],
-  broken: () => ["Stopped", "Something went wrong", "Reload the page to join again."],
-});
+const screen = new Screen(() => route.peer.openVideo());
+const linkSecret = ticket ? keptLinkSecret() : undefined;
+let route = null;
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
 function sharesByDefault() {
@@ -27,53 +24,74 @@ function sharesByDefault() {
   return !isPhone && !saveData && type !== "cellular";
 }
 
-// A page in a frame of another site may have no storage.
-function withStorage(use) {
-  try {
-    return use(localStorage);
-  } catch {
-    return null;
-  }
+function uploadLimit(relay) {
+  if (relay || !sharing.checked) return 0;
+  const kbps = parseInt(link.options.get("upload_kbps"));
+  return kbps >= 0 ? Math.min(kbps, 1e6) : undefined;
+}
+
+// A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
+// The key is not in storage while a page uses it, so a second tab is a second viewer.
+function keptLinkSecret() {
+  const name = `key-${link.id}`;
+  const secret = storage.get(name) ?? newLinkSecret();
+  storage.set(name, null);
+  addEventListener("pagehide", () => storage.set(name, secret));
+  return secret;
+}
+
+function openPeer(relay) {
+  const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
+  return new Peer(link, { maxUploadKbps: uploadLimit(relay), relay, linkSecret, waitingSince, logEvents: link.options.has("events") });
+}
+
+function leave() {
+  route?.leave();
+  route = null;
 }
 
 function fallBackOnHls() {
-  if (window.peer === null) return;
-  window.peer?.leave();
-  window.peer = null;
-  playHls(relays, ticket);
+  leave();
+  screen.showWay("plain");
+  const player = new HlsPlayer(relays, ticket);
+  screen.player.use(player);
+  setInterval(() => screen.update(player.status), 100);
 }
 
 function join() {
-  window.peer?.leave();
-  const { relay } = route;
-  const cap = link.options.has("upload_kbps") ? Number(link.options.get("upload_kbps")) : undefined;
-  const maxUploadKbps = sharing.checked && !relay ? cap : 0;
-  const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
-  const peer = new Peer(link, { maxUploadKbps, relay, waitingSince, logEvents: link.options.has("events") });
-  peer.addEventListener("status", () => {
-    if (peer !== window.peer) return;
-    if (peer.status.state === "broken" && hasHls) return fallBackOnHls();
-    if (!route.advance(peer.status, performance.now())) return screen.update(peer.status);
+  route = new Route(relays, {
+    openPeer,
+    onMove({ peer, relay }) {
+      window.peer = peer;
+      screen.showWay(relay ? "tunneled" : "mesh");
+    },
+    onStatus: (status) => (status.state === "broken" && hasHls ? fallBackOnHls() : screen.update(status)),
     // A proxy may pass a relay's plain answers, but not its WebSocket.
-    if (relay && hasHls && !peer.status.connected) findHls(relay, ticket).then(({ url }) => url && fallBackOnHls());
-    join();
+    async onNoAnswer(relay) {
+      if (hasHls && (await HlsPlayer.find(relay, ticket)).url && route) fallBackOnHls();
+    },
   });
-  window.peer = peer;
-  sharing.disabled = Boolean(relay);
-  byId("tunneled").hidden = !relay;
 }
 
-sharing.checked = (withStorage((storage) => storage.getItem("sharing")) ?? String(sharesByDefault())) === "true";
+function handleEvent(event) {
+  screen.describe(event);
+  route?.setSiteTunnel(event.tunnel === "open" ? new URL(".", location).href : null);
+  if (!event.ended) return;
+  leave();
+  screen.update({ state: "ended" });
+}
+
+sharing.checked = storage.get("sharing") ?? sharesByDefault();
 sharing.addEventListener("change", () => {
-  withStorage((storage) => storage.setItem("sharing", sharing.checked));
-  if (window.peer) join();
+  storage.set("sharing", sharing.checked);
+  route?.limitMeshUpload(uploadLimit());
 });
 addEventListener("hashchange", () => location.reload());
-
-const title = link?.options.get("title");
-if (title) show({ title: (document.title = title) });
-document.body.classList.toggle("embedded", window.top !== window);
+addEventListener("pagehide", leave);
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+if (window.parent !== window) serveEmbedder(screen);
 
 screen.update({ state: !link ? "link" : canRun() || hasHls ? "joining" : "unsupported" });
 if (link && canRun()) join();
 else if (hasHls) fallBackOnHls();
+if (link) followEvent(link.id, handleEvent);

@@ -1,4 +1,4 @@
-// What both pages need.
+// What all pages need.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -8,6 +8,24 @@ export function show(texts) {
     if (byId(id).textContent !== String(text)) byId(id).textContent = text;
   }
 }
+
+// Remembers a fan's choices. A page in another site's frame may be refused its storage.
+export const storage = {
+  get(name) {
+    try {
+      return JSON.parse(localStorage.getItem(`mixcast-${name}`));
+    } catch {
+      return null;
+    }
+  },
+  set(name, value) {
+    try {
+      localStorage.setItem(`mixcast-${name}`, JSON.stringify(value));
+    } catch {
+      // The choice then lasts as long as the page.
+    }
+  },
+};
 
 export const seconds = (ms) => `${(ms / 1000).toFixed(2)} s`;
 

@@ -1,31 +1,79 @@
-// Chooses the way to the event: the mesh, then each relay's WebSocket, and round again until one works.
+// Finds a way to the event: the mesh, then each relay's WebSocket, then that of the page's own site, and round again.
+//
+// A mesh that has not answered yet is left running beside a tunnel, and takes over if it ever does. So a fan whose
+// start was merely slow does not keep one of a server's few places.
 
-const ANSWER_LIMIT_MS = 3000; // A tracker answers within six round trips.
+const MESH_HEAD_START_MS = 2000; // A tracker answers within six round trips.
+const TUNNEL_LIMIT_MS = 3000; // For a WebSocket to open.
 const NEIGHBOR_LIMIT_MS = 8000; // Alone for this long, we are behind a NAT that no neighbor can pass.
 
 export class Route {
-  #ways;
+  peer;
+  relay; // Undefined for the mesh.
+  #relays;
+  #owner;
+  #siteTunnel = null;
+  #mesh = null;
+  #meshUnsupported = false;
   #since = null;
 
-  // The audience spreads over the relays.
-  constructor(relays) {
-    const first = Math.floor(Math.random() * relays.length);
-    this.#ways = [undefined, ...relays.slice(first), ...relays.slice(0, first)];
+  // `owner` has openPeer(relay), and is called back: onMove(route), onStatus(status) and onNoAnswer(relay).
+  constructor(relays, owner) {
+    const first = Math.floor(Math.random() * relays.length); // The audience spreads over them.
+    this.#relays = [...relays.slice(first), ...relays.slice(0, first)];
+    this.#owner = owner;
+    this.#move(undefined);
   }
 
-  // Undefined for the mesh.
-  get relay() {
-    return this.#ways[0];
+  // The URL of the page's own site while it has a place in its tunnels, or else null.
+  setSiteTunnel(url) {
+    this.#siteTunnel = url;
+    if (this.peer.status.state === "unsupported") this.#handleStatus(this.peer);
   }
 
-  // Call it with each status. True if it has moved on to another way.
-  advance({ state, connected, neighbors }, now) {
+  limitMeshUpload(kbps) {
+    this.#mesh?.limitUpload(kbps);
+  }
+
+  leave() {
+    for (const peer of new Set([this.peer, this.#mesh])) peer?.leave();
+    this.peer = this.#mesh = null;
+  }
+
+  #handleStatus(peer) {
+    const { state, connected, neighbors } = peer.status;
+    if (peer === this.#mesh && this.relay && connected) this.#move(undefined);
+    if (peer !== this.peer) return;
+    const now = performance.now();
     if (this.#since === null || neighbors > 0 || state === "ended" || state === "refused") this.#since = now;
-    const cannot = state === "unsupported";
-    if (this.#ways.length === 1 || (!cannot && now - this.#since < (connected ? NEIGHBOR_LIMIT_MS : ANSWER_LIMIT_MS))) return false;
-    const given = this.#ways.shift();
-    if (!cannot) this.#ways.push(given);
+    this.#meshUnsupported ||= state === "unsupported";
+    const limit = connected ? NEIGHBOR_LIMIT_MS : this.relay ? TUNNEL_LIMIT_MS : MESH_HEAD_START_MS;
+    const givenUp = state === "unsupported" || now - this.#since > limit;
+    const next = givenUp ? this.#nextWay() : this.relay;
+    if (next === this.relay) return this.#owner.onStatus(peer.status);
+    if (this.relay && !connected) this.#owner.onNoAnswer(this.relay);
+    this.#move(next);
+  }
+
+  // Whoever reaches a tracker can reach the origin too, and needs no tunnel to it.
+  #nextWay() {
+    const site = this.#siteTunnel && !this.#mesh?.status.connected ? [this.#siteTunnel] : [];
+    const ways = [...new Set([...(this.#meshUnsupported ? [] : [undefined]), ...this.#relays, ...site])];
+    return ways.length ? ways[(ways.indexOf(this.relay) + 1) % ways.length] : this.relay;
+  }
+
+  #move(relay) {
+    if (this.relay || this.peer?.status.connected) this.peer.leave();
+    if (!this.relay && this.#mesh?.status.connected) this.#mesh = null;
+    this.peer = relay ? this.#open(relay) : (this.#mesh ??= this.#open());
+    this.relay = relay;
     this.#since = null;
-    return true;
+    this.#owner.onMove(this);
+  }
+
+  #open(relay) {
+    const peer = this.#owner.openPeer(relay);
+    peer.addEventListener("status", () => this.#handleStatus(peer));
+    return peer;
   }
 }

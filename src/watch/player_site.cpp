@@ -16,7 +16,9 @@ http::Response respond(const std::shared_ptr<Showing>& showing, const http::Requ
   if (request.path == "/live.ts") return stream(&PlayerFeed::add_player);
   if (request.path == "/unbroken.ts") return stream(&PlayerFeed::add_page);
   if (request.path == "/status.json") return {.type = "application/json", .body = showing->status_json(now)};
-  return http::serve_asset(request.path.size() <= 1 ? "watch.html" : request.path.substr(1));
+  // It is the watch page, with another script in charge.
+  if (request.path == "/index.js") return http::serve_asset("watch.js");
+  return http::serve_asset(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
 }
 
 }  // namespace

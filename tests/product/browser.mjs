@@ -17,14 +17,14 @@ const { chromium } = require("playwright-core");
 
 const pathOf = (program) => execSync(`command -v ${program}`).toString().trim();
 
-// `home`, from internet.mjs, is where it runs.
-export async function launchChromium(show, home) {
+// `home`, from internet.mjs, is where it runs. Other options are those of Playwright's launch().
+export async function launchChromium(show, home, { args = ["--ignore-certificate-errors"], ...options } = {}) {
   let executablePath = process.env.CHROMIUM ?? pathOf("chromium");
   if (home) {
     const script = `#!/bin/sh\nexec ${home.enter.join(" ")} ${executablePath} "$@"\n`;
     writeFileSync((executablePath = join(show.folder, `chromium-${home.ip}`)), script, { mode: 0o755 });
   }
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--ignore-certificate-errors"] });
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", ...args], ...options });
   show.atEnd(() => browser.close());
   return browser;
 }
@@ -62,6 +62,18 @@ export async function openPage(show, url, { home, webCodecs = true, ...options }
   });
   await page.goto(url);
   return page;
+}
+
+export const says = (page, selector, text) =>
+  until(`${selector} says ${text}`, async () => {
+    const said = await page.textContent(selector);
+    if (!text.test(said)) throw new Error(`it says "${said}"`);
+    return true;
+  });
+
+export async function chooseFewerGlitches(page) {
+  await page.click("#settings");
+  await page.check("#steady");
 }
 
 // As a person would, it first clicks if the browser wants that.

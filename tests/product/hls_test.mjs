@@ -1,6 +1,5 @@
 // A relay serves those who cannot join the mesh: plain HLS, and in an event with tickets, only to their holders.
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 import { hasWasm, openPage } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
@@ -44,26 +43,22 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
     const site = `${show.newHost()}:8080`;
     await show.makeClip("clip.ts", 90);
     await show.broadcast("--input", "clip.ts", "--tickets", "--fallback", `http://${site}`);
-    const issue = async (...flags) => {
-      const office = show.mixcast("ticket", "--key", join(show.data, "event.key"), ...flags);
-      assert.equal(await office.exited, 0, office.err);
-      return office.out.trim();
-    };
-    startRelay(show, site, "--ticket", await issue("--relay"));
+    startRelay(show, site, "--ticket", await show.ticket("--relay"));
 
     const playlist = `http://${site}/live.m3u8`;
-    const ticket = await issue();
+    const ticket = await show.ticket();
     await isListed(`${playlist}?ticket=${ticket}`);
     const chunk = (await (await fetch(`${playlist}?ticket=${ticket}`)).text()).trim().split("\n").at(-1);
-    for (const url of [playlist, `http://${site}/${chunk}`, `${playlist}?ticket=${await issue("--valid-hours", 0)}`])
+    for (const url of [playlist, `http://${site}/${chunk}`, `${playlist}?ticket=${await show.ticket("--valid-hours", 0)}`])
       assert.equal((await fetch(url)).status, 403, url);
     await assertPlays(show, `${playlist}?ticket=${ticket}`);
 
-    await isLive(await openWithout(show, "RTCPeerConnection", await issue("--link", show.page)));
+    await isLive(await openWithout(show, "RTCPeerConnection", await show.ticket("--link", show.page)));
     const stranger = await openWithout(show, "RTCPeerConnection", show.page);
     await until("the page asks for a ticket", async () => /needs a ticket/.test(await stranger.textContent("#detail")));
 
-    const old = await openWithout(show, "WebAssembly", await issue("--link", show.page));
+    const old = await openWithout(show, "WebAssembly", await show.ticket("--link", show.page));
     await until("the page plays HLS", () => old.evaluate(() => document.querySelector("#hls")?.getVideoPlaybackQuality().totalVideoFrames > 30));
     assert.ok(await old.isVisible("#plain"));
+    assert.ok(await old.isHidden("#sharing"));
   }));

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { get } from "node:http";
 import { test } from "node:test";
 
-import { openPage, pictureAge, untilHeard, untilLive } from "./browser.mjs";
+import { chooseFewerGlitches, openPage, pictureAge, untilHeard, untilLive } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
 const DELAY_MS = 1500;
@@ -26,6 +26,12 @@ const playThroughFaults = (webCodecs) =>
     await untilHeard(page);
     await until("it shows its figures", async () => /^\d\.\d\d s$/.test(await page.textContent("#behind")));
     assert.equal(await page.textContent("#upload"), "Off");
+
+    await page.keyboard.press("k");
+    await badgeSays(/Paused/);
+    await until("the picture stands still", async () => (await pictureAge(page)) === null);
+    await page.keyboard.press("k");
+    await untilLive(page, DELAY_MS);
 
     const suppliers = await until("other viewers supply it", async () => {
       const { suppliers } = await me.status();
@@ -51,6 +57,7 @@ const playThroughFaults = (webCodecs) =>
     const room = await openPage(show, show.control);
     await until("the control room has figures", async () => /^\d+ ms$/.test(await room.textContent("#age")));
     assert.equal(await room.locator(".chart canvas").count(), 4);
+    await until("its preview moves", async () => (await pictureAge(room)) !== null && (await room.isHidden("#no-preview")));
     room.on("dialog", (dialog) => dialog.accept());
     await room.click("#end");
     await badgeSays(/Ended/);
@@ -81,7 +88,7 @@ test("with fewer glitches chosen, the picture is later, the page says so, and it
     const page = await openPage(show, (await show.watch()).url);
     await untilLive(page, DELAY_MS);
 
-    await page.check("#steady");
+    await chooseFewerGlitches(page);
 
     await until("the picture is later", async () => (await pictureAge(page)) > DELAY_MS + 1400);
     await until("the page says so", async () => parseFloat(await page.textContent("#behind")) * 1000 > DELAY_MS + 1400);

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { gzipSync } from "node:zlib";
 
-import { openInFirefox, openPage, untilHeard, untilLive } from "./browser.mjs";
+import { openInFirefox, openPage, says, untilHeard, untilLive } from "./browser.mjs";
 import { MIXCAST, Show, until } from "./harness.mjs";
 import { Internet, isolate, skip } from "./internet.mjs";
 
@@ -18,7 +18,6 @@ if (!existsSync(join(FOLDER, "viewer.wasm"))) skip("the viewer for browsers is n
 isolate();
 
 const statusOf = (page) => page.evaluate(() => window.peer.status);
-const says = (page, selector, text) => until(`${selector} says ${text}`, async () => text.test(await page.textContent(selector)));
 
 // An origin on a public address. Its uplink is enough for one viewer and a half.
 async function stage(show) {

@@ -135,6 +135,11 @@ export class CodecPlayer {
     this.#run.advance();
   }
 
+  // Keeps the last picture. The next steer() begins afresh, at live.
+  stop() {
+    if (this.#run) this.#endRun();
+  }
+
   #endRun() {
     const { error, began } = this.#run;
     if (!error || performance.now() - began > PROVEN_AFTER_MS) this.#failures = 0;

@@ -1,44 +1,158 @@
-// The bar over the picture: volume, full screen, and the choice between less delay and fewer glitches.
+// The buttons over the picture, and their keys: space or K, M, F, and the arrows for the volume.
 
-const STEADY_KEY = "mixcast-steady";
+import { storage } from "../page.js";
 
-function make(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
+const IDLE_AFTER_MS = 3000;
+const VOLUME_STEP = 0.05;
 
-// A page in another site's frame may be refused its storage.
-function stored(use) {
-  try {
-    return use(localStorage);
-  } catch {
-    return null;
-  }
-}
+const SPEAKER = "M3 9.5h3.5L11 5.5v13l-4.5-4H3z";
+const icon = (name, solid, line = "") => `<svg class="${name}" viewBox="0 0 24 24" aria-hidden="true"><path class="solid" d="${solid}"/><path d="${line}"/></svg>`;
+const PLAY = icon("on", "M7 5v14l12-7z");
+
+// A button shows its icon "on" while it has the class "active", and else its icon "off".
+const MARKUP = `
+  <button id="unmute" hidden>${icon("", SPEAKER, "M15 9a4 4 0 0 1 0 6M18 6a8 8 0 0 1 0 12")}Turn the sound on</button>
+  <button id="resume" class="active" aria-label="Back to live" hidden>${PLAY}</button>
+  <div class="controls">
+    <button id="pause">${PLAY}${icon("off", "M7 5h2v14H7zM15 5h2v14h-2z")}</button>
+    <button id="mute">${icon("on", SPEAKER, "M16 9.5l5 5M21 9.5l-5 5")}${icon("off", SPEAKER, "M15 9a4 4 0 0 1 0 6M18 6a8 8 0 0 1 0 12")}</button>
+    <input type="range" id="volume" aria-label="Volume" min="0" max="1" step="${VOLUME_STEP}">
+    <button id="settings" aria-label="Settings" title="Settings" aria-expanded="false">${icon("", "M14 5h2v4h-2zM8 15h2v4H8z", "M4 7h16M4 17h16")}</button>
+    <label class="menu"><input type="checkbox" role="switch" id="steady"> Fewer glitches, more delay</label>
+    <button id="full-screen">${icon("on", "", "M9 4v5H4M15 4v5h5M9 20v-5H4M15 20v-5h5")}${icon("off", "", "M4 9V4h5M20 9V4h-5M4 15v5h5M20 15v5h-5")}</button>
+  </div>`;
 
 export class Controls {
-  #volume = make("input", { type: "range", id: "volume", min: 0, max: 1, step: 0.05, value: 1 });
-  #steady = make("input", { type: "checkbox", id: "steady", checked: stored((all) => all[STEADY_KEY] === "true") });
+  paused = false;
+  muted;
+  volume = storage.get("volume") ?? 1;
+  steady = storage.get("steady") ?? false;
+  #screen;
+  #onChange;
+  #blocked = false;
+  #available = false;
+  #idleTimer;
 
-  constructor(screen, onChange) {
-    const toggleFullScreen = () => (document.fullscreenElement ? document.exitFullscreen() : screen.requestFullscreen());
-    const bar = make(
-      "div",
-      { className: "controls", oninput: onChange },
-      make("label", {}, "Volume", this.#volume),
-      make("label", {}, this.#steady, "Fewer glitches, more delay"),
-      make("button", { onclick: toggleFullScreen, hidden: !document.fullscreenEnabled }, "Full screen"),
-    );
-    this.#steady.onchange = () => stored((all) => (all[STEADY_KEY] = this.steady));
-    screen.append(bar);
+  // `keysFrom` is the element, or the document, whose keys count.
+  constructor(screen, onChange, { keysFrom = screen, muted = false }) {
+    this.#screen = screen;
+    this.#onChange = onChange;
+    this.muted = muted;
+    screen.tabIndex = -1;
+    screen.insertAdjacentHTML("beforeend", MARKUP);
+    this.#wireButtons();
+    keysFrom.addEventListener("keydown", (event) => this.#handleKey(event));
+    for (const type of ["pointermove", "pointerdown", "keydown"]) screen.addEventListener(type, () => this.#wake());
+    screen.addEventListener("dblclick", ({ target }) => target.closest("button, .controls") || this.#toggleFullScreen());
+    screen.addEventListener("fullscreenchange", () => this.#render());
+    this.#render();
   }
 
-  get volume() {
-    return Number(this.#volume.value);
+  // Any of `paused`, `muted`, `volume` and `steady`.
+  set(changes) {
+    Object.assign(this, changes);
+    for (const name of ["volume", "steady"]) if (name in changes) storage.set(name, this[name]);
+    this.#onChange();
+    this.#render();
+    this.#wake();
   }
 
-  get steady() {
-    return this.#steady.checked;
+  // Whether there is a picture to control.
+  set available(available) {
+    if (this.#available === available) return;
+    this.#available = available;
+    this.#render();
+    this.#wake();
+  }
+
+  // Whether the browser waits for a click before it plays sound.
+  set soundBlocked(blocked) {
+    if (this.#blocked === blocked) return;
+    this.#blocked = blocked;
+    this.#render();
+  }
+
+  get #silent() {
+    return this.muted || this.#blocked || this.volume === 0;
+  }
+
+  #part(id) {
+    return this.#screen.querySelector(`#${id}`);
+  }
+
+  #wireButtons() {
+    const clicks = {
+      pause: () => this.#togglePause(),
+      resume: () => this.#togglePause(),
+      mute: () => this.#toggleSound(),
+      unmute: () => this.#toggleSound(),
+      settings: () => this.#showMenu(this.#part("settings").ariaExpanded !== "true"),
+      "full-screen": () => this.#toggleFullScreen(),
+    };
+    this.#screen.addEventListener("click", ({ target, detail: byPointer }) => {
+      clicks[target.closest("button")?.id]?.();
+      if (this.#blocked) this.#onChange(); // Any click allows sound.
+      if (!target.closest("#settings, .menu")) this.#showMenu(false);
+      if (byPointer) this.#screen.focus({ preventScroll: true }); // Or the space bar would press that button again.
+    });
+    this.#part("volume").oninput = ({ target }) => this.#setVolume(Number(target.value));
+    this.#part("steady").onchange = ({ target }) => this.set({ steady: target.checked });
+  }
+
+  #handleKey(event) {
+    const actions = { k: () => this.#togglePause(), m: () => this.#toggleSound(), f: () => this.#toggleFullScreen(), escape: () => this.#showMenu(false) };
+    // Space belongs to what has the focus, and outside the picture the arrows scroll.
+    if (!event.target.matches("button, input, summary")) actions[" "] = actions.k;
+    if (event.target === this.#screen) {
+      actions.arrowup = () => this.#setVolume(this.volume + VOLUME_STEP);
+      actions.arrowdown = () => this.#setVolume(this.volume - VOLUME_STEP);
+    }
+    const action = actions[event.key.toLowerCase()];
+    if (!action || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    action();
+  }
+
+  #togglePause() {
+    if (this.#available) this.set({ paused: !this.paused });
+  }
+
+  #toggleSound() {
+    this.set({ muted: !this.#silent, volume: this.volume || 1 });
+  }
+
+  #setVolume(volume) {
+    this.set({ volume: Math.max(0, Math.min(Math.round(volume * 100) / 100, 1)), muted: false });
+  }
+
+  #toggleFullScreen() {
+    if (document.fullscreenElement) document.exitFullscreen();
+    else if (document.fullscreenEnabled) this.#screen.requestFullscreen();
+  }
+
+  #showMenu(shown) {
+    this.#part("settings").ariaExpanded = shown;
+  }
+
+  #wake() {
+    this.#screen.classList.remove("idle");
+    clearTimeout(this.#idleTimer);
+    if (this.#available && !this.paused) this.#idleTimer = setTimeout(() => this.#screen.classList.add("idle"), IDLE_AFTER_MS);
+  }
+
+  #render() {
+    const toggle = (id, active, labels) => {
+      const label = labels[Number(active)];
+      Object.assign(this.#part(id), { title: label, ariaLabel: label }).classList.toggle("active", active);
+    };
+    toggle("pause", this.paused, ["Pause (K)", "Play (K)"]);
+    toggle("mute", this.#silent, ["Mute (M)", "Unmute (M)"]);
+    toggle("full-screen", Boolean(document.fullscreenElement), ["Full screen (F)", "Exit full screen (F)"]);
+    this.#part("full-screen").hidden = !document.fullscreenEnabled;
+    this.#part("volume").value = this.#silent ? 0 : this.volume;
+    this.#part("steady").checked = this.steady;
+    this.#part("unmute").hidden = !this.#available || this.paused || this.muted || !this.#blocked;
+    this.#part("resume").hidden = !this.#available || !this.paused;
+    this.#screen.classList.toggle("available", this.#available);
   }
 }

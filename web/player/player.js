@@ -8,22 +8,23 @@ import { MsePlayer } from "./mse_player.js";
 const STEADY_RESERVE_S = 1.5;
 
 export class LivePlayer {
+  controls;
   #open;
-  #controls;
   #player;
 
   // It puts its picture and its controls into `screen`. `open` gives a ReadableStream of MPEG-TS, or a promise of
   // one. That stream begins with a keyframe, brings each segment as the viewer plays it, and ends at every break.
-  constructor(screen, open) {
+  // `options` are for the Controls.
+  constructor(screen, open, options) {
     this.#open = open;
     this.#player = CodecPlayer.available() ? new CodecPlayer(open) : new MsePlayer(open);
-    this.#controls = new Controls(screen, () => this.#obey());
+    this.controls = new Controls(screen, () => this.#obey(), options);
     screen.prepend(this.#player.element);
     this.#obey();
   }
 
   get canPlay() {
-    return this.#player instanceof CodecPlayer || MsePlayer.available();
+    return !(this.#player instanceof MsePlayer) || MsePlayer.available();
   }
 
   get showing() {
@@ -40,30 +41,26 @@ export class LivePlayer {
     return this.#player.size;
   }
 
-  // Browsers allow sound only once the person has clicked something. Call unblockSound() from such a click.
-  get soundBlocked() {
-    return this.#player.soundBlocked;
-  }
-
-  unblockSound() {
-    this.#obey();
-  }
-
   // Call several times a second while video is arriving.
   steer() {
-    if (this.#player.failed) this.#fallBack();
-    if (this.canPlay) this.#player.steer();
+    if (this.#player.failed) this.use(new MsePlayer(this.#open));
+    if (this.canPlay && !this.controls.paused) this.#player.steer();
+    this.controls.soundBlocked = this.#player.soundBlocked;
   }
 
-  #fallBack() {
-    const { element } = this.#player;
-    this.#player = new MsePlayer(this.#open);
-    element.replaceWith(this.#player.element);
+  // Goes on with another kind of player.
+  use(player) {
+    this.#player.stop();
+    this.#player.element.replaceWith(player.element);
+    this.#player = player;
     this.#obey();
   }
 
+  // Browsers allow sound only once the person has clicked something, so this sets the volume on every change.
   #obey() {
-    this.#player.setVolume(this.#controls.volume);
-    this.#player.setReserve(this.#controls.steady ? STEADY_RESERVE_S : 0);
+    const { paused, muted, volume, steady } = this.controls;
+    if (paused) this.#player.stop();
+    this.#player.setVolume(muted ? 0 : volume);
+    this.#player.setReserve(steady ? STEADY_RESERVE_S : 0);
   }
 }

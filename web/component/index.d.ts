@@ -1,0 +1,63 @@
+/** What the fan sees. */
+export type PlayerState =
+  | "live"
+  | "paused"
+  // These pass by themselves.
+  | "joining"
+  | "upcoming"
+  | "waiting"
+  | "buffering"
+  | "skipping"
+  | "interrupted"
+  | "busy"
+  | "blocked"
+  | "unreachable"
+  // The ticket is missing, bad or in use.
+  | "refused"
+  | "ended"
+  // The link is damaged, or the browser cannot play.
+  | "link"
+  | "unsupported"
+  | "unplayable"
+  | "broken";
+
+export interface MixcastPlayerEventMap extends HTMLElementEventMap {
+  statechange: Event;
+  /** `volume` or `muted` has changed. */
+  volumechange: Event;
+  /** `eventTitle` or `viewers` has changed. */
+  infochange: Event;
+}
+
+/** Changes take effect, and show in the properties, a moment later. */
+export class MixcastPlayer extends HTMLElement {
+  /** The "Link to share" that `mixcast broadcast` prints. */
+  src: string;
+  /** This fan's ticket, if the event needs one. */
+  ticket: string;
+  muted: boolean;
+  /** From 0 to 1. */
+  volume: number;
+  readonly paused: boolean;
+  readonly state: PlayerState;
+  readonly eventTitle: string;
+  /** Null if the page's site does not count them. */
+  readonly viewers: number | null;
+
+  /** Goes back to live. */
+  play(): void;
+  pause(): void;
+
+  addEventListener<Type extends keyof MixcastPlayerEventMap>(
+    type: Type,
+    listener: (this: MixcastPlayer, event: MixcastPlayerEventMap[Type]) => void,
+    options?: boolean | AddEventListenerOptions,
+  ): void;
+  addEventListener(type: string, listener: EventListenerOrEventListenerObject, options?: boolean | AddEventListenerOptions): void;
+}
+
+declare global {
+  interface HTMLElementTagNameMap {
+    "mixcast-player": MixcastPlayer;
+  }
+}

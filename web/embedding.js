@@ -1,0 +1,21 @@
+// The page's half of <mixcast-player> (component/). Any site may embed it, so it tells nothing that the frame does not show.
+
+export function serveEmbedder(screen) {
+  const { controls } = screen.player;
+  document.body.classList.add("embedded");
+
+  let told;
+  screen.onUpdate = () => {
+    const { paused, muted, volume } = controls;
+    const report = { state: screen.state, paused, muted, volume, title: screen.event.title ?? "", viewers: screen.event.viewers ?? null };
+    if (told !== (told = JSON.stringify(report))) parent.postMessage({ mixcast: report }, "*");
+  };
+
+  addEventListener("message", ({ source, data }) => {
+    if (source !== parent) return;
+    const { paused, muted, volume } = data?.mixcast ?? {};
+    if (typeof paused === "boolean") controls.set({ paused });
+    if (typeof muted === "boolean") controls.set({ muted });
+    if (volume >= 0 && volume <= 1) controls.set({ volume: Number(volume) });
+  });
+}

@@ -1,0 +1,75 @@
+// What a fan is told. The viewer's own reasons change by the second, and are in an engineer's words.
+
+const PATIENCE_MS = 8000; // For every way in to be tried, before the page names a cause.
+const HICCUP_MS = 2000; // A shorter break gets only a spinner.
+
+const BY_ITSELF = "It will play here by itself. There is no need to reload.";
+
+// For each state: the badge, then the headline and the detail that cover the picture.
+const WORDS = {
+  live: () => ["Live"],
+  paused: () => ["Paused"],
+  joining: () => ["Joining", "Joining the stream"],
+  buffering: () => ["Waiting"],
+  skipping: () => ["Skipping", "Catching up"],
+  upcoming: (_, { starts_at }) => ["Upcoming", `Starts in ${countdown(new Date(starts_at) - Date.now())}`, `${localTime(starts_at)}. ${BY_ITSELF}`],
+  waiting: () => ["Waiting", "Waiting for the stream", BY_ITSELF],
+  interrupted: () => ["Waiting", "We’ll be right back", `The stream is interrupted. ${BY_ITSELF}`],
+  busy: () => ["Waiting", "Lots of people are watching", "You are waiting for a place. Keep this page open."],
+  blocked: () => ["Waiting", "Your network is in the way", "It blocks the usual way in, and the other one is full. Try another network, or wait here for a place."],
+  unreachable: () => ["Waiting", "Can’t reach the stream", "Check your connection. The event may also be off the air. This page keeps trying."],
+  refused: ({ reason }) => ["No entry", "You can’t watch with this link", sentence(reason)],
+  ended: () => ["Ended", "The event has ended", "Thanks for watching."],
+  link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
+  unsupported: () => ["Cannot join", "This browser can’t join", "Try a current Chrome, Edge or Firefox, with WebRTC allowed."],
+  unplayable: () => ["No player", "This browser can’t play the video", "Try a current Chrome, Edge or Firefox."],
+  broken: () => ["Stopped", "Something went wrong", "Reload the page to join again."],
+  offline: () => ["Offline", "mixcast is not running", "Start “mixcast watch” again, and this page picks up."],
+};
+
+const sentence = (text) => text.trim().replace(/^./, (letter) => letter.toUpperCase()).replace(/[^?.]$/, "$&.");
+const localTime = (time) => new Date(time).toLocaleString([], { weekday: "long", month: "long", day: "numeric", hour: "numeric", minute: "2-digit" });
+
+function countdown(ms) {
+  const s = Math.ceil(ms / 1000);
+  if (s >= 2 * 86_400) return `${Math.floor(s / 86_400)} days`;
+  if (s >= 3600) return `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} min`;
+  return `${Math.floor(s / 60)}:${String(s % 60).padStart(2, "0")}`;
+}
+
+export const wordsFor = (state, status, event) => WORDS[state](status, event);
+
+export class Story {
+  reason = ""; // The viewer's last, since it last played.
+  #liveAt = null;
+
+  // One of the states above. `status` is the viewer's, `event` is from event.js, and `now` counts from the page's start.
+  stateAt(now, status, event, player) {
+    if (status.state === "live") return this.#whileVideoComes(now, status, player);
+    if (event.ended) return "ended";
+    if (!["joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
+    // "No neighbor answers" comes in turn with its own cause.
+    if (status.state === "retrying" && !/no neighbor/.test(status.reason)) this.reason = status.reason;
+    if (this.#liveAt === null) return this.#beforeVideo(now, status, event);
+    if (now - this.#liveAt < HICCUP_MS) return "buffering";
+    return /waiting for a place/.test(this.reason) ? "busy" : "interrupted";
+  }
+
+  #whileVideoComes(now, status, { canPlay, showing, controls }) {
+    if (!canPlay) return "unplayable";
+    if (controls.paused || showing) [this.#liveAt, this.reason] = [now, ""];
+    if (controls.paused) return "paused";
+    if (showing) return "live";
+    return status.skipped_lately ? "skipping" : this.#liveAt === null ? "joining" : "buffering";
+  }
+
+  #beforeVideo(now, { connected }, event) {
+    if (new Date(event.starts_at) > Date.now()) return "upcoming";
+    if (/not begun|no video yet/.test(this.reason)) return "waiting";
+    if (now < PATIENCE_MS) return "joining";
+    if (/upload|too many/.test(this.reason)) return "busy";
+    if (!/no tracker/.test(this.reason)) return "waiting";
+    if (connected || event.tunnel === "open") return "joining";
+    return event.tunnel === "full" ? "blocked" : "unreachable";
+  }
+}
