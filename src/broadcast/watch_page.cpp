@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/guest.h"
 #include "crypto/hex.h"
 #include "http/assets.h"
 #include "relay/tunnel_sockets.h"
-#include "roles/origin_tunnels.h"
 
 namespace mixcast {
 namespace {
@@ -92,9 +92,9 @@ struct WatchPage::Site {
   }
 
   Address next_guest() {
-    while (++last_guest == 0 || sockets.has(OriginTunnels::guest_address(last_guest))) {
+    while (++last_guest == 0 || sockets.has(guest_address(last_guest))) {
     }
-    return OriginTunnels::guest_address(last_guest);
+    return guest_address(last_guest);
   }
 };
 

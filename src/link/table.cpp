@@ -1,5 +1,6 @@
 #include "link/table.h"
 
+#include "base/guest.h"
 #include "link/site.h"
 
 namespace mixcast::linking {
@@ -63,11 +64,12 @@ bool Table::is_linked(PeerId peer) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.open && slot.peer.id == peer; });
 }
 
+// An origin serves each link of a guest before the mesh, and has set aside only one stream for it.
 bool Table::has_room_at_site(const Contact& peer) const {
   const Address site = site_of(peer.address);
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
            return slot.generations != 0 && slot.peer.id != peer.id && site_of(slot.peer.address) == site;
-         }) < kMaxPerSite;
+         }) < (is_guest(site) ? 1 : kMaxPerSite);
 }
 
 }  // namespace mixcast::linking

@@ -1,5 +1,6 @@
 #include "roles/origin_tunnels.h"
 
+#include "mesh/tuning.h"
 #include "rtc/signals.h"
 
 namespace mixcast {
@@ -8,6 +9,10 @@ namespace {
 // Of the uplink. Between the two, an encoder's swings send nobody away.
 constexpr double kAdmittedShare = 1.0 / 3;
 constexpr double kKeptShare = 1.0 / 2;
+// The same for the guests and one more stream, without which a lane would not reach the mesh at all. With
+// their overhead, streams can book about three quarters of an origin's uplink.
+constexpr double kAdmittedWithMesh = 0.6;
+constexpr double kKeptWithMesh = 0.7;
 constexpr Rate kAssumedStream = Rate::kbps(2500);  // Before the first video.
 constexpr Rate kLeastStream = Rate::kbps(500);     // For a still picture, which may begin to move.
 // The tracker takes each guest for a site of its own. So all that wait get only what it allows one site.
@@ -18,33 +23,28 @@ constexpr Duration kWaitWhenFull = 3s;
 
 void OriginTunnels::set_stream_rate(Rate stream) {
   stream_ = stream;
-  while (rate_of(admitted_.size()) > uplink_ * kKeptShare) admitted_.pop_back();
+  while (!admitted_.empty() && !keeps(admitted_.size())) admitted_.pop_back();
 }
-
-bool OriginTunnels::is_full() const { return rate_of(admitted_.size() + 1) > uplink_ * kAdmittedShare; }
 
 void OriginTunnels::handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) {
   const Address& guest = datagram.from;
-  if (may_link(guest)) {
-    if (request.leaving) handle_close(guest);
-    host_.handle_datagram(now, datagram);
-  } else if (is_full()) {
-    send_reply(guest, {.token = request.token,
-                       .sent_us = request.sent_us,
-                       .refusal = tracking::Refusal::kBusy,
-                       .heartbeat = kWaitWhenFull,
-                       .wait = kWaitWhenFull});
-  } else if (strangers_.take(now, 1, kStrangersPerSecond)) {
-    host_.handle_datagram(now, datagram);
-  }
+  if (request.leaving) return release(now, guest);
+  if (!may_link(guest) && !strangers_.take(now, 1, kStrangersPerSecond)) return;
+  if (may_link(guest) || has_place(now)) return host_.handle_datagram(now, datagram);
+  send_reply(guest, {.token = request.token,
+                     .sent_us = request.sent_us,
+                     .refusal = tracking::Refusal::kBusy,
+                     .heartbeat = kWaitWhenFull,
+                     .wait = kWaitWhenFull});
 }
 
 // Only a guest whom the tracker has let in takes a place, so nobody without a ticket can fill them.
-void OriginTunnels::handle_reply(const Address& guest, tracking::Reply reply) {
+void OriginTunnels::handle_reply(Instant now, const Address& guest, tracking::Reply reply) {
   if (reply.beacon) origin_ = reply.beacon->beacon.origin;
-  if (reply.refusal == tracking::Refusal::kTicket) handle_close(guest);
+  if (reply.refusal == tracking::Refusal::kTicket) release(now, guest);
+  cookies_[guest] = reply.cookie;
   if (reply.proven && reply.refusal == tracking::Refusal::kNone && !may_link(guest)) {
-    if (is_full()) return;
+    if (!has_place(now)) return release(now, guest);
     admitted_.push_back(guest);
   }
   if (reply.origin) reply.origin = rtc::tunnel_end();
@@ -53,7 +53,37 @@ void OriginTunnels::handle_reply(const Address& guest, tracking::Reply reply) {
   send_reply(guest, reply);
 }
 
+void OriginTunnels::handle_close(Instant now, const Address& guest) {
+  release(now, guest);
+  cookies_.erase(guest);
+}
+
 bool OriginTunnels::may_link(const Address& guest) const { return std::ranges::count(admitted_, guest) > 0; }
+
+// It says goodbye in the guest's name. Otherwise one stranger, by coming again and again, could fill the
+// tracker's table.
+void OriginTunnels::release(Instant now, const Address& guest) {
+  if (std::erase(admitted_, guest) > 0) vacated_.push_back(now);
+  const auto cookie = cookies_.find(guest);
+  if (cookie == cookies_.end()) return;
+  Bytes bytes(kMaxDatagram);
+  bytes.resize(
+      tracking::encode(channel_, tracking::Request{.cookie = cookie->second, .leaving = true}, bytes));
+  host_.handle_datagram(now, {guest, bytes, now});
+}
+
+bool OriginTunnels::has_place(Instant now) {
+  while (!vacated_.empty() && now - vacated_.front() > tuning::kLease) vacated_.pop_front();
+  return admits(admitted_.size() + vacated_.size() + 1);
+}
+
+bool OriginTunnels::admits(std::size_t guests) const {
+  return rate_of(guests) <= uplink_ * kAdmittedShare && rate_of(guests + 1) <= uplink_ * kAdmittedWithMesh;
+}
+
+bool OriginTunnels::keeps(std::size_t guests) const {
+  return rate_of(guests) <= uplink_ * kKeptShare && rate_of(guests + 1) <= uplink_ * kKeptWithMesh;
+}
 
 Rate OriginTunnels::rate_of(std::size_t guests) const {
   return (stream_ == Rate{} ? kAssumedStream : std::max(stream_, kLeastStream)) * static_cast<double>(guests);

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <deque>
+#include <map>
+
+#include "base/guest.h"
 #include "base/token_bucket.h"
 #include "roles/tunnels.h"
 
@@ -14,29 +18,33 @@ namespace mixcast {
 // busy.
 class OriginTunnels final : public Tunnels {
  public:
-  // The origin and its tracker know guests by these addresses, which no datagram from outside can have.
-  static Address guest_address(std::uint16_t number) { return {Address::v4(0x7ffffffe, 0).ip, number, true}; }
-
   // `host` is the origin and its tracker.
   OriginTunnels(Node& host, const ChannelId& channel, TunnelMail& mail, Rate uplink)
-      : Tunnels(host, channel, mail), host_(host), uplink_(uplink) {}
+      : Tunnels(host, channel, mail), host_(host), channel_(channel), uplink_(uplink) {}
 
   // About once a second. If the stream has grown, the newest guests may have to go.
   void set_stream_rate(Rate stream);
-  [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool is_full() const { return !admits(admitted_.size() + 1); }
 
  private:
   void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) override;
-  void handle_reply(const Address& guest, tracking::Reply reply) override;
-  void handle_close(const Address& guest) override { std::erase(admitted_, guest); }
+  void handle_reply(Instant now, const Address& guest, tracking::Reply reply) override;
+  void handle_close(Instant now, const Address& guest) override;
   [[nodiscard]] bool may_link(const Address& guest) const override;
+  void release(Instant now, const Address& guest);
+  [[nodiscard]] bool has_place(Instant now);
+  [[nodiscard]] bool admits(std::size_t guests) const;
+  [[nodiscard]] bool keeps(std::size_t guests) const;
   [[nodiscard]] Rate rate_of(std::size_t guests) const;
 
   Node& host_;
+  ChannelId channel_;
   Rate uplink_;
   Rate stream_;
   PeerId origin_{};
   std::vector<Address> admitted_;  // Oldest first.
+  std::deque<Instant> vacated_;    // When guests went whose lanes the origin may still be serving.
+  std::map<Address, tracking::Cookie> cookies_;  // The last that the tracker gave each guest.
   TokenBucket strangers_;
 };
 

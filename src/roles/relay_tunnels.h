@@ -14,7 +14,7 @@ class RelayTunnels final : public Tunnels {
 
  private:
   void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) override;
-  void handle_close(const Address& guest) override { desk_.release(guest); }
+  void handle_close(Instant /*now*/, const Address& guest) override { desk_.release(guest); }
   void check_ticket(Instant now, const Address& from, const tracking::Request& request,
                     tracking::Reply& reply);
 

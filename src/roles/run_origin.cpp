@@ -231,7 +231,7 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   config.event.last_term = archive->last_term();
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
-  if (options.own_tracker) config.relays.push_back(OriginTunnels::guest_address(0));
+  if (options.own_tracker) config.relays.push_back(guest_address(0));
   config.event.elected = !options.standby.partners.empty();
   auto member = config.event.elected ? standby::Member::open(options.standby, config.event.key,
                                                              options.listen, options.data, options.retention)

@@ -28,7 +28,7 @@ std::optional<Transmit> Tunnels::poll_transmit(Instant now, ByteSpan buffer) {
   for (;;) {
     const auto transmit = host_.poll_transmit(now, buffer);
     if (!transmit || !open_.contains(transmit->to)) return transmit;
-    pass_on(transmit->to, buffer.first(transmit->size));
+    pass_on(now, transmit->to, buffer.first(transmit->size));
   }
 }
 
@@ -42,7 +42,7 @@ void Tunnels::handle_letter(Instant now, TunnelMail::Letter& letter) {
   const Address& from = letter.from;
   if (letter.message.empty()) {
     open_.erase(from);
-    return handle_close(from);
+    return handle_close(now, from);
   }
   open_.insert(from);
   const Datagram datagram{from, letter.message, std::min(letter.arrived, now)};
@@ -58,11 +58,11 @@ void Tunnels::handle_letter(Instant now, TunnelMail::Letter& letter) {
   }
 }
 
-void Tunnels::pass_on(const Address& guest, ByteView datagram) {
+void Tunnels::pass_on(Instant now, const Address& guest, ByteView datagram) {
   if (is_tracker_datagram(datagram)) {
     auto message = tracking::decode(channel_, datagram);
     auto* reply = message ? std::get_if<tracking::Reply>(&*message) : nullptr;
-    if (reply != nullptr) handle_reply(guest, std::move(*reply));
+    if (reply != nullptr) handle_reply(now, guest, std::move(*reply));
   } else if (may_link(guest)) {
     mail_.send(guest, Bytes(datagram.begin(), datagram.end()));
   }

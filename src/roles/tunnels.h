@@ -51,12 +51,14 @@ class Tunnels : public Node {
   // `datagram` is the request as it came.
   virtual void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) = 0;
   // From a tracker in the host.
-  virtual void handle_reply(const Address& guest, tracking::Reply reply) { send_reply(guest, reply); }
-  virtual void handle_close(const Address& guest) = 0;
+  virtual void handle_reply(Instant /*now*/, const Address& guest, tracking::Reply reply) {
+    send_reply(guest, reply);
+  }
+  virtual void handle_close(Instant now, const Address& guest) = 0;
   [[nodiscard]] virtual bool may_link(const Address& /*guest*/) const { return true; }
 
   void handle_letter(Instant now, TunnelMail::Letter& letter);
-  void pass_on(const Address& guest, ByteView datagram);
+  void pass_on(Instant now, const Address& guest, ByteView datagram);
 
   Node& host_;
   TunnelMail& mail_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/guest.h"
+
 namespace mixcast::tracking {
 namespace {
 
@@ -222,7 +224,8 @@ bool Roster::may_add(const Entry& entry, const std::vector<Member*>& drawn) {
   const auto same_site = [&](const Member* other) {
     return static_cast<const Entry*>(other)->site == entry.site;
   };
-  return std::ranges::find(drawn, &entry) == drawn.end() &&
+  // Nobody can reach a guest, whatever it claims to have.
+  return !is_guest(entry.address) && std::ranges::find(drawn, &entry) == drawn.end() &&
          std::ranges::count_if(drawn, same_site) < kMostDrawnPerSite;
 }
 

@@ -1,7 +1,7 @@
 // A relay serves those who cannot join the mesh: plain HLS, and in an event with tickets, only to their holders.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hasWasm, openPage } from "./browser.mjs";
+import { hasWasm, openPage, says } from "./browser.mjs";
 import { Show, until } from "./harness.mjs";
 
 function startRelay(show, site, ...flags) {
@@ -42,7 +42,7 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
   Show.of(async (show) => {
     const site = `${show.newHost()}:8080`;
     await show.makeClip("clip.ts", 90);
-    await show.broadcast("--input", "clip.ts", "--tickets", "--fallback", `http://${site}`);
+    const origin = await show.broadcast("--input", "clip.ts", "--tickets", "--fallback", `http://${site}`);
     startRelay(show, site, "--ticket", await show.ticket("--relay"));
 
     const playlist = `http://${site}/live.m3u8`;
@@ -61,4 +61,7 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
     await until("the page plays HLS", () => old.evaluate(() => document.querySelector("#hls")?.getVideoPlaybackQuality().totalVideoFrames > 30));
     assert.ok(await old.isVisible("#plain"));
     assert.ok(await old.isHidden("#sharing"));
+    await says(old, "#badge", /Live/);
+    await origin.stop("SIGKILL");
+    await says(old, "#headline", /right back/);
   }));

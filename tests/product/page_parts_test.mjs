@@ -1,5 +1,6 @@
 // The watch page's decisions, without a browser.
 import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Route } from "../../web/route.js";
@@ -45,4 +46,13 @@ test("the words stand still while the viewer's reasons take turns", () => {
   assert.deepEqual(statesFor(9000, { tunnel: "full" }, "no tracker answers", "no neighbor answers"), ["blocked", "blocked"]);
   assert.equal(story.stateAt(10_000, { state: "live" }, {}, player), "live");
   assert.deepEqual(statesFor(13_000, {}, "no video yet", "waiting for a keyframe"), ["interrupted", "interrupted"]);
+});
+
+test("each phrase that the page looks for is still in a reason that the viewer gives", () => {
+  const read = (path) => readFileSync(new URL(`../../${path}`, import.meta.url), "utf8");
+  const sources = (area) => readdirSync(new URL(`../../src/${area}`, import.meta.url), { recursive: true }).map((name) => `src/${area}/${name}`);
+  const texts = ["mesh", "tracker"].flatMap(sources).filter((path) => /\.(cpp|h)$/.test(path)).flatMap((path) => read(path).match(/"[^"\n]* [^"\n]*"/g) ?? []);
+  const phrases = [...read("web/story.js").matchAll(/\/([a-z |]+)\/\.test\(\w+\.reason\)/g)].flatMap((found) => found[1].split("|"));
+  assert.ok(phrases.length > 0);
+  for (const phrase of phrases) assert.ok(texts.some((text) => text.includes(phrase)), phrase);
 });

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "mesh/tuning.h"
+
 namespace mixcast {
 namespace {
 
@@ -15,8 +17,10 @@ const ChannelId kChannel{1};
 // A tracker that answers every request with `refusal`, and an origin that notes who has reached it.
 struct Host final : Node {
   void handle_datagram(Instant, const Datagram& datagram) override {
-    is_tracker_datagram(datagram.bytes) ? askers.push_back(datagram.from)
-                                        : linked.push_back(datagram.from.port);
+    if (!is_tracker_datagram(datagram.bytes)) return linked.push_back(datagram.from.port);
+    const bool leaving =
+        std::get<tracking::Request>(tracking::decode(kChannel, datagram.bytes).value()).leaving;
+    leaving ? left.push_back(datagram.from.port) : askers.push_back(datagram.from);
   }
   std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
     if (askers.empty()) return std::nullopt;
@@ -34,6 +38,7 @@ struct Host final : Node {
   Refusal refusal = Refusal::kNone;
   std::deque<Address> askers;
   std::vector<int> linked;
+  std::vector<int> left;
 };
 
 class OriginTunnelsTest : public testing::Test {
@@ -58,7 +63,7 @@ class OriginTunnelsTest : public testing::Test {
   }
 
   void deliver(std::initializer_list<int> guests, const Bytes& message) {
-    for (const int guest : guests) mail.deliver(OriginTunnels::guest_address(guest), message);
+    for (const int guest : guests) mail.deliver(guest_address(guest), message);
     Bytes buffer(kMaxDatagram);
     EXPECT_FALSE(tunnels.poll_transmit(now += 10ms, buffer));
   }
@@ -77,8 +82,28 @@ TEST_F(OriginTunnelsTest, AThirdOfTheUplinkIsAllThatGuestsGetEvenIfTheyComeAtOnc
   EXPECT_EQ(told, Refusal::kBusy);
 
   deliver({1}, {});
+  now += tuning::kLease;
   join({3});
   EXPECT_THAT(who_gets_through(), ElementsAre(2, 3));
+}
+
+TEST_F(OriginTunnelsTest, APlaceStaysTakenForAsLongAsTheOriginServesItsLastHolder) {
+  join({1, 2});
+  deliver({1}, {});
+  join({3});
+  EXPECT_THAT(who_gets_through(), ElementsAre(2));
+}
+
+TEST_F(OriginTunnelsTest, TheTrackerKeepsNobodyWhoFoundNoPlaceOrHasHungUp) {
+  join({1, 2, 3, 4});
+  deliver({1}, {});
+  EXPECT_THAT(host.left, ElementsAre(3, 4, 1));
+}
+
+TEST_F(OriginTunnelsTest, EvenTheLastGuestGoesBeforeTheMeshWouldLackALane) {
+  join({1});
+  tunnels.set_stream_rate(Rate::kbps(5000));  // The origin now has eleven places, in six lanes.
+  EXPECT_THAT(who_gets_through(), ElementsAre());
 }
 
 TEST_F(OriginTunnelsTest, AGuestWhoseTicketIsRefusedNeitherTakesNorKeepsAPlace) {

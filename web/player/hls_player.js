@@ -4,6 +4,7 @@
 import { VideoPlayer } from "./video_player.js";
 
 const RETRY_MS = 3000;
+const STALL_MS = 1000;
 
 export class HlsPlayer extends VideoPlayer {
   static available = () => document.createElement("video").canPlayType("application/vnd.apple.mpegurl") !== "";
@@ -19,8 +20,9 @@ export class HlsPlayer extends VideoPlayer {
     }
   }
 
-  status = { state: "joining" }; // In place of a viewer's.
+  #status = { state: "joining" };
   #url = null;
+  #movedAt = -Infinity;
 
   // It keeps trying, each relay in turn.
   constructor(relays, ticket) {
@@ -29,13 +31,20 @@ export class HlsPlayer extends VideoPlayer {
     const attempt = async () => {
       const { url, ...status } = await HlsPlayer.find(relays[turn++ % relays.length], ticket);
       this.stop();
-      [this.#url, this.status] = [url, url ? { state: "live" } : status];
+      [this.#url, this.#status] = [url, url ? { state: "live" } : status];
       if (!url) setTimeout(attempt, RETRY_MS);
     };
     this.element.id = "hls";
-    this.element.onended = () => (this.status = { state: "ended" });
+    this.element.onended = () => (this.#status = { state: "ended" });
+    this.element.ontimeupdate = ({ target }) => target.readyState >= target.HAVE_FUTURE_DATA && (this.#movedAt = performance.now());
     this.element.onerror = () => setTimeout(attempt, RETRY_MS);
     attempt();
+  }
+
+  // In place of a viewer's. A playlist that has stopped growing is no error to the browser: the picture just stands.
+  get status() {
+    const stalled = this.#status.state === "live" && this.started && performance.now() - this.#movedAt > STALL_MS;
+    return stalled ? { state: "paused" } : this.#status;
   }
 
   steer() {
