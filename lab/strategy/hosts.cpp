@@ -63,7 +63,7 @@ Result<> run_rival_origin(const Strategy& strategy, const OriginOptions& options
   if (!socket || !events || !opened)
     return fail("{}", !socket ? socket.error() : !events ? events.error() : opened.error());
 
-  config.event.last_stored = opened->last_stored();
+  config.event.last_stored = opened->high_water().time;
   config.event.wall_clock = wall_clock();
   RivalOrigin origin{host_now(), real_crypto(), config, fresh_seed(), strategy};
   Loop loop{*socket, origin};

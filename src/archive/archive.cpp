@@ -33,12 +33,31 @@ Result<Fd> lock_folder(const Path& folder) {
   return lock;
 }
 
+// A chunk that is still open stops being the newest when the other writer goes on.
+bool was_pruned(const Fd& chunk) {
+  struct stat status {};
+  return fstat(chunk.get(), &status) == 0 && status.st_nlink == 0;
+}
+
 }  // namespace
 
 Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention) {
+  return open_in(folder, folder, disk, retention).and_then([&](Archive archive) {
+    return read_high_water(folder).map([&](const HighWater& water) {
+      archive.high_water_ = water;
+      return std::move(archive);
+    });
+  });
+}
+
+Result<Archive> Archive::open_copies(const Path& folder, Disk& disk, Retention retention) {
+  return open_in(folder, copies_in(folder), disk, retention);
+}
+
+Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& disk, Retention retention) {
   if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
   return lock_folder(folder).and_then([&](Fd lock) {
-    Archive archive{folder, std::move(lock), disk, retention};
+    Archive archive{root, folder, std::move(lock), disk, retention};
     return archive.recover().map([&] { return std::move(archive); });
   });
 }
@@ -47,7 +66,7 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   const SegmentId first = segments.front().id;
   if (first <= last_segment_)
     return fail("segment {} is not newer than those in {}", first, folder_.string());
-  if (end_ >= full_at_ && !open_chunk(first)) {
+  if ((end_ >= full_at_ || was_pruned(chunk_)) && !open_chunk(first)) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
   const Bytes records = encode_commit(segments, salt_, end_);
@@ -58,7 +77,8 @@ Result<> Archive::commit(std::span<const Segment> segments) {
     return failure;
   }
   end_ += records.size();
-  for (const Segment& segment : segments) note_stored(segment);
+  last_segment_ = segments.back().id;
+  for (const Segment& segment : segments) high_water_.add(segment);
   return {};
 }
 
@@ -80,7 +100,7 @@ bool Archive::write(const Bytes& records) {
 bool Archive::with_room(const std::function<bool()>& attempt) {
   while (!attempt()) {
     const int cause = errno;
-    const bool retry = (cause == ENOSPC || cause == EDQUOT) && retention_.give_way(folder_);
+    const bool retry = (cause == ENOSPC || cause == EDQUOT) && retention_.give_way(root_);
     errno = cause;
     if (!retry) return false;
   }
@@ -103,7 +123,7 @@ void Archive::cut_tail() {
 Result<> Archive::recover() {
   auto paths = list_chunks(folder_);
   if (!paths) return fail("{}", paths.error());
-  for (; !paths->empty() && !last_stored_; paths->pop_back()) {
+  for (; !paths->empty() && last_segment_ < 0; paths->pop_back()) {
     if (auto recovered = recover_chunk(paths->back()); !recovered) return recovered;
   }
   return {};
@@ -112,7 +132,7 @@ Result<> Archive::recover() {
 Result<> Archive::recover_chunk(const Path& path) {
   const auto chunk = read_chunk(path);
   if (!chunk) return fail("{}", chunk.error());
-  for (const Segment& segment : chunk->segments) note_stored(segment);
+  if (!chunk->segments.empty()) last_segment_ = chunk->segments.back().id;
   for (const std::size_t offset : chunk->damage) {
     warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
   }
@@ -129,7 +149,7 @@ Result<> Archive::recover_chunk(const Path& path) {
 }
 
 bool Archive::open_chunk(SegmentId first) {
-  full_at_ = retention_.make_room(folder_, disk_);
+  full_at_ = retention_.make_room(root_, disk_);
   end_ = zeros_end_ = 0;
   salt_ = Salt{Reader{fresh_seed()}.u64()};
   const Path path = chunk_path(folder_, first, salt_);
@@ -138,13 +158,6 @@ bool Archive::open_chunk(SegmentId first) {
     return static_cast<bool>(chunk_);
   };
   return with_room(create) && disk_.sync_entry(path);
-}
-
-void Archive::note_stored(const Segment& segment) {
-  last_segment_ = segment.id;
-  last_term_ = term_of(segment.id, segment.born);
-  last_stored_ =
-      std::max({last_stored_.value_or(segment.born), segment.born, time_of(segment.id, last_term_)});
 }
 
 }  // namespace mixcast

@@ -5,9 +5,8 @@
 #include <span>
 
 #include "archive/archive_chunk.h"
+#include "archive/high_water.h"
 #include "archive/retention.h"
-#include "base/segment.h"
-#include "base/term.h"
 
 namespace mixcast {
 
@@ -17,6 +16,8 @@ class Archive {
  public:
   // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
   static Result<Archive> open(const Path& folder, Disk& disk, Retention retention = {});
+  // Likewise for the second writer of that folder's archive, which stores the copies.
+  static Result<Archive> open_copies(const Path& folder, Disk& disk, Retention retention = {});
   Archive(Archive&&) = default;
   ~Archive() { cut_tail(); }
 
@@ -25,24 +26,27 @@ class Archive {
   // The next commit goes to a new chunk, and may have any numbers.
   void end_chunk();
 
-  [[nodiscard]] const Path& folder() const { return folder_; }
-  // A time that neither the birth nor the number, read as a time, of any stored segment is beyond.
-  [[nodiscard]] std::optional<EventTime> last_stored() const { return last_stored_; }
-  [[nodiscard]] Term last_term() const { return last_term_; }
+  // Of our commits, and of all that open() found, copies included.
+  [[nodiscard]] const HighWater& high_water() const { return high_water_; }
 
  private:
-  Archive(Path folder, Fd lock, Disk& disk, Retention retention)
-      : folder_(std::move(folder)), lock_(std::move(lock)), disk_(disk), retention_(retention) {}
+  Archive(Path root, Path folder, Fd lock, Disk& disk, Retention retention)
+      : root_(std::move(root)),
+        folder_(std::move(folder)),
+        lock_(std::move(lock)),
+        disk_(disk),
+        retention_(retention) {}
 
+  static Result<Archive> open_in(const Path& root, const Path& folder, Disk& disk, Retention retention);
   Result<> recover();
   Result<> recover_chunk(const Path& path);
   bool open_chunk(SegmentId first);
   [[nodiscard]] bool write(const Bytes& records);
   [[nodiscard]] bool with_room(const std::function<bool()>& attempt);
   void cut_tail();
-  void note_stored(const Segment& segment);
 
-  Path folder_;
+  Path root_;    // Of the whole archive.
+  Path folder_;  // Where we write.
   Fd lock_;
   Disk& disk_;
   Retention retention_;
@@ -52,8 +56,7 @@ class Archive {
   std::size_t end_ = 0;
   std::size_t zeros_end_ = 0;
   SegmentId last_segment_ = -1;
-  Term last_term_ = 0;
-  std::optional<EventTime> last_stored_;
+  HighWater high_water_;
 };
 
 }  // namespace mixcast

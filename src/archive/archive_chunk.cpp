@@ -11,9 +11,12 @@ namespace {
 
 constexpr std::array<std::uint8_t, 4> kMagic = {'M', 'X', 'S', 'G'};
 constexpr std::size_t kTagBytes = crypto_shorthash_siphash24_BYTES;
-constexpr std::size_t kFieldBytes = 19;  // From the media size to the flags.
+constexpr std::size_t kFieldBytes = 19;  // From the size to the flags.
 constexpr int kKeyframe = 1;
 constexpr int kOpensCommit = 2;
+constexpr int kFollowsNumberBefore = 4;
+constexpr int kNamesPrevious = 8;
+constexpr std::size_t kPreviousBytes = 6;
 constexpr std::string_view kExtension = ".chunk";
 constexpr std::string_view kUnsaltedExtension = ".segments";
 
@@ -35,12 +38,24 @@ std::uint64_t tag_of(ByteView body, std::optional<Salt> salt, std::size_t offset
   return Reader{tag}.u64();
 }
 
+bool names_previous(const Segment& segment) {
+  return segment.previous != 0 && segment.previous != segment.id - 1;
+}
+
+std::size_t size_after_fields(const Segment& segment) {
+  return (names_previous(segment) ? kPreviousBytes : 0) + segment.media.size();
+}
+
 void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment& segment, bool opens_commit) {
   Writer body{record.subspan(kMagic.size() + kTagBytes)};
-  body.u32(segment.media.size());
+  body.u32(size_after_fields(segment));
   body.u48(segment.id);
   body.u64(segment.born.time_since_epoch().count());
-  body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0));
+  const int link = names_previous(segment) ? kNamesPrevious
+                   : segment.previous != 0 ? kFollowsNumberBefore
+                                           : 0;
+  body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0) | link);
+  if (link == kNamesPrevious) body.u48(segment.previous);
   body.bytes(segment.media);
   Writer head{record};
   head.bytes(kMagic);
@@ -56,11 +71,16 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
   const SegmentId id = reader.u48();
   const EventTime born{Duration{static_cast<std::int64_t>(reader.u64())}};
   const int flags = reader.u8();
-  const ByteView media = reader.bytes(size);
+  Reader rest{reader.bytes(size)};
   if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, offset)) return std::nullopt;
-  return Record{{id, born, (flags & kKeyframe) != 0, size, {media.begin(), media.end()}},
-                (flags & kOpensCommit) != 0,
-                chunk.size() - reader.remaining()};
+  const SegmentId previous = (flags & kNamesPrevious) != 0         ? rest.u48()
+                             : (flags & kFollowsNumberBefore) != 0 ? id - 1
+                                                                   : 0;
+  const ByteView media = rest.bytes(rest.remaining());
+  return Record{
+      {id, born, (flags & kKeyframe) != 0, media.size(), {media.begin(), media.end()}, {}, previous},
+      (flags & kOpensCommit) != 0,
+      chunk.size() - reader.remaining()};
 }
 
 // Without its salt a chunk would read as one torn write, which a restart cuts off.
@@ -86,7 +106,7 @@ Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t of
   Bytes bytes;
   for (const Segment& segment : segments) {
     const std::size_t start = bytes.size();
-    bytes.resize(start + kMagic.size() + kTagBytes + kFieldBytes + segment.media.size());
+    bytes.resize(start + kMagic.size() + kTagBytes + kFieldBytes + size_after_fields(segment));
     write_record(ByteSpan{bytes}.subspan(start), salt, offset + start, segment, start == 0);
   }
   return bytes;
@@ -136,6 +156,24 @@ Result<std::vector<Path>> list_chunks(const Path& folder) {
   if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   std::ranges::sort(paths);
   return paths;
+}
+
+Result<std::vector<ChunkFile>> list_archive(const Path& folder) {
+  std::vector<ChunkFile> files;
+  for (const Path& each : {folder, copies_in(folder)}) {
+    const bool copies = each != folder;
+    if (copies && ::access(each.c_str(), F_OK) != 0) break;
+    const auto paths = list_chunks(each);
+    if (!paths) return fail("{}", paths.error());
+    for (const Path& path : *paths) {
+      std::error_code pruned;
+      const std::uint64_t bytes = std::filesystem::file_size(path, pruned);
+      // Copies are not written in the order of their numbers, so a crash may have torn any of them.
+      files.push_back({path, first_in_chunk(path), pruned ? 0 : bytes, copies || path == paths->back()});
+    }
+  }
+  std::ranges::stable_sort(files, {}, &ChunkFile::first);
+  return files;
 }
 
 }  // namespace mixcast

@@ -11,7 +11,8 @@ namespace mixcast {
 // An archive is a folder of chunks, each named FIRST-SALT.chunk for its first segment and a random salt.
 // A chunk is a run of records. A record, little-endian:
 //
-//   "MXSG" | tag (8) | media size (4) | segment (6) | birth in µs (8) | flags (1) | media
+//   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
+//   media
 //
 // The tag is SipHash-2-4 of what follows it, keyed by the salt and the record's offset. A reader that has
 // lost its place searches through media for the next record, and an encoder, which never sees the salt,
@@ -20,8 +21,15 @@ namespace mixcast {
 //
 // The flags mark a keyframe, and the first record of each commit: all that lies before such a record had been
 // synced. That tells damage from a write that was torn, whose pages may have reached the disk in any order.
+// They also say whether Segment::previous is the number before, is written out, or is not known.
+//
+// What an origin has copied from its partners is in chunks too, in a folder inside its own.
 
 inline constexpr std::size_t kChunkBytes = 16 << 20;  // At most; only its last commit ends beyond that.
+
+// A rotten record's copy is in a chunk of its own, which the rotten one's numbers enclose. So a search by
+// number must look this far back among the chunks that begin lower.
+inline constexpr std::size_t kEnclosedBytes = kChunkBytes * 3 / 2;
 
 enum class Salt : std::uint64_t {};
 
@@ -43,7 +51,19 @@ Result<Chunk> read_chunk(const Path& path);
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt);
 SegmentId first_in_chunk(const Path& path);
-// Oldest first.
+// Of one folder, oldest first.
 Result<std::vector<Path>> list_chunks(const Path& folder);
+
+inline Path copies_in(const Path& folder) { return folder / "copies"; }
+
+struct ChunkFile {
+  Path path;
+  SegmentId first = 0;
+  std::uint64_t bytes = 0;
+  bool may_be_torn = false;
+};
+
+// The one view of an archive: its own chunks and its copies, in the order of their first numbers.
+Result<std::vector<ChunkFile>> list_archive(const Path& folder);
 
 }  // namespace mixcast

@@ -1,31 +1,17 @@
 #pragma once
 
 #include <functional>
-#include <limits>
 
-#include "base/segment.h"
+#include "archive/edit_list.h"
 #include "os/system.h"
 
 namespace mixcast {
 
-// Inclusive.
-struct SegmentRange {
-  SegmentId first = 0;
-  SegmentId last = std::numeric_limits<SegmentId>::max();
+using SegmentVisitor = std::function<Result<>(const Segment&)>;
 
-  [[nodiscard]] bool contains(SegmentId id) const { return first <= id && id <= last; }
-};
-
-// An origin that had been replaced, and did not know yet, has left a second version of what its successor
-// published.
-enum class Versions { kElected, kAll };
-
-// What an origin has copied from its partners is a second archive, inside its own.
-inline Path copies_in(const Path& folder) { return folder / "copies"; }
-
-// Visits every stored segment in order, copies too, also while an origin is writing. Damage does not stop it:
-// it visits all that can be read, and then fails.
-Result<> read_archive(const Path& folder, const std::function<Result<>(const Segment&)>& visit,
-                      SegmentRange range = {}, Versions versions = Versions::kElected);
+// Visits each stored number once and in order, be it an own segment or a copy, also while an origin is
+// writing. Damage does not stop it: it visits all that can be read, and then fails unless a copy has stood
+// in.
+Result<> read_archive(const Path& folder, const SegmentVisitor& visit, SegmentRange range = {});
 
 }  // namespace mixcast

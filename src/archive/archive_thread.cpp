@@ -63,7 +63,7 @@ Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   if (last_ && batch.front().id > *last_ + 1) archive_.end_chunk();
   last_ = batch.back().id;
   if (auto committed = archive_.commit(batch); !committed) return committed;
-  mark_.advance(*archive_.last_stored());
+  mark_.advance(archive_.high_water());
   for (Segment& segment : batch) {
     std::string sha256 = sha256_hex(segment.media);
     const std::lock_guard lock{mutex_};

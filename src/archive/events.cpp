@@ -20,7 +20,7 @@ Result<> mark_event_end(const Path& folder, SegmentId last) {
   return fail_errno("cannot note the event's end in {}", path.string());
 }
 
-Result<std::vector<Event>> list_events(const Path& folder) {
+Result<std::vector<Event>> list_events(const Path& folder, std::span<const Clip> clips) {
   std::set<SegmentId> ends;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
@@ -29,18 +29,18 @@ Result<std::vector<Event>> list_events(const Path& folder) {
   if (error) return fail("cannot read {}: {}", folder.string(), error.message());
 
   std::vector<Event> events;
-  std::ignore = read_archive(folder, [&](const Segment& segment) {
+  for (std::size_t i = 0; i < clips.size(); ++i) {
+    const Clip& clip = clips[i];
     const bool begins =
-        events.empty() || events.back().ended || segment.born - events.back().last_born > kLongestBreak;
-    if (begins && !segment.keyframe) return Result<>{};
+        events.empty() || events.back().ended || clip.born - events.back().last_born > kLongestBreak;
+    if (begins && !clip.keyframe) continue;
     Event& event = begins ? events.emplace_back() : events.back();
-    if (segment.keyframe) event.keyframes.push_back({segment.id, segment.born});
-    event.last = segment.id;
-    event.last_born = segment.born;
-    event.bytes += segment.size;
-    event.ended = ends.contains(segment.id);
-    return Result<>{};
-  });
+    if (clip.keyframe) event.keyframes.push_back({i, clip.born});
+    event.end = i + 1;
+    event.last_born = clip.born;
+    event.bytes += clip.size;
+    event.ended = ends.contains(clip.segment);
+  }
   return events;
 }
 

@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "archive/archive_reader.h"
+#include "archive/edit_list.h"
+#include "os/system.h"
 
 namespace mixcast {
 
@@ -10,12 +11,12 @@ namespace mixcast {
 // it, which an empty file LAST.end marks, or to a break so long that nobody has waited through it.
 struct Event {
   struct Keyframe {
-    SegmentId segment = 0;
+    std::size_t clip = 0;
     EventTime born;
   };
 
   std::vector<Keyframe> keyframes;  // At least one. It begins with the first.
-  SegmentId last = 0;
+  std::size_t end = 0;              // The clip after its last.
   EventTime last_born;
   std::uint64_t bytes = 0;
   bool ended = false;
@@ -26,7 +27,7 @@ struct Event {
 inline constexpr Duration kLongestBreak = 30min;
 
 Result<> mark_event_end(const Path& folder, SegmentId last);
-// Oldest first. It reads the whole archive, and passes over damage.
-Result<std::vector<Event>> list_events(const Path& folder);
+// Among the clips of that archive's edit list, oldest first.
+Result<std::vector<Event>> list_events(const Path& folder, std::span<const Clip> clips);
 
 }  // namespace mixcast

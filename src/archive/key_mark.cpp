@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <charconv>
+#include <sstream>
 
 #include "crypto/hex.h"
 
@@ -16,9 +16,10 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   if (!line.starts_with(prefix_)) return;
   const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
   key_is_new_ = writable && line == line_for_new_key(writable);
-  std::int64_t us = 0;
-  if (std::from_chars(line.data() + prefix_.size(), line.data() + line.size(), us).ec == std::errc{})
-    found_ = EventTime{Duration{us}};
+  // Earlier versions wrote only the time.
+  std::istringstream fields{line.substr(prefix_.size())};
+  if (std::int64_t us = 0; fields >> us) found_.time = EventTime{Duration{us}};
+  fields >> found_.number >> found_.term;
 }
 
 void KeyMark::declare_new() const {
@@ -27,12 +28,15 @@ void KeyMark::declare_new() const {
   if (file) std::ignore = Disk{}.write(file, 0, Bytes{line.begin(), line.end()});
 }
 
-void KeyMark::advance(EventTime reached) {
+void KeyMark::advance(HighWater reached) {
+  reached.add(found_);
   const bool first = !file_;
   if (!first && !*file_) return;
   if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Always as long, so that each covers the last.
-  const std::string line = fmt::format("{}{:020}\n", prefix_, reached.time_since_epoch().count());
+  const std::string line = fmt::format("{}{:020} {:015} {:010}\n", prefix_,
+                                       reached.time.value_or(EventTime{}).time_since_epoch().count(),
+                                       reached.number, reached.term);
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))

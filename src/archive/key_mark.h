@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "archive/disk.h"
-#include "base/ids.h"
+#include "archive/high_water.h"
 
 namespace mixcast {
 
@@ -15,8 +15,8 @@ class KeyMark {
   // A mark that is missing, or of another key, says nothing.
   KeyMark(const Path& key_file, const ChannelId& channel);
 
-  // As Archive::last_stored(), when it was opened.
-  [[nodiscard]] std::optional<EventTime> found() const { return found_; }
+  // What it said when it was opened.
+  [[nodiscard]] const HighWater& found() const { return found_; }
   // A copy of a new key's mark does not count, since the original may have been used. Nor does one that we
   // could not overwrite.
   [[nodiscard]] bool key_is_new() const { return key_is_new_; }
@@ -24,14 +24,14 @@ class KeyMark {
   void declare_new() const;
   // Call it before publishing. Only a run's first mark is synced: the others survive a kill, but a power cut
   // may take those of the last half minute. Where it cannot write, it warns once.
-  void advance(EventTime reached);
+  void advance(HighWater reached);
 
  private:
   [[nodiscard]] std::string line_for_new_key(const Fd& file) const;
 
   Path path_;
   std::string prefix_;
-  std::optional<EventTime> found_;
+  HighWater found_;
   bool key_is_new_ = false;
   std::optional<Fd> file_;
 };

@@ -2,14 +2,15 @@
 
 #include <optional>
 
+#include "archive/archive_chunk.h"
 #include "archive/disk.h"
 
 namespace mixcast {
 
-// What an origin may delete of its archive. By default, nothing.
+// What an origin may delete of its archive, copies included. By default, nothing.
 //
-// Only whole chunks go, oldest first, and never the newest. So that one is no great part of what is kept, a
-// small allowance makes small chunks.
+// Only whole chunks go, lowest numbers first, and never the newest. So that one is no great part of what is
+// kept, a small allowance makes small chunks.
 struct Retention {
   // The newest this many bytes always stay, and at most a sixteenth more.
   std::optional<std::uint64_t> keep_bytes;
@@ -22,7 +23,9 @@ struct Retention {
   [[nodiscard]] bool give_way(const Path& folder) const;
 };
 
-// Removes the oldest chunks that are not needed to keep the newest `keep_bytes`. The newest always stays.
+// How many of the oldest chunks are not needed to keep the newest `keep_bytes`. The newest always stays.
+[[nodiscard]] std::size_t prunable(std::span<const ChunkFile> oldest_first, std::uint64_t keep_bytes);
+// Removes those.
 Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes);
 
 // What the chunks take on the disk.

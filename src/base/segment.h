@@ -37,6 +37,9 @@ struct Segment {
   std::size_t size = 0;
   Bytes media;                     // `size` bytes, or a short token in a simulation.
   std::optional<Dealing> dealing;  // Only on its way to a partner.
+  // The segment that it follows in the stream, as far as its origin knew, or 0. Numbers may jump, so only
+  // this tells an archive that one is missing.
+  SegmentId previous = 0;
 };
 
 }  // namespace mixcast

@@ -3,10 +3,10 @@
 #include "archive/archive_reader.h"
 #include "archive/events.h"
 #include "archive/key_file.h"
+#include "archive/retention.h"
 #include "cli/command.h"
 #include "cli/settings.h"
 #include "crypto/hex.h"
-#include "recording/excerpt.h"
 #include "recording/export.h"
 
 namespace mixcast {
@@ -16,6 +16,7 @@ struct ArchiveFlags {
   Path data = default_data();
   Path out;
   Excerpt excerpt;
+  bool accept_holes = false;
   std::uint64_t keep_mb = 0;
 };
 
@@ -37,7 +38,8 @@ Result<> print_entry(const Segment& segment) {
 Result<> print_media(const Segment& segment) { return print(std::as_bytes(std::span{segment.media})); }
 
 Result<> print_events(const Path& folder) {
-  return list_events(folder).and_then([](const std::vector<Event>& events) {
+  const auto list = [&](const Recording& recording) { return list_events(folder, recording.clips()); };
+  return Recording::open(folder).and_then(list).and_then([](const std::vector<Event>& events) {
     std::string table = "event  began                length     MB";
     for (int number = 0; const Event& event : events) {
       table += fmt::format("\n{:5}  {}  {:>8} {:6}{}", ++number, to_local_time(event.began()),
@@ -48,10 +50,24 @@ Result<> print_events(const Path& folder) {
   });
 }
 
+Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
+  for (const auto [first, last] : recording.replaced())
+    inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
+  for (const auto& each : {recording.losses(), recording.holes()}) std::ranges::for_each(each, warn);
+  // The contract has stdout carry "the stored stream" also after a restart with an old disk.
+  const bool whole = recording.holes().empty() && (recording.losses().empty() || flags.out.empty());
+  if (whole || flags.accept_holes) return {};
+  return fail(
+      "all that is here was written, but it is not complete. Export from a partner, let this server "
+      "catch up, or give --accept-holes");
+}
+
 Result<> export_excerpt(const ArchiveFlags& flags) {
-  return flags.excerpt.find_in(flags.data).and_then([&](SegmentRange range) {
-    return flags.out.empty() ? read_archive(flags.data, print_media, range)
-                             : export_recording(flags.data, range, flags.out);
+  return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
+    const Result<> written =
+        flags.out.empty() ? recording.play(print_media) : export_recording(recording, flags.out);
+    const Result<> whole = judge(recording, flags);
+    return written ? whole : written;
   });
 }
 
@@ -68,6 +84,15 @@ void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
                   "'2030-05-17 19:30'")
       ->type_name("TIME");
   command.add_option("--to", flags.excerpt.to, "End at the keyframe after this")->type_name("TIME");
+  const auto set_segments = [&](const std::pair<SegmentId, SegmentId>& range) {
+    flags.excerpt.segments = {range.first, range.second};
+  };
+  command
+      .add_option_function<std::pair<SegmentId, SegmentId>>(
+          "--segments", set_segments, "Only these numbers, such as a version that a takeover replaced")
+      ->delimiter('-')
+      ->type_name("FIRST-LAST");
+  command.add_flag("--accept-holes", flags.accept_holes, "Succeed even if published segments are missing");
 }
 
 }  // namespace
@@ -96,7 +121,7 @@ void add_archive_command(CLI::App& app) {
     return command;
   };
   set_action(add("list", "Print one JSON line for each segment"),
-             [flags] { return read_archive(flags->data, print_entry, {}, Versions::kAll); });
+             [flags] { return read_archive(flags->data, print_entry); });
   set_action(add("events", "List the events that it holds"), [flags] { return print_events(flags->data); });
   CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
   add_export_flags(exporter, *flags);

@@ -12,10 +12,8 @@ constexpr Duration kMinFrameTime = 4ms;
 constexpr Duration kMaxFrameTime = 1s;  // A longer gap is a break in the stream.
 constexpr int kRecentFrames = 512;
 
-// Timestamps have 33 bits, and wrap after 26 hours.
 Duration between(std::int64_t from, std::int64_t to) {
-  const std::int64_t ticks = (to - from) << 31 >> 31;
-  return Duration{ticks * 1'000'000 / kTsTicksPerSecond};
+  return Duration{ticks_between(from, to) * 1'000'000 / kTsTicksPerSecond};
 }
 
 }  // namespace

@@ -12,6 +12,9 @@ inline constexpr std::uint8_t kTsSyncByte = 0x47;
 inline constexpr int kPatPid = 0;
 inline constexpr std::int64_t kTsTicksPerSecond = 90'000;
 
+// Timestamps have 33 bits, and wrap after 26 hours.
+constexpr std::int64_t ticks_between(std::int64_t from, std::int64_t to) { return (to - from) << 31 >> 31; }
+
 // The few fields of an MPEG-TS packet (ISO/IEC 13818-1) that decide where a segment begins.
 class TsPacket {
  public:

@@ -44,15 +44,15 @@ Result<EventTime> parse_time(const std::string& text, Events events, EventTime i
   return events.front().began() + offset->tm_hour * 1h + offset->tm_min * 1min + offset->tm_sec * 1s;
 }
 
-Result<SegmentRange> between(Events events, EventTime from, EventTime to) {
-  std::optional<SegmentRange> range;
+Result<ClipRange> between(Events events, EventTime from, EventTime to) {
+  std::optional<ClipRange> range;
   for (const Event& event : events) {
     if (event.last_born < from || event.began() > to || from >= to) continue;
     const auto& keyframes = event.keyframes;
     const auto first = std::ranges::lower_bound(keyframes, from, {}, &Event::Keyframe::born);
     const auto beyond = std::ranges::upper_bound(keyframes, to, {}, &Event::Keyframe::born);
-    if (!range) range = {.first = (first == keyframes.begin() ? first : std::prev(first))->segment};
-    range->last = beyond == keyframes.end() ? event.last : beyond->segment - 1;
+    if (!range) range = {.begin = (first == keyframes.begin() ? first : std::prev(first))->clip};
+    range->end = beyond == keyframes.end() ? event.end : beyond->clip;
   }
   if (range) return *range;
   return fail("nothing was recorded in that time; the recording runs from {} to {}",
@@ -61,11 +61,11 @@ Result<SegmentRange> between(Events events, EventTime from, EventTime to) {
 
 }  // namespace
 
-Result<SegmentRange> Excerpt::find_in(const Path& folder) const {
-  if (event.empty() && from.empty() && to.empty()) return SegmentRange{};
-  const auto all = list_events(folder);
+Result<ClipRange> Excerpt::find_in(const Path& folder, std::span<const Clip> clips) const {
+  if (event.empty() && from.empty() && to.empty()) return ClipRange{0, clips.size()};
+  const auto all = list_events(folder, clips);
   if (!all) return fail("{}", all.error());
-  return choose(*all, event).and_then([&](Events events) -> Result<SegmentRange> {
+  return choose(*all, event).and_then([&](Events events) -> Result<ClipRange> {
     const auto begin = parse_time(from, events, EventTime::min());
     const auto end = parse_time(to, events, EventTime::max());
     if (!begin || !end) return fail("{}", !begin ? begin.error() : end.error());

@@ -2,9 +2,15 @@
 
 #include <string>
 
-#include "archive/archive_reader.h"
+#include "archive/edit_list.h"
+#include "os/system.h"
 
 namespace mixcast {
+
+struct ClipRange {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
 
 // A part of an archive, in the organizer's words. What is empty sets no limit.
 struct Excerpt {
@@ -12,9 +18,10 @@ struct Excerpt {
   // "[H:]MM:SS" into the event, breaks included, or "YYYY-MM-DD HH:MM[:SS]" in local time.
   std::string from;
   std::string to;
+  SegmentRange segments;  // The archive is read as if it held no others.
 
   // It holds all that was asked for, from the keyframe before to just short of the keyframe after.
-  [[nodiscard]] Result<SegmentRange> find_in(const Path& folder) const;
+  [[nodiscard]] Result<ClipRange> find_in(const Path& folder, std::span<const Clip> clips) const;
 };
 
 // As an Excerpt takes them.

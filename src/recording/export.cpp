@@ -31,8 +31,7 @@ std::string text_of(const Fd& file) {
 // picture goes straight to FFmpeg, so that an export needs little more room than its result.
 class Export {
  public:
-  Export(Path folder, SegmentRange range, Path file)
-      : folder_(std::move(folder)), range_(range), file_(std::move(file)) {}
+  Export(Recording& recording, Path file) : recording_(recording), file_(std::move(file)) {}
 
   Result<> run() {
     const DraftFile draft{file_};
@@ -48,18 +47,12 @@ class Export {
 
  private:
   Result<> survey() {
-    Result<> outcome;
-    SegmentId last = -1;
     const auto visit = [&](const Segment& segment) {
-      last = segment.id;
-      return outcome = survey_.add(segment).and_then([&] { return set_tracks_aside(); });
+      return survey_.add(segment).and_then([&] { return set_tracks_aside(); });
     };
-    const Result<> read = read_archive(folder_, visit, range_);
-    if (!outcome || (!read && last < 0)) return read;
-    if (!read) omissions_.push_back(read.error());
+    if (auto played = recording_.play(visit); !played) return played;
     for (const int pid : survey_.left_out())
       omissions_.push_back(fmt::format("PID {} is left out, being neither known picture nor sound", pid));
-    range_.last = last;  // An origin may be adding more.
     if (std::ranges::any_of(survey_.tracks(), is_picture)) return {};
     return fail("there is no video to export");
   }
@@ -101,7 +94,7 @@ class Export {
       }
       return {};
     };
-    std::ignore = read_archive(folder_, visit, range_);
+    std::ignore = recording_.play(visit);
   }
 
   Words command(const Path& draft) {
@@ -143,8 +136,7 @@ class Export {
     return rest.substr(0, rest.find('\n'));
   }
 
-  Path folder_;
-  SegmentRange range_;
+  Recording& recording_;
   Path file_;
   Splitter survey_;
   std::vector<Fd> aside_;  // One for each track.
@@ -153,14 +145,14 @@ class Export {
 
 }  // namespace
 
-Result<> export_recording(const Path& folder, SegmentRange range, const Path& file) {
+Result<> export_recording(Recording& recording, const Path& file) {
   if (std::error_code ignored; std::filesystem::exists(file, ignored))
     return fail("{} exists already", file.string());
   if (std::ranges::count(std::array{".mp4", ".mkv", ".mov", ".ts"}, file.extension().string()) == 0)
     return fail("--out: the name must end in .mp4, .mkv, .mov or .ts");
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return Export{folder, range, file}.run();
+  return Export{recording, file}.run();
 }
 
 }  // namespace mixcast

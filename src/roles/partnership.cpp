@@ -10,8 +10,6 @@ using Splice = standby::Reserve::Splice;
 constexpr Duration kTick = 10ms;
 // For the copy of the predecessor's last segment.
 constexpr Duration kCopyWait = 300ms;
-// For our input to reach the place that the predecessor's had.
-constexpr Duration kInputWait = 8s;
 // A predecessor may have pushed for this long after its last sign of life, or have dated its frames this much
 // earlier. What viewers may have had from it is only for the archive.
 constexpr Duration kOverlap = 250ms;
@@ -74,7 +72,6 @@ bool Partnership::gather(Instant now) {
     if (reserve_.note_published(copy)) origin_.follow(now, copy);
     news = true;
   }
-  if (!spliced_) reserve_.forget_old(now);
   return news;
 }
 
@@ -91,16 +88,17 @@ void Partnership::begin_term(Instant now) {
 
 void Partnership::splice(Instant now) {
   const Duration offset = origin_.announcer().event_time(now).time_since_epoch() - now.time_since_epoch();
-  const Splice splice = reserve_.splice(offset, takeover_->predecessor_heard, now - elected_ < kInputWait);
+  const Splice splice = reserve_.splice(offset, takeover_->predecessor_heard);
   if (splice == Splice::kNotYet) return;
   spliced_ = true;
+  if (reserve_.spliced_after() != 0) spliced_after_ = reserve_.spliced_after();
+  if (splice == Splice::kOtherEncoder)
+    news_ = "this server's input is another encoder's, so the stream goes on at its next keyframe";
   const Segment* last = reserve_.last_published();
   earliest_birth_ = last != nullptr ? Instant{last->born.time_since_epoch() - offset + 1us} : kLongAgo;
   if (takeover_->after) return;
 
-  // The archive takes a term to replace whatever the one before published from its first birth on.
-  marks_splice_ = splice == Splice::kExact;
-  const Instant reached = !marks_splice_               ? kLongAgo
+  const Instant reached = splice != Splice::kExact     ? kLongAgo
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
   const Instant heard = takeover_->predecessor_heard;
@@ -111,7 +109,7 @@ std::optional<Cut> Partnership::poll_cut() {
   gather(host_now());
   if (!has_cut()) return std::nullopt;
   std::optional<Cut> cut = reserve_.poll_cut();
-  cut->born = std::exchange(marks_splice_, false) ? earliest_birth_ : std::max(cut->born, earliest_birth_);
+  cut->born = std::max(cut->born, earliest_birth_);
   return cut;
 }
 

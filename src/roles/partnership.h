@@ -26,6 +26,8 @@ class Partnership final : public Node {
   void advance(Instant now, bool stored);
   [[nodiscard]] std::optional<Cut> poll_cut();
   [[nodiscard]] bool has_cut() const { return spliced_ && acting() && reserve_.next() != nullptr; }
+  // Once after each splice: the segment that the next cut follows, if that is known.
+  [[nodiscard]] std::optional<SegmentId> take_spliced_after() { return std::exchange(spliced_after_, {}); }
   void note_published(const Segment& segment);
   // Whether the origin has served out its term, and should be replaced by a fresh one.
   [[nodiscard]] bool take_renewal(Instant now);
@@ -64,8 +66,8 @@ class Partnership final : public Node {
   Instant elected_;
   bool appointed_ = false;
   bool spliced_ = false;
+  std::optional<SegmentId> spliced_after_;
   Instant earliest_birth_ = kLongAgo;  // Just after the predecessor's last.
-  bool marks_splice_ = false;          // The next cut is born exactly then.
 
   Instant renew_at_ = kNever;
   Instant last_needed_ = kLongAgo;

@@ -34,6 +34,12 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
                                       event.trackers);
 }
 
+HighWater high_water(const Archive& archive, const KeyMark& mark) {
+  HighWater water = archive.high_water();
+  water.add(mark.found());
+  return water;
+}
+
 // A segment's way is input -> number -> disk -> `published` -> the mesh.
 class OriginHost {
  public:
@@ -54,6 +60,7 @@ class OriginHost {
                             : nullptr),
         loop_(socket, partnership_ ? static_cast<Node&>(*partnership_) : gateway_,
               {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
+        last_numbered_(high_water(archive, mark).number),
         archive_(std::move(archive), std::move(mark)) {}
 
   Result<> run() {
@@ -116,7 +123,10 @@ class OriginHost {
     for (const Instant now = host_now(); now >= next_numbering();) {
       auto cut = gather(now);
       if (!cut) return;
-      archive_.store(origin_->number(std::move(*cut)));
+      Segment segment = origin_->number(std::move(*cut));
+      if (partnership_) last_numbered_ = partnership_->take_spliced_after().value_or(last_numbered_);
+      segment.previous = std::exchange(last_numbered_, segment.id);
+      archive_.store(std::move(segment));
     }
   }
 
@@ -204,6 +214,7 @@ class OriginHost {
   std::unique_ptr<Partnership> partnership_;
   Loop loop_;
   Gatherer gatherer_;
+  SegmentId last_numbered_;
   ArchiveThread archive_;
   SecondTicker ticker_;
   const Instant started_ = host_now();
@@ -227,8 +238,9 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   auto events = EventLog::open(options.events);
   if (!events) return fail("{}", events.error());
   KeyMark mark{options.key_file, config.event.key.channel};
-  config.event.last_stored = std::max(archive->last_stored(), mark.found());
-  config.event.last_term = archive->last_term();
+  const HighWater water = high_water(*archive, mark);
+  config.event.last_stored = water.time;
+  config.event.last_term = water.term;
   config.event.key_is_new = mark.key_is_new();
   config.event.wall_clock = wall_clock();
   if (options.own_tracker) config.relays.push_back(guest_address(0));

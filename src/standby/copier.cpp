@@ -33,7 +33,7 @@ Numbers decode_numbers(ByteView bytes) {
 }
 
 Bytes encode(const Segment& segment) {
-  Bytes bytes(21 + segment.media.size());
+  Bytes bytes(27 + segment.media.size());
   Writer out{bytes};
   out.u8(kSegment);
   out.u48(segment.id);
@@ -43,6 +43,7 @@ Bytes encode(const Segment& segment) {
          (dealing.resumes ? kResumes : 0));
   out.u8(dealing.first_lane);
   out.u32(dealing.stream_rate.bits_per_second);
+  out.u48(segment.previous);
   out.bytes(segment.media);
   return bytes;
 }
@@ -52,6 +53,7 @@ Segment read_segment(Reader& in) {
   const int flags = in.u8();
   const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0};
   if ((flags & kDealt) != 0) segment.dealing = dealing;
+  segment.previous = in.u48();
   segment.keyframe = (flags & kKeyframe) != 0;
   segment.size = in.remaining();
   segment.media.resize(segment.size);

@@ -53,7 +53,7 @@ Result<> Library::store_copies(std::vector<Segment> segments) {
 
 Result<> Library::commit(std::span<const Segment> consecutive) {
   if (!copies_) {
-    auto opened = Archive::open(copies_in(data_), disk_, retention_);
+    auto opened = Archive::open_copies(data_, disk_, retention_);
     if (!opened) return fail("{}", opened.error());
     copies_.emplace(std::move(*opened));
     last_copy_ = 0;
@@ -94,7 +94,7 @@ Result<> Library::read(SegmentRange range, const std::function<Result<>(const Se
   Result<> visited;
   if (found.empty() || found.back().id != range.last) {
     std::ignore = read_archive(
-        data_, [&](const Segment& segment) { return visited = visit(segment); }, range, Versions::kAll);
+        data_, [&](const Segment& segment) { return visited = visit(segment); }, range);
     return visited;
   }
   for (auto each = found.begin(); each != found.end() && visited; ++each) visited = visit(*each);

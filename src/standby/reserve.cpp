@@ -1,115 +1,130 @@
 #include "standby/reserve.h"
 
 #include <ranges>
+#include <set>
+
+#include "media/alignment.h"
 
 namespace mixcast::standby {
 namespace {
 
-// Enough for an election that etcd holds up, and for an encoder that reaches one server seconds later.
-constexpr Duration kKept = 20s;
-constexpr std::size_t kMostCuts = 4096;
-// Spans several frames even of a still picture, whose frames differ only in a counter.
-constexpr std::size_t kFingerprintBytes = 1024;
-
-// The coded pictures in a run of packets, without the headers that a muxer puts around them.
-struct Pictures {
-  struct Packet {
-    std::size_t video_end = 0;
-    std::size_t stream_end = 0;
-  };
-
-  Pictures(const auto& pieces, const VideoFinder& finder) {
-    for (const auto& piece : pieces) {
-      for (std::size_t at = 0; at + kTsPacketBytes <= piece.media.size(); at += kTsPacketBytes)
-        add(TsPacket{ByteView{piece.media}.subspan(at, kTsPacketBytes)}, finder);
-    }
-  }
-
-  void add(const TsPacket& packet, const VideoFinder& finder) {
-    stream.insert(stream.end(), packet.bytes().begin(), packet.bytes().end());
-    if (!finder.is_video(packet)) return;
-    const ByteView payload = packet.elementary_bytes();
-    video.insert(video.end(), payload.begin(), payload.end());
-    packets.push_back({video.size(), stream.size()});
-  }
-
-  // Where in our stream the other one ends, if it does.
-  [[nodiscard]] std::optional<std::size_t> find_end_of(const Pictures& other) const {
-    if (other.video.size() < kFingerprintBytes) return std::nullopt;
-    const ByteView fingerprint = ByteView{other.video}.last(kFingerprintBytes);
-    for (const Packet& packet : std::views::reverse(packets)) {
-      if (packet.video_end < kFingerprintBytes) break;
-      if (std::ranges::equal(ByteView{video}.first(packet.video_end).last(kFingerprintBytes), fingerprint))
-        return packet.stream_end + shared_after(packet.stream_end, other);
-    }
-    return std::nullopt;
-  }
-
-  // Of the sound and tables that follow the other's last picture.
-  [[nodiscard]] std::size_t shared_after(std::size_t from, const Pictures& other) const {
-    const ByteView ours = ByteView{stream}.subspan(from);
-    const ByteView theirs = ByteView{other.stream}.subspan(other.packets.back().stream_end);
-    const auto same = static_cast<std::size_t>(std::ranges::mismatch(ours, theirs).in1 - ours.begin());
-    return same - same % kTsPacketBytes;
-  }
-
-  Bytes stream;
-  Bytes video;
-  std::vector<Packet> packets;
-};
+// Enough for the two inputs to overlap, whichever is ahead.
+constexpr Duration kOverlap = kMostSkew + 2s;
+// Input that nobody has published waits this long for an election.
+constexpr Duration kLongestKept = 2min;
+constexpr std::int64_t kMostBytes = 128 << 20;
+constexpr std::size_t kMostPublished = 4096;
 
 }  // namespace
 
 void Reserve::add(Cut cut) {
-  for (std::size_t at = 0; cut.keyframe && at < cut.media.size(); at += kTsPacketBytes)
-    video_.observe(TsPacket{ByteView{cut.media}.subspan(at, kTsPacketBytes)});
-  cuts_.push_back(std::move(cut));
+  const std::int64_t position = index_.size();
+  index_.add(cut.media, cut.born.time_since_epoch(), cut.keyframe);
+  cuts_.push_back({std::move(cut), position});
+  const auto is_old = [&](const Held& held) {
+    return cuts_.back().cut.born - held.cut.born > kLongestKept || position - held.position > kMostBytes;
+  };
+  for (; is_old(cuts_.front()); cuts_.pop_front()) next_ -= next_ > 0;
+  index_.forget_before(cuts_.front().position);
 }
 
 bool Reserve::note_published(const Segment& segment) {
-  if (!published_.empty() && segment.id <= published_.back().id) return false;
-  published_.push_back(segment);
-  while (segment.born - published_.front().born > kKept / 2 || published_.size() > kMostCuts)
-    published_.pop_front();
-  return true;
+  const bool highest = published_.empty() || segment.id > published_.rbegin()->first;
+  latest_birth_ = std::max(latest_birth_, segment.born);
+  published_.emplace(segment.id, segment);
+  std::erase_if(published_, [&](const auto& entry) {
+    return latest_birth_ - entry.second.born > kOverlap && &entry.second != last_published();
+  });
+  if (published_.size() > kMostPublished) published_.erase(published_.begin());
+  return highest;
 }
 
-void Reserve::forget_old(Instant now) {
-  while (!cuts_.empty() && (now - cuts_.front().born > kKept || cuts_.size() > kMostCuts)) cuts_.pop_front();
-}
-
-Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool may_wait) {
-  const Pictures ours{cuts_, video_};
-  const Pictures theirs{published_, video_};
-  if (const auto end = ours.find_end_of(theirs)) {
-    drop_front(*end);
-    return Splice::kExact;
+Reserve::Splice Reserve::splice(Duration offset, Instant fallback) {
+  std::optional<Reach> furthest;
+  for (const Segment* last : ends_of_versions()) {
+    const Reach reach = reach_of(*last, offset);
+    const auto rank = [](const Reach& each) {
+      return std::pair{each.position, each.splice == Splice::kExact};
+    };
+    if (!furthest || rank(reach) >= rank(*furthest)) furthest = reach;
   }
-  if (may_wait && theirs.find_end_of(ours)) return Splice::kNotYet;
+  const Reach reach = furthest.value_or(Reach{first_born_after(fallback)});
+  if (reach.position > index_.size()) return Splice::kNotYet;
 
-  const Instant reached =
-      published_.empty() ? fallback : Instant{published_.back().born.time_since_epoch() - offset};
-  const auto keyframe =
-      std::ranges::find_if(cuts_, [&](const Cut& cut) { return cut.keyframe && cut.born > reached; });
-  if (keyframe == cuts_.end()) return Splice::kNotYet;
-  cuts_.erase(cuts_.begin(), keyframe);
-  return Splice::kAtKeyframe;
+  const bool exact = reach.splice == Splice::kExact;
+  if (exact) split_at(reach.position);
+  const auto first = std::ranges::find_if(cuts_, [&](const Held& held) {
+    return held.position >= reach.position && (exact || held.cut.keyframe);
+  });
+  if (!exact && first == cuts_.end()) return Splice::kNotYet;
+  next_ = first - cuts_.begin();
+  spliced_after_ = reach.segment;
+  return reach.splice;
 }
 
 std::optional<Cut> Reserve::poll_cut() {
-  if (cuts_.empty()) return std::nullopt;
-  Cut cut = std::move(cuts_.front());
-  cuts_.pop_front();
-  return cut;
+  return next_ < cuts_.size() ? std::optional{cuts_[next_++].cut} : std::nullopt;
 }
 
-void Reserve::drop_front(std::size_t bytes) {
-  for (; bytes > 0 && bytes >= cuts_.front().size; cuts_.pop_front()) bytes -= cuts_.front().size;
-  if (bytes == 0) return;
-  Cut& cut = cuts_.front();
-  cut.media.erase(cut.media.begin(), cut.media.begin() + static_cast<std::ptrdiff_t>(bytes));
-  cut.size = cut.media.size();
-  cut.keyframe = false;
+const Segment* Reserve::before(const Segment& segment) const {
+  const auto found = published_.find(segment.previous);
+  return found != published_.end() && found->first < segment.id ? &found->second : nullptr;
+}
+
+// The segments that no other follows, lowest first.
+std::vector<const Segment*> Reserve::ends_of_versions() const {
+  std::set<const Segment*> followed;
+  for (const Segment& segment : std::views::values(published_)) followed.insert(before(segment));
+  std::vector<const Segment*> ends;
+  for (const Segment& segment : std::views::values(published_)) {
+    if (!followed.contains(&segment)) ends.push_back(&segment);
+  }
+  return ends;
+}
+
+Reserve::Reach Reserve::reach_of(const Segment& last, Duration offset) const {
+  std::vector<const Segment*> version;
+  for (const Segment* each = &last; each != nullptr; each = before(*each)) version.push_back(each);
+  FrameIndex published;
+  for (const Segment* each : std::views::reverse(version))
+    published.add(each->media, each->born.time_since_epoch() - offset, each->keyframe);
+  const std::vector<Take> takes = published.takes();
+  const Take theirs = takes.empty() ? Take{} : takes.back();
+
+  const Instant born{last.born.time_since_epoch() - offset};
+  Reach reach{first_born_after(born), oldest_birth() < born ? Splice::kOtherEncoder : Splice::kAtKeyframe,
+              last.id};
+  for (const Take& ours : index_.takes()) {
+    const auto shift = align(theirs, ours);
+    if (!shift) continue;
+    const auto [index, found] = find_frame(ours, theirs.back().dts + *shift);
+    if (index == ours.size()) {  // More has been published than this take has.
+      const bool behind = ours.back().end == index_.size();
+      reach = {std::max(reach.position, ours.back().end + behind), Splice::kAtKeyframe, last.id};
+      continue;
+    }
+    const bool complete = ours[index].end < index_.size();
+    const std::int64_t end = found ? end_of(theirs.back(), ours[index], complete) : ours[index].begin;
+    const bool held = end >= cuts_.front().position;
+    return {end, found && held ? Splice::kExact : Splice::kAtKeyframe, last.id};
+  }
+  return reach;
+}
+
+std::int64_t Reserve::first_born_after(Instant time) const {
+  const auto first = std::ranges::find_if(cuts_, [&](const Held& held) { return held.cut.born > time; });
+  return first == cuts_.end() ? index_.size() : first->position;
+}
+
+void Reserve::split_at(std::int64_t position) {
+  const auto after = std::ranges::upper_bound(cuts_, position, {}, &Held::position);
+  if (after == cuts_.begin()) return;
+  auto& [cut, begin] = after[-1];
+  const std::int64_t kept = position - begin;
+  if (kept == 0 || kept >= std::ssize(cut.media)) return;
+  Cut rest{cut.born, false, cut.size - kept, {cut.media.begin() + kept, cut.media.end()}};
+  cut.media.resize(cut.size = kept);
+  cuts_.insert(after, {std::move(rest), position});
 }
 
 }  // namespace mixcast::standby

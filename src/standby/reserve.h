@@ -1,49 +1,75 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "base/segment.h"
-#include "media/video_finder.h"
+#include "media/frame_index.h"
 
 namespace mixcast::standby {
 
-// A standby's last seconds of input, and the last segments that anyone has published. A takeover *splices*
-// them, so that the stream goes on with no frame missing and none twice.
+// A member's recent input, and the last segments that anyone has published. A takeover *splices* them, so
+// that the stream goes on with no frame missing and none twice.
 //
-// One encoder that feeds both servers sends both the same pictures, whatever wraps them. So the splice is
-// after the packet that ends with the same bytes of video as the last segment. If there is none, the encoders
-// differ, and it is before the first keyframe born after that segment.
+// The splice is at the packet where the published stream ends, found by the encoder's timestamps
+// (media/alignment.h). Of several versions, the one that has come furthest counts. Where our input lacks that
+// packet, or is another encoder's, the splice is at its next keyframe.
+//
+// It owns no socket, clock or thread.
 class Reserve {
  public:
   enum class Splice {
     kNotYet,  // Our input is behind, or has no such keyframe yet.
     kExact,
-    kAtKeyframe,
+    kAtKeyframe,    // Our input has a gap there, or nothing is known to have been published.
+    kOtherEncoder,  // At a keyframe too.
   };
 
+  // It keeps the last two minutes, also of what has been polled.
   void add(Cut cut);
-  // Ours or a partner's. False, and it is ignored, unless it is the newest.
+  // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
-  // While standing by.
-  void forget_old(Instant now);
 
-  // Drops the input that has been published. `offset` is the event clock less ours. Without any segment to go
-  // by, the stream is taken to have got as far as `fallback`.
-  [[nodiscard]] Splice splice(Duration offset, Instant fallback, bool may_wait);
+  // Moves next() to the first input that has not been published, which may lie before cuts that were polled.
+  // `offset` is the event clock less ours. Without any segment to go by, the stream is taken to have got as
+  // far as `fallback`.
+  [[nodiscard]] Splice splice(Duration offset, Instant fallback);
   [[nodiscard]] std::optional<Cut> poll_cut();
 
-  [[nodiscard]] const Cut* next() const { return cuts_.empty() ? nullptr : &cuts_.front(); }
+  [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
+  [[nodiscard]] Instant oldest_birth() const { return cuts_.empty() ? kNever : cuts_.front().cut.born; }
+  // The one with the highest number.
   [[nodiscard]] const Segment* last_published() const {
-    return published_.empty() ? nullptr : &published_.back();
+    return published_.empty() ? nullptr : &published_.rbegin()->second;
   }
+  // The segment that the last splice goes on from, or 0.
+  [[nodiscard]] SegmentId spliced_after() const { return spliced_after_; }
 
  private:
-  void drop_front(std::size_t bytes);
+  struct Held {
+    Cut cut;
+    std::int64_t position = 0;  // In the index.
+  };
+  // How much of our input a published version covers.
+  struct Reach {
+    std::int64_t position = 0;
+    Splice splice = Splice::kAtKeyframe;
+    SegmentId segment = 0;
+  };
 
-  VideoFinder video_;
-  std::deque<Cut> cuts_;
-  std::deque<Segment> published_;
+  [[nodiscard]] const Segment* before(const Segment& segment) const;
+  [[nodiscard]] std::vector<const Segment*> ends_of_versions() const;
+  [[nodiscard]] Reach reach_of(const Segment& last, Duration offset) const;
+  [[nodiscard]] std::int64_t first_born_after(Instant time) const;
+  void split_at(std::int64_t position);
+
+  std::deque<Held> cuts_;
+  std::size_t next_ = 0;
+  FrameIndex index_;
+  std::map<SegmentId, Segment> published_;
+  EventTime latest_birth_ = EventTime::min();  // Among those.
+  SegmentId spliced_after_ = 0;
 };
 
 }  // namespace mixcast::standby

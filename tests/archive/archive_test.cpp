@@ -121,7 +121,7 @@ class Archiving : public ::testing::Test {
   void expect_recovery(const std::vector<SegmentId>& published) {
     Archive archive = open();
     if (!published.empty()) {
-      EXPECT_GE(archive.last_stored(), segment(published.back()).born);
+      EXPECT_GE(archive.high_water().time, segment(published.back()).born);
     }
     EXPECT_TRUE(commit(archive, {99}));
     const Listing listing = list(folder);
@@ -198,7 +198,7 @@ TEST_F(Archiving, ATornLastRecordIsCutOff) {
   const auto whole = fs::file_size(newest());
   fs::resize_file(newest(), whole - 1);
 
-  EXPECT_EQ(open().last_stored(), segment(1).born);
+  EXPECT_EQ(open().high_water().time, segment(1).born);
   EXPECT_EQ(fs::file_size(newest()), whole / 2);
 }
 
@@ -211,7 +211,7 @@ TEST_F(Archiving, DamageInTheMiddleIsReportedAndWhatFollowsIsKept) {
   bytes[10'000] ^= 1;
   put(newest(), bytes);
 
-  EXPECT_EQ(open().last_stored(), segment(4).born);
+  EXPECT_EQ(open().high_water().time, segment(4).born);
   EXPECT_EQ(contents(newest()), bytes);
   EXPECT_THAT(list(folder).ids, ElementsAre(1, 3, 4));
   EXPECT_THAT(list(folder).outcome.error(), HasSubstr("damaged"));
@@ -301,8 +301,9 @@ class FillingDisk : public Disk {
 
   bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
     const std::size_t size = lseek(file.get(), 0, SEEK_END);
+    const std::size_t room = size + *free_bytes(folder_);
     errno = ENOSPC;
-    return offset + bytes.size() <= size + *free_bytes(folder_) && Disk::write(file, offset, bytes);
+    return offset + bytes.size() <= room && Disk::write(file, offset, bytes);
   }
   std::optional<std::uint64_t> free_bytes(const Path& folder) override {
     return capacity - std::min(capacity, archive_bytes(folder));

@@ -2,110 +2,121 @@
 
 #include "archive/archive.h"
 #include "archive/archive_reader.h"
-#include "tests/support/packets.h"
-#include "tests/support/scratch.h"
+#include "tests/support/footage.h"
 
 namespace mixcast::testing {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
-constexpr EventTime kBegin{1'800'000'000s};
-constexpr SegmentId kFirst = number_at(kBegin, 1);
-constexpr SegmentId kSecond = number_at(kBegin + 1s, 2);
+constexpr SegmentId kFirst = number_at(kShowBegins, 1);
+constexpr SegmentId kSecond = number_at(kShowBegins + 1s, 2);
 
 class Copies : public ::testing::Test {
  protected:
-  // One a frame, from `frame` on.
-  void store(const Path& folder, SegmentId first, int frame, int count) {
-    Archive archive = Archive::open(folder, disk).value();
+  Archive own(Retention retention = {}) { return Archive::open(data, disk, retention).value(); }
+  Archive copies(Retention retention = {}) { return Archive::open_copies(data, disk, retention).value(); }
+  static void store(Archive&& archive, SegmentId first, int count, EventTime born = kShowBegins) {
     archive.end_chunk();
-    for (int i = 0; i < count; ++i) {
-      Segment segment = noise_segment(first + i, 188);
-      segment.born = kBegin + 40ms * (frame + i);
+    for (SegmentId id = first; id < first + count; ++id) {
+      Segment segment = noise_segment(id, 9'400);
+      segment.born = born;
       ASSERT_TRUE(archive.commit({&segment, 1}));
     }
   }
-  std::vector<SegmentId> read(Versions versions) {
+  // Counted from kFirst.
+  std::vector<SegmentId> read(SegmentRange range = {}) {
     std::vector<SegmentId> ids;
-    const auto visit = [&](const Segment& segment) { return ids.push_back(segment.id), Result<>{}; };
-    EXPECT_TRUE(read_archive(own, visit, {}, versions));
+    const auto visit = [&](const Segment& segment) { return ids.push_back(segment.id - kFirst), Result<>{}; };
+    outcome = read_archive(data, visit, range);
     return ids;
   }
 
   Disk disk;
   Scratch scratch;
-  Path own = scratch / "data";
+  Path data = scratch / "data";
+  Result<> outcome;
 };
 
 TEST_F(Copies, AreMergedByNumberAndReadOnce) {
-  store(own, kFirst + 2, 2, 2);
-  store(copies_in(own), kFirst + 4, 4, 1);
-  store(copies_in(own), kFirst, 0, 3);
-  EXPECT_THAT(read(Versions::kElected), ElementsAre(kFirst, kFirst + 1, kFirst + 2, kFirst + 3, kFirst + 4));
+  store(own(), kFirst + 2, 2);
+  store(copies(), kFirst + 4, 1);
+  store(copies(), kFirst, 3);
+  EXPECT_THAT(read(), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_TRUE(outcome);
 }
 
-TEST_F(Copies, OfTwoVersionsBothAreKeptAndTheElectedIsExported) {
-  store(own, kFirst, 0, 4);
-  store(copies_in(own), kSecond, 2, 2);
-  EXPECT_THAT(read(Versions::kElected), ElementsAre(kFirst, kFirst + 1, kSecond, kSecond + 1));
-  EXPECT_EQ(read(Versions::kAll).size(), 6);
+TEST_F(Copies, OfTwoVersionsBothAreKept) {
+  store(own(), kFirst, 4);
+  store(copies(), kSecond, 2);
+  EXPECT_EQ(read().size(), 6);
 }
 
 TEST_F(Copies, AnElectedOriginsNumbersAreNotTakenForTimes) {
-  store(own, kSecond, 25, 1);
-  const Archive archive = Archive::open(own, disk).value();
-  EXPECT_EQ(archive.last_stored(), kBegin + 1s);
-  EXPECT_EQ(archive.last_term(), 2);
+  store(own(), kSecond, 1, kShowBegins + 1s);
+  EXPECT_EQ(own().high_water().time, kShowBegins + 1s);
+  EXPECT_EQ(own().high_water().term, 2);
 }
 
-// Two origins publish frames of one stream, and the second dates them differently.
-class Takeover : public Copies, public ::testing::WithParamInterface<int> {
- protected:
-  // Numbered `base` + frame. Every tenth is a keyframe.
-  void publish(SegmentId base, int from, int to, Duration skew = {}, int encoder = 0) {
-    Archive archive = Archive::open(base == kFirst ? own : copies_in(own), disk).value();
-    for (int i = from; i < to; ++i) {
-      Bytes media = frame(2, i % 10 == 0, 40ms * i + skew + 1s);
-      media.back() = static_cast<std::uint8_t>(i + 100 * encoder);
-      const Segment segment{base + i, kBegin + 40ms * i + skew, i % 10 == 0, media.size(), media};
-      ASSERT_TRUE(archive.commit({&segment, 1}));
+TEST_F(Copies, CountForTheNextRunsNumbers) {
+  store(own(), kFirst, 2);
+  store(copies(), kSecond, 3, kShowBegins + 2s);
+  const HighWater water = own().high_water();
+  EXPECT_EQ(water.number, kSecond + 2);
+  EXPECT_EQ(water.term, 2);
+  EXPECT_EQ(water.time, kShowBegins + 2s);
+}
+
+TEST_F(Copies, StandInForARottenRecord) {
+  store(own(), kFirst, 5);
+  const Path chunk = list_chunks(data)->front();
+  Bytes bytes = contents(chunk);
+  bytes[10'000] ^= 1;
+  put(chunk, bytes);
+  EXPECT_THAT(read(), ElementsAre(0, 2, 3, 4));
+  EXPECT_THAT(outcome.error(), HasSubstr("damaged"));
+
+  store(copies(), kFirst + 1, 1);
+  EXPECT_THAT(read(), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_TRUE(outcome);
+  EXPECT_THAT(read({kFirst + 3}), ElementsAre(3, 4));
+  EXPECT_EQ(own().high_water().number, kFirst + 4);
+}
+
+TEST_F(Copies, ShareOneAllowanceWithOwnSegmentsWhicheverIsNewer) {
+  constexpr Retention kLimit{.keep_bytes = 2'000'000};
+  std::array writers{copies(kLimit), own(kLimit)};
+  for (int turn = 0; turn < 3; ++turn) {
+    store(std::move(writers[turn % 2]), kFirst + 300 * turn, 300);
+    const std::vector<SegmentId> ids = read();
+    EXPECT_EQ(ids.back(), 300 * turn + 299);
+    EXPECT_EQ(ids.back() - ids.front() + 1, std::ssize(ids)) << "it has a hole";
+    EXPECT_GE(ids.size(), 212);
+    EXPECT_LE(ids.size(), 230);
+  }
+}
+
+TEST_F(Copies, GiveWayToNewerOwnSegments) {
+  struct SmallDisk : Disk {
+    std::optional<std::uint64_t> free_bytes(const Path& folder) override {
+      return 2'000'000 - std::min<std::uint64_t>(2'000'000, archive_bytes(folder));
     }
-  }
-  std::vector<SegmentId> frames() {
-    std::vector<SegmentId> ids = read(Versions::kElected);
-    for (SegmentId& id : ids) id -= id < kSecond ? kFirst : kSecond;
-    return ids;
-  }
-  static Duration skew() { return GetParam() * 1ms; }
-};
-
-TEST_P(Takeover, AtAKeyframeThatWasPublishedLeavesEachFrameOnce) {
-  publish(kFirst, 8, 13);
-  publish(kSecond, 10, 14, skew());
-  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11, 12, 13));
+  } small;
+  store(Archive::open_copies(data, small, {.oldest_gives_way = true}).value(), kFirst, 300);
+  store(Archive::open(data, small, {.oldest_gives_way = true}).value(), kFirst + 300, 100);
+  const std::vector<SegmentId> ids = read();
+  EXPECT_EQ(ids.back() - ids.front() + 1, std::ssize(ids)) << "it has a hole";
+  EXPECT_GT(ids.front(), 180);
 }
 
-TEST_P(Takeover, BetweenKeyframesLeavesEachFrameOnce) {
-  publish(kFirst, 10, 14);
-  publish(kSecond, 13, 15, skew());
-  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
-}
-
-TEST_P(Takeover, WithTheVeryNextFrameLosesNone) {
-  publish(kFirst, 10, 13);
-  publish(kSecond, 13, 15, skew());
-  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
-}
-
-INSTANTIATE_TEST_SUITE_P(SkewInMs, Takeover, ::testing::Values(-200, -45, -3, 0, 3, 45, 200));
-
-using TwoEncoders = Takeover;
-
-TEST_F(TwoEncoders, AreJoinedByBirth) {
-  publish(kFirst, 8, 16);
-  publish(kSecond, 10, 12, 0ms, 1);
-  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11));
+TEST_F(Copies, AWriterWhoseChunkWasPrunedBeginsAnother) {
+  Archive archive = own();
+  ASSERT_TRUE(archive.commit(std::array{noise_segment(kFirst, 10)}));
+  store(copies(), kFirst + 1, 1);
+  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(archive.commit(std::array{noise_segment(kFirst + 2, 10)}));
+  EXPECT_THAT(read(), ElementsAre(1, 2));
 }
 
 }  // namespace

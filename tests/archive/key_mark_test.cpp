@@ -10,19 +10,30 @@ namespace {
 TEST(KeyMark, TellsTheNextRunOfTheSameKeyOnly) {
   const Scratch scratch;
   KeyMark mark{scratch / "key", {1}};
-  EXPECT_FALSE(mark.found());
-  mark.advance(EventTime{1h});
-  mark.advance(EventTime{2h});
+  EXPECT_FALSE(mark.found().time);
+  mark.advance({.time = EventTime{1h}});
+  mark.advance({.time = EventTime{2h}});
 
-  EXPECT_EQ(KeyMark(scratch / "key", {1}).found(), EventTime{2h});
-  EXPECT_FALSE(KeyMark(scratch / "key", {2}).found());
+  EXPECT_EQ(KeyMark(scratch / "key", {1}).found().time, EventTime{2h});
+  EXPECT_FALSE(KeyMark(scratch / "key", {2}).found().time);
+}
+
+TEST(KeyMark, KeepsTheNumberAndTheTermAndNeverFalls) {
+  const Scratch scratch;
+  KeyMark(scratch / "key", {1}).advance({700, 3, EventTime{2h}});
+  KeyMark(scratch / "key", {1}).advance({800, 0, EventTime{1h}});
+
+  const HighWater found = KeyMark(scratch / "key", {1}).found();
+  EXPECT_EQ(found.number, 800);
+  EXPECT_EQ(found.term, 3);
+  EXPECT_EQ(found.time, EventTime{2h});
 }
 
 TEST(KeyMark, WarnsOnceWhereItCannotWrite) {
   KeyMark mark{"/dev/null/key", {}};
   ::testing::internal::CaptureStderr();
-  mark.advance(EventTime{1h});
-  mark.advance(EventTime{2h});
+  mark.advance({.time = EventTime{1h}});
+  mark.advance({.time = EventTime{2h}});
   EXPECT_EQ(std::ranges::count(::testing::internal::GetCapturedStderr(), '\n'), 1);
 }
 
@@ -35,10 +46,10 @@ TEST(KeyMark, SaysThatAKeyIsNewUntilItIsUsedAndNeverOfACopy) {
 
   KeyMark mark{scratch / "key", {1}};
   EXPECT_TRUE(mark.key_is_new());
-  EXPECT_FALSE(mark.found());
-  mark.advance(EventTime{1h});
+  EXPECT_FALSE(mark.found().time);
+  mark.advance({.time = EventTime{1h}});
   EXPECT_FALSE(KeyMark(scratch / "key", {1}).key_is_new());
-  EXPECT_EQ(KeyMark(scratch / "key", {1}).found(), EventTime{1h});
+  EXPECT_EQ(KeyMark(scratch / "key", {1}).found().time, EventTime{1h});
 }
 
 }  // namespace

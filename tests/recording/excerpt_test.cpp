@@ -4,6 +4,7 @@
 
 #include "archive/archive.h"
 #include "archive/events.h"
+#include "recording/recording.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {
@@ -31,8 +32,8 @@ class ThreeEvents : public ::testing::Test {
   [[nodiscard]] std::string read(const Excerpt& excerpt) const {
     std::vector<SegmentId> ids;
     const auto note = [&](const Segment& segment) { return ids.push_back(segment.id), Result<>{}; };
-    const auto outcome = excerpt.find_in(folder).and_then(
-        [&](SegmentRange range) { return read_archive(folder, note, range); });
+    const auto outcome =
+        Recording::open(folder, excerpt).and_then([&](Recording recording) { return recording.play(note); });
     return outcome ? fmt::format("{} to {}", ids.front(), ids.back()) : outcome.error();
   }
 

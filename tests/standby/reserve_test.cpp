@@ -2,76 +2,187 @@
 
 #include <gtest/gtest.h>
 
-#include "lab/source/transport_stream.h"
+#include "os/child.h"
+#include "tests/support/footage.h"
 
-namespace mixcast::standby {
+namespace mixcast::testing {
 namespace {
 
+using standby::Reserve;
 using Splice = Reserve::Splice;
 
-// Three seconds at 30 frames a second, with a keyframe each second.
 class Splicing : public ::testing::Test {
  protected:
-  [[nodiscard]] Bytes bytes(const Bytes& source, std::size_t from, std::size_t to) const {
-    return {source.begin() + std::ptrdiff_t(from), source.begin() + std::ptrdiff_t(to)};
+  void read(const Footage& input, int from, int to, Duration lag = {}) {
+    for (const Cut& cut : input.cuts(input.starts[from], input.starts[to], lag)) reserve.add(cut);
   }
-  void read(const Bytes& source, int from, int to) {
-    for (const lab::Frame& frame : std::span{frames}.subspan(from, to - from))
-      reserve.add({Instant{frame.due}, frame.keyframe, frame.size,
-                   bytes(source, frame.offset, frame.offset + frame.size)});
+  // Returns the last segment's number.
+  SegmentId publish(const Footage& input, int from, int to, Term term = 1, SegmentId previous = 0,
+                    std::size_t more_packets = 0) {
+    const std::size_t end = input.starts[to] + more_packets * kTsPacketBytes;
+    const auto segments = numbered(input.cuts(input.starts[from], end), term, previous);
+    for (const Segment& segment : segments) reserve.note_published(segment);
+    return segments.back().id;
   }
-  void publish(int count, std::size_t extra_bytes = 0) {
-    for (int i = 0; i < count; ++i) {
-      const std::size_t size = frames[i].size + (i + 1 == count ? extra_bytes : 0);
-      reserve.note_published({i + 1, EventTime{frames[i].due}, frames[i].keyframe, size,
-                              bytes(stream, frames[i].offset, frames[i].offset + size)});
-    }
+  Splice splice() { return reserve.splice(0s, kLongAgo); }
+  [[nodiscard]] bool goes_on_with(const Bytes& expected) {
+    Bytes rest;
+    while (const auto cut = reserve.poll_cut()) rest.insert(rest.end(), cut->media.begin(), cut->media.end());
+    return rest == expected;
   }
-  Splice splice() { return reserve.splice(0s, kLongAgo, true); }
 
-  std::vector<lab::Frame> frames = lab::plan_frames({}, 3s, 1);
-  Bytes stream = lab::render_stream(frames, 1);
+  Footage show = film({});
   Reserve reserve;
 };
 
 TEST_F(Splicing, GoesOnWithTheVeryNextPacketEvenInsideAFrame) {
-  read(stream, 0, 60);
-  publish(40, 3 * kTsPacketBytes);
-  ASSERT_EQ(splice(), Splice::kExact);
-  EXPECT_EQ(reserve.poll_cut()->media,
-            bytes(stream, frames[40].offset + 3 * kTsPacketBytes, frames[41].offset));
+  for (std::size_t packets = 0; packets <= 11; ++packets) {
+    reserve = {};
+    read(show, 0, 60);
+    const SegmentId last = publish(show, 0, 50, 1, 0, packets);
+    ASSERT_EQ(splice(), Splice::kExact);
+    EXPECT_TRUE(goes_on_with(show.bytes(show.starts[50] + packets * kTsPacketBytes, show.starts[60])))
+        << packets;
+    EXPECT_EQ(reserve.spliced_after(), last);
+  }
 }
 
+// As over RTMP.
 TEST_F(Splicing, FindsTheSamePicturesInAnotherWrapping) {
-  Bytes remuxed = stream;
-  for (std::size_t at = 3; at < remuxed.size(); at += kTsPacketBytes)
-    remuxed[at] ^= 5;  // Continuity counters.
-  for (const lab::Frame& frame : frames)
-    remuxed[frame.offset + (frame.keyframe ? 2 * kTsPacketBytes : 0) + 17] ^= 2;  // Timestamps.
+  Footage remuxed = film({.first_stamp = 3001ms});
+  for (std::size_t at = 3; at < remuxed.stream.size(); at += kTsPacketBytes)
+    remuxed.stream[at] ^= 5;  // Continuity counters.
   read(remuxed, 0, 60);
-  publish(40);
+  publish(show, 0, 40);
   ASSERT_EQ(splice(), Splice::kExact);
-  EXPECT_EQ(reserve.next()->born, Instant{frames[40].due});
+  EXPECT_TRUE(goes_on_with(remuxed.frames(40, 60)));
+}
+
+TEST_F(Splicing, AStillPictureWithOtherTimestampsIsPlacedByItsSound) {
+  const Footage remuxed = film({.still = true, .first_stamp = 3s});
+  read(remuxed, 0, 200, 700ms);
+  publish(film({.still = true}), 0, 140);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(remuxed.frames(140, 200)));
+}
+
+TEST_F(Splicing, TimestampsMayWrap) {
+  const Duration wrap{(std::int64_t{1} << 33) * 1'000'000 / kTsTicksPerSecond};
+  show = film({.still = true, .silent = true, .first_stamp = wrap - 2s});
+  read(show, 60, 200, 1s);
+  publish(show, 0, 100);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(100, 200)));
+}
+
+TEST_F(Splicing, OneSpoiltPictureDoesNotMakeAnotherEncoder) {
+  publish(show, 0, 40);
+  show.stream[show.starts[30] + 41] ^= 1;
+  read(show, 0, 60);
+  EXPECT_EQ(splice(), Splice::kExact);
 }
 
 TEST_F(Splicing, WaitsForInputThatIsBehind) {
-  read(stream, 0, 35);
-  publish(50);
+  read(show, 0, 35, 2s);
+  publish(show, 0, 55);
   EXPECT_EQ(splice(), Splice::kNotYet);
-  read(stream, 35, 55);
+  read(show, 35, 60, 2s);
   ASSERT_EQ(splice(), Splice::kExact);
-  EXPECT_EQ(reserve.next()->born, Instant{frames[50].due});
+  EXPECT_TRUE(goes_on_with(show.frames(55, 60)));
+}
+
+TEST_F(Splicing, AfterAGapInOurInputItGoesOnAtAKeyframeThatWasNotPublished) {
+  read(show, 0, 20, 2s);
+  read(show, 60, 100, 2s);
+  publish(show, 0, 55);
+  ASSERT_EQ(splice(), Splice::kAtKeyframe);
+  EXPECT_TRUE(goes_on_with(show.frames(75, 100)));
 }
 
 TEST_F(Splicing, AnotherEncodersStreamBeginsAtItsNextKeyframe) {
-  const Bytes other = lab::render_stream(frames, 2);
-  read(other, 0, 50);
-  publish(40);
+  const Footage other = film({.encoder = 2});
+  read(other, 0, 45);
+  publish(show, 0, 40);
   EXPECT_EQ(splice(), Splice::kNotYet);
-  read(other, 50, 70);
-  ASSERT_EQ(splice(), Splice::kAtKeyframe);
-  EXPECT_EQ(reserve.next()->born, Instant{frames[60].due});
+  read(other, 45, 70);
+  ASSERT_EQ(splice(), Splice::kOtherEncoder);
+  EXPECT_TRUE(goes_on_with(other.frames(50, 70)));
 }
 
+TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {
+  read(show, 0, 40);
+  ASSERT_EQ(splice(), Splice::kAtKeyframe);
+  ASSERT_TRUE(goes_on_with(show.frames(0, 40)));
+  publish(show, 0, 40);
+  read(show, 40, 60);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(40, 60)));
+}
+
+TEST_F(Splicing, NothingIsPublishedAgainThatAnEarlierTermHas) {
+  read(show, 0, 200);
+  const SegmentId furthest = publish(show, 0, 150);
+  publish(show, 40, 90, 2, furthest - 110);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_EQ(reserve.spliced_after(), furthest);
+  EXPECT_TRUE(goes_on_with(show.frames(150, 200)));
+}
+
+TEST_F(Splicing, AMinuteOfInputThatNobodyPublishedIsKeptButNotMuchMore) {
+  show = film({}, 4000);
+  read(show, 0, 1600);
+  publish(show, 0, 60);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(60, 1600)));
+  read(show, 1600, 4000);
+  EXPECT_GT(reserve.oldest_birth(), Instant{kShowBegins.time_since_epoch() + 30s});
+}
+
+// Eight seconds of what x264 makes of a picture, with sound. Nothing without FFmpeg.
+std::optional<Footage> x264(const std::string& picture, const std::string& options) {
+  const Scratch scratch;
+  const std::string command = fmt::format(
+      "ffmpeg -v error -f lavfi -i {}=s=160x90:r=25 -f lavfi -i sine -t 8 -threads 1 -pix_fmt yuv420p "
+      "-c:v libx264 -preset veryfast -g 25 -sc_threshold 0 {} -c:a aac {}",
+      picture, options, (scratch / "x264.ts").string());
+  if (!Child::start({.words = {"sh", "-c", command}})->wait().ok()) return std::nullopt;
+  Footage footage{contents(scratch / "x264.ts"), {}};
+  for (std::size_t at = 0, after_media = 0; at < footage.stream.size(); at += kTsPacketBytes) {
+    const TsPacket packet{ByteView{footage.stream}.subspan(at, kTsPacketBytes)};
+    if (packet.pid() == kVideoPid && packet.starts_unit()) footage.starts.push_back(after_media);
+    if (packet.pid() == kVideoPid || packet.pid() == kSoundPid) after_media = at + kTsPacketBytes;
+  }
+  footage.starts.push_back(footage.stream.size());
+  return footage;
+}
+
+class X264 : public Splicing, public ::testing::WithParamInterface<std::pair<const char*, const char*>> {};
+
+TEST_P(X264, IsSplicedExactlyWithInputsUpToTwoSecondsApart) {
+  const auto footage = x264(GetParam().first, GetParam().second);
+  if (!footage) GTEST_SKIP() << "it needs FFmpeg with x264";
+  for (const Duration lag : {-2000ms, -80ms, 0ms, 80ms, 2000ms}) {
+    for (int published = 70; published < 130; published += 5) {
+      SCOPED_TRACE(fmt::format("lag {} ms, {} frames published", lag / 1ms, published));
+      reserve = {};
+      publish(*footage, 0, published);
+      const int arrived = published - static_cast<int>(lag / kFrameTime);
+      read(*footage, 0, arrived, lag);
+      ASSERT_EQ(splice(), arrived < published ? Splice::kNotYet : Splice::kExact);
+      read(*footage, arrived, 190, lag);
+      ASSERT_EQ(splice(), Splice::kExact);
+      ASSERT_TRUE(goes_on_with(footage->frames(published, 190)));
+    }
+  }
+}
+
+constexpr const char* kConstantBitrate = "-b:v 600k -maxrate 600k -bufsize 600k -x264-params nal-hrd=cbr";
+constexpr const char* kNames[] = {"ConstantBitrate", "StillAtAConstantBitrate", "Still"};
+INSTANTIATE_TEST_SUITE_P(, X264,
+                         ::testing::Values(std::pair{"testsrc", kConstantBitrate},
+                                           std::pair{"smptebars", kConstantBitrate},
+                                           std::pair{"smptebars", "-crf 23"}),
+                         [](const auto& info) { return kNames[info.index]; });
+
 }  // namespace
-}  // namespace mixcast::standby
+}  // namespace mixcast::testing

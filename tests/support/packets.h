@@ -39,10 +39,11 @@ inline Bytes tables() {
 inline Bytes frame(int packets, bool keyframe = false, Duration time = {}) {
   const std::int64_t ticks = time * kTsTicksPerSecond / 1s;
   const auto bits = [&](int shift, int marker) { return static_cast<std::uint8_t>(ticks >> shift | marker); };
-  Bytes bytes = packet(kVideoPid,
-                       {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21, bits(22, 0), bits(14, 1), bits(7, 0),
-                        static_cast<std::uint8_t>(ticks << 1 | 1)},
-                       keyframe);
+  Bytes bytes =
+      packet(kVideoPid,
+             {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, static_cast<std::uint8_t>(0x21 | (ticks >> 29 & 14)),
+              bits(22, 0), bits(14, 1), bits(7, 0), static_cast<std::uint8_t>(ticks << 1 | 1)},
+             keyframe);
   for (int i = 1; i < packets; ++i) bytes = join({bytes, packet(kVideoPid)});
   return bytes;
 }

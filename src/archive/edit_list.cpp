@@ -1,0 +1,140 @@
+#include "archive/edit_list.h"
+
+#include <map>
+#include <ranges>
+
+#include "archive/reel.h"
+#include "base/term.h"
+
+namespace mixcast {
+namespace {
+
+// Cuts runs into shots, and their segments at the borders of frames.
+class Shots {
+ public:
+  void add_run(int term, SegmentId previous, std::span<const Clip> segments, const FrameIndex& index) {
+    segments_ = segments;
+    position_ = 0;
+    const std::vector<Take> takes = index.takes();
+    const std::int64_t lead_in = takes.empty() ? index.size() : takes.front().front().begin;
+    if (const Part* last = lead_in > 0 && !segments.front().keyframe ? last_part_of(previous) : nullptr) {
+      const VideoFrame& frame = shared_frames_.emplace_back(go_on_from(*last, lead_in));
+      add_shot({term, previous, {&frame, 1}});
+    }
+    for (const Take& take : takes) add_shot({term, previous, take});
+    if (position_ == index.size()) return;
+    all_.push_back({term, previous});
+    add_parts_until(index.size(), nullptr);
+  }
+
+  [[nodiscard]] const std::deque<Shot>& all() const { return all_; }
+
+ private:
+  // A successor may begin inside a frame. That is the same frame, in the positions of the successor's run.
+  static VideoFrame go_on_from(const Part& last, std::int64_t end) {
+    VideoFrame frame = *last.frame;
+    for (std::int64_t* position : {&frame.begin, &frame.video_begin, &frame.video_end})
+      *position -= last.position + static_cast<std::int64_t>(last.clip.size);
+    frame.end = end;
+    return frame;
+  }
+
+  [[nodiscard]] const Part* last_part_of(SegmentId id) const {
+    for (const Shot& shot : std::views::reverse(all_)) {
+      const auto after =
+          std::ranges::upper_bound(shot.parts, id, {}, [](const Part& part) { return part.clip.segment; });
+      if (after != shot.parts.begin() && after[-1].clip.segment == id)
+        return after[-1].frame ? &after[-1] : nullptr;
+    }
+    return nullptr;
+  }
+
+  void add_shot(const Shot& shot) {
+    all_.push_back(shot);
+    for (const VideoFrame& frame : shot.take) add_parts_until(frame.end, &frame);
+  }
+
+  void add_parts_until(std::int64_t end, const VideoFrame* frame) {
+    while (position_ < end) {
+      for (; rest_.size == 0; segments_ = segments_.subspan(1)) rest_ = segments_.front();
+      Clip clip = rest_;
+      clip.size = std::min<std::size_t>(rest_.size, end - position_);
+      all_.back().parts.push_back({clip, &all_.back(), frame, position_});
+      rest_ = {clip.segment, clip.offset + clip.size, rest_.size - clip.size, clip.born};
+      position_ += static_cast<std::int64_t>(clip.size);
+    }
+  }
+
+  std::deque<Shot> all_;
+  std::deque<VideoFrame> shared_frames_;
+  // What is left of the run that is being cut.
+  Clip rest_;
+  std::span<const Clip> segments_;
+  std::int64_t position_ = 0;
+};
+
+void append(std::vector<Clip>& clips, const Clip& clip) {
+  const bool continues = !clips.empty() && clips.back().segment == clip.segment &&
+                         clips.back().offset + clips.back().size == clip.offset;
+  continues ? void(clips.back().size += clip.size) : clips.push_back(clip);
+}
+
+}  // namespace
+
+void Editor::add(const Segment& segment) {
+  if (runs_.empty() || segment.id != runs_.back().segments.back().segment + 1)
+    runs_.push_back({.previous = segment.previous});
+  runs_.back().segments.push_back({segment.id, 0, segment.media.size(), segment.born, segment.keyframe});
+  runs_.back().index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
+}
+
+EditList Editor::finish() const {
+  Shots shots;
+  int term = 0;
+  for (SegmentId last = 0; const Run& run : runs_) {
+    term += is_new_term(std::exchange(last, run.segments.back().segment), run.segments.front().segment);
+    shots.add_run(term, run.previous, run.segments, run.index);
+  }
+
+  Reel reel;
+  std::map<const Shot*, Hole> holes;
+  for (const Shot& shot : shots.all()) {
+    if (reel.lay(shot) || shot.previous == 0 || holds(shot.previous)) continue;
+    const SegmentId first = shot.parts.front().clip.segment;
+    holes[&shot] = {0, shot.previous, shot.previous + 1 != first && !is_new_term(shot.previous, first)};
+  }
+
+  EditList list;
+  for (const Part& part : reel.parts()) {
+    // Where a later shot hides the beginning of this one, it hides the hole too, or has one of its own.
+    const auto hole = holes.find(part.shot);
+    if (hole != holes.end() && part.position == 0 && !list.clips.empty())
+      list.holes.emplace_back(hole->second).before_clip = list.clips.size();
+    append(list.clips, part.clip);
+  }
+  list.replaced = left_out_of(list.clips);
+  return list;
+}
+
+bool Editor::holds(SegmentId id) const {
+  return std::ranges::any_of(runs_, [&](const Run& run) {
+    return run.segments.front().segment <= id && id <= run.segments.back().segment;
+  });
+}
+
+std::vector<SegmentRange> Editor::left_out_of(const std::vector<Clip>& clips) const {
+  std::vector<SegmentId> used;
+  for (const Clip& clip : clips) used.push_back(clip.segment);
+  std::ranges::sort(used);
+  std::vector<SegmentRange> ranges;
+  for (const Run& run : runs_) {
+    for (const Clip& each : run.segments) {
+      if (std::ranges::binary_search(used, each.segment)) continue;
+      if (ranges.empty() || ranges.back().last + 1 != each.segment) ranges.push_back({each.segment});
+      ranges.back().last = each.segment;
+    }
+  }
+  return ranges;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <vector>
+
+#include "base/segment.h"
+#include "media/frame_index.h"
+
+namespace mixcast {
+
+// Inclusive.
+struct SegmentRange {
+  SegmentId first = 0;
+  SegmentId last = std::numeric_limits<SegmentId>::max();
+
+  [[nodiscard]] bool contains(SegmentId id) const { return first <= id && id <= last; }
+  bool operator==(const SegmentRange&) const = default;
+};
+
+// Some bytes of a stored segment, and usually all.
+struct Clip {
+  SegmentId segment = 0;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+  EventTime born;
+  bool keyframe = false;
+};
+
+// Segments that were published and are not here, with no other version in their place.
+struct Hole {
+  std::size_t before_clip = 0;  // Never the first: an archive may begin anywhere.
+  SegmentId last_missing = 0;
+  bool at_restart = false;  // An origin without a standby came back with an old disk.
+};
+
+// How to play an archive so that every published moment comes once, and in order.
+//
+// An origin that has been replaced, and does not know yet, leaves a second version of what its successor
+// publishes. The later term's version is the elected one. The earlier fills in wherever that has nothing.
+struct EditList {
+  std::vector<Clip> clips;
+  std::vector<Hole> holes;
+  std::vector<SegmentRange> replaced;  // Stored, but in no clip.
+};
+
+// Works out the edit list. It keeps no media, and owns no file or clock.
+class Editor {
+ public:
+  // Every stored segment, in the order of their numbers.
+  void add(const Segment& segment);
+  [[nodiscard]] EditList finish() const;
+
+ private:
+  // Consecutive numbers, and so one unbroken stream of bytes.
+  struct Run {
+    SegmentId previous = 0;  // Of its first segment.
+    std::vector<Clip> segments;
+    FrameIndex index;
+  };
+
+  [[nodiscard]] bool holds(SegmentId id) const;
+  [[nodiscard]] std::vector<SegmentRange> left_out_of(const std::vector<Clip>& clips) const;
+
+  std::deque<Run> runs_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,32 @@
+#include "archive/high_water.h"
+
+#include <ranges>
+
+#include "archive/archive_chunk.h"
+
+namespace mixcast {
+
+void HighWater::add(const Segment& segment) {
+  const Term its_term = term_of(segment.id, segment.born);
+  add(HighWater{segment.id, its_term, std::max(segment.born, time_of(segment.id, its_term))});
+}
+
+void HighWater::add(const HighWater& other) {
+  *this = {std::max(number, other.number), std::max(term, other.term), std::max(time, other.time)};
+}
+
+Result<HighWater> read_high_water(const Path& folder) {
+  const auto files = list_archive(folder);
+  if (!files) return fail("{}", files.error());
+  HighWater water;
+  for (std::uint64_t passed = 0; const ChunkFile& file : std::views::reverse(*files)) {
+    if (water.time && passed > kEnclosedBytes) break;
+    passed += file.bytes;
+    const auto chunk = read_chunk(file.path);
+    if (!chunk) return fail("{}", chunk.error());
+    for (const Segment& segment : chunk->segments) water.add(segment);
+  }
+  return water;
+}
+
+}  // namespace mixcast

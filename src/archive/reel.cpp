@@ -1,0 +1,147 @@
+#include "archive/reel.h"
+
+#include <map>
+#include <ranges>
+
+#include "media/alignment.h"
+
+namespace mixcast {
+namespace {
+
+// Two origins usually date one moment less differently than this.
+constexpr Duration kUsualSkew = 100ms;
+
+EventTime born_of(const Part& part) { return part.clip.born; }
+
+// What the part has from `begin` to `end`, which may be nothing.
+Part slice(Part part, std::int64_t begin, std::int64_t end) {
+  const auto size = static_cast<std::int64_t>(part.clip.size);
+  const std::int64_t skipped = std::clamp(begin, part.position, part.position + size) - part.position;
+  part.clip.size = std::clamp(end, part.position + skipped, part.position + size) - part.position - skipped;
+  part.clip.offset += skipped;
+  part.clip.keyframe = part.clip.keyframe && skipped == 0;
+  part.position += skipped;
+  return part;
+}
+
+// How a shot lies on an older one by the same encoder.
+struct Fit {
+  std::int64_t offset = 0;  // From the older one's timestamps to the shot's.
+  // The positions in the older one at which the shot begins and ends, if it has those frames.
+  std::optional<std::int64_t> begin;
+  std::optional<std::int64_t> end;
+};
+
+std::optional<Fit> fit(const Shot& shot, Take older) {
+  const Duration born = born_of(shot.parts.front()).time_since_epoch();
+  older = {std::ranges::lower_bound(older, born - 2 * kMostSkew, {}, &VideoFrame::born), older.end()};
+  const auto offset = align(older, shot.take);
+  if (!offset) return std::nullopt;
+  Fit fit{*offset};
+  if (const auto [index, found] = find_frame(older, shot.take.front().dts - *offset); found)
+    fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
+  if (const auto [index, found] = find_frame(older, shot.take.back().dts - *offset); found)
+    fit.end = end_of(shot.take.back(), older[index], true);
+  return fit;
+}
+
+// Merges a shot with the older parts that it may overlap.
+class Overlay {
+ public:
+  Overlay(const Shot& shot, std::vector<Part> older) : shot_(shot), older_(std::move(older)) {
+    for (const Part& part : older_) {
+      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, part.shot->take);
+    }
+  }
+
+  std::vector<Part> merge() {
+    end_at_other_encoders_keyframe();
+    if (kept_ == 0) return older_;
+    for (const Part& part : older_) {
+      const std::optional<Fit>& fit = fits_[part.shot];
+      fit ? place_by_dts(part, *fit) : place_by_birth(part);
+    }
+    place_shot_until(kept_);
+    return merged_;
+  }
+
+  [[nodiscard]] bool joined() const {
+    return std::ranges::any_of(fits_, [](const auto& entry) { return entry.second && entry.second->begin; });
+  }
+
+ private:
+  // Another encoder's version that outlasts the shot can be decoded only from one of its keyframes.
+  void end_at_other_encoders_keyframe() {
+    const EventTime end = born_of(shot_.parts.back());
+    EventTime keyframe = EventTime::min();
+    for (const Part& part : older_) {
+      if (fits_[part.shot]) continue;
+      const bool outlasts = born_of(part) > end + kUsualSkew;
+      const bool opens_shot = part.position == part.shot->parts.front().position;
+      if (outlasts ? opens_shot : part.clip.keyframe) keyframe = born_of(part);
+      if (outlasts) return end_at(keyframe);
+    }
+  }
+
+  void end_at(EventTime time) {
+    hidden_until_ = time;
+    const auto is_beyond = [&](const Part& part) {
+      return born_of(part) >= time && (part.frame == nullptr || part.position == part.frame->begin);
+    };
+    const auto beyond = std::ranges::find_if(shot_.parts, is_beyond);
+    kept_ = time <= born_of(shot_.parts.front()) ? 0 : beyond - shot_.parts.begin();
+  }
+
+  void place_by_birth(const Part& part) {
+    if (born_of(part) >= hidden_until_) place_shot_until(kept_);
+    if (born_of(part) >= hidden_until_ || born_of(part) < born_of(shot_.parts.front())) keep(part);
+  }
+
+  void place_by_dts(const Part& part, const Fit& fit) {
+    const auto [index, found] = find_frame(shot_.take, part.frame->dts + fit.offset);
+    const bool before = !found && index == 0;
+    const bool after = index == shot_.take.size();
+    if (!found && !before && !after) {  // The shot's input lacked this frame.
+      const auto next = std::ranges::lower_bound(shot_.parts, shot_.take[index].begin, {}, &Part::position);
+      place_shot_until(next - shot_.parts.begin());
+      return keep(part);
+    }
+    keep(slice(part, INT64_MIN, fit.begin.value_or(before ? INT64_MAX : INT64_MIN)));
+    const Part rest = slice(part, fit.end.value_or(after ? INT64_MIN : INT64_MAX), INT64_MAX);
+    if (rest.clip.size > 0) place_shot_until(kept_);
+    keep(rest);
+  }
+
+  void place_shot_until(std::size_t end) {
+    while (placed_ < std::min(end, kept_)) merged_.push_back(shot_.parts[placed_++]);
+  }
+
+  void keep(const Part& part) {
+    if (part.clip.size > 0) merged_.push_back(part);
+  }
+
+  const Shot& shot_;
+  std::vector<Part> older_;
+  std::map<const Shot*, std::optional<Fit>> fits_;  // Nothing for another encoder's.
+  EventTime hidden_until_ = EventTime::max();       // Of the other encoders' parts.
+  std::size_t kept_ = shot_.parts.size();           // Of the shot's.
+  std::size_t placed_ = 0;
+  std::vector<Part> merged_;
+};
+
+}  // namespace
+
+bool Reel::lay(const Shot& shot) {
+  const Part& first = shot.parts.front();
+  // What its origin had published itself, or knew to have been published, is before it for certain.
+  const auto settled = std::ranges::find_if(std::views::reverse(parts_), [&](const Part& part) {
+    return part.shot->term == shot.term || part.clip.segment == shot.previous ||
+           born_of(part) < born_of(first) - 2 * kMostSkew;
+  });
+  Overlay overlay{shot, {settled.base(), parts_.end()}};
+  parts_.erase(settled.base(), parts_.end());
+  std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
+  return overlay.joined();
+}
+
+}  // namespace mixcast

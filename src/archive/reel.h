@@ -1,0 +1,42 @@
+#pragma once
+
+#include "archive/edit_list.h"
+
+namespace mixcast {
+
+struct Shot;
+
+// What one segment holds of one frame.
+struct Part {
+  Clip clip;
+  const Shot* shot = nullptr;
+  const VideoFrame* frame = nullptr;  // None if the shot has no timestamps.
+  std::int64_t position = 0;          // Counted like the frame's.
+};
+
+// What one origin published without a break in its numbers or timestamps.
+struct Shot {
+  int term = 0;            // Only their order counts.
+  SegmentId previous = 0;  // Of its run's first segment.
+  Take take;
+  std::vector<Part> parts;
+};
+
+// Shots laid over each other, as on a film editor's bench. Each hides the moments that it holds, and nothing
+// else.
+//
+// One encoder's versions are joined by timestamp, to the very packet. Those of two encoders are joined by
+// birth, and at keyframes.
+class Reel {
+ public:
+  // In the order of their numbers. They must outlive the reel. Returns whether what lies before the shot is
+  // known to lead right up to it.
+  bool lay(const Shot& shot);
+
+  [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
+
+ private:
+  std::vector<Part> parts_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,113 @@
+#include "media/alignment.h"
+
+#include <cstdlib>
+#include <map>
+#include <tuple>
+
+namespace mixcast {
+namespace {
+
+// RTMP counts whole milliseconds, and each connection rounds in its own way.
+constexpr std::int64_t kRounding = 2 * kTsTicksPerSecond / 1000;
+constexpr int kMostCompared = 600;
+// A packet lost on the way to one server spoils a picture, and must not make it another encoder.
+constexpr int kPicturesPerFlaw = 20;
+
+// Among this many frames a still picture repeats, though H.264 counts them in each header, usually to 16.
+constexpr std::size_t kStillRepeats = 48;
+
+// What the bytes say of one offset.
+struct Evidence {
+  int same_pictures = 0;
+  int other_pictures = 0;
+  int unpaired = 0;    // Frames that fall between two of the other take's.
+  int same_sound = 0;  // Less the frames whose sound differs.
+
+  [[nodiscard]] bool confirms() const {
+    return same_pictures > 0 && other_pictures * kPicturesPerFlaw <= same_pictures;
+  }
+  [[nodiscard]] bool says_nothing() const { return same_pictures + other_pictures + unpaired == 0; }
+};
+
+Evidence compare(Take one, Take other, std::int64_t offset) {
+  Evidence evidence;
+  const Take overlap = one.subspan(find_frame(one, other.front().dts - offset).index);
+  for (const VideoFrame& frame : overlap.first(std::min<std::size_t>(overlap.size(), kMostCompared))) {
+    const auto [index, found] = find_frame(other, frame.dts + offset);
+    if (index == other.size()) break;
+    const VideoFrame& twin = other[index];
+    const bool complete = &frame != &one.back() && &twin != &other.back();
+    evidence.unpaired += !found;
+    if (!found) continue;
+    evidence.same_pictures += frame.picture == twin.picture;
+    evidence.other_pictures += complete && frame.picture != twin.picture;
+    if (complete && (frame.sound != 0 || twin.sound != 0))
+      evidence.same_sound += frame.sound == twin.sound ? 1 : -1;
+  }
+  return evidence;
+}
+
+// Offsets that are worth trying, each with the skew that it implies.
+using Candidates = std::map<std::int64_t, Duration>;
+
+// An overlap includes an end of one of the takes. Each frame that looks like such an end suggests an offset.
+void add_lookalikes(Take probed, Take searched, int sign, Candidates& candidates) {
+  const std::size_t last = probed.size() - 1;
+  for (const std::size_t probe : {std::size_t{0}, last - (last > 0), last}) {
+    for (const VideoFrame& frame : searched) {
+      const Duration skew = std::chrono::abs(frame.born - probed[probe].born);
+      if (frame.picture != probed[probe].picture || skew > kMostSkew) continue;
+      const std::int64_t offset = sign * (frame.dts - probed[probe].dts);
+      const auto near = candidates.lower_bound(offset - kRounding);
+      if (near == candidates.end() || near->first > offset + kRounding) candidates.emplace(offset, skew);
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<std::int64_t> align(Take one, Take other) {
+  if (one.empty() || other.empty()) return std::nullopt;
+  // If the timestamps are the same, the offset is zero, or as many wraps as only one of the two has seen.
+  const std::int64_t born_apart = (other.front().born - one.front().born) / 1ms * kTsTicksPerSecond / 1000;
+  const std::int64_t skew_ticks = ticks_between(one.front().dts + born_apart, other.front().dts);
+  const std::int64_t zero = other.front().dts - one.front().dts - born_apart - skew_ticks;
+  const Duration skew = std::abs(skew_ticks) * 1000 / kTsTicksPerSecond * 1ms;
+
+  Candidates candidates;
+  add_lookalikes(one, other, 1, candidates);
+  add_lookalikes(other, one, -1, candidates);
+  const bool unmistakable = candidates.size() == 1 && std::max(one.size(), other.size()) >= kStillRepeats;
+  if (skew <= kMostSkew) candidates.emplace(zero, skew);
+
+  // A still picture fits in many places. Then the sound decides, then equal timestamps, then the least skew.
+  using Rank = std::tuple<bool, bool, bool, Duration>;
+  std::multimap<Rank, std::int64_t> confirmed;
+  for (const auto& [offset, implied] : candidates) {
+    const Evidence evidence = compare(one, other, offset);
+    if (evidence.confirms())
+      confirmed.emplace(Rank{evidence.same_sound<0, evidence.other_pictures> 0, offset != zero, implied},
+                        offset);
+  }
+  // Where the timestamps say that the takes do not overlap, only pictures that fit nowhere else overrule
+  // them.
+  const bool overruled = unmistakable && !confirmed.empty();
+  if (!overruled && skew <= kMostSkew && compare(one, other, zero).says_nothing()) return zero;
+  return confirmed.empty() ? std::nullopt : std::optional{confirmed.begin()->second};
+}
+
+FramePlace find_frame(Take take, std::int64_t dts) {
+  const auto frame = std::ranges::lower_bound(take, dts - kRounding, {}, &VideoFrame::dts);
+  return {static_cast<std::size_t>(frame - take.begin()),
+          frame != take.end() && frame->dts <= dts + kRounding};
+}
+
+std::int64_t end_of(const VideoFrame& theirs, const VideoFrame& ours, bool complete) {
+  const std::int64_t end = theirs.picture == ours.picture
+                               ? ours.video_end + theirs.end - theirs.video_end
+                               : ours.video_begin + theirs.end - theirs.video_begin;
+  // Another muxer may have put more sound behind this picture.
+  return complete && !theirs.ends_in_tables ? std::min(end, ours.end) : end;
+}
+
+}  // namespace mixcast

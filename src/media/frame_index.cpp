@@ -1,0 +1,72 @@
+#include "media/frame_index.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::int64_t kPacket = kTsPacketBytes;
+constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
+
+// FNV-1a. It goes byte by byte, so it does not matter where packets divide them.
+void digest(std::uint64_t& state, ByteView bytes) {
+  std::uint64_t hash = state;
+  for (const std::uint8_t byte : bytes) hash = (hash ^ byte) * 0x100000001b3;
+  state = hash;
+}
+
+}  // namespace
+
+void FrameIndex::add(ByteView media, Duration born, bool keyframe) {
+  // The tables may be a keyframe away, so the video is known by its stream id. A new encoder may move it.
+  if (keyframe) video_pid_.reset();
+  for (std::int64_t at = 0; at + kPacket <= std::ssize(media); at += kPacket)
+    add_packet(TsPacket{media.subspan(at, kPacket)}, size_ + at, born);
+  size_ += std::ssize(media);
+  if (frames_.empty()) return;
+  frames_.back().end = size_;
+  frames_.back().ends_in_tables = tables_.has_value();
+}
+
+void FrameIndex::forget_before(std::int64_t position) {
+  frames_.erase(frames_.begin(), std::ranges::lower_bound(frames_, position, {}, &VideoFrame::end));
+}
+
+std::vector<Take> FrameIndex::takes() const {
+  const auto breaks = [](const VideoFrame& one, const VideoFrame& next) {
+    return next.dts < one.dts || next.dts - one.dts > kLongestFrame;
+  };
+  std::vector<Take> takes;
+  for (Take rest = frames_; !rest.empty(); rest = rest.subspan(takes.back().size())) {
+    const auto last = std::ranges::adjacent_find(rest, breaks);
+    takes.emplace_back(rest.begin(), last == rest.end() ? last : last + 1);
+  }
+  return takes;
+}
+
+void FrameIndex::add_packet(const TsPacket& packet, std::int64_t position, Duration born) {
+  if (!video_pid_ && (packet.pes_stream().value_or(0) & 0xf0) == 0xe0) video_pid_ = packet.pid();
+  if (packet.pid() != video_pid_) {
+    if (packet.pid() == kPatPid && !tables_) tables_ = position;
+    if (packet.pes_stream() && !frames_.empty()) digest(frames_.back().sound, packet.elementary_bytes());
+    return;
+  }
+  if (const auto dts = packet.dts()) begin_frame(*dts, position, born);
+  tables_.reset();
+  if (frames_.empty()) return;
+  digest(frames_.back().picture, packet.elementary_bytes());
+  frames_.back().video_end = position + kPacket;
+}
+
+void FrameIndex::begin_frame(std::int64_t dts, std::int64_t position, Duration born) {
+  const std::int64_t begin = tables_.value_or(position);
+  if (!frames_.empty()) {
+    VideoFrame& last = frames_.back();
+    dts = last.dts + ticks_between(last.dts, dts);
+    if (dts == last.dts) return;
+    last.end = begin;
+    last.ends_in_tables = false;
+  }
+  constexpr std::uint64_t kFnvBasis = 0xcbf29ce484222325;
+  frames_.push_back({dts, born, kFnvBasis, 0, begin, position});
+}
+
+}  // namespace mixcast

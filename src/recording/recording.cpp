@@ -1,0 +1,79 @@
+#include "recording/recording.h"
+
+#include "archive/incomplete.h"
+
+namespace mixcast {
+namespace {
+
+std::string describe(const Hole& hole, std::span<const Clip> clips) {
+  const EventTime from = clips[hole.before_clip - 1].born;
+  const EventTime to = clips[hole.before_clip].born;
+  return fmt::format("up to {:.1f} s are missing after {}, as far as segment {}", to_seconds(to - from),
+                     to_local_time(from), hole.last_missing);
+}
+
+Segment cut_out(const Segment& segment, const Clip& clip) {
+  const ByteView media = ByteView{segment.media}.subspan(clip.offset, clip.size);
+  return {segment.id, segment.born, clip.keyframe, clip.size, {media.begin(), media.end()}};
+}
+
+}  // namespace
+
+Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
+  Recording recording{folder};
+  // Before the segments: an archive that catches up meanwhile is complete only after we have passed.
+  if (const auto reason = why_incomplete(folder))
+    recording.holes_.insert("the archive is marked as incomplete: " + *reason);
+  Editor editor;
+  const Result<> read = read_archive(
+      folder, [&](const Segment& segment) { return editor.add(segment), Result<>{}; }, excerpt.segments);
+  const EditList list = editor.finish();
+  if (!read && list.clips.empty()) return fail("{}", read.error());
+  return excerpt.find_in(folder, list.clips).map([&](ClipRange range) {
+    if (!read && range.end - range.begin == list.clips.size()) recording.holes_.insert(read.error());
+    recording.choose(list, range);
+    return std::move(recording);
+  });
+}
+
+void Recording::choose(const EditList& list, ClipRange range) {
+  const auto chosen = std::span{list.clips}.subspan(range.begin, range.end - range.begin);
+  clips_.assign(chosen.begin(), chosen.end());
+  replaced_ = list.replaced;
+  for (const Hole& hole : list.holes) {
+    // One at an edge may hold the excerpt's true beginning or end. A restart's is of the run before.
+    if (hole.before_clip < range.begin + hole.at_restart || hole.before_clip > range.end) continue;
+    (hole.at_restart ? losses_ : holes_).insert(describe(hole, list.clips));
+  }
+}
+
+Result<> Recording::play(const SegmentVisitor& visit) {
+  for (std::span<const Clip> rest = clips_; !rest.empty();) {
+    const auto end = std::ranges::is_sorted_until(rest, {}, &Clip::segment);
+    if (auto played = play_rising({rest.begin(), end}, visit); !played) return played;
+    rest = {end, rest.end()};
+  }
+  return {};
+}
+
+Result<> Recording::play_rising(std::span<const Clip> clips, const SegmentVisitor& visit) {
+  // What is pruned from the very beginning leaves no hole.
+  bool begun = clips.data() != clips_.data();
+  bool vanished = false;
+  Result<> played;
+  const auto play_clips = [&](const Segment& segment) {
+    for (; played && !clips.empty() && clips.front().segment <= segment.id; clips = clips.subspan(1)) {
+      const bool found = clips.front().segment == segment.id;
+      if (found) played = visit(cut_out(segment, clips.front()));
+      vanished = vanished || (begun && !found);
+      begun = begun || found;
+    }
+    return played;
+  };
+  const Result<> read = read_archive(folder_, play_clips, {clips.front().segment, clips.back().segment});
+  if (played && !read) holes_.insert(read.error());
+  if (played && (vanished || !clips.empty())) holes_.insert("a part of it was pruned during the export");
+  return played;
+}
+
+}  // namespace mixcast

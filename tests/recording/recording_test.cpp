@@ -1,0 +1,83 @@
+#include "recording/recording.h"
+
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "archive/incomplete.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Recorded : public ::testing::Test {
+ protected:
+  static SegmentId number(Term term, int count) { return number_at(kShowBegins, term) + count; }
+  [[nodiscard]] std::vector<Segment> term(Term term, int from, int to, SegmentId previous = 0) const {
+    return numbered(show.cuts(show.starts[from], show.starts[to]), term, previous);
+  }
+  void store(std::span<const Segment> own) { ASSERT_TRUE(Archive::open(folder, disk)->commit(own)); }
+  void copy(std::span<const Segment> copies) {
+    ASSERT_TRUE(Archive::open_copies(folder, disk)->commit(copies));
+  }
+
+  [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
+    return Recording::open(folder, excerpt).value();
+  }
+  static Bytes play(Recording&& recording) {
+    Bytes all;
+    EXPECT_TRUE(recording.play([&](const Segment& clip) {
+      return all = join({all, clip.media}), Result<>{};
+    }));
+    return all;
+  }
+
+  Footage show = film({});
+  Scratch scratch;
+  Path folder = scratch / "archive";
+  Disk disk;
+};
+
+TEST_F(Recorded, GoesBackAndForthBetweenVersionsAndCanGiveTheReplacedOne) {
+  store(term(1, 0, 300));
+  copy(term(2, 40, 90, number(1, 39)));
+
+  EXPECT_TRUE(play(open()) == show.stream);
+  EXPECT_TRUE(play(open({.from = "0:03", .to = "0:05"})) == show.frames(50, 150));
+  ASSERT_THAT(open().replaced(), ElementsAre(SegmentRange{number(1, 40), number(1, 89)}));
+  EXPECT_TRUE(play(open({.segments = open().replaced()[0]})) == show.frames(40, 90));
+}
+
+TEST_F(Recorded, NamesAHoleOnlyInExcerptsThatReachIt) {
+  const std::vector<Segment> all = term(1, 0, 300);
+  store(std::span{all}.first(110));
+  store(std::span{all}.subspan(160));
+
+  EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("up to 2.0 s are missing")));
+  EXPECT_EQ(open({.from = "0:03", .to = "0:08"}).holes().size(), 1);
+  EXPECT_THAT(open({.to = "0:02"}).holes(), IsEmpty());
+  EXPECT_THAT(open({.from = "0:09"}).holes(), IsEmpty());
+}
+
+TEST_F(Recorded, IsNotWholeWhileItIsMarkedAsIncomplete) {
+  store(term(1, 0, 50));
+  ASSERT_TRUE(mark_incomplete(folder, "still catching up"));
+  EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("still catching up")));
+  ASSERT_TRUE(mark_complete(folder));
+  EXPECT_THAT(open().holes(), IsEmpty());
+}
+
+TEST_F(Recorded, NoticesWhatIsPrunedFromUnderIt) {
+  store(term(1, 0, 50));
+  store(term(2, 50, 100));
+  Recording recording = open();
+  std::filesystem::remove(list_chunks(folder)->back());
+  EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+  EXPECT_THAT(recording.holes(), ElementsAre(HasSubstr("pruned")));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
