@@ -73,6 +73,12 @@ class Shots {
   std::int64_t position_ = 0;
 };
 
+// An origin with a standby begins a new term whenever it starts.
+bool is_lone_restart(SegmentId previous, const Clip& first) {
+  return previous + 1 != first.segment &&
+         (term_of(first.segment, first.born) == 0 || !is_new_term(previous, first.segment));
+}
+
 void append(std::vector<Clip>& clips, const Clip& clip) {
   const bool continues = !clips.empty() && clips.back().segment == clip.segment &&
                          clips.back().offset + clips.back().size == clip.offset;
@@ -100,16 +106,18 @@ EditList Editor::finish() const {
   std::map<const Shot*, Hole> holes;
   for (const Shot& shot : shots.all()) {
     if (reel.lay(shot) || shot.previous == 0 || holds(shot.previous)) continue;
-    const SegmentId first = shot.parts.front().clip.segment;
-    holes[&shot] = {0, shot.previous, shot.previous + 1 != first && !is_new_term(shot.previous, first)};
+    holes[&shot] = {0, shot.previous, is_lone_restart(shot.previous, shot.parts.front().clip)};
   }
 
   EditList list;
   for (const Part& part : reel.parts()) {
     // Where a later shot hides the beginning of this one, it hides the hole too, or has one of its own.
     const auto hole = holes.find(part.shot);
-    if (hole != holes.end() && part.position == 0 && !list.clips.empty())
-      list.holes.emplace_back(hole->second).before_clip = list.clips.size();
+    if (hole != holes.end() && part.position == 0) {
+      hole->second.before_clip = list.clips.size();
+      list.clips.empty() ? void(list.begins_after = hole->second.last_missing)
+                         : list.holes.push_back(hole->second);
+    }
     append(list.clips, part.clip);
   }
   list.replaced = left_out_of(list.clips);

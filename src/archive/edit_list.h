@@ -29,7 +29,7 @@ struct Clip {
 
 // Segments that were published and are not here, with no other version in their place.
 struct Hole {
-  std::size_t before_clip = 0;  // Never the first: an archive may begin anywhere.
+  std::size_t before_clip = 0;  // Never the first: retention removes the beginning.
   SegmentId last_missing = 0;
   bool at_restart = false;  // An origin without a standby came back with an old disk.
 };
@@ -42,6 +42,7 @@ struct EditList {
   std::vector<Clip> clips;
   std::vector<Hole> holes;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
+  SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.
 };
 
 // Works out the edit list. It keeps no media, and owns no file or clock.

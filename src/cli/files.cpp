@@ -51,6 +51,9 @@ Result<> print_events(const Path& folder) {
 }
 
 Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
+  if (recording.begins_after() > flags.excerpt.segments.first)
+    inform(fmt::format("the archive begins after segment {}: the rest was pruned, or is elsewhere",
+                       recording.begins_after()));
   for (const auto [first, last] : recording.replaced())
     inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
   for (const auto& each : {recording.losses(), recording.holes()}) std::ranges::for_each(each, warn);

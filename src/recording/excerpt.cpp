@@ -53,6 +53,7 @@ Result<ClipRange> between(Events events, EventTime from, EventTime to) {
     const auto beyond = std::ranges::upper_bound(keyframes, to, {}, &Event::Keyframe::born);
     if (!range) range = {.begin = (first == keyframes.begin() ? first : std::prev(first))->clip};
     range->end = beyond == keyframes.end() ? event.end : beyond->clip;
+    range->ends_event = beyond == keyframes.end() && event.ended;
   }
   if (range) return *range;
   return fail("nothing was recorded in that time; the recording runs from {} to {}",

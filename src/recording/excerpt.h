@@ -10,6 +10,7 @@ namespace mixcast {
 struct ClipRange {
   std::size_t begin = 0;
   std::size_t end = 0;
+  bool ends_event = false;  // The organizer ended it there.
 };
 
 // A part of an archive, in the organizer's words. What is empty sets no limit.

@@ -40,9 +40,10 @@ void Recording::choose(const EditList& list, ClipRange range) {
   const auto chosen = std::span{list.clips}.subspan(range.begin, range.end - range.begin);
   clips_.assign(chosen.begin(), chosen.end());
   replaced_ = list.replaced;
+  if (range.begin == 0) begins_after_ = list.begins_after;
   for (const Hole& hole : list.holes) {
-    // One at an edge may hold the excerpt's true beginning or end. A restart's is of the run before.
-    if (hole.before_clip < range.begin + hole.at_restart || hole.before_clip > range.end) continue;
+    // One at an edge may hold the excerpt's true beginning or end.
+    if (hole.before_clip < range.begin || hole.before_clip + range.ends_event > range.end) continue;
     (hole.at_restart ? losses_ : holes_).insert(describe(hole, list.clips));
   }
 }

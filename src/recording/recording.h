@@ -22,7 +22,9 @@ class Recording {
   [[nodiscard]] const std::set<std::string>& holes() const { return holes_; }
   // Likewise, but lost with the disk of an origin that has no standby, and so for good.
   [[nodiscard]] const std::set<std::string>& losses() const { return losses_; }
+  // As in the edit list.
   [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
+  [[nodiscard]] SegmentId begins_after() const { return begins_after_; }
 
  private:
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
@@ -35,6 +37,7 @@ class Recording {
   std::set<std::string> holes_;
   std::set<std::string> losses_;
   std::vector<SegmentRange> replaced_;
+  SegmentId begins_after_ = 0;
 };
 
 }  // namespace mixcast

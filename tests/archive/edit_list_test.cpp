@@ -118,6 +118,7 @@ TEST_F(Editing, MissingSegmentsAreHolesButAPrunedBeginningAndAPauseAreNot) {
   publish(show, 2, 200, 250, publish(show, 1, 0, 100));
   stored.erase(number(1, 0));
   EXPECT_THAT(edit().holes, IsEmpty());
+  EXPECT_EQ(edit().begins_after, number(1, 0));
 
   stored.erase(number(1, 50));
   stored.erase(number(1, 99));

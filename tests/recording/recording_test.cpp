@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
+#include "archive/events.h"
 #include "archive/incomplete.h"
 #include "tests/support/footage.h"
 
@@ -60,6 +61,14 @@ TEST_F(Recorded, NamesAHoleOnlyInExcerptsThatReachIt) {
   EXPECT_EQ(open({.from = "0:03", .to = "0:08"}).holes().size(), 1);
   EXPECT_THAT(open({.to = "0:02"}).holes(), IsEmpty());
   EXPECT_THAT(open({.from = "0:09"}).holes(), IsEmpty());
+}
+
+TEST_F(Recorded, WhatIsMissingAfterAnEventsEndIsNoHoleInIt) {
+  store(term(1, 0, 50));
+  store(term(3, 200, 250, number(2, 7)));
+  ASSERT_TRUE(mark_event_end(folder, number(1, 49)));
+  EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty());
+  EXPECT_EQ(open({.event = "2"}).holes().size(), 1);
 }
 
 TEST_F(Recorded, IsNotWholeWhileItIsMarkedAsIncomplete) {

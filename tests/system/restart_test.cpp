@@ -50,6 +50,9 @@ TEST_F(OriginRestart, WithAnOldDisk) {
     fs::remove_all(data);
     fs::rename(scratch / "old", data);
   });
+  Program exported{{"archive", "export", "--data", data}};
+  EXPECT_EQ(exported.wait(), 0);
+  EXPECT_TRUE(says(exported, "are missing")) << exported.errors();
 }
 
 TEST_F(OriginRestart, WithAnEmptyDiskAndAFreshTracker) {
