@@ -8,7 +8,10 @@ namespace mixcast {
 
 void HighWater::add(const Segment& segment) {
   const Term its_term = term_of(segment.id, segment.born);
-  add(HighWater{segment.id, its_term, std::max(segment.born, time_of(segment.id, its_term))});
+  time = std::max(time, std::optional{std::max(segment.born, time_of(segment.id, its_term))});
+  // Only the highest number's term counts. A run's first segments were born before it began, and so pass for
+  // the next term's.
+  if (segment.id > number) std::tie(number, term) = std::pair{segment.id, its_term};
 }
 
 void HighWater::add(const HighWater& other) {

@@ -68,6 +68,12 @@ TEST_F(Copies, CountForTheNextRunsNumbers) {
   EXPECT_EQ(water.time, kShowBegins + 2s);
 }
 
+TEST_F(Copies, InputThatWaitedForTheElectionDoesNotRaiseTheTerm) {
+  store(copies(), kFirst, 1, kShowBegins - 500ms);
+  store(copies(), kFirst + 1, 1, kShowBegins + 40ms);
+  EXPECT_EQ(own().high_water().term, 1);
+}
+
 TEST_F(Copies, StandInForARottenRecord) {
   store(own(), kFirst, 5);
   const Path chunk = list_chunks(data)->front();
