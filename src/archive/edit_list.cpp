@@ -19,9 +19,9 @@ class Shots {
     const std::int64_t lead_in = takes.empty() ? index.size() : takes.front().front().begin;
     if (const Part* last = lead_in > 0 && !segments.front().keyframe ? last_part_of(previous) : nullptr) {
       const VideoFrame& frame = shared_frames_.emplace_back(go_on_from(*last, lead_in));
-      add_shot({term, previous, {&frame, 1}});
+      add_shot({term, previous, {&frame, 1}, last->shot->timeline});
     }
-    for (const Take& take : takes) add_shot({term, previous, take});
+    for (const Take& take : takes) add_shot({term, previous, take, take});
     if (position_ == index.size()) return;
     all_.push_back({term, previous});
     add_parts_until(index.size(), nullptr);

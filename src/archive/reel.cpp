@@ -32,10 +32,12 @@ struct Fit {
   std::optional<std::int64_t> end;
 };
 
-std::optional<Fit> fit(const Shot& shot, Take older) {
-  const Duration born = born_of(shot.parts.front()).time_since_epoch();
-  older = {std::ranges::lower_bound(older, born - 2 * kMostSkew, {}, &VideoFrame::born), older.end()};
-  const auto offset = align(older, shot.take);
+std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
+  const auto recent = [since = born_of(shot.parts.front()).time_since_epoch() - 2 * kMostSkew](Take take) {
+    return Take{std::ranges::lower_bound(take, since, {}, &VideoFrame::born), take.end()};
+  };
+  const Take older = older_shot.take;
+  const auto offset = align(recent(older_shot.timeline), recent(shot.timeline));
   if (!offset) return std::nullopt;
   Fit fit{*offset};
   if (const auto [index, found] = find_frame(older, shot.take.front().dts - *offset); found)
@@ -50,7 +52,7 @@ class Overlay {
  public:
   Overlay(const Shot& shot, std::vector<Part> older) : shot_(shot), older_(std::move(older)) {
     for (const Part& part : older_) {
-      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, part.shot->take);
+      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot);
     }
   }
 

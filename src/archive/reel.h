@@ -19,6 +19,8 @@ struct Shot {
   int term = 0;            // Only their order counts.
   SegmentId previous = 0;  // Of its run's first segment.
   Take take;
+  // The take whose timestamps it has: its own, unless it is only the rest of a frame that another shot began.
+  Take timeline;
   std::vector<Part> parts;
 };
 

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <map>
+#include <set>
 #include <tuple>
 
 namespace mixcast {
@@ -20,14 +21,22 @@ constexpr std::size_t kStillRepeats = 48;
 struct Evidence {
   int same_pictures = 0;
   int other_pictures = 0;
-  int unpaired = 0;    // Frames that fall between two of the other take's.
+  // Where frames fall between two of the other take's. One such place is a gap in that one's input.
+  std::set<std::size_t> unpaired;
   int same_sound = 0;  // Less the frames whose sound differs.
 
   [[nodiscard]] bool confirms() const {
     return same_pictures > 0 && other_pictures * kPicturesPerFlaw <= same_pictures;
   }
-  [[nodiscard]] bool says_nothing() const { return same_pictures + other_pictures + unpaired == 0; }
+  [[nodiscard]] bool says_nothing() const {
+    return same_pictures + other_pictures == 0 && unpaired.size() < 2;
+  }
 };
+
+// The beginnings of two incomplete pictures prove nothing.
+bool look_alike(Take one, const VideoFrame& frame, Take other, const VideoFrame& twin) {
+  return frame.picture == twin.picture && (&frame != &one.back() || &twin != &other.back());
+}
 
 Evidence compare(Take one, Take other, std::int64_t offset) {
   Evidence evidence;
@@ -35,11 +44,13 @@ Evidence compare(Take one, Take other, std::int64_t offset) {
   for (const VideoFrame& frame : overlap.first(std::min<std::size_t>(overlap.size(), kMostCompared))) {
     const auto [index, found] = find_frame(other, frame.dts + offset);
     if (index == other.size()) break;
+    if (!found) {
+      evidence.unpaired.insert(index);
+      continue;
+    }
     const VideoFrame& twin = other[index];
     const bool complete = &frame != &one.back() && &twin != &other.back();
-    evidence.unpaired += !found;
-    if (!found) continue;
-    evidence.same_pictures += frame.picture == twin.picture;
+    evidence.same_pictures += look_alike(one, frame, other, twin);
     evidence.other_pictures += complete && frame.picture != twin.picture;
     if (complete && (frame.sound != 0 || twin.sound != 0))
       evidence.same_sound += frame.sound == twin.sound ? 1 : -1;
@@ -56,7 +67,7 @@ void add_lookalikes(Take probed, Take searched, int sign, Candidates& candidates
   for (const std::size_t probe : {std::size_t{0}, last - (last > 0), last}) {
     for (const VideoFrame& frame : searched) {
       const Duration skew = std::chrono::abs(frame.born - probed[probe].born);
-      if (frame.picture != probed[probe].picture || skew > kMostSkew) continue;
+      if (!look_alike(probed, probed[probe], searched, frame) || skew > kMostSkew) continue;
       const std::int64_t offset = sign * (frame.dts - probed[probe].dts);
       const auto near = candidates.lower_bound(offset - kRounding);
       if (near == candidates.end() || near->first > offset + kRounding) candidates.emplace(offset, skew);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "tests/support/footage.h"
 
@@ -64,29 +65,60 @@ TEST_F(Editing, AReplacedOriginFillsAGapInItsSuccessorsInput) {
   }
 }
 
-// Each successor goes on from some segment of some predecessor. All cut and date the stream in their own way.
-TEST_F(Editing, EveryPacketComesOnceWhereverTermsBeginAndEnd) {
-  for (std::uint64_t seed = 0; seed < 400; ++seed) {
-    Random random{seed};
-    show = film({.still = seed % 2 == 0, .silent = seed % 4 == 0}, 150);
-    stored.clear();
-    std::vector<std::pair<SegmentId, std::size_t>> ends{{0, 0}};
-    std::size_t reached = 0;
-    for (Term term = 1; term <= 3; ++term) {
-      const auto [previous, from] = ends[term == 1 ? 0 : 1 + random.below(ends.size() - 1)];
-      const std::size_t packets = 1 + random.below(random.chance(0.3) ? 12 : 400);
-      std::size_t to = from + packets * kTsPacketBytes;
-      while (TsPacket{show.bytes(to - kTsPacketBytes, to)}.pid() % kPmtPid == kPatPid)
-        to += kTsPacketBytes;  // No segment ends with tables.
-      const auto segments =
-          numbered(show.cuts(from, to, random.below(2000) * 1ms, 1 + random.below(12)), term, previous);
-      for (std::size_t end = from; const Segment& segment : segments)
-        ends.emplace_back(segment.id, end += segment.size);
-      store(segments);
-      reached = std::max(reached, to);
-    }
-    EXPECT_TRUE(exports(show.bytes(0, reached))) << "seed " << seed;
+// Random terms. Each goes on from some segment of an earlier one, at the very packet or at a later keyframe.
+// All cut and date the stream in their own way, and some miss a part of it.
+class RandomTerms {
+ public:
+  RandomTerms(const Footage& show, std::uint64_t seed) : show_(show), random_(seed) {
+    for (Term term = 1; term <= 5; ++term) add(term);
   }
+
+  [[nodiscard]] bool export_each_packet_once() const {
+    std::vector<std::size_t> exported;
+    for (const Clip& clip : editor_.finish().clips) {
+      for (std::size_t at = 0; at < clip.size; at += kTsPacketBytes)
+        exported.push_back(spans_.at(clip.segment).first + clip.offset + at);
+    }
+    return std::ranges::equal(exported, published_);
+  }
+
+ private:
+  void add(Term term) {
+    SegmentId previous = spans_.empty() ? 0 : std::next(spans_.begin(), random_.below(spans_.size()))->first;
+    std::size_t from = previous == 0 ? 0 : spans_[previous].second;
+    if (previous != 0 && random_.chance(0.3)) {
+      from = show_.starts[(show_.frame_at(from) / kGop + 1) * kGop];
+      if (random_.chance(0.3)) previous = 0;
+    }
+    std::size_t to = from + kTsPacketBytes * (1 + random_.below(random_.chance(0.3) ? 12 : 500));
+    while (TsPacket{show_.bytes(to - kTsPacketBytes, to)}.pid() % kPmtPid == kPatPid)
+      to += kTsPacketBytes;  // The cutter keeps tables with their picture.
+    const int gap = show_.frame_at(from) + 1 + static_cast<int>(random_.below(50));
+    const int gap_end = gap + static_cast<int>(random_.below(35));
+
+    std::vector<Cut> cuts;
+    for (const Cut& cut : show_.cuts(from, to, random_.below(2000) * 1ms, 1 + random_.below(12))) {
+      const std::size_t begin = std::exchange(from, from + cut.size);
+      if (gap <= show_.frame_at(begin) && show_.frame_at(begin) < gap_end) continue;
+      spans_[number_at(kShowBegins, term) + std::ssize(cuts)] = {begin, from};
+      for (std::size_t at = begin; at < from; at += kTsPacketBytes) published_.insert(at);
+      cuts.push_back(cut);
+    }
+    for (const Segment& segment : numbered(cuts, term, previous)) editor_.add(segment);
+  }
+
+  const Footage& show_;
+  Random random_;
+  Editor editor_;
+  std::map<SegmentId, std::pair<std::size_t, std::size_t>> spans_;
+  std::set<std::size_t> published_;
+};
+
+TEST_F(Editing, EveryPublishedPacketComesOnceWhereverTermsBeginAndEnd) {
+  const std::array shows{film({}, 500), film({.still = true}, 500),
+                         film({.still = true, .silent = true}, 500)};
+  for (std::uint64_t seed = 0; seed < 1500; ++seed)
+    EXPECT_TRUE(RandomTerms(shows[seed % 3], seed).export_each_packet_once()) << "seed " << seed;
 }
 
 TEST_F(Editing, VersionsAreJoinedWithoutALinkAndWithTimestampsFromAnotherStart) {
@@ -94,6 +126,16 @@ TEST_F(Editing, VersionsAreJoinedWithoutALinkAndWithTimestampsFromAnotherStart) 
   publish(show, 1, 0, 200);
   publish(other, 2, 50, 100, 0, 2s);
   EXPECT_TRUE(exports(join({show.frames(0, 50), other.frames(50, 100), show.frames(100, 200)})));
+}
+
+TEST_F(Editing, AShortTermThatBeginsInsideAFrameHasItsPredecessorsTimestampsThere) {
+  const Footage second = film({.first_stamp = 4s});
+  const Footage third = film({.first_stamp = 6s});
+  const std::size_t inside = show.starts[60] + 3 * kTsPacketBytes;
+  const SegmentId last = store(numbered(show.cuts(0, inside), 1));
+  store(numbered(second.cuts(inside, show.starts[61], 1s), 2, last));
+  publish(third, 3, 40, 70, number(1, 39));
+  EXPECT_TRUE(exports(join({show.frames(0, 40), third.frames(40, 70)})));
 }
 
 TEST_F(Editing, TwoEncodersAreJoinedAtKeyframes) {
