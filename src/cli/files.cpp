@@ -1,5 +1,7 @@
 // The commands that only touch files: keygen, archive and config.
 
+#include <fmt/format.h>
+
 #include "archive/archive_reader.h"
 #include "archive/events.h"
 #include "archive/key_file.h"
@@ -56,13 +58,16 @@ Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
                        recording.begins_after()));
   for (const auto [first, last] : recording.replaced())
     inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
-  for (const auto& each : {recording.losses(), recording.holes()}) std::ranges::for_each(each, warn);
+  std::set<std::string> missing = recording.holes();
+  missing.insert(recording.losses().begin(), recording.losses().end());
   // The contract has stdout carry "the stored stream" also after a restart with an old disk.
-  const bool whole = recording.holes().empty() && (recording.losses().empty() || flags.out.empty());
-  if (whole || flags.accept_holes) return {};
+  const bool excused = flags.accept_holes || (recording.holes().empty() && flags.out.empty());
+  if (excused) std::ranges::for_each(missing, warn);
+  if (excused || missing.empty()) return {};
   return fail(
-      "all that is here was written, but it is not complete. Export from a partner, let this server "
-      "catch up, or give --accept-holes");
+      "the export is not complete: {}. Export from a partner, let this server catch up, or give "
+      "--accept-holes",
+      fmt::join(missing, "; "));
 }
 
 Result<> export_excerpt(const ArchiveFlags& flags) {

@@ -8,7 +8,7 @@ namespace {
 std::string describe(const Hole& hole, std::span<const Clip> clips) {
   const EventTime from = clips[hole.before_clip - 1].born;
   const EventTime to = clips[hole.before_clip].born;
-  return fmt::format("up to {:.1f} s are missing after {}, as far as segment {}", to_seconds(to - from),
+  return fmt::format("up to {:.2f} s are missing after {}, as far as segment {}", to_seconds(to - from),
                      to_local_time(from), hole.last_missing);
 }
 

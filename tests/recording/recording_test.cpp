@@ -57,7 +57,7 @@ TEST_F(Recorded, NamesAHoleOnlyInExcerptsThatReachIt) {
   store(std::span{all}.first(110));
   store(std::span{all}.subspan(160));
 
-  EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("up to 2.0 s are missing")));
+  EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("up to 2.04 s are missing")));
   EXPECT_EQ(open({.from = "0:03", .to = "0:08"}).holes().size(), 1);
   EXPECT_THAT(open({.to = "0:02"}).holes(), IsEmpty());
   EXPECT_THAT(open({.from = "0:09"}).holes(), IsEmpty());
