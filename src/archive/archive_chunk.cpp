@@ -18,6 +18,8 @@ constexpr int kFollowsNumberBefore = 4;
 constexpr int kNamesPrevious = 8;
 constexpr std::size_t kPreviousBytes = 6;
 constexpr std::string_view kExtension = ".chunk";
+// Programs that would take Segment::previous for media refuse a chunk whose name has this after the salt.
+constexpr std::string_view kFormat = "-2";
 constexpr std::string_view kUnsaltedExtension = ".segments";
 
 struct Record {
@@ -86,7 +88,8 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
 // Without its salt a chunk would read as one torn write, which a restart cuts off.
 Result<std::optional<Salt>> salt_in_name(const Path& path) {
   if (path.extension() == kUnsaltedExtension) return std::nullopt;
-  const std::string name = path.stem();
+  std::string name = path.stem();
+  if (name.ends_with(kFormat)) name.resize(name.size() - kFormat.size());
   const std::string digits = name.substr(name.find('-') + 1);
   std::uint64_t salt = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);
@@ -141,7 +144,8 @@ Result<Chunk> read_chunk(const Path& path) {
 }
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
-  return folder / fmt::format("{:015}-{:016x}{}", first, static_cast<std::uint64_t>(salt), kExtension);
+  return folder /
+         fmt::format("{:015}-{:016x}{}{}", first, static_cast<std::uint64_t>(salt), kFormat, kExtension);
 }
 
 SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }

@@ -8,7 +8,8 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named FIRST-SALT.chunk for its first segment and a random salt.
+// An archive is a folder of chunks, each named FIRST-SALT-2.chunk for its first segment, a random salt and
+// the format. The first format has no number, and no `previous`.
 // A chunk is a run of records. A record, little-endian:
 //
 //   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
