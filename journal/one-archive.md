@@ -45,3 +45,13 @@ An export now reads the archive twice. An hour of synthetic 2.5 Mbit/s (1.1 GB, 
 With a new timestamp base for each of three random terms, as over RTMP, 260 of 6,000 simulated archives came out wrong, and 484 when terms may also begin at a later
 keyframe. Those runs cut most frames into several segments, and end a tenth of the terms within two frames. In those that we traced, two versions shared no whole
 frame, so births decided. Usually a part of one frame was doubled or lost, but once 11 frames were.
+
+## A second reader
+
+Of those 260 and 484 archives, 50 and 269 were short, and their exports would have exited 0. An export now fails wherever it leaves out something whose picture it has
+not seen in the other version. None of the same archives is silently short any more, at the price that 681 and 857 of the 6,000 fail. The reader also
+found that a later term could hide a hole along with the beginning of the run that named it, that an excerpt passed over an unreadable last
+chunk, and that b8c97ae would export `previous` as media. It now refuses the new chunks, by their names.
+
+Both cases of exit 0 stand, since the export names them. The changed tests are as strict as before: the cases of skew between two servers are now
+among the random terms, and of two encoders the longer version must be exported, as all that was published is owed.

@@ -2,9 +2,11 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "archive/reel.h"
 #include "base/term.h"
+#include "media/alignment.h"
 
 namespace mixcast {
 namespace {
@@ -103,23 +105,36 @@ EditList Editor::finish() const {
   }
 
   Reel reel;
-  std::map<const Shot*, Hole> holes;
+  std::set<const Shot*> loose;  // Nothing is known to lead right up to them.
   for (const Shot& shot : shots.all()) {
-    if (reel.lay(shot) || shot.previous == 0 || holds(shot.previous)) continue;
-    holes[&shot] = {0, shot.previous, is_lone_restart(shot.previous, shot.parts.front().clip)};
+    if (!reel.lay(shot)) loose.insert(&shot);
   }
 
-  EditList list;
+  EditList list{.guesses = reel.guesses()};
+  std::map<const Shot*, std::size_t> breaks;  // The clips at which those begin.
   for (const Part& part : reel.parts()) {
-    // Where a later shot hides the beginning of this one, it hides the hole too, or has one of its own.
-    const auto hole = holes.find(part.shot);
-    if (hole != holes.end() && part.position == 0) {
-      hole->second.before_clip = list.clips.size();
-      list.clips.empty() ? void(list.begins_after = hole->second.last_missing)
-                         : list.holes.push_back(hole->second);
-    }
+    const bool opens_shot = part.position == part.shot->parts.front().position;
     append(list.clips, part.clip);
+    if (opens_shot && loose.contains(part.shot)) breaks[part.shot] = list.clips.size() - 1;
   }
+
+  std::map<std::size_t, Hole> holes;
+  for (const Shot& shot : shots.all()) {
+    const Part& first = shot.parts.front();
+    if (first.position != 0 || shot.previous == 0 || holds(shot.previous)) continue;
+    if (const auto own = breaks.find(&shot); own != breaks.end()) {
+      holes[own->second] = {own->second, shot.previous, is_lone_restart(shot.previous, first.clip)};
+    } else if (const auto since = birth_before(shot.previous)) {
+      // Another version is here at the end of what is missing, but it need not have all of it.
+      for (const std::size_t at : std::views::values(breaks)) {
+        if (at > 0 && list.clips[at].born > *since - kMostSkew &&
+            list.clips[at - 1].born < first.clip.born + kMostSkew)
+          holes.emplace(at, Hole{at, shot.previous});
+      }
+    }
+  }
+  for (const auto& [at, hole] : holes)
+    at == 0 ? void(list.begins_after = hole.last_missing) : list.holes.push_back(hole);
   list.replaced = left_out_of(list.clips);
   return list;
 }
@@ -128,6 +143,13 @@ bool Editor::holds(SegmentId id) const {
   return std::ranges::any_of(runs_, [&](const Run& run) {
     return run.segments.front().segment <= id && id <= run.segments.back().segment;
   });
+}
+
+std::optional<EventTime> Editor::birth_before(SegmentId missing) const {
+  for (const Run& run : std::views::reverse(runs_)) {
+    if (run.segments.back().segment < missing) return run.segments.back().born;
+  }
+  return std::nullopt;
 }
 
 std::vector<SegmentRange> Editor::left_out_of(const std::vector<Clip>& clips) const {

@@ -34,6 +34,12 @@ struct Hole {
   bool at_restart = false;  // An origin without a standby came back with an old disk.
 };
 
+// The births of what was left out as a second version, though no picture confirms that it is one.
+struct Guess {
+  EventTime from;
+  EventTime to;
+};
+
 // How to play an archive so that every published moment comes once, and in order.
 //
 // An origin that has been replaced, and does not know yet, leaves a second version of what its successor
@@ -41,6 +47,7 @@ struct Hole {
 struct EditList {
   std::vector<Clip> clips;
   std::vector<Hole> holes;
+  std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.
 };
@@ -61,6 +68,8 @@ class Editor {
   };
 
   [[nodiscard]] bool holds(SegmentId id) const;
+  // Of the nearest stored segment before a missing one, if there is any.
+  [[nodiscard]] std::optional<EventTime> birth_before(SegmentId missing) const;
   [[nodiscard]] std::vector<SegmentRange> left_out_of(const std::vector<Clip>& clips) const;
 
   std::deque<Run> runs_;

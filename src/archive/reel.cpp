@@ -58,6 +58,7 @@ class Overlay {
 
   std::vector<Part> merge() {
     end_at_other_encoders_keyframe();
+    for (const Part& part : std::span{shot_.parts}.subspan(kept_)) note_guess(part);
     if (kept_ == 0) return older_;
     for (const Part& part : older_) {
       const std::optional<Fit>& fit = fits_[part.shot];
@@ -68,8 +69,11 @@ class Overlay {
   }
 
   [[nodiscard]] bool joined() const {
-    return std::ranges::any_of(fits_, [](const auto& entry) { return entry.second && entry.second->begin; });
+    return std::ranges::any_of(fits_, [](const auto& entry) {
+      return entry.second && entry.second->begin > entry.first->parts.front().position;
+    });
   }
+  [[nodiscard]] std::optional<Guess> guess() const { return guess_; }
 
  private:
   // Another encoder's version that outlasts the shot can be decoded only from one of its keyframes.
@@ -96,7 +100,8 @@ class Overlay {
 
   void place_by_birth(const Part& part) {
     if (born_of(part) >= hidden_until_) place_shot_until(kept_);
-    if (born_of(part) >= hidden_until_ || born_of(part) < born_of(shot_.parts.front())) keep(part);
+    const bool hidden = born_of(shot_.parts.front()) <= born_of(part) && born_of(part) < hidden_until_;
+    hidden ? note_guess(part) : keep(part);
   }
 
   void place_by_dts(const Part& part, const Fit& fit) {
@@ -108,10 +113,19 @@ class Overlay {
       place_shot_until(next - shot_.parts.begin());
       return keep(part);
     }
-    keep(slice(part, INT64_MIN, fit.begin.value_or(before ? INT64_MAX : INT64_MIN)));
+    const Part head = slice(part, INT64_MIN, fit.begin.value_or(before ? INT64_MAX : INT64_MIN));
+    keep(head);
     const Part rest = slice(part, fit.end.value_or(after ? INT64_MIN : INT64_MAX), INT64_MAX);
     if (rest.clip.size > 0) place_shot_until(kept_);
     keep(rest);
+    // Timestamps with different starts may be equal by chance.
+    const bool confirmed = found && shot_.take[index].opening == part.frame->opening;
+    if (!confirmed && head.clip.size + rest.clip.size < part.clip.size) note_guess(part);
+  }
+
+  void note_guess(const Part& left_out) {
+    const EventTime born = born_of(left_out);
+    guess_ = guess_ ? Guess{std::min(guess_->from, born), std::max(guess_->to, born)} : Guess{born, born};
   }
 
   void place_shot_until(std::size_t end) {
@@ -129,6 +143,7 @@ class Overlay {
   std::size_t kept_ = shot_.parts.size();           // Of the shot's.
   std::size_t placed_ = 0;
   std::vector<Part> merged_;
+  std::optional<Guess> guess_;
 };
 
 }  // namespace
@@ -143,6 +158,7 @@ bool Reel::lay(const Shot& shot) {
   Overlay overlay{shot, {settled.base(), parts_.end()}};
   parts_.erase(settled.base(), parts_.end());
   std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
+  if (overlay.guess()) guesses_.push_back(*overlay.guess());
   return overlay.joined();
 }
 

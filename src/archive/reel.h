@@ -36,9 +36,11 @@ class Reel {
   bool lay(const Shot& shot);
 
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
+  [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
 
  private:
   std::vector<Part> parts_;
+  std::vector<Guess> guesses_;
 };
 
 }  // namespace mixcast

@@ -96,9 +96,8 @@ std::optional<std::int64_t> align(Take one, Take other) {
   std::multimap<Rank, std::int64_t> confirmed;
   for (const auto& [offset, implied] : candidates) {
     const Evidence evidence = compare(one, other, offset);
-    if (evidence.confirms())
-      confirmed.emplace(Rank{evidence.same_sound<0, evidence.other_pictures> 0, offset != zero, implied},
-                        offset);
+    const Rank rank{evidence.same_sound < 0, evidence.other_pictures != 0, offset != zero, implied};
+    if (evidence.confirms()) confirmed.emplace(rank, offset);
   }
   // Where the timestamps say that the takes do not overlap, only pictures that fit nowhere else overrule
   // them.

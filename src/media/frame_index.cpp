@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::int64_t kPacket = kTsPacketBytes;
 constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
+// So many fit in a picture's first packet, with or without a clock reference.
+constexpr std::size_t kOpeningBytes = 128;
 
 // FNV-1a. It goes byte by byte, so it does not matter where packets divide them.
 void digest(std::uint64_t& state, ByteView bytes) {
@@ -49,14 +51,14 @@ void FrameIndex::add_packet(const TsPacket& packet, std::int64_t position, Durat
     if (packet.pes_stream() && !frames_.empty()) digest(frames_.back().sound, packet.elementary_bytes());
     return;
   }
-  if (const auto dts = packet.dts()) begin_frame(*dts, position, born);
+  if (const auto dts = packet.dts()) begin_frame(*dts, packet.elementary_bytes(), position, born);
   tables_.reset();
   if (frames_.empty()) return;
   digest(frames_.back().picture, packet.elementary_bytes());
   frames_.back().video_end = position + kPacket;
 }
 
-void FrameIndex::begin_frame(std::int64_t dts, std::int64_t position, Duration born) {
+void FrameIndex::begin_frame(std::int64_t dts, ByteView picture, std::int64_t position, Duration born) {
   const std::int64_t begin = tables_.value_or(position);
   if (!frames_.empty()) {
     VideoFrame& last = frames_.back();
@@ -66,7 +68,8 @@ void FrameIndex::begin_frame(std::int64_t dts, std::int64_t position, Duration b
     last.ends_in_tables = false;
   }
   constexpr std::uint64_t kFnvBasis = 0xcbf29ce484222325;
-  frames_.push_back({dts, born, kFnvBasis, 0, begin, position});
+  frames_.push_back({dts, born, kFnvBasis, 0, kFnvBasis, begin, position});
+  digest(frames_.back().opening, picture.first(std::min(picture.size(), kOpeningBytes)));
 }
 
 }  // namespace mixcast

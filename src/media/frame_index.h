@@ -17,6 +17,7 @@ struct VideoFrame {
   // Digests of the coded picture and sound, without what a muxer puts around them.
   std::uint64_t picture = 0;
   std::uint64_t sound = 0;
+  std::uint64_t opening = 0;  // Of the picture's first bytes, which an incomplete one has too.
 
   std::int64_t begin = 0;
   std::int64_t video_begin = 0;
@@ -42,7 +43,7 @@ class FrameIndex {
 
  private:
   void add_packet(const TsPacket& packet, std::int64_t position, Duration born);
-  void begin_frame(std::int64_t dts, std::int64_t position, Duration born);
+  void begin_frame(std::int64_t dts, ByteView picture, std::int64_t position, Duration born);
 
   std::vector<VideoFrame> frames_;
   std::int64_t size_ = 0;

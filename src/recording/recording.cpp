@@ -1,6 +1,7 @@
 #include "recording/recording.h"
 
 #include "archive/incomplete.h"
+#include "media/alignment.h"
 
 namespace mixcast {
 namespace {
@@ -30,8 +31,12 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   const EditList list = editor.finish();
   if (!read && list.clips.empty()) return fail("{}", read.error());
   return excerpt.find_in(folder, list.clips).map([&](ClipRange range) {
-    if (!read && range.end - range.begin == list.clips.size()) recording.holes_.insert(read.error());
     recording.choose(list, range);
+    // play() meets only the damage between the first clip and the last.
+    if (!read && range.begin == 0)
+      recording.note_damage({excerpt.segments.first, list.clips.front().segment});
+    if (!read && range.end == list.clips.size() && !range.ends_event)
+      recording.note_damage({list.clips.back().segment, excerpt.segments.last});
     return std::move(recording);
   });
 }
@@ -46,6 +51,18 @@ void Recording::choose(const EditList& list, ClipRange range) {
     if (hole.before_clip < range.begin || hole.before_clip + range.ends_event > range.end) continue;
     (hole.at_restart ? losses_ : holes_).insert(describe(hole, list.clips));
   }
+  for (const auto [from, to] : list.guesses) {
+    if (to + kMostSkew < chosen.front().born || from - kMostSkew > chosen.back().born) continue;
+    holes_.insert(
+        fmt::format("from {} to {} only the servers' clocks join two versions, so frames may be missing",
+                    to_local_time(from), to_local_time(to)));
+  }
+}
+
+void Recording::note_damage(SegmentRange range) {
+  const Result<> read = read_archive(
+      folder_, [](const Segment&) { return Result<>{}; }, range);
+  if (!read) holes_.insert(read.error());
 }
 
 Result<> Recording::play(const SegmentVisitor& visit) {

@@ -30,6 +30,7 @@ class Recording {
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
   void choose(const EditList& list, ClipRange range);
+  void note_damage(SegmentRange range);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
 
   Path folder_;

@@ -69,37 +69,41 @@ TEST_F(Editing, AReplacedOriginFillsAGapInItsSuccessorsInput) {
 // All cut and date the stream in their own way, and some miss a part of it.
 class RandomTerms {
  public:
-  RandomTerms(const Footage& show, std::uint64_t seed) : show_(show), random_(seed) {
-    for (Term term = 1; term <= 5; ++term) add(term);
+  // Each term has one of the inputs, which differ only in their timestamps.
+  RandomTerms(std::span<const Footage> inputs, std::uint64_t seed) : random_(seed) {
+    for (Term term = 1; term <= 5; ++term)
+      add(term, inputs[inputs.size() > 1 ? random_.below(inputs.size()) : 0]);
+    list_ = editor_.finish();
+    for (const Clip& clip : list_.clips) {
+      for (std::size_t at = 0; at < clip.size; at += kTsPacketBytes)
+        exported_.push_back(spans_.at(clip.segment).first + clip.offset + at);
+    }
   }
 
-  [[nodiscard]] bool export_each_packet_once() const {
-    std::vector<std::size_t> exported;
-    for (const Clip& clip : editor_.finish().clips) {
-      for (std::size_t at = 0; at < clip.size; at += kTsPacketBytes)
-        exported.push_back(spans_.at(clip.segment).first + clip.offset + at);
-    }
-    return std::ranges::equal(exported, published_);
+  [[nodiscard]] bool export_each_packet_once() const { return std::ranges::equal(exported_, published_); }
+  [[nodiscard]] bool export_every_packet() const {
+    return std::set(exported_.begin(), exported_.end()) == published_;
   }
+  [[nodiscard]] bool guessed() const { return !list_.guesses.empty(); }
 
  private:
-  void add(Term term) {
+  void add(Term term, const Footage& show) {
     SegmentId previous = spans_.empty() ? 0 : std::next(spans_.begin(), random_.below(spans_.size()))->first;
     std::size_t from = previous == 0 ? 0 : spans_[previous].second;
     if (previous != 0 && random_.chance(0.3)) {
-      from = show_.starts[(show_.frame_at(from) / kGop + 1) * kGop];
+      from = show.starts[(show.frame_at(from) / kGop + 1) * kGop];
       if (random_.chance(0.3)) previous = 0;
     }
     std::size_t to = from + kTsPacketBytes * (1 + random_.below(random_.chance(0.3) ? 12 : 500));
-    while (TsPacket{show_.bytes(to - kTsPacketBytes, to)}.pid() % kPmtPid == kPatPid)
+    while (TsPacket{show.bytes(to - kTsPacketBytes, to)}.pid() % kPmtPid == kPatPid)
       to += kTsPacketBytes;  // The cutter keeps tables with their picture.
-    const int gap = show_.frame_at(from) + 1 + static_cast<int>(random_.below(50));
+    const int gap = show.frame_at(from) + 1 + static_cast<int>(random_.below(50));
     const int gap_end = gap + static_cast<int>(random_.below(35));
 
     std::vector<Cut> cuts;
-    for (const Cut& cut : show_.cuts(from, to, random_.below(2000) * 1ms, 1 + random_.below(12))) {
+    for (const Cut& cut : show.cuts(from, to, random_.below(2000) * 1ms, 1 + random_.below(12))) {
       const std::size_t begin = std::exchange(from, from + cut.size);
-      if (gap <= show_.frame_at(begin) && show_.frame_at(begin) < gap_end) continue;
+      if (gap <= show.frame_at(begin) && show.frame_at(begin) < gap_end) continue;
       spans_[number_at(kShowBegins, term) + std::ssize(cuts)] = {begin, from};
       for (std::size_t at = begin; at < from; at += kTsPacketBytes) published_.insert(at);
       cuts.push_back(cut);
@@ -107,9 +111,10 @@ class RandomTerms {
     for (const Segment& segment : numbered(cuts, term, previous)) editor_.add(segment);
   }
 
-  const Footage& show_;
   Random random_;
   Editor editor_;
+  EditList list_;
+  std::vector<std::size_t> exported_;
   std::map<SegmentId, std::pair<std::size_t, std::size_t>> spans_;
   std::set<std::size_t> published_;
 };
@@ -117,8 +122,22 @@ class RandomTerms {
 TEST_F(Editing, EveryPublishedPacketComesOnceWhereverTermsBeginAndEnd) {
   const std::array shows{film({}, 500), film({.still = true}, 500),
                          film({.still = true, .silent = true}, 500)};
-  for (std::uint64_t seed = 0; seed < 1500; ++seed)
-    EXPECT_TRUE(RandomTerms(shows[seed % 3], seed).export_each_packet_once()) << "seed " << seed;
+  for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+    const RandomTerms terms{{&shows[seed % 3], 1}, seed};
+    EXPECT_TRUE(terms.export_each_packet_once()) << "seed " << seed;
+    EXPECT_FALSE(terms.guessed()) << "seed " << seed;
+  }
+}
+
+// As over RTMP, where versions that share no whole frame cannot be placed for certain.
+TEST_F(Editing, WithTimestampsFromOtherStartsNothingIsLeftOutInSilence) {
+  std::vector<Footage> inputs;
+  for (const Duration start : {1000ms, 1400ms, 2001ms, 5010ms, 60'000ms})
+    inputs.push_back(film({.first_stamp = start}, 500));
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    const RandomTerms terms{inputs, seed};
+    EXPECT_TRUE(terms.export_every_packet() || terms.guessed()) << "seed " << seed;
+  }
 }
 
 TEST_F(Editing, VersionsAreJoinedWithoutALinkAndWithTimestampsFromAnotherStart) {
@@ -179,6 +198,22 @@ TEST_F(Editing, MissingSegmentsAreNoHoleWhereAnotherVersionIsHere) {
   stored.erase(number(2, 70));
   EXPECT_TRUE(exports(show.stream));
   EXPECT_THAT(edit().holes, IsEmpty());
+}
+
+TEST_F(Editing, AHoleStaysWhereAnotherVersionHasOnlyItsEnd) {
+  const SegmentId last_here = number(1, 49);
+  // The first frame of each of two later terms, and the segment that it follows.
+  using Start = std::pair<int, SegmentId>;
+  for (const auto& [second, third] : {std::pair{Start{100, number(1, 99)}, Start{100, number(1, 99)}},
+                                      std::pair{Start{100, number(1, 99)}, Start{75, last_here}},
+                                      std::pair{Start{100, last_here}, Start{110, number(1, 109)}}}) {
+    stored.clear();
+    publish(show, 1, 0, 50);
+    publish(show, 2, second.first, 120, second.second);
+    publish(show, 3, third.first, 200, third.second);
+    ASSERT_EQ(edit().holes.size(), 1) << third.first;
+    EXPECT_EQ(edit().holes[0].before_clip, 50);
+  }
 }
 
 }  // namespace

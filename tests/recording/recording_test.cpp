@@ -71,6 +71,30 @@ TEST_F(Recorded, WhatIsMissingAfterAnEventsEndIsNoHoleInIt) {
   EXPECT_EQ(open({.event = "2"}).holes().size(), 1);
 }
 
+TEST_F(Recorded, NamesWhatOnlyTheClocksSayIsASecondVersion) {
+  const Footage later = film({.first_stamp = 1min}, 600);
+  store(numbered(show.cuts(0, show.starts[45], 1s), 1));
+  store(numbered(later.cuts(later.starts[50], later.stream.size()), 2, number(1, 10)));
+  EXPECT_THAT(open().holes(), ElementsAre(HasSubstr("clocks")));
+  EXPECT_THAT(open({.from = "0:15"}).holes(), IsEmpty());
+}
+
+TEST_F(Recorded, NamesDamageThatMayHoldAnExcerptsEnd) {
+  store(term(1, 0, 100));
+  store(term(2, 100, 200, number(1, 99)));
+  std::filesystem::rename(list_chunks(folder)->back(), folder / fmt::format("{:015}.chunk", number(2, 0)));
+  EXPECT_THAT(open({.from = "0:02"}).holes(), ElementsAre(HasSubstr("cannot be read")));
+  EXPECT_THAT(open({.to = "0:01"}).holes(), IsEmpty());
+}
+
+TEST_F(Recorded, ReadsAChunkOfTheFirstFormatButWritesNoneThatAnOlderProgramWouldMisread) {
+  store(term(1, 0, 50));
+  const std::string path = list_chunks(folder)->front();
+  ASSERT_TRUE(path.ends_with("-2.chunk"));
+  std::filesystem::rename(path, path.substr(0, path.rfind('-')) + ".chunk");
+  EXPECT_TRUE(play(open()) == show.frames(0, 50));
+}
+
 TEST_F(Recorded, IsNotWholeWhileItIsMarkedAsIncomplete) {
   store(term(1, 0, 50));
   ASSERT_TRUE(mark_incomplete(folder, "still catching up"));
