@@ -53,5 +53,6 @@ not seen in the other version. None of the same archives is silently short any m
 found that a later term could hide a hole along with the beginning of the run that named it, that an excerpt passed over an unreadable last
 chunk, and that b8c97ae would export `previous` as media. It now refuses the new chunks, by their names.
 
-Both cases of exit 0 stand, since the export names them. The changed tests are as strict as before: the cases of skew between two servers are now
-among the random terms, and of two encoders the longer version must be exported, as all that was published is owed.
+Both cases of exit 0 stand, since the export names them. Of the changed tests, the 21 cases of skew between two servers had been dropped, and
+11 of them failed when they were put back: short takes, and chunks of the first format, were doubled or put out of order. The code is mended. The
+other tests are as strict as before. Of two encoders the longer version must be exported, as all that was published is owed.

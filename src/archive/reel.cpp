@@ -57,6 +57,11 @@ class Overlay {
   }
 
   std::vector<Part> merge() {
+    if (follows_all()) {
+      merged_ = older_;
+      place_shot_until(kept_);
+      return merged_;
+    }
     end_at_other_encoders_keyframe();
     for (const Part& part : std::span{shot_.parts}.subspan(kept_)) note_guess(part);
     if (kept_ == 0) return older_;
@@ -76,6 +81,14 @@ class Overlay {
   [[nodiscard]] std::optional<Guess> guess() const { return guess_; }
 
  private:
+  // Only an exact splice begins between keyframes. The first format of chunks does not say after what.
+  [[nodiscard]] bool follows_all() const {
+    const Part& first = shot_.parts.front();
+    const auto overlaps = [](const std::optional<Fit>& fit) { return fit && (fit->begin || fit->end); };
+    return shot_.previous == 0 && first.position == 0 && !first.clip.keyframe &&
+           std::ranges::none_of(std::views::values(fits_), overlaps);
+  }
+
   // Another encoder's version that outlasts the shot can be decoded only from one of its keyframes.
   void end_at_other_encoders_keyframe() {
     const EventTime end = born_of(shot_.parts.back());

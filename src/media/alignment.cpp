@@ -16,6 +16,8 @@ constexpr int kPicturesPerFlaw = 20;
 
 // Among this many frames a still picture repeats, though H.264 counts them in each header, usually to 16.
 constexpr std::size_t kStillRepeats = 48;
+// That count takes longer than this, even at 60 frames a second.
+constexpr std::int64_t kBeforeStillRepeats = kTsTicksPerSecond / 4;
 
 // What the bytes say of one offset.
 struct Evidence {
@@ -75,6 +77,12 @@ void add_lookalikes(Take probed, Take searched, int sign, Candidates& candidates
   }
 }
 
+// Whether a still picture would have fitted in a second place too, among so many frames.
+bool rules_out_still(std::size_t frames, std::int64_t shift) {
+  const bool two_complete = frames > 2;
+  return frames >= kStillRepeats || (two_complete && std::abs(shift) < kBeforeStillRepeats);
+}
+
 }  // namespace
 
 std::optional<std::int64_t> align(Take one, Take other) {
@@ -88,7 +96,8 @@ std::optional<std::int64_t> align(Take one, Take other) {
   Candidates candidates;
   add_lookalikes(one, other, 1, candidates);
   add_lookalikes(other, one, -1, candidates);
-  const bool unmistakable = candidates.size() == 1 && std::max(one.size(), other.size()) >= kStillRepeats;
+  const bool unmistakable = candidates.size() == 1 && rules_out_still(std::max(one.size(), other.size()),
+                                                                      candidates.begin()->first - zero);
   if (skew <= kMostSkew) candidates.emplace(zero, skew);
 
   // A still picture fits in many places. Then the sound decides, then equal timestamps, then the least skew.

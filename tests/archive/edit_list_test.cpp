@@ -216,5 +216,49 @@ TEST_F(Editing, AHoleStaysWhereAnotherVersionHasOnlyItsEnd) {
   }
 }
 
+// Two origins publish frames of one stream, and the second dates and stamps them differently. Neither names a
+// predecessor, as in the first format of chunks.
+class Takeover : public ::testing::TestWithParam<int> {
+ protected:
+  // Numbered by frame. Every tenth is a keyframe.
+  void publish(Term term, int from, int to, Duration skew = {}) {
+    for (int i = from; i < to; ++i) {
+      Bytes media = frame(2, i % 10 == 0, 40ms * i + skew + 1s);
+      media.back() = static_cast<std::uint8_t>(i);
+      editor.add({number_at(kShowBegins, term) + i, kShowBegins + 40ms * i + skew, i % 10 == 0, media.size(),
+                  media});
+    }
+  }
+  [[nodiscard]] std::vector<SegmentId> frames() const {
+    std::vector<SegmentId> all;
+    for (const Clip& clip : editor.finish().clips)
+      all.push_back((clip.segment - number_at(kShowBegins, 1)) % kTermSpan);
+    return all;
+  }
+  static Duration skew() { return GetParam() * 1ms; }
+
+  Editor editor;
+};
+
+TEST_P(Takeover, AtAKeyframeThatWasPublishedLeavesEachFrameOnce) {
+  publish(1, 8, 13);
+  publish(2, 10, 14, skew());
+  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11, 12, 13));
+}
+
+TEST_P(Takeover, BetweenKeyframesLeavesEachFrameOnce) {
+  publish(1, 10, 14);
+  publish(2, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+TEST_P(Takeover, WithTheVeryNextFrameLosesNone) {
+  publish(1, 10, 13);
+  publish(2, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+INSTANTIATE_TEST_SUITE_P(SkewInMs, Takeover, ::testing::Values(-200, -45, -3, 0, 3, 45, 200));
+
 }  // namespace
 }  // namespace mixcast::testing
