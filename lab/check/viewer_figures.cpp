@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "lab/check/excuses.h"
+#include "lab/check/room.h"
 
 namespace mixcast::lab {
 
@@ -45,6 +46,7 @@ void ViewerFigures::retried(const Moment& now) {
 
 void ViewerFigures::changed(const Moment& now, Change change) {
   if (change != Change::kExited && now.at - started_ < kEarly) hit_early_ = true;
+  throttled_ = change == Change::kThrottled;
   const bool hindered = change == Change::kPaused || change == Change::kCutOff;
   if (hindered != std::exchange(hindered_, hindered)) {
     ++now.tally.second(now.at)[hindered ? Count::kFaultsBegun : Count::kFaultsEnded];
@@ -52,6 +54,7 @@ void ViewerFigures::changed(const Moment& now, Change change) {
 }
 
 void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
+  count_room(now, stats);
   count_uplink(now, stats);
   Counts& second = now.tally.second(now.at);
   for (const auto& [count, field] : kSampled) {
@@ -60,6 +63,16 @@ void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
     second[count] += total < before ? total : total - before;  // A hostile viewer may start itself again.
   }
   for (const Duration time : stats.schedule_times) now.tally.schedule.add(time);
+}
+
+// A throttled uplink counts as none, so that upload never seems more ample than it is.
+void ViewerFigures::count_room(const Moment& now, const ViewerStats& stats) {
+  Counts& second = now.tally.second(now.at);
+  const bool able = now.viewer.honest && !hindered_;
+  second[Count::kPresentUs] += (now.at - sampled_at_).count();
+  if (able && !throttled_) second[Count::kUplinkBytes] += now.viewer.uplink.bytes_in(now.at - sampled_at_);
+  if (!able || !stats.waiting) admitted_at_ = now.at;
+  if (now.at - admitted_at_ > kLongWait) ++second[Count::kLongWaiters];
 }
 
 // Only of a viewer that is asked for all it has: its standing orders leave a fifth free, and an odd lane.

@@ -20,17 +20,20 @@ class ViewerFigures {
   void count_life(const Moment& now, std::optional<Duration> first_picture_at) const;
 
  private:
+  void count_room(const Moment& now, const ViewerStats& stats);
   void count_uplink(const Moment& now, const ViewerStats& stats);
 
   Duration started_;
   SegmentId newest_decoded_ = 0;
   SegmentId newest_played_ = 0;
   Duration sampled_at_ = started_;
+  Duration admitted_at_ = started_;  // When it last did not wait for a place.
   std::optional<Duration> first_played_at_;
   bool hit_early_ = false;
   bool retried_ = false;
   bool retried_in_calm_ = false;
   bool hindered_ = false;
+  bool throttled_ = false;
   Counts sampled_;  // The running totals at the last sample.
 };
 

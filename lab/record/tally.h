@@ -38,6 +38,9 @@ enum class Count {
   kPoisoned,
   kBanned,
   kHonestBanned,
+  kPresentUs,    // The time that viewers were there,
+  kUplinkBytes,  // and what the honest among them could have sent in it.
+  kLongWaiters,
   kEnd,
 };
 

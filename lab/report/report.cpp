@@ -2,6 +2,7 @@
 
 #include "lab/check/durable.h"
 #include "lab/check/exact.h"
+#include "lab/check/room.h"
 #include "lab/report/details.h"
 
 namespace mixcast::lab {
@@ -140,6 +141,7 @@ Json make_report(const Record& record, const Tally& tally) {
   report.update(ages(tally));
   report.update(playback(tally, total));
   report.update(glitches(tally, total));
+  report["waited_with_room_s"] = seconds_waited_with_room(record, tally);
   report.update(costs(tally, total));
   report.update(uplinks(tally.uplink_estimate));
   report.update(from_driver(record));

@@ -49,10 +49,12 @@ Result<> simulate(const SweepOptions& options, const fs::path& folder) {
   const auto status = run_self(command_for(options, folder), folder / "log.txt");
   if (!status) return fail("{}", status.error());
   if (WIFSIGNALED(*status)) return fail("died of signal {}: see log.txt", WTERMSIG(*status));
-  if (WEXITSTATUS(*status) == kPromisesHeld) return {};
-  if (WEXITSTATUS(*status) != kPromiseBroken) return fail("could not run: see log.txt");
+  const bool held = WEXITSTATUS(*status) == kPromisesHeld;
+  if (!held && WEXITSTATUS(*status) != kPromiseBroken) return fail("could not run: see log.txt");
   const Json report = Json::parse(std::ifstream(folder / "report.json"));
-  return fail("{} viewers, violations {}", report["viewers"].dump(), report["violations"].dump());
+  if (held && report["waited_with_room_s"] == 0) return {};
+  return fail("{} viewers, violations {}, {} s waited with room", report["viewers"].dump(),
+              report["violations"].dump(), report["waited_with_room_s"].dump());
 }
 
 bool passes(const SweepOptions& options, std::uint64_t seed) {

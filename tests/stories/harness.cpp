@@ -58,6 +58,7 @@ int Mesh::top_uploader() {
 testing::AssertionResult Mesh::kept_promises() {
   testing::AssertionResult failure = testing::AssertionFailure() << '\n' << make_verdict(report());
   if (!report().at("promises_held")) return failure;
+  if (figure("waited_with_room_s") > 0) return failure << "But viewers were shed while upload was ample.";
   if (figure("due") == 0) return failure << "But no segment was due, so nothing was judged.";
   if (figure("long_stretches") == 0 && figure("missed") > 0)
     return failure << "But no stretch was long enough to be judged, and segments were missed.";
