@@ -146,6 +146,17 @@ TEST_F(Assembling, AMadeUpNumberGoesWhenTheStreamOvertakesItsBirth) {
   EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
 }
 
+TEST_F(Assembling, NobodyIsConvictedForPassingOnARivalOriginsRun) {
+  EXPECT_TRUE(completes(kOther, kClaimed, header(10, 1200)));
+  push(kHonest, kClaimed, header(12'000, 1000));
+  push(kHonest, kClaimed, header(12'006, 1200));
+  EXPECT_TRUE(completes(kOther, kSealed, header(16, 1400)));
+  EXPECT_TRUE(completes(kOther, kSealed, header(12'012, 1400)));
+  push(kHonest, kClaimed, header(22, 1600));
+
+  EXPECT_THAT(assembler_.take_convicted(), IsEmpty());
+}
+
 TEST_F(Assembling, MadeUpNumbersLeaveRoomForTrueOnes) {
   for (SegmentId id = 100; id < 2000; ++id) push(kPolluter, kClaimed, header(id));
 

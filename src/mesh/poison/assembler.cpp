@@ -15,6 +15,13 @@ bool contradicts(const wire::SegmentHeader& header, const wire::SegmentHeader& t
   return header.id > truth.id ? later_ms < -kSlackMs : later_ms > kSlackMs;
 }
 
+// Two origins with one key may overlap, and honest hosts then pass on both. Each run numbers its segments
+// one by one from the clock's milliseconds, so runs that began a second apart stay that far apart. Only a
+// contradiction within a run convicts.
+bool of_one_run(const wire::SegmentHeader& a, const wire::SegmentHeader& b) {
+  return std::abs(a.id - b.id) < 1s / 1ms;
+}
+
 bool restore(HeldSegment& segment, const HeldSegment::Claim& claim) {
   return segment.add({.header = claim.header, .lane = claim.lane, .verified = true, .row = claim.row},
                      claim.sender);
@@ -79,7 +86,7 @@ void Assembler::hear_alarm(Instant now, Duration left) {
 bool Assembler::may_open(Instant now, const wire::Coded& packet, PeerId sender, Outcome& outcome) {
   const HeldSegment* newest = store_.find(store_.holdings().newest);
   if (newest != nullptr && newest->body() && contradicts(packet.header, newest->header())) {
-    if (packet.verified) convict(sender, outcome);
+    if (packet.verified && of_one_run(packet.header, newest->header())) convict(sender, outcome);
     meet_poison(now, outcome);
     return false;
   }
@@ -154,7 +161,9 @@ void Assembler::drop_made_up(Instant now, const HeldSegment& truth, Outcome& out
     const auto later = store_.from(truth.header().id + 1);
     const auto entry = std::ranges::find_if(later, made_up);
     if (entry == later.end()) return;
-    for (const HeldSegment::Claim& claim : entry->segment->purge()) convicted_.push_back(claim.sender);
+    for (const HeldSegment::Claim& claim : entry->segment->purge()) {
+      if (of_one_run(claim.header, truth.header())) convicted_.push_back(claim.sender);
+    }
     store_.drop(entry->id);
     meet_poison(now, outcome);
   }
