@@ -32,21 +32,21 @@ TEST_F(Poll, OneAdvertFarAheadDoesNotHideAStuckSegment) {
   EXPECT_FALSE(is_stuck(99, all_));
 }
 
-TEST_F(Poll, ItTakesThreeToRaiseTheAlarm) {
-  neighbors_[0].alarm = neighbors_[1].alarm = 10min;
+TEST_F(Poll, OnlyAMajorityOfThreeOrMoreRaisesTheAlarm) {
+  neighbors_[0].alarm = neighbors_[1].alarm = neighbors_[2].alarm = 10min;
   EXPECT_EQ(polled_alarm(all_), 0ms);
   EXPECT_EQ(polled_alarm(std::span{all_}.first(2)), 0ms);
-  neighbors_[2].alarm = 1min;
+  neighbors_[3].alarm = 1min;
   EXPECT_EQ(polled_alarm(all_), 1min);
 }
 
-TEST(PollOfTwenty, ItTakesMoreThanAFifthToRaiseTheAlarm) {
+TEST(PollOfTwenty, ItTakesMoreThanHalfToRaiseTheAlarm) {
   std::array<Neighbor, 20> neighbors;
   std::vector<Neighbor*> all;
   for (Neighbor& neighbor : neighbors) all.emplace_back(&neighbor)->status_heard = Instant{};
-  for (int i = 0; i < 4; ++i) neighbors[i].alarm = 10min;
+  for (int i = 0; i < 10; ++i) neighbors[i].alarm = 10min;
   EXPECT_EQ(polled_alarm(all), 0ms);
-  neighbors[4].alarm = 1min;
+  neighbors[10].alarm = 1min;
   EXPECT_EQ(polled_alarm(all), 1min);
 }
 

@@ -37,19 +37,24 @@ INSTANTIATE_TEST_SUITE_P(Takers, OneInTen,
                          testing::Values("glutton", "sly_glutton", "boaster", "accomplice", "slanderer"),
                          [](const auto& info) { return std::string{info.param}; });
 
+class Alarmists : public testing::TestWithParam<int> {};
+
 // Seals cost about 6% of the stream, so they show in what honest viewers send.
-TEST(Alarmists, DoNotTurnMixingOff) {
+TEST_P(Alarmists, DoNotTurnMixingOff) {
   const auto sent = [](std::string_view behavior) {
     const std::string toml = fmt::format(R"(
       audience.class = [{{}}, {{name = 'bad', share = 0, behavior = '{}'}}]
-      event = [{{at_s = 4, action = 'join', share = 0.05, pick = 'class:bad'}}])",
+      event = [{{at_s = 4, action = 'join', share = 0.1, pick = 'class:bad'}}])",
                                          behavior);
-    Mesh mesh({.viewers = 40, .duration = 20s, .toml = toml});
+    Mesh mesh({.viewers = GetParam(), .duration = 20s, .toml = toml});
     return mesh.figure("overhead");
   };
 
   EXPECT_LT(sent("alarmist"), sent("honest") + 0.02);
 }
+
+// Only in the larger audience are there enough of them to be most of one viewer's neighbors.
+INSTANTIATE_TEST_SUITE_P(Viewers, Alarmists, testing::Values(40, 200), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace mixcast::lab

@@ -3,14 +3,14 @@
 namespace mixcast {
 namespace {
 
-// The most that more than one in `parts` of them say, and at least `quorum`. Zero if there are too few.
+// The most that more than half of them say, and at least `quorum`. Zero if there are too few.
 template <typename T, typename Vote>
-T poll(std::span<Neighbor* const> neighbors, std::size_t parts, std::size_t quorum, Vote vote) {
+T majority(std::span<Neighbor* const> neighbors, std::size_t quorum, Vote vote) {
   std::vector<T> votes;
   for (const Neighbor* neighbor : neighbors) {
     if (neighbor->status_heard) votes.push_back(vote(*neighbor));
   }
-  const std::size_t rank = std::max(votes.size() / parts, quorum - 1);
+  const std::size_t rank = std::max(votes.size() / 2, quorum - 1);
   if (rank >= votes.size()) return {};
   std::ranges::nth_element(votes, votes.begin() + rank, std::greater{});
   return votes[rank];
@@ -19,11 +19,11 @@ T poll(std::span<Neighbor* const> neighbors, std::size_t parts, std::size_t quor
 }  // namespace
 
 Rate polled_rate(std::span<Neighbor* const> neighbors) {
-  return poll<Rate>(neighbors, 2, 1, [](const Neighbor& neighbor) { return neighbor.offer.stream_rate; });
+  return majority<Rate>(neighbors, 1, [](const Neighbor& neighbor) { return neighbor.offer.stream_rate; });
 }
 
 Duration polled_alarm(std::span<Neighbor* const> neighbors) {
-  return poll<Duration>(neighbors, 5, 3, [](const Neighbor& neighbor) { return neighbor.alarm; });
+  return majority<Duration>(neighbors, 3, [](const Neighbor& neighbor) { return neighbor.alarm; });
 }
 
 bool is_stuck(SegmentId segment, std::span<Neighbor* const> neighbors) {

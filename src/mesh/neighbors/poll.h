@@ -4,14 +4,15 @@
 
 #include "mesh/neighbors/neighbor.h"
 
-// What a host concludes from its neighbors' statuses. Any of them may lie, so each has one vote.
+// What a host concludes from its neighbors' statuses. Any of them may lie, so each has one vote, and
+// the majority decides.
 namespace mixcast {
 
 // The lower median of the stream rates that they offer. Those that know none vote for zero.
 [[nodiscard]] Rate polled_rate(std::span<Neighbor* const> neighbors);
 
-// For how much longer over a fifth of them, and at least three, will be wary of poison. A majority would be
-// too many: poison that reaches less than half of the audience would go on finding new victims.
+// For how much longer most of them, and at least three, will be wary of poison. Those who hear an alarm
+// pass it on, so with any quorum up to a third, liars who are a tenth of the audience convince everybody.
 [[nodiscard]] Duration polled_alarm(std::span<Neighbor* const> neighbors);
 
 // Whether at most a quarter of our receivers have decoded the segment. Strangers have no vote.
