@@ -1,5 +1,6 @@
 #include "tracker/ledger.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace mixcast::tracking {
@@ -11,10 +12,15 @@ constexpr Duration kBurst = 4s;
 constexpr Duration kMemory = 1min;
 // An overdrawn viewer that could change suppliers at will would name each just when it asks.
 constexpr double kRenamingsPerSecond = 1;
-// Of the audience: more than a few liars can muster.
+// Of the audience's sites: more than a few liars can muster.
 constexpr double kMany = 0.25;
+// In sites. Those who come first can hold most places, and so set the median. A gang this small still fails.
+constexpr double kGang = 20;
+// A member that has said nothing for so many periods is not known to be there.
+constexpr int kLapse = 3;
 
-std::uint32_t reach_key(int lane, std::uint16_t tag) { return lane << 16 | tag; }
+// The accounts that a site may open. Its members need one each, and a few for neighbors that never state.
+int quota(int site_members) { return 64 + 2 * site_members; }
 
 }  // namespace
 
@@ -33,20 +39,31 @@ Ledger::Ledger(Random random, int most_viewers)
 
 Verdicts Ledger::hear(Instant now, const Witness& viewer, const Statement& statement, Duration period) {
   const PeerId asker = viewer.contact.id;
-  if (take_sources(now, viewer, statement, period)) take_dealings(now, asker, statement, period);
-  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker),
+  take_word(now, viewer, statement.sources);
+  take_votes(now, viewer, statement, period);
+  take_dealings(now, viewer, statement, period);
+  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker, period),
                     cheated_.value(now, period) > kMany * audience_.value(now, period)};
   for (const Dealing& dealing : statement.dealings)
-    verdicts.peers.push_back(verdict(now, dealing.peer, asker));
+    verdicts.peers.push_back(verdict(now, dealing.peer, asker, period));
   return verdicts;
 }
 
-Verdicts Ledger::hear_origin(Instant now, const Statement& statement, Duration period) {
-  for (const Dealing& dealing : statement.dealings) debit(now, dealing, period);
+Verdicts Ledger::hear_origin(Instant now, const Address& from, const Statement& statement, Duration period) {
+  Voter trusted;
+  for (const Dealing& dealing : statement.dealings) {
+    debit(now, {{from}, trusted}, dealing, period);
+    Reach& reach = reach_[path_tag(dealing.peer)];
+    reach.served = (reach.asked == now ? reach.served : 0) | dealing.lanes;  // Two may share a tag.
+    reach.asked = now;
+  }
+  const double least = least_reach(now, statement.least_reach, period);
   Verdicts verdicts{statement.token, statement.serial, period};
   for (const Dealing& dealing : statement.dealings) {
-    verdicts.peers.push_back({.given = verdict(now, dealing.peer, {}).given,
-                              .lanes = lanes_reached(now, dealing.peer, statement.least_reach, period)});
+    Verdict& root = verdicts.peers.emplace_back(verdict(now, dealing.peer, {}, period));
+    root.lanes = 0;
+    for (int lane = 0; lane < kLanes; ++lane)
+      root.lanes |= (reach_[path_tag(dealing.peer)].lanes[lane].value(now, period) > least) << lane;
   }
   return verdicts;
 }
@@ -59,50 +76,69 @@ void Ledger::sweep(Instant now, double share) {
       if (now - entry->second.mentioned > kMemory) stale.push_back(entry->first);
     }
   }
-  for (const PeerId peer : stale) accounts_.erase(peer);
+  for (const PeerId peer : stale) {
+    const Address site = accounts_.extract(peer).mapped().opened_by;
+    if (--opened_[site] == 0) opened_.erase(site);
+  }
+  std::erase_if(reach_, [&](const auto& entry) { return now - entry.second.asked > kMemory; });
 }
 
-Ledger::Account* Ledger::open(Instant now, PeerId peer) {
-  const auto found = accounts_.size() < capacity_ ? accounts_.try_emplace(peer).first : accounts_.find(peer);
-  if (found == accounts_.end()) return nullptr;
+Ledger::Account* Ledger::open(Instant now, PeerId peer, const Witness& witness) {
+  auto found = accounts_.find(peer);
+  if (found == accounts_.end()) {
+    if (accounts_.size() >= capacity_) return nullptr;
+    const Address site = site_of(witness.contact.address);
+    if (opened_[site] >= quota(witness.site_members)) return nullptr;
+    ++opened_[site];
+    found = accounts_.emplace(peer, Account{.opened_by = site}).first;
+  }
   found->second.mentioned = now;
   return &found->second;
 }
 
-bool Ledger::take_sources(Instant now, const Witness& viewer, const Statement& statement, Duration period) {
-  Account* account = open(now, viewer.contact.id);
-  if (account == nullptr) return false;
-  const bool lapsed = now - account->stated > 3 * period;
-  if (!lapsed && account->owner != viewer.contact.address) return false;
-  // A vote weighs the time since the last, so voting often gains nothing.
-  const double vote = lapsed ? 0 : std::min(to_seconds(now - account->stated) / to_seconds(period), 1.0);
-  account->owner = viewer.contact.address;
+void Ledger::take_word(Instant now, const Witness& viewer, const Sources& sources) {
+  Account* account = open(now, viewer.contact.id, viewer);
+  if (account == nullptr) return;
+  if (account->stated != kLongAgo && account->speaker != viewer.contact.address) account->contested = true;
+  account->speaker = viewer.contact.address;
   account->stated = now;
+  for (int lane = 0; lane < kLanes; ++lane) {
+    const bool free = now >= account->overdrawn_until || sources[lane].supplier == account->suppliers[lane];
+    if (free || account->renamings.take(now, 1, kRenamingsPerSecond, 2s * kLanes))
+      account->suppliers[lane] = sources[lane].supplier;
+  }
+}
 
-  audience_.add(now, period, vote * viewer.weight);
-  if (statement.cheated) cheated_.add(now, period, vote * viewer.weight);
+void Ledger::take_votes(Instant now, const Witness& viewer, const Statement& statement, Duration period) {
+  // A vote weighs the time since the last, so voting often gains nothing.
+  const Duration since = now - std::exchange(viewer.voter.stated, now);
+  const double vote = since > kLapse * period ? 0 : std::min(to_seconds(since) / to_seconds(period), 1.0);
+  const double site_vote = vote / viewer.site_members;
+  audience_.add(now, period, site_vote);
+  if (statement.cheated) cheated_.add(now, period, site_vote);
   for (int lane = 0; lane < kLanes; ++lane) {
     const auto [supplier, root] = statement.sources[lane];
-    const bool free = now >= account->overdrawn_until || supplier == account->suppliers[lane];
-    if (!free && !account->renamings.take(now, 1, kRenamingsPerSecond, 2s * kLanes)) continue;
-    account->suppliers[lane] = supplier;
     if (root == 0 || supplier == viewer.contact.id) continue;
-    credit(now, supplier, vote, period);
-    reach_[reach_key(lane, root)].add(now, period, vote * viewer.weight);
+    if (const auto reach = reach_.find(root); reach != reach_.end())
+      reach->second.lanes[lane].add(now, period, site_vote);
+    Account* account = open(now, supplier, viewer);
+    if (account == nullptr) continue;
+    account->given.add(now, period, vote);
+    if (account->given.sum > account->best.value(now, kMemory)) account->best = account->given;
   }
-  return true;
 }
 
-void Ledger::take_dealings(Instant now, PeerId supplier, const Statement& statement, Duration period) {
-  Account& account = accounts_.at(supplier);
-  const double streams = 1 + account.best.value(now, kMemory) / kLanes;
+void Ledger::take_dealings(Instant now, const Witness& supplier, const Statement& statement,
+                           Duration period) {
+  const double streams = 1 + verdict(now, supplier.contact.id, {}, period).given / double{kLanes};
   for (const Dealing& dealing : statement.dealings) {
-    if (account.claims.take(now, to_seconds(dealing.taken), streams, 2 * period)) debit(now, dealing, period);
+    if (supplier.voter.claims.take(now, to_seconds(dealing.taken), streams, 2 * period))
+      debit(now, supplier, dealing, period);
   }
 }
 
-void Ledger::debit(Instant now, const Dealing& dealing, Duration period) {
-  Account* account = dealing.taken > 0ms ? open(now, dealing.peer) : nullptr;
+void Ledger::debit(Instant now, const Witness& supplier, const Dealing& dealing, Duration period) {
+  Account* account = dealing.taken > 0ms ? open(now, dealing.peer, supplier) : nullptr;
   if (account == nullptr) return;
   const Instant full = now + period + kBurst;
   account->paid_off =
@@ -110,31 +146,31 @@ void Ledger::debit(Instant now, const Dealing& dealing, Duration period) {
   if (account->paid_off == full) account->overdrawn_until = now + kMemory;
 }
 
-void Ledger::credit(Instant now, PeerId supplier, double lanes, Duration period) {
-  Account* account = open(now, supplier);
-  if (account == nullptr) return;
-  account->given.add(now, period, lanes);
-  if (account->given.sum > account->best.value(now, kMemory)) account->best = account->given;
-}
-
-Verdict Ledger::verdict(Instant now, PeerId peer, PeerId asker) const {
+Verdict Ledger::verdict(Instant now, PeerId peer, PeerId asker, Duration period) const {
   const auto found = accounts_.find(peer);
   if (found == accounts_.end()) return {};
   const Account& account = found->second;
   Verdict verdict{.given = static_cast<int>(account.best.value(now, kMemory)),
-                  .overdrawn = now < account.overdrawn_until};
+                  .overdrawn = now < account.overdrawn_until,
+                  .unheard = account.contested || now - account.stated > kLapse * period,
+                  .port = account.speaker.port};
   for (int lane = 0; lane < kLanes; ++lane) verdict.lanes |= (account.suppliers[lane] == asker) << lane;
   return verdict;
 }
 
-int Ledger::lanes_reached(Instant now, PeerId root, double least, Duration period) const {
-  int lanes = 0;
-  for (int lane = 0; lane < kLanes; ++lane) {
-    const auto found = reach_.find(reach_key(lane, path_tag(root)));
-    if (found != reach_.end() && found->second.value(now, period) > least * audience_.value(now, period))
-      lanes |= 1 << lane;
+// Made-up sites can swell the audience until no root serves its share. They cannot swell the median root's
+// reach, unless they hold half of the origin's places, and so a root that is near the median is always
+// enough.
+double Ledger::least_reach(Instant now, double share, Duration period) const {
+  std::vector<double> roots{0};
+  for (const auto& [tag, reach] : reach_) {
+    for (int lane = 0; lane < kLanes && now - reach.asked < period; ++lane) {
+      if ((reach.served >> lane & 1) != 0) roots.push_back(reach.lanes[lane].value(now, period));
+    }
   }
-  return lanes;
+  const auto median = roots.begin() + std::ssize(roots) / 2;
+  std::ranges::nth_element(roots, median);
+  return std::min(share * audience_.value(now, period), std::max(*median * kFairReach, kGang));
 }
 
 }  // namespace mixcast::tracking

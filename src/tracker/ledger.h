@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "base/address.h"
@@ -11,20 +12,30 @@ namespace mixcast::tracking {
 
 // What each viewer gives and takes across the whole mesh, which none of its neighbors can see alone.
 //
-// Giving. A viewer names one supplier for each lane, so it has six votes, and `given` is the votes that a
-// host gets. Each vote also names the lane's root, and a root's *reach* is its share of the lane's votes.
-// Accomplices can vote for each other, but only with their share of the audience.
+// Anyone can tell it anything, under any id and from many ports. So ids carry no rights: they only name
+// accounts, and each site may open a bounded number of those.
+//
+// Giving. A member names one supplier for each lane, and `given` is the votes that a host gets. Liars can
+// raise that, but nobody can lower it. Each vote also names the lane's root, and a root's *reach* is its
+// share of the lane's votes. A share can be diluted, so there each site has one vote, split among its
+// members.
 //
 // Taking. Suppliers say how much they have pushed to whom. That fills a leaky bucket, which drains at 1.5
 // streams, and whoever overflows it is *overdrawn* for a minute. A supplier is heard only for about as much
 // as it is known to give. Still it is hearsay, so it convicts nobody: an overdrawn viewer is only held to its
-// own word, and served by the six suppliers that it names. Somebody who has been slandered still gets the
-// whole stream, and a glutton gets no more.
+// own word, and served by the six suppliers that it names. If it has lately said nothing, or two addresses
+// have used its id, then no word is known to be its own, and it is held to none.
 class Ledger {
  public:
+  // What is kept with each member, so that changing its id gains it nothing.
+  struct Voter {
+    Instant stated = kLongAgo;
+    TokenBucket claims;
+  };
   struct Witness {
-    Contact contact;
-    double weight = 1;  // Of its votes for roots.
+    Contact contact;  // With the address that its statement came from.
+    Voter& voter;
+    int site_members = 1;
   };
 
   Ledger(Random random, int most_viewers);
@@ -32,7 +43,8 @@ class Ledger {
   // Viewers make a statement once in each `period`, and more often when they must know at once.
   [[nodiscard]] Verdicts hear(Instant now, const Witness& viewer, const Statement& statement,
                               Duration period);
-  [[nodiscard]] Verdicts hear_origin(Instant now, const Statement& statement, Duration period);
+  [[nodiscard]] Verdicts hear_origin(Instant now, const Address& from, const Statement& statement,
+                                     Duration period);
   // Looks at a share of the accounts, in turn, and closes those that nobody mentions any more.
   void sweep(Instant now, double share);
 
@@ -48,16 +60,22 @@ class Ledger {
     void add(Instant now, Duration memory, double amount) { *this = {value(now, memory) + amount, now}; }
   };
   struct Account {
-    Address owner;  // Ids are not proven to a tracker, so the first to state under one keeps it.
-    Instant stated = kLongAgo;
+    Address opened_by;  // A site.
     Instant mentioned;
+    Address speaker;  // The last to state under this id.
+    Instant stated = kLongAgo;
+    bool contested = false;  // Another address has, too.
     std::array<PeerId, kLanes> suppliers{};
     TokenBucket renamings;
-    TokenBucket claims;
     Tally given;  // In lanes.
     Tally best;   // The most that it has given lately: a standby gives nothing for a while.
     Instant paid_off = kLongAgo;
     Instant overdrawn_until = kLongAgo;
+  };
+  struct Reach {
+    std::array<Tally, kLanes> lanes;
+    int served = 0;  // The lanes in which it is a root, by the origin's word.
+    Instant asked;
   };
   // Keyed, so that nobody can choose ids that collide.
   struct PeerHash {
@@ -65,19 +83,19 @@ class Ledger {
     std::size_t operator()(PeerId peer) const noexcept;
   };
 
-  // Null if the ledger is full.
-  Account* open(Instant now, PeerId peer);
-  // False if the id is not the viewer's to use.
-  bool take_sources(Instant now, const Witness& viewer, const Statement& statement, Duration period);
-  void take_dealings(Instant now, PeerId supplier, const Statement& statement, Duration period);
-  void debit(Instant now, const Dealing& dealing, Duration period);
-  void credit(Instant now, PeerId supplier, double lanes, Duration period);
-  [[nodiscard]] Verdict verdict(Instant now, PeerId peer, PeerId asker) const;
-  [[nodiscard]] int lanes_reached(Instant now, PeerId root, double least, Duration period) const;
+  // Null if there is none, and the ledger or the witness's share of it is full.
+  Account* open(Instant now, PeerId peer, const Witness& witness);
+  void take_word(Instant now, const Witness& viewer, const Sources& sources);
+  void take_votes(Instant now, const Witness& viewer, const Statement& statement, Duration period);
+  void take_dealings(Instant now, const Witness& supplier, const Statement& statement, Duration period);
+  void debit(Instant now, const Witness& supplier, const Dealing& dealing, Duration period);
+  [[nodiscard]] Verdict verdict(Instant now, PeerId peer, PeerId asker, Duration period) const;
+  [[nodiscard]] double least_reach(Instant now, double share, Duration period) const;
 
   std::size_t capacity_;
   std::unordered_map<PeerId, Account, PeerHash> accounts_;
-  std::unordered_map<std::uint32_t, Tally> reach_;  // By lane and tag.
+  std::map<Address, int> opened_;         // How many of them, by site.
+  std::map<std::uint16_t, Reach> reach_;  // By tag, for the hosts that the origin asks about.
   Tally audience_;
   Tally cheated_;
   std::size_t sweep_cursor_ = 0;

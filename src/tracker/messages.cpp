@@ -286,14 +286,16 @@ void layout(Io& io, Field<Io, Statement>& statement) {
   for (auto& dealing : statement.dealings) {
     io.u64(dealing.peer);
     io.millis(dealing.taken);
+    io.u8(dealing.lanes);
   }
 }
 
 template <typename Io>
 void layout(Io& io, Field<Io, Verdict>& verdict) {
   io.u8(verdict.given);
-  io.flags(verdict.overdrawn);
+  io.flags(verdict.overdrawn, verdict.unheard);
   io.u8(verdict.lanes);
+  io.u16(verdict.port);
 }
 
 template <typename Io>

@@ -1,7 +1,5 @@
 #include "tracker/roster.h"
 
-#include <cmath>
-
 #include "base/guest.h"
 
 namespace mixcast::tracking {
@@ -121,9 +119,7 @@ void Roster::note_offered(Member& member) {
   join_pool(static_cast<Index>(&entry - entries_.data()));
 }
 
-double Roster::weight_of(const Member& member) {
-  return std::sqrt(std::min(double{kHousehold} / static_cast<const Entry&>(member).site->members, 1.0));
-}
+int Roster::site_members(const Member& member) { return static_cast<const Entry&>(member).site->members; }
 
 int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));

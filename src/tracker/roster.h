@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "tracker/census.h"
+#include "tracker/ledger.h"
 #include "tracker/messages.h"
 
 namespace mixcast::tracking {
@@ -20,6 +21,7 @@ struct Member {
   Instant expires;
   Instant last_batch = kLongAgo;  // When it last got candidates.
   int offers_left = 0;            // Until it counts as full, or reports again.
+  Ledger::Voter voter;
 };
 
 inline Reach reach_of(const Address& from, const Request& request) {
@@ -57,10 +59,8 @@ class Roster {
   // Counts a drawn member's spare upload down, so that askers do not all flock to it.
   void note_offered(Member& member);
 
-  // Of its votes. A carrier's NAT may hide a thousand honest viewers, and one liar may pose as many. So a
-  // site of n members counts for n while they could be one household, and beyond that grows only as the
-  // square root of n.
-  [[nodiscard]] static double weight_of(const Member& member);
+  // How many share its site, itself included.
+  [[nodiscard]] static int site_members(const Member& member);
 
   [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
   [[nodiscard]] int browsers() const { return browsers_; }

@@ -10,9 +10,11 @@
 namespace mixcast::tracking {
 
 inline constexpr int kLanes = 6;
-inline constexpr std::size_t kMaxDealings = 40;
+inline constexpr std::size_t kMaxDealings = 39;
 // What one viewer may take from the whole mesh: one stream, and half as much again in repairs.
 inline constexpr double kAllowance = 1.5;
+// What a root must serve, of an equal share of the audience or of what the median root serves.
+inline constexpr double kFairReach = 0.25;
 
 // Where one of a viewer's lanes comes from.
 struct Source {
@@ -24,6 +26,7 @@ using Sources = std::array<Source, kLanes>;
 struct Dealing {
   PeerId peer{};
   Duration taken{};  // What we have pushed to it since it was last listed, as a length of the whole stream.
+  int lanes = 0;     // Those that we serve it, one bit for each.
 };
 
 struct Statement {
@@ -42,6 +45,8 @@ struct Verdict {
   // One bit a lane. To a viewer: those for which it names the asker as its supplier. To the origin: those
   // that reach enough of the audience through it.
   int lanes = 0;
+  bool unheard = false;    // No word is known to be its own, so what it names says nothing against it.
+  std::uint16_t port = 0;  // At which the tracker sees it. 0: it does not.
 };
 
 struct Verdicts {

@@ -137,10 +137,11 @@ void Tracker::handle_statement(Instant now, const Address& from, const Statement
   const Duration period = Load::heartbeat(roster_.size());
   const auto& run = origin_.run();
   if (run && run->address == from && run->token == statement.token)
-    return send(now, from, ledger_.hear_origin(now, statement, period));
-  const Member* member = roster_.find(from);
+    return send(now, from, ledger_.hear_origin(now, from, statement, period));
+  Member* member = roster_.find(from);
   if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return;
-  send(now, from, ledger_.hear(now, {member->contact, Roster::weight_of(*member)}, statement, period));
+  const Ledger::Witness witness{{from, member->contact.id}, member->voter, Roster::site_members(*member)};
+  send(now, from, ledger_.hear(now, witness, statement, period));
 }
 
 // The address may be forged, so this changes nothing and troubles nobody else.

@@ -101,6 +101,45 @@ TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
   EXPECT_EQ(neighbor_.credit.highest(3), wire::kHighestBid);
 }
 
+TEST_F(Audited, AViewerWhoseIdIsStolenKeepsItsLanes) {
+  verdict_ = {.overdrawn = true, .unheard = true};
+  neighbor_.served_lanes = 0b111;
+  run_for(10s);
+  for (const wire::Lane lane : {0, 1, 2}) EXPECT_TRUE(allows(lane));
+  EXPECT_TRUE(audit_.allows_extras(now_, neighbor_));
+}
+
+TEST_F(Audited, SlanderMakesNobodyWaryButABrokenWordDoes) {
+  verdict_ = {.overdrawn = true, .lanes = 0b1};
+  neighbor_.served_lanes = 0b1;
+  run_for(10s);
+  EXPECT_FALSE(audit_.wary(now_));
+  neighbor_.served_lanes = 0b11;
+  run_for(1s);
+  EXPECT_TRUE(audit_.wary(now_));
+}
+
+TEST_F(Audited, ARumorOfCheatsDoesNotOutlastTheTrackers) {
+  const auto statement = books_.poll_statement(now_, linked_, {}, 1);
+  books_.handle_verdicts(now_,
+                         {.serial = statement->serial, .period = 2s, .cheats_about = true, .peers = {{}}});
+  EXPECT_TRUE(audit_.wary(now_));
+  EXPECT_FALSE(audit_.wary(now_ + 10s));
+}
+
+TEST_F(Audited, IsCaptiveOnlyIfATrackerSeesItAtAnotherPort) {
+  const auto believed_at = [&](std::uint16_t port) {
+    verdict_.port = port;
+    run_for(3s);
+    audit_.assess(now_, neighbor_, {.port = 7000});
+    return audit_.believed(now_, neighbor_, {.captive = true}).captive;
+  };
+  EXPECT_FALSE(believed_at(0));
+  EXPECT_FALSE(believed_at(7000));
+  EXPECT_TRUE(believed_at(7001));
+  EXPECT_TRUE(believed_at(7000));  // By a second tracker, which shares our port.
+}
+
 TEST_F(Audited, ARationAllowsAQuarterOfALaneInRepairs) {
   verdict_ = {.overdrawn = true, .lanes = 0b1};
   neighbor_.served_lanes = 0b1;

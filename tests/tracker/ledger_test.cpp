@@ -15,8 +15,15 @@ class Accounts : public testing::Test {
   static PeerId id(int host) { return static_cast<PeerId>(host); }
 
   Verdicts state(int host, const Statement& statement, int posing_as = 0) {
-    const Address address{.port = static_cast<std::uint16_t>(host)};
-    return ledger_.hear(now_, {{address, id(posing_as != 0 ? posing_as : host)}}, statement, kPeriod);
+    const Contact contact{Address::v4(host, 7000), id(posing_as != 0 ? posing_as : host)};
+    return ledger_.hear(now_, {contact, voters_[host]}, statement, kPeriod);
+  }
+  // The lanes that reach a twelfth of the audience through each of the hosts 1 and 2.
+  std::pair<int, int> roots() {
+    const Statement statement{.least_reach = 1.0 / 12,
+                              .dealings = {{id(1), 0s, 1 << 4}, {id(2), 0s, 1 << 4}, {id(3), 0s, 1 << 4}}};
+    const Verdicts verdicts = ledger_.hear_origin(now_, {}, statement, kPeriod);
+    return {verdicts.peers.at(0).lanes, verdicts.peers.at(1).lanes};
   }
   void run_for(Duration span) {
     for (const Instant end = now_ + span; now_ < end; now_ += kPeriod) {
@@ -32,6 +39,7 @@ class Accounts : public testing::Test {
 
   Ledger ledger_{Random{1}, 1000};
   std::map<int, Statement> statements_;
+  std::map<int, Ledger::Voter> voters_;
   Instant now_{1h};
 };
 
@@ -60,12 +68,31 @@ TEST_F(Accounts, OneSlandererCannotOverdrawACrowd) {
   EXPECT_LE(overdrawn, 1);
 }
 
-TEST_F(Accounts, NobodyElseCanChangeWhomAViewerNames) {
-  statements_[50].sources[2].supplier = id(1);
+TEST_F(Accounts, AViewerIsHeldToNoWordThatMayNotBeItsOwn) {
+  statements_[50].sources[2].supplier = statements_[51].sources[2].supplier = id(1);
+  state(666, {}, 51);
   run_for(kPeriod);
-  state(666, {}, 50);
   EXPECT_EQ(verdict_on(50, 1).lanes, 1 << 2);
   EXPECT_EQ(verdict_on(50, 2).lanes, 0);
+  EXPECT_FALSE(verdict_on(50).unheard);
+  EXPECT_TRUE(verdict_on(51).unheard);
+
+  state(666, {}, 50);
+  run_for(5min);
+  EXPECT_TRUE(verdict_on(50).unheard);
+}
+
+TEST_F(Accounts, AViewerThatCannotReachTheTrackerIsHeldToNoWord) {
+  state(50, {});
+  run_for(4 * kPeriod);
+  EXPECT_TRUE(verdict_on(50).unheard);
+}
+
+TEST_F(Accounts, AThiefOfAnIdDoesNotTakeItsVotes) {
+  state(666, {}, 50);
+  statements_[50].sources.fill({id(1), 7});
+  for (int round = 0; round < 10; ++round, run_for(kPeriod)) state(666, {}, 50);
+  EXPECT_GE(verdict_on(1).given, kLanes);
 }
 
 TEST_F(Accounts, AnOverdrawnViewerCannotNameEachSupplierInTurn) {
@@ -95,14 +122,49 @@ TEST_F(Accounts, VotingOftenGainsNothing) {
   EXPECT_LE(verdict_on(1).given, 1);
 }
 
+TEST_F(Accounts, VotingUnderManyIdsGainsNothing) {
+  for (int i = 0; i < 2000; ++i, now_ += 10ms) state(10, {.sources = {{{id(1), 7}}}}, 1000 + i % 50);
+  EXPECT_LE(verdict_on(1).given, 1);
+}
+
 TEST_F(Accounts, AccomplicesVouchOnlyWithTheirShareOfTheAudience) {
   for (int viewer = 100; viewer < 200; ++viewer)
     statements_[viewer].sources[4] = {id(9), path_tag(id(viewer < 105 ? 1 : 2))};
+  roots();
   run_for(10s);
-  const auto roots =
-      ledger_.hear_origin(now_, {.least_reach = 1.0 / 12, .dealings = {{id(1)}, {id(2)}}}, kPeriod);
-  EXPECT_EQ(roots.peers.at(0).lanes, 0);
-  EXPECT_EQ(roots.peers.at(1).lanes, 1 << 4);
+  EXPECT_EQ(roots(), std::pair(0, 1 << 4));
+}
+
+TEST_F(Accounts, ASiteHasOneVoteForRootsHoweverManyPortsItUses) {
+  for (int viewer = 100; viewer < 120; ++viewer) statements_[viewer].sources[4] = {id(9), path_tag(id(2))};
+  Statement lie{.cheated = true};
+  lie.sources.fill({id(1), path_tag(id(1))});
+  roots();
+  for (int round = 0; round < 5; ++round, run_for(kPeriod)) {
+    for (int port = 1000; port < 2000; ++port)
+      std::ignore =
+          ledger_.hear(now_, {{Address::v4(666, port), id(port)}, voters_[port], 1000}, lie, kPeriod);
+  }
+  EXPECT_EQ(roots(), std::pair(0, 1 << 4));
+  EXPECT_FALSE(state(1, {}).cheats_about);
+}
+
+TEST_F(Accounts, NoNumberOfSitesUnseatsARootThatDelivers) {
+  for (int viewer = 100; viewer < 200; ++viewer)
+    statements_[viewer].sources[4] = {id(9), path_tag(id(2 + viewer % 2))};
+  for (int liar = 1000; liar < 2500; ++liar) statements_[liar].sources[4] = {id(9), path_tag(id(1))};
+  roots();
+  run_for(10s);
+  EXPECT_EQ(roots().second, 1 << 4);
+}
+
+TEST_F(Accounts, ASmallGangThatHoldsAllPlacesIsNotVouchedFor) {
+  for (int viewer = 100; viewer < 500; ++viewer) statements_[viewer];
+  for (int liar = 1000; liar < 1016; ++liar)
+    statements_[liar].sources[4] = {id(9), path_tag(id(1 + liar % 2))};
+  roots();
+  run_for(10s);
+  EXPECT_EQ(roots(), std::pair(0, 0));
 }
 
 TEST_F(Accounts, AFewCannotMakeEverybodyWary) {
@@ -114,8 +176,17 @@ TEST_F(Accounts, AFewCannotMakeEverybodyWary) {
   EXPECT_TRUE(state(1, {}).cheats_about);
 }
 
+TEST_F(Accounts, OneSiteCannotFillTheLedger) {
+  for (int made_up = 10'000; made_up < 20'000; ++made_up)
+    state(666, {.sources = {{{id(made_up), 7}}}, .dealings = {{id(-made_up), 1ms}}}, 2 * made_up);
+  EXPECT_LT(ledger_.size(), 100);
+  state(50, {.sources = {{{id(1)}}}});
+  EXPECT_EQ(verdict_on(50, 1).lanes, 1);
+}
+
 TEST_F(Accounts, AreBoundedAndClosed) {
-  for (int made_up = 10'000; made_up < 20'000; ++made_up) state(1, {.sources = {{{id(made_up), 7}}}});
+  for (int made_up = 10'000; made_up < 20'000; ++made_up)
+    state(1 + made_up % 100, {.sources = {{{id(made_up), 7}}}});
   EXPECT_EQ(ledger_.size(), 2000);
   ledger_.sweep(now_ + 2min, 1);
   EXPECT_EQ(ledger_.size(), 0);

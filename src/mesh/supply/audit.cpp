@@ -43,6 +43,9 @@ void Audit::assess(Instant now, Neighbor& neighbor, const Address& address, Dura
     if (now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
     credit.extras = Credit::Extras::kNone;
   }
+  // A symmetric NAT shows each host another port.
+  const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
+  credit.captive = std::ranges::any_of(record.ports, elsewhere);
   if (relays_) {
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,
@@ -56,8 +59,11 @@ void Audit::assess(Instant now, Neighbor& neighbor, const Address& address, Dura
 
 wire::Offer Audit::believed(Instant now, const Neighbor& from, wire::Offer offer) {
   std::ranges::transform(offer.lanes, docket(from).offered.begin(), &wire::Offer::LaneOffer::age);
+  const Books::Record& record = books_.record(from);
+  if (offer.captive && record.ports[0] == 0 && now - record.listed > kAnswerWait) books_.inquire(from, now);
+  offer.captive = offer.captive && from.credit.captive;
   if (!wary(now) || from.delivered) return offer;
-  const auto& verdict = books_.record(from).verdict;
+  const auto& verdict = record.verdict;
   const Duration doubt = verdict && verdict->given > 0 ? 0ms : kUnproven;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (auto& age = offer.lanes[lane].age) age = std::max(*age, median_offers_[lane]) + doubt;
@@ -88,15 +94,22 @@ Audit::Docket& Audit::docket(const Neighbor& neighbor) {
 
 // Those who also give nothing bid nothing. They share one trust, or each new link would bring them a lane.
 void Audit::put_on_ration(Instant now, Neighbor& neighbor, const Books::Record& record) {
-  note_cheat(now);
   Docket& docket = this->docket(neighbor);
   const bool taker = neighbor.credit.given == 0;
   if (taker) neighbor.credit.ceiling = 0;
+  neighbor.credit.extras = Credit::Extras::kRationed;
+  // With no word of its own to hold it to, it loses only priority: what it has, it keeps until it is outbid.
+  if (record.verdict->unheard) {
+    if (scarce_ && taker) neighbor.credit.most_lanes = 1;
+    return;
+  }
   const Ration::Standing standing{neighbor.served_lanes, static_cast<std::uint8_t>(record.verdict->lanes),
                                   record.asked};
   Instant& trusted_from = taker ? takers_trusted_from_ : docket.trusted_from;
   if (const auto ask_at = docket.ration.review(now, standing, trusted_from, neighbor.credit))
     books_.inquire(neighbor, *ask_at);
+  // Being overdrawn is hearsay. Taking a lane without naming us for it is not.
+  if (now < trusted_from) note_cheat(now);
 }
 
 Duration Audit::median_offer(wire::Lane lane, std::span<Neighbor* const> neighbors) {

@@ -10,15 +10,16 @@ namespace mixcast {
 //
 // A bid is only a claim. It counts as far as the bidder is known to give, and a little further, so an honest
 // host climbs the trees step by step, and one that gives nothing stays near the leaves. A neighbor that is
-// overdrawn is put on a Ration, and the origin's receivers stand RootTrials.
+// overdrawn is put on a Ration, and the origin's receivers stand RootTrials. A claim to be captive counts
+// once a tracker has seen the neighbor at another port than we do.
 //
 // One that is not known to give gets two lanes from us at most, unless we have plenty or the audience is
 // tiny.
 //
 // A verdict on a new neighbor comes with the next statement, and until then its bids are believed. But a host
-// is *wary* if it has lately met a cheat, or many others have. Then it asks at once, and gives one lane
-// instead of two. And the offers of a neighbor that has never delivered count as no better than the median
-// offer, since a liar's would otherwise always win.
+// is *wary* if it has lately met a cheat itself, or many others have. Then it asks at once, and gives one
+// lane instead of two. And the offers of a neighbor that has never delivered count as no better than the
+// median offer, since a liar's would otherwise always win.
 class Audit {
  public:
   // Only the origin has `relays`: those that the organizer has named, which are taken at their word.
@@ -37,7 +38,7 @@ class Audit {
   // Whether it may have repairs, backlog and replacements.
   [[nodiscard]] bool allows_extras(Instant now, const Neighbor& neighbor);
   [[nodiscard]] bool cheated(Instant now) const { return now < cheated_until_; }
-  [[nodiscard]] bool wary(Instant now) const { return cheated(now) || books_.cheats_about(); }
+  [[nodiscard]] bool wary(Instant now) const { return cheated(now) || books_.cheats_about(now); }
 
  private:
   using Ages = std::array<std::optional<Duration>, wire::kLanes>;

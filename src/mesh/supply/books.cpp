@@ -11,7 +11,7 @@ constexpr int kInquiriesPerPeriod = 8;
 
 // Trackers know nothing of each other, and one may just have restarted.
 Verdict merged(const Verdict& a, const Verdict& b) {
-  return {std::max(a.given, b.given), a.overdrawn || b.overdrawn, a.lanes | b.lanes};
+  return {std::max(a.given, b.given), a.overdrawn || b.overdrawn, a.lanes | b.lanes, a.unheard || b.unheard};
 }
 
 }  // namespace
@@ -37,6 +37,7 @@ std::optional<Statement> Books::poll_statement(Instant now, std::span<Neighbor* 
   next_inquiry_ = kNever;
   for (const Neighbor* neighbor : neighbors) {
     Record& record = open(*neighbor);
+    record.served = neighbor->served_lanes;
     if (now >= record.inquire_at || (in_round_ && record.listed < round_)) list(now, record, statement, sent);
     next_inquiry_ = std::min(next_inquiry_, record.inquire_at);
   }
@@ -61,6 +62,8 @@ void Books::handle_verdicts(Instant now, const Verdicts& verdicts) {
     if (record.neighbor != sent.listed[i] || sent.at < record.asked) continue;
     record.verdict = sent.at == record.asked ? merged(*record.verdict, verdicts.peers[i]) : verdicts.peers[i];
     record.asked = sent.at;
+    if (const auto port = verdicts.peers[i].port; port != 0 && port != record.ports[0])
+      record.ports = {port, record.ports[0]};
   }
 }
 
@@ -77,7 +80,8 @@ void Books::begin_round(Instant now, std::span<Neighbor* const> neighbors) {
 // False if the statement is full.
 bool Books::list(Instant now, Record& record, Statement& statement, Sent& sent) {
   if (statement.dealings.size() == kMaxDealings) return false;
-  statement.dealings.push_back({record.peer, std::exchange(record.taken, 0ms)});
+  statement.dealings.push_back(
+      {record.peer, std::exchange(record.taken, 0ms), std::exchange(record.served, 0)});
   sent.listed.push_back(record.neighbor);
   record.listed = now;
   record.inquire_at = kNever;

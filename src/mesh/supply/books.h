@@ -12,11 +12,13 @@ class Books {
   struct Record {
     NeighborId neighbor;
     PeerId peer{};
-    Duration taken{};  // Of the stream, since it was last listed.
+    Duration taken{};         // Of the stream, since it was last listed.
+    std::uint8_t served = 0;  // Lanes.
     Instant listed = kLongAgo;
     Instant inquire_at = kNever;  // When to list it out of turn.
     std::optional<tracking::Verdict> verdict;
-    Instant asked = kLongAgo;  // When the statement left that the verdict answers.
+    Instant asked = kLongAgo;              // When the statement left that the verdict answers.
+    std::array<std::uint16_t, 2> ports{};  // The last two at which trackers have seen it.
   };
 
   explicit Books(int max_links) : records_(max_links) {}
@@ -35,7 +37,10 @@ class Books {
 
   // On ourselves.
   [[nodiscard]] const tracking::Verdict& own() const { return own_; }
-  [[nodiscard]] bool cheats_about() const { return cheats_about_; }
+  // This verdict lapses: a wary host waits for verdicts on newcomers, and in an outage none would come.
+  [[nodiscard]] bool cheats_about(Instant now) const {
+    return cheats_about_ && now - answered_ < 3 * period_;
+  }
   [[nodiscard]] Duration period() const { return period_; }
   [[nodiscard]] Instant answered() const { return answered_; }
 

@@ -32,6 +32,7 @@ struct Credit {
   std::uint8_t most_lanes = wire::kLanes;  // and how many at once.
   Extras extras = Extras::kFree;
   bool appointed = false;  // A relay that the organizer has named to the origin.
+  bool captive = false;    // A tracker has seen what a claim to be captive implies.
 
   // What all its bids together count for, beyond a leaf's.
   [[nodiscard]] int budget() const { return 10 * (given + kGrowth); }

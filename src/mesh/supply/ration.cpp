@@ -27,7 +27,6 @@ std::optional<Instant> Ration::review(Instant now, const Standing& standing, Ins
   const bool trusted = now >= trusted_from;
   credit.lanes = (trusted ? kAllLanes & ~confirmed_ : 0) | standing.named;
   credit.most_lanes = std::popcount(standing.named) + trusted;
-  credit.extras = Credit::Extras::kRationed;
   return ask ? std::optional{check_at_} : std::nullopt;
 }
 

@@ -13,9 +13,6 @@ namespace mixcast {
 // out, but any honest bidder displaces it.
 class RootTrials {
  public:
-  // Of an equal share of the audience: what a root must serve.
-  static constexpr double kFairReach = 0.25;
-
   // Counts `elapsed` against the trial of a host that is `serving` as a root, and sets its credit's ceiling.
   void review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit);
   void forget_old(Instant now);
