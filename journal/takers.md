@@ -61,4 +61,4 @@ as long; that has not been run.
 
 At first a viewer took up the alarm from a majority of its neighbors. When the first poison reached less than half of the audience, the rest
 never heard, and were poisoned later: 4 of 32 seeds of the story in `hostile_test.cpp`. A fifth, and at least three, is now enough. One or two
-liars still cannot turn mixing off, but a tenth of the audience probably can.
+liars still cannot turn mixing off, but a tenth of the audience probably can. It could, so it is a majority again: [ledger.md](ledger.md#the-alarm).

@@ -1,0 +1,59 @@
+# Lies to the ledger
+
+**Problem.** Votes belonged to the id in a member's last request, which it could change at will. So one socket voted under thousands of ids:
+honest roots failed their trial, boasters were vouched for, and every viewer broke promise 3. An id's account went to whoever stated first, so a thief
+could have a joiner rationed to nothing. And one socket filled the ledger, after which a newcomer's word was not heard.
+
+The rule that we took from it: **lies must do no more harm than having no ledger would.**
+
+Figures are simulated unless marked, on 8-core VMs. The attack is that of `tests/stories/stuffer_test.cpp`, or an earlier form of it, with six
+boasters. "Before" is c499c25.
+
+## Roots
+
+| 300 viewers; broken promises on seeds 1 and 2 | 1 site, 3,000 ids | 3,072 sites |
+| --- | --- | --- |
+| No ledger (statements dropped), with or without strangers | 9, 3 | 2 (seed 1) |
+| Before | 330, 330 | |
+| Votes kept with the member, and one for each site | 0, 0 | 330 (seed 1) |
+| **... and a quarter of the median root's reach is always enough** | held | 0, 0 |
+
+All 24 of the test's large runs hold: 300 and 1,000 viewers, seeds 1 to 3, 100,000 ids, from 1 and 16 sites, with one port each and with many.
+
+A share of the audience can always be diluted, and the median cannot. But to the ledger, honest roots among a made-up crowd look the same as
+accomplices who came first among a real one. We drew the line at 20 sites a root. So small events can still be stuffed, and about forty sites that come first keep their places.
+A fixed bar with no median was not built: a few dozen sites would then be enough in an event of any size.
+
+With **real processes**, 170,000 ids that each named 16 made-up hosts took `broadcast` from 23 to 209 MB before. Now it goes to 24 MB from one
+socket, and to 34 MB from 1,000 ports at each of 16 addresses. A newcomer is still heard.
+
+## Stolen ids and slander
+
+| Option | Verdict |
+| --- | --- |
+| Prove ids to the tracker | Not built. It costs a key exchange for each join, and does nothing for a viewer that cannot reach the tracker. |
+| No rations: an overdrawn viewer only loses priority | `takers` (300 viewers, 3 seeds) keeps its promises, but overhead is 54% against 28%, and the median start is 22% later. |
+| **Rations only where the word is surely its own, and otherwise priority** | Kept. A glutton that keeps silent gets the row above. |
+
+Being overdrawn no longer makes a supplier wary; a broken word does. That changed nothing on `takers`.
+With 95% of a homes-like audience slandered, no promise broke. But p99 rose by 0 to 8% (300 viewers, 4 seeds), and by 13% in one run of 150.
+The rationed repairs seem to be the cost. So slander is still a little worse than no ledger.
+
+## The alarm
+
+A tenth of the audience cries poison. The last column is the story in which real poison must stop once the alarm has spread.
+
+| An alarm is taken up from | Overhead over honest, in points (200 viewers, 3 seeds) | Seeds of 24 with later poison |
+| --- | --- | --- |
+| A fifth of the neighbors (before) | 6 | 0 |
+| A third, and at least 4, 5, 6 or 7 | 5 to 6 | 1 (not run with 7) |
+| A fifth who met it themselves, or a majority; hearsay lapses in 20 s | 3 | 2 |
+| The same with a third | 1.4 | 4 |
+| **A majority** | 0.1 to 1.0; with 300 viewers after 150 s, 0.1 to 0.5 | 3 |
+
+We guessed that a quorum of seven would be out of a tenth's reach. It was not: a few viewers meet that many liars, and pass the alarm on.
+A tenth that lies looks just like a tenth that was poisoned, so no quorum serves both. The later poison was one to four segments in the whole audience.
+
+## Cost without an attack
+
+COST
