@@ -54,6 +54,23 @@ A tenth of the audience cries poison. The last column is the story in which real
 We guessed that a quorum of seven would be out of a tenth's reach. It was not: a few viewers meet that many liars, and pass the alarm on.
 A tenth that lies looks just like a tenth that was poisoned, so no quorum serves both. The later poison was one to four segments in the whole audience.
 
-## Cost without an attack
+## What it costs
 
-COST
+`tools/scoreboard BEFORE AFTER`, with each change beside its standard error.
+
+| Scenario, viewers, seeds | Runs broken | decode p99 | start p50 | start p99 |
+| --- | --- | --- | --- | --- |
+| `finals`, 300, 7101 to 7108 | 0 → 0 | +0.1 ± 0.5% | +1 ± 0.7% | +0.6 ± 1.5% |
+| `homes`, 300, the same | 0 → 0 | +0.8 ± 0.6% | +0.2 ± 1.1% | +3 ± 6% |
+| `hostile`, 300, the same | 0 → 0 | -2.6 ± 1.5% | +1.4 ± 1.2% | +2 ± 8% |
+| `hostile`, 1,000, 1 to 3 | 0 → 0 | 0 ± 2% | +2.6 ± 1.6% | +6 ± 2% |
+| `takers`, 1,000, 1 to 3 | 0 → 0 | +3 ± 3% | +4 ± 5% | +17 ± 15% |
+| `takers`, 300, 7101 to 7104 | **0 → 1** | -5 ± 3% | -4 ± 2% | +6 ± 12% |
+| The same, its first 45 s without churn, 7301 to 7340 | 4 → 3 | +1.6 ± 1.7% | -1.3 ± 1.4% | 0 ± 4% |
+| The sweep, 7101 to 7180 | 2 → 2 | 0 ± 0.5% | 0 ± 0.7% | +3 ± 2% |
+
+So `takers` breaks in about one small run of ten, before and after. The two that we read began in the event's first seconds.
+On `finals`, `clean_share` fell by 1.6 ± 0.7 points with 300 viewers, and not with 1,000 (2 seeds). We found no cause.
+
+**Tried and left out:** dropping the limit of two lanes for a neighbor that is not known to give, unless the host is wary. Start p99 fell by 13 to 17% on
+`homes` (20 seeds) and by 6% on `finals` (12). `takers` broke on 3 seeds of 40 either way. But with 1,000 viewers it broke one viewer's promise on seed 2, and three seeds cannot tell that from chance.
