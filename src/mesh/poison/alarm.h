@@ -8,7 +8,7 @@ namespace mixcast {
 // Whether there is poison in the mesh. Whoever meets some raises the alarm, and tells its neighbors in every
 // status. An alarm cannot be proved, so a viewer that has met none takes it up only from a majority of its
 // neighbors. Real poison mostly reaches a majority at once, by way of mixes, and then a joiner never takes a
-// mix at all. Poison that reaches fewer finds more victims, until they are one.
+// mix at all. Poison that reaches fewer finds more victims, until they make a majority.
 class Alarm {
  public:
   static constexpr Duration kLength = 10min;
