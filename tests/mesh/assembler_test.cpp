@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/term.h"
 #include "lab/stand_in_crypto.h"
 
 namespace mixcast {
@@ -144,6 +145,23 @@ TEST_F(Assembling, AMadeUpNumberGoesWhenTheStreamOvertakesItsBirth) {
   EXPECT_TRUE(completes(kOther, kClaimed, header(11, 1200)));
   EXPECT_EQ(store_.from(0).size(), 1U);
   EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
+}
+
+TEST_F(Assembling, TwoTermsAtOnceAreNoPoison) {
+  push(kHonest, kClaimed, header(kTermSpan, 1000));
+  EXPECT_TRUE(completes(kOther, kClaimed, header(11, 1300)));
+  EXPECT_TRUE(completes(kHonest, kClaimed, header(kTermSpan + 1, 1040)));
+  EXPECT_TRUE(completes(kOther, kClaimed, header(12, 1340)));
+
+  EXPECT_NE(store_.find(kTermSpan), nullptr);
+  EXPECT_THAT(assembler_.take_convicted(), IsEmpty());
+  EXPECT_FALSE(assembler_.alarm().on(now_));
+}
+
+TEST_F(Assembling, AMadeUpTermDoesNotHideThatTheStreamFlows) {
+  push(kPolluter, kMix, header(kTermSpan));
+  store_.add(now_ + 1s, channel_, header(11), now_ + 1s);
+  EXPECT_TRUE(store_.flowing(now_ + 1s));
 }
 
 TEST_F(Assembling, NobodyIsConvictedForPassingOnARivalOriginsRun) {

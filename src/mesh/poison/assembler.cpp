@@ -1,5 +1,7 @@
 #include "mesh/poison/assembler.h"
 
+#include "base/term.h"
+
 namespace mixcast {
 namespace {
 
@@ -8,9 +10,11 @@ constexpr Duration kChangeOver = 500ms;
 // More than the longest delay holds at 30 frames a second.
 constexpr std::ptrdiff_t kMaxUnproven = 192;
 
-// Births rise with numbers, so a header that runs against a true one is made up.
+// Within a term, births rise with numbers, so a header that runs against a true one is made up. Two terms can
+// be on the air at once, and say nothing about each other.
 bool contradicts(const wire::SegmentHeader& header, const wire::SegmentHeader& truth) {
   constexpr int kSlackMs = 100;
+  if (is_new_term(header.id, truth.id) || is_new_term(truth.id, header.id)) return false;
   const int later_ms = static_cast<std::int16_t>(header.born_ms - truth.born_ms);
   return header.id > truth.id ? later_ms < -kSlackMs : later_ms > kSlackMs;
 }
