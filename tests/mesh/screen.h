@@ -21,8 +21,8 @@ class Screen {
   void deliver(SegmentId from, SegmentId until, Duration age = 200ms) {
     for (SegmentId id = from; id < until; ++id) deliver_as(id, id * frame_, age);
   }
-  void deliver_as(SegmentId id, Duration born, Duration age) {
-    arrivals_.emplace(born + age, std::pair{id, born});
+  void deliver_as(SegmentId id, Duration born, Duration age, Bytes media = {}) {
+    arrivals_.emplace(born + age, Segment{.id = id, .born = EventTime{born}, .media = std::move(media)});
   }
 
   // A neighbor says that it has decoded all that is 200 ms old.
@@ -38,10 +38,8 @@ class Screen {
   void run_until(Duration end) {
     for (; time < end; time += tuning::kTick) {
       if (trackers_answer) joiner.note_tracker(now());
-      while (!arrivals_.empty() && arrivals_.begin()->first <= time) {
-        const auto [id, born] = arrivals_.extract(arrivals_.begin()).mapped();
-        decode(id, born);
-      }
+      while (!arrivals_.empty() && arrivals_.begin()->first <= time)
+        decode(arrivals_.extract(arrivals_.begin()).mapped());
       joiner.advance(now());
       playback.advance(now(), EventTime{time});
       playback.break_silence(now(), "no keyframe");
@@ -70,15 +68,17 @@ class Screen {
   std::vector<Skipped> skips;
   std::vector<RetryLater> retries;
   int glitches = 0;
+  Duration oldest_allowed{};  // The greatest age at which a driver may have written a segment out.
 
  private:
-  void decode(SegmentId id, Duration born) {
+  void decode(const Segment& sent) {
     static const EventKey key = lab::stand_in_crypto().event_key({});
-    static const Channel channel{lab::stand_in_crypto(), key.channel, true};
-    const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
+    const Channel channel{lab::stand_in_crypto(), key.channel, sent.media.empty()};
+    const auto size = static_cast<std::uint16_t>(sent.media.empty() ? 9000 : sent.media.size());
+    const wire::SegmentHeader header{.id = sent.id, .size = size, .keyframe = sent.id % gop == 0};
     store.drop_born_before(now() - 6s);
-    HeldSegment& segment = *store.add(now(), channel, header, now() - time + born);
-    segment.set_body(Body::sign(channel, key, header, {.born = EventTime{born}}, {}, id == resumes_at));
+    HeldSegment& segment = *store.add(now(), channel, header, now() - time + sent.born.time_since_epoch());
+    segment.set_body(Body::sign(channel, key, header, sent, {}, sent.id == resumes_at));
     store.note_verified(now(), segment);
     joiner.note_verified(now(), segment);
   }
@@ -91,11 +91,12 @@ class Screen {
     const Duration born = played->segment.born.time_since_epoch();
     if (ages.empty()) first_played_ = time;
     ages[played->segment.id] = time - born;
+    oldest_allowed = std::max(oldest_allowed, time - born + (played->latest - now()));
     if (pace_.glitch({born, time - born, time < first_played_ + lab::kCatchUp})) ++glitches;
   }
 
   Duration frame_;
-  std::multimap<Duration, std::pair<SegmentId, Duration>> arrivals_;
+  std::multimap<Duration, Segment> arrivals_;
   lab::Pace pace_;
   Duration first_played_{};
 };

@@ -23,7 +23,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"link", {"base", "crypto"}},
     {"ticket", {"base", "crypto"}},
     {"tracker", {"base", "crypto", "ticket"}},
-    {"mesh", {"base", "coding", "crypto", "link", "schedule", "ticket", "tracker", "wire"}},
+    {"mesh", {"base", "coding", "crypto", "link", "media", "schedule", "ticket", "tracker", "wire"}},
     {"rtc", {"base", "crypto"}},
     {"browser", {"base", "crypto", "rtc"}},
     {"wasm", {"base", "browser", "link", "mesh", "rtc", "watch"}},

@@ -1,0 +1,82 @@
+// An origin that has been replaced may go on for a while, so two terms can carry the same frames.
+#include <gtest/gtest.h>
+
+#include "media/ts_packet.h"
+#include "tests/mesh/screen.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kFrame = 40ms;
+// The encoder's clock wraps at frame 98.
+constexpr std::int64_t kWrapping = (std::int64_t{1} << 33) - 98 * 3600;
+
+// One packet for each frame, which holds only the start of its PES header.
+Bytes frames(int from, int until, std::int64_t first_dts = kWrapping) {
+  Bytes media;
+  for (int frame = from; frame < until; ++frame) {
+    const std::int64_t dts = first_dts + frame * 3600;
+    for (const std::int64_t byte : std::initializer_list<std::int64_t>{
+             0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21 | (dts >> 29 & 0x0e), dts >> 22,
+             dts >> 14 | 1, dts >> 7, dts << 1 | 1})
+      media.push_back(static_cast<std::uint8_t>(byte));
+    media.resize((frame - from + 1) * kTsPacketBytes);
+  }
+  return media;
+}
+
+class TwoTerms : public testing::Test {
+ protected:
+  TwoTerms() {
+    for (int frame = 25; frame < 100; ++frame)
+      screen.deliver_as(frame, frame * kFrame, 200ms, frames(frame, frame + 1));
+  }
+
+  // The successor publishes from frame `from` on, and reads each `lag` later than the first origin.
+  void take_over(int from, Duration lag, std::int64_t first_dts = kWrapping) {
+    for (int frame = from; frame < 400; ++frame)
+      screen.deliver_as(kTermSpan + frame, frame * kFrame + lag, 200ms, frames(frame, frame + 1, first_dts));
+  }
+
+  // The first of the successor's frames that was played.
+  SegmentId goes_on_with() {
+    screen.run_until(20s);
+    return screen.ages.lower_bound(kTermSpan)->first - kTermSpan;
+  }
+
+  Screen screen;
+};
+
+TEST_F(TwoTerms, AStandbyWhoseInputIsLateRepeatsNoFrame) {
+  take_over(90, 2s);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
+TEST_F(TwoTerms, NorDoesItAfterASegmentOfManyFrames) {
+  screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 106));
+  take_over(103, 0ms);
+  EXPECT_EQ(goes_on_with(), 106);
+}
+
+TEST_F(TwoTerms, TheRestOfARepeatedFrameIsNotPlayedEither) {
+  screen.deliver_as(kTermSpan + 98, 5s, 200ms, frames(99, 100));
+  screen.deliver_as(kTermSpan + 99, 5s, 200ms, Bytes(kTsPacketBytes));
+  take_over(100, 1040ms);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
+TEST_F(TwoTerms, AViewerThatStartsOverRemembersWhatItHasShown) {
+  take_over(75, 2s);
+  screen.run_until(4800ms);
+  screen.joiner.suspend(true);
+  screen.joiner.suspend(false);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
+TEST_F(TwoTerms, AnotherEncodersTimestampsHoldNothingUp) {
+  take_over(110, 0ms, kWrapping - 60 * kTsTicksPerSecond);
+  EXPECT_EQ(goes_on_with(), 110);
+}
+
+}  // namespace
+}  // namespace mixcast
