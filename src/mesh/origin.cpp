@@ -131,7 +131,7 @@ void Origin::handle_wakeup(Instant now) {
   if (published_ == 0) recall_rate();
   exchange_.passes.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
                                    ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
-  exchange_.tick(now, delay_);
+  exchange_.tick(now);
 
   exchange_.pusher.set_rescuing(has_stuck_segment(now));
   part_with_idlers(now);

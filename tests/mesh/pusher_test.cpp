@@ -16,7 +16,7 @@ std::pair<int, int> repairs_at(HostKind kind, Duration waiting) {
   Exchange host{channel, {.max_links = 8, .kind = kind, .known_uplink = Rate::kbps(10'000)}, {}};
   const wire::SegmentHeader header{.id = 10, .size = 9000};
   host.store.add(kNow, channel, header, kNow)->set_body(Body::sign(channel, key, header, {}, {}));
-  host.tick(kNow, 1800ms);
+  host.tick(kNow);
   host.pusher.queue().add({.queued = kNow - waiting, .segment = 10, .lane = 0});
 
   Neighbor asker;
@@ -42,7 +42,7 @@ TEST(Pusher, RepairsFromUndecodedRowsOnlyWhatIsSureToBeNew) {
   Exchange host{channel, {.max_links = 8, .known_uplink = Rate::kbps(10'000)}, {}};
   const wire::SegmentHeader header{.id = 10, .size = 40'000};
   HeldSegment& segment = *host.store.add(kNow, channel, header, kNow);
-  host.tick(kNow, 1800ms);
+  host.tick(kNow);
   const Bytes row(channel.stored_shape(header).row_bytes(), 1);
   const auto pushes_after = [&](wire::Lane lane) {
     segment.add({.header = header, .lane = lane, .row = row}, {});
