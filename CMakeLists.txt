@@ -15,11 +15,12 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 option(MIXCAST_SANITIZE "Build with AddressSanitizer and UBSan" OFF)
 option(MIXCAST_FUZZ "Build for libFuzzer, with the sanitizers; needs clang 16 or later" OFF)
 if(MIXCAST_FUZZ)
-  add_compile_options(-fsanitize=fuzzer-no-link -D_GLIBCXX_ASSERTIONS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 if(MIXCAST_SANITIZE OR MIXCAST_FUZZ)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # False alarms inside <regex>.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)  # Empty optionals and indices past the end.
   add_link_options(-fsanitize=address,undefined)
 endif()
 
