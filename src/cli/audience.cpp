@@ -91,7 +91,7 @@ Result<> watch(WatchFlags& flags, const Report& report) {
   bool gave_up = false;
   flags.options.on_event = [&](const ViewerEvent& event) {
     ended = ended || std::holds_alternative<Ended>(event);
-    site->show(host_now(), event);
+    site->show(event);
   };
   flags.options.on_stats = [&](const ViewerStats& stats) {
     site->update(host_now(), stats);

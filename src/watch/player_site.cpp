@@ -34,9 +34,9 @@ Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> 
   });
 }
 
-void PlayerSite::show(Instant now, ViewerEvent event) {
-  server_.post([showing = showing_, now, event = std::move(event)]() mutable {
-    showing->note(now, std::move(event));
+void PlayerSite::show(ViewerEvent event) {
+  server_.post([showing = showing_, event = std::move(event)]() mutable {
+    showing->note(host_now(), std::move(event));
   });
 }
 

@@ -14,7 +14,7 @@ class PlayerSite {
  public:
   static Result<PlayerSite> open(const Address& address, std::optional<Rate> max_upload, std::string title);
 
-  void show(Instant now, ViewerEvent event);
+  void show(ViewerEvent event);
   void update(Instant now, const ViewerStats& stats);
 
   [[nodiscard]] std::string page_url() const;

@@ -25,6 +25,9 @@ int most_hops(const ViewerStats& stats) {
 }  // namespace
 
 void Showing::note(Instant now, ViewerEvent event) {
+  // It may have waited for a starved thread, or in a paused process.
+  if (const auto* played = std::get_if<Played>(&event); played != nullptr && now > played->latest)
+    event = Skipped{played->segment.id, played->segment.id};
   progress_.note(now, event);
   if (auto* played = std::get_if<Played>(&event)) feed_.play(std::move(played->segment));
   if (std::holds_alternative<Ended>(event)) feed_.end();

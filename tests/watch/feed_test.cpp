@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "watch/progress.h"
+#include "watch/showing.h"
 
 namespace mixcast {
 namespace {
@@ -70,6 +71,15 @@ TEST_F(FeedTest, APageThatComesAfterASkipWaitsForAKeyframe) {
   feed.add_page(client);
   play({20});
   EXPECT_THAT(client->got, ElementsAre(20));
+}
+
+TEST(Showing, ASegmentThatHasGrownOldOnItsWayIsSkipped) {
+  Showing showing{std::nullopt};
+  const auto client = std::make_shared<Client>();
+  showing.feed().add_player(client);
+  showing.note(Instant{2s}, Played{{.id = 1, .keyframe = true, .media = {1}}, Instant{1s}});
+  showing.note(Instant{2s}, Played{{.id = 2, .keyframe = true, .media = {2}}, Instant{3s}});
+  EXPECT_THAT(client->got, ElementsAre(2));
 }
 
 TEST(Progress, TellsTheStoryOfAnEvening) {
