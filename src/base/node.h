@@ -12,7 +12,8 @@ namespace mixcast {
 // size, so they are full. On a smaller path the kernel fragments them.
 inline constexpr std::size_t kMaxDatagram = 1452;
 
-inline constexpr std::uint8_t kProtocolVersion = 1;
+// Hosts of different versions do not mix. tests/wire/golden_test.cpp says when to raise it.
+inline constexpr std::uint8_t kProtocolVersion = 2;
 
 // A datagram's first byte tells which protocol it belongs to. STUN and DTLS have theirs from RFC 7983.
 //

@@ -11,6 +11,9 @@ Remark about_tracker(const TrackerFindings& tracker) {
   if (!tracker.address)
     return {Remark::kNote, tracker.address.error(),
             "Check the link's spelling, and that this machine is online."};
+  if (tracker.other_version)
+    return {Remark::kNote,
+            fmt::format("At {}, {}.", tracker.name, tracking::explain_version(*tracker.other_version))};
   if (!tracker.reply) return {Remark::kNote, fmt::format("Tracker {} does not answer.", tracker.name)};
   return {tracker.answered < tracker.asked ? Remark::kNote : Remark::kGood,
           fmt::format("Tracker {} answers in {} ms ({} of {} times).", tracker.name, tracker.round_trip / 1ms,
@@ -47,6 +50,8 @@ Remark why_no_event(const Trackers& trackers) {
     return {Remark::kProblem, "The broadcast has not started.",
             "Leave `mixcast watch` running: it starts by itself."};
   }
+  if (std::ranges::any_of(trackers, [](const auto& each) { return each.other_version.has_value(); }))
+    return {Remark::kProblem, "The event runs another version of mixcast."};
   return {
       Remark::kProblem, "No tracker answers.",
       "Either the broadcast is not running, or this is an old link, or UDP is blocked: by your network (try\n"

@@ -38,7 +38,10 @@ class Questioner {
     const tracking::Request request{.token = token_, .sent_us = stamp(host_now()), .padded = true};
     socket_.queue(*tracker.address, tracking::encode(channel_, request, socket_.send_buffer()));
     socket_.flush();
-    ++tracker.asked;
+    if (++tracker.asked < kQuestions || tracker.answered > 0) return;
+    socket_.queue(*tracker.address,
+                  tracking::encode_version_1_question(channel_, token_, socket_.send_buffer()));
+    socket_.flush();
   }
 
   void listen_for(Duration span) {
@@ -51,9 +54,11 @@ class Questioner {
   void hear(const Datagram& datagram) {
     const auto message = tracking::decode(channel_, datagram.bytes);
     const auto* reply = message ? std::get_if<tracking::Reply>(&*message) : nullptr;
-    if (reply == nullptr || reply->token != token_) return;
+    const auto other = tracking::other_version(channel_, datagram.bytes);
     for (TrackerFindings& tracker : trackers_) {
       if (tracker.address != datagram.from) continue;
+      if (other && other->token == token_) tracker.other_version = other->version;
+      if (reply == nullptr || reply->token != token_) continue;
       ++tracker.answered;
       tracker.round_trip = std::min(tracker.round_trip, Duration{stamp(datagram.arrived) - reply->sent_us});
       tracker.reply = *reply;

@@ -15,7 +15,8 @@ struct TrackerFindings {
   int answered = 0;
   Duration round_trip = Duration::max();  // The shortest.
   std::optional<tracking::Reply> reply;   // The last.
-  bool other_event = false;               // Its beacon is not signed with the link's key.
+  std::optional<int> other_version;
+  bool other_event = false;  // Its beacon is not signed with the link's key.
 };
 
 // What came of joining as a viewer for a few seconds.

@@ -42,6 +42,8 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
   return {{{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
            {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
            {"tracker_requests_total", "Requests from viewers.", stats.requests},
+           {"tracker_other_version_requests_total", "Requests in another version of the protocol.",
+            stats.other_versions},
            {"tracker_joins_total", "Viewers admitted.", stats.joins},
            {"tracker_refusals_total", "Times that a viewer was told to retry.", stats.refusals},
            {"tracker_introductions_total", "Introductions sent.", stats.introductions},
@@ -57,7 +59,10 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
            {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
            {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
-          unless(stats.knows_origin, "no origin has announced itself"),
+          unless(stats.knows_origin,
+                 stats.other_versions == 0
+                     ? "no origin has announced itself"
+                     : "no origin has announced itself, but a mixcast of another version has asked"),
           {{"audience_decode_age_seconds", "Viewers' typical ages of decoding, one count for each report.",
             stats.decode_ages},
            {"audience_play_age_seconds", "How far behind live viewers play, one count for each report.",

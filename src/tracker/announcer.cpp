@@ -92,6 +92,10 @@ void Announcer::handle_datagram(Instant now, const Datagram& datagram) {
     if (introductions_.size() < kMostIntroductions) introductions_.push_back(introduce->caller);
   } else if (status && handle_status(now, datagram.arrived, *session, *status)) {
     reschedule();
+  } else if (const auto version = session->matcher.match_version(config_.key.channel, datagram.bytes)) {
+    // Ahead of "no tracker answers", which it explains.
+    if (std::exchange(session->version, *version) != *version) may_warn_ = now;
+    warn(now, fmt::format("at {}, {}", session->address.to_string(), explain_version(*version)));
   } else {
     ++dropped_;
   }
@@ -123,6 +127,9 @@ std::optional<Transmit> Announcer::poll_transmit(Instant now, ByteSpan buffer) {
   if (now < next_wakeup_) return std::nullopt;
   const auto session = std::ranges::find_if(sessions_, [&](const Session& each) { return now >= each.due; });
   if (session == sessions_.end()) return std::nullopt;
+  if (session->matcher.take_version_1_turn())
+    return Transmit{.to = session->address,
+                    .size = encode_version_1_question(config_.key.channel, session->matcher.token(), buffer)};
   session->due = now + (beacon_ ? kAnnounceInterval : kAskInterval);
   reschedule();
   return Transmit{.to = session->address,

@@ -92,6 +92,7 @@ class Announcer {
     tracking::Cookie cookie;
     Instant heard = kLongAgo;
     bool echoing = false;
+    int version = kProtocolVersion;
     std::optional<tracking::Testimony> testimony;
     std::optional<AudienceSummary> audience;
     std::optional<Key> key;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/units.h"
+#include "tracker/version.h"
 
 namespace mixcast::tracking {
 
@@ -15,6 +17,7 @@ class Matcher {
 
   // The stamp for a request that leaves now.
   std::uint32_t stamp(Instant now) {
+    ++requests_;
     last_sent_ = std::max(now, last_sent_ + 1us);
     return low_bits(last_sent_);
   }
@@ -24,6 +27,15 @@ class Matcher {
     if (token != token_ || sent <= last_answered_ || last_sent_ - sent > kLongestTrip) return std::nullopt;
     return last_answered_ = sent;
   }
+  // The version of an answer that we cannot read, unless it is forged.
+  [[nodiscard]] std::optional<int> match_version(const ChannelId& channel, ByteView datagram) const {
+    const auto other = other_version(channel, datagram);
+    return other && other->token == token_ ? std::optional{other->version} : std::nullopt;
+  }
+  // True once in a few requests to a tracker that has never answered: it may be of version 1.
+  bool take_version_1_turn() {
+    return last_answered_ == kLongAgo && requests_ >= kUnanswered && std::exchange(requests_, 0) > 0;
+  }
 
   [[nodiscard]] std::uint32_t token() const { return token_; }
   [[nodiscard]] Instant last_sent() const { return last_sent_; }
@@ -32,11 +44,13 @@ class Matcher {
 
  private:
   static constexpr Duration kLongestTrip = 10s;
+  static constexpr std::uint64_t kUnanswered = 6;
   static std::uint32_t low_bits(Instant at) {
     return static_cast<std::uint32_t>(at.time_since_epoch().count());
   }
 
   std::uint32_t token_;
+  std::uint64_t requests_ = 0;
   Instant last_sent_ = kLongAgo;
   Instant last_answered_ = kLongAgo;
 };

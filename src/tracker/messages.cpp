@@ -6,7 +6,6 @@ namespace mixcast::tracking {
 namespace {
 
 constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of Message.
-constexpr std::size_t kChannelPrefixBytes = 4;
 constexpr std::string_view kClaimContext = "mixcast announce";
 // Times take 56 bits, so that no sum of a few of them overflows.
 constexpr std::uint64_t kTimeLimit = std::uint64_t{1} << 56;
@@ -307,6 +306,11 @@ void layout(Io& io, Field<Io, Verdicts>& verdicts) {
   io.flags(verdicts.cheats_about);
   io.count(verdicts.peers, kMaxDealings);
   for (auto& verdict : verdicts.peers) layout(io, verdict);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, VersionNotice>& notice) {
+  io.u32(notice.token);
 }
 
 template <std::size_t kIndex = 0>

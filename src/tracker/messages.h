@@ -10,6 +10,7 @@
 #include "tracker/beacon.h"
 #include "tracker/presence.h"
 #include "tracker/statement.h"
+#include "tracker/version.h"
 
 // The tracker protocol's datagrams. docs/tracker.md has their layout.
 namespace mixcast::tracking {
@@ -132,7 +133,13 @@ struct Status {
   std::optional<Key> key;                   // For an origin that has tickets.
 };
 
-using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts>;
+// Tracker to a host of another version, which reads ours in the datagram's head. See version.h.
+struct VersionNotice {
+  std::uint32_t token = 0;
+};
+
+using Message =
+    std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice>;
 
 constexpr bool is_announce(ByteView datagram) { return datagram.front() == 0x84; }
 

@@ -47,6 +47,9 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
     handle_announce(now, datagram, std::get<Announce>(*message));
   } else if (message && std::holds_alternative<Statement>(*message)) {
     handle_statement(now, datagram.from, std::get<Statement>(*message));
+  } else if (const auto other = other_version(config_.channel, datagram.bytes); other && other->asks) {
+    ++stats_.other_versions;
+    send(now, datagram.from, VersionNotice{other->token});
   } else {
     ++stats_.dropped;
   }

@@ -37,9 +37,10 @@ struct TrackerStats {
   std::uint64_t joins = 0;
   std::uint64_t refusals = 0;
   std::uint64_t introductions = 0;
-  std::uint64_t bytes_sent = 0;  // Whole IP packets.
-  std::uint64_t dropped = 0;     // Malformed, replayed and forged datagrams.
-  int browsers = 0;              // Among the viewers, now.
+  std::uint64_t bytes_sent = 0;      // Whole IP packets.
+  std::uint64_t dropped = 0;         // Malformed, replayed and forged datagrams.
+  std::uint64_t other_versions = 0;  // Questions in another version of the protocol.
+  int browsers = 0;                  // Among the viewers, now.
   bool knows_origin = false;
   std::optional<Visit> last_from_outside;
   // One count for each report of a viewer that plays.

@@ -116,6 +116,7 @@ void TrackerClient::leave(Instant now) {
 void TrackerClient::handle_datagram(Instant now, const Datagram& datagram) {
   if (leaving_) return;
   std::optional<Message> message = decode(channel_, datagram.bytes);
+  if (!message) note_version(datagram);
   if (!message || !handle_message(now, datagram, *message)) ++dropped_;
   reschedule(now);
 }
@@ -154,6 +155,8 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
                           .edition = edition(),
                           .retelling = retelling(now)};
     transmit = {.to = *origin_, .size = encode(channel_, request, buffer)};
+  } else if (due != sessions_.end() && due->matcher().take_version_1_turn()) {
+    transmit = {.to = due->address(), .size = encode_version_1_question(channel_, due->token(), buffer)};
   } else if (due != sessions_.end()) {
     transmit = {.to = due->address(), .size = encode(channel_, request_for(now, *due), buffer)};
     if (leaving_) sessions_.erase(due);
@@ -216,6 +219,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
   const std::optional<Address> seen_before = session.seen_as();
   const std::optional<Instant> sent = session.accept(arrived, reply);
   if (!sent) return false;
+  version_mismatch_.reset();
   locate_origin(reply, session.address());
   if (seen_before && seen_before != session.seen_as()) nat_.note_move();
   if (reply.refusal == Refusal::kNone || reply.flaw) learn_event(*sent, arrived, reply);
@@ -286,6 +290,13 @@ void TrackerClient::note_knock(PeerId caller) {
   for (TrackerSession& session : sessions_) session.report_soon();
 }
 
+void TrackerClient::note_version(const Datagram& datagram) {
+  const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
+  if (session == sessions_.end()) return;
+  if (const auto version = session->matcher().match_version(channel_, datagram.bytes))
+    version_mismatch_ = explain_version(*version);
+}
+
 // One tracker is enough while it answers. After that, all are asked.
 void TrackerClient::ask(Instant now) {
   const std::size_t start = random_.below(sessions_.size());
@@ -324,8 +335,8 @@ void TrackerClient::report_refusal(Instant now) {
     if (session.refusal() == Refusal::kBusy) retry = std::min(retry, session.refused_until());
   }
   const Duration after = retry > now && retry != kNever ? retry - now : kPatience;
-  push_news(
-      RetryLater{after, wallet_.flaw() ? std::string{reason_for(*wallet_.flaw())} : reason_for(refusal)});
+  push_news(RetryLater{after, wallet_.flaw() ? std::string{reason_for(*wallet_.flaw())}
+                                             : version_mismatch_.value_or(reason_for(refusal))});
   patience_ends_ = now + std::max(after, kPatience) + 500ms;
 }
 

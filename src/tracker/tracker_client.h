@@ -76,6 +76,8 @@ class TrackerClient {
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] const tracking::Wallet& wallet() const { return wallet_; }
   [[nodiscard]] Reach reach() const;
+  // In plain words, if the last answer was in another version of the protocol.
+  [[nodiscard]] const std::optional<std::string>& version_mismatch() const { return version_mismatch_; }
   // Since a tracker or the origin last answered. Zero if none ever has.
   [[nodiscard]] Duration silence(Instant now) const { return heard_ == kNever ? 0ms : now - heard_; }
 
@@ -89,6 +91,7 @@ class TrackerClient {
   void learn_event(Instant sent, Instant arrived, const Reply& reply);
   void take_batch(Instant now, const Address& tracker, Reply& reply);
   void note_knock(PeerId caller);
+  void note_version(const Datagram& datagram);
   [[nodiscard]] std::optional<std::uint16_t> mapped_port() const;
   void ask(Instant now);
   [[nodiscard]] Instant next_ask() const;
@@ -119,6 +122,7 @@ class TrackerClient {
   SegmentId clock_run_ = 0;
   Instant last_birth_ = kLongAgo;
   Instant heard_ = kNever;
+  std::optional<std::string> version_mismatch_;
 
   // The present wish for candidates.
   bool wanting_ = true;

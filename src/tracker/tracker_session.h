@@ -20,6 +20,7 @@ class TrackerSession {
   // When the answered request left, if the reply is genuine.
   std::optional<Instant> accept(Instant arrived, const Reply& reply);
 
+  [[nodiscard]] Matcher& matcher() { return matcher_; }
   [[nodiscard]] Instant due() const;
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] std::uint32_t token() const { return matcher_.token(); }
