@@ -2,10 +2,10 @@
 
 #include <thread>
 
+#include "cli/give_up.h"
 #include "cli/role.h"
 #include "cli/web.h"
 #include "doctor/diagnosis.h"
-#include "os/stop.h"
 #include "relay/relay_site.h"
 #include "roles/event_link.h"
 #include "roles/run_viewer.h"
@@ -33,7 +33,7 @@ struct RelayFlags : JoinFlags {
 struct WatchFlags : JoinFlags {
   Address http = kDefaultPlayerAddress;
   bool no_upload = false;
-  int give_up_s = 600;
+  GiveUp give_up{600};
 };
 
 void add_link(CLI::App& command, EventLink& link) {
@@ -88,21 +88,16 @@ Result<> watch(WatchFlags& flags, const Report& report) {
                    site->stream_url(), kPrivacyNote));
 
   bool ended = false;
-  bool gave_up = false;
   flags.options.on_event = [&](const ViewerEvent& event) {
     ended = ended || std::holds_alternative<Ended>(event);
     site->show(event);
   };
   flags.options.on_stats = [&](const ViewerStats& stats) {
     site->update(host_now(), stats);
-    gave_up = gave_up || (flags.give_up_s > 0 && stats.deserted_for > flags.give_up_s * 1s);
-    if (gave_up) request_stop();
+    flags.give_up.note(stats);
   };
   return run_gauged_viewer(flags.options, flags.config, report).and_then([&]() -> Result<> {
-    if (gave_up) {
-      return fail("gave up after {} s without video or an answer from a tracker; the event is probably over",
-                  flags.give_up_s);
-    }
+    flags.give_up.conclude();
     if (!ended) return {};
     inform("the event has ended");
     std::this_thread::sleep_for(1200ms);  // A page in a background tab asks once a second.
@@ -141,12 +136,7 @@ void add_watch_command(CLI::App& app) {
       "Upload no more than this many kbit/s");
   add_least_delay(command, flags->config.least_delay);
   command.add_flag("--no-upload", flags->no_upload, "Pass no video on, as on a metered line");
-  command
-      .add_option("--give-up-s", flags->give_up_s,
-                  "Exit when the event has not been heard of for this long; 0 is never")
-      ->type_name("SECONDS")
-      ->check(CLI::NonNegativeNumber.description(""))
-      ->capture_default_str();
+  flags->give_up.add_flag(command);
   make_role(command, {.check = [flags] { return check_watch(*flags); },
                       .run = [flags](const Report& report) { return watch(*flags, report); },
                       .when_well = "playing",

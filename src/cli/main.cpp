@@ -52,7 +52,7 @@ int main(int argc, char** argv) {
     return app.exit(help);
   } catch (const CLI::RuntimeError& failure) {
     log("error", failure.what());
-    return 1;
+    return failure.get_exit_code();
   } catch (const CLI::ParseError& misuse) {
     // A misspelt flag also leaves a required one missing, but the spelling is what needs mending.
     const auto unknown = app.remaining(true);

@@ -2,6 +2,7 @@
 
 #include "archive/key_file.h"
 #include "cli/command.h"
+#include "cli/give_up.h"
 #include "cli/role.h"
 #include "monitor/gauges.h"
 #include "roles/run_origin.h"
@@ -21,6 +22,7 @@ struct OriginFlags {
 struct ViewFlags {
   ViewerOptions options;
   ViewerConfig config;
+  GiveUp give_up{0};  // The contract has it keep running.
 };
 
 Result<> check_origin(OriginFlags& flags) {
@@ -45,7 +47,8 @@ Result<> start_viewer(ViewFlags& flags, const Report& report) {
   if (flags.options.output == "-" && isatty(STDOUT_FILENO) != 0) {
     return fail("stdout is a terminal; pipe it into a player, as in: mixcast view ... | ffplay -");
   }
-  return run_gauged_viewer(flags.options, flags.config, report);
+  flags.options.on_stats = [&](const ViewerStats& stats) { flags.give_up.note(stats); };
+  return run_gauged_viewer(flags.options, flags.config, report).map([&] { flags.give_up.conclude(); });
 }
 
 Result<> start_tracker(TrackerOptions options, const Report& report) {
@@ -105,6 +108,7 @@ void add_view_command(CLI::App& app) {
       ->required();
   add_ticket(command, flags->config.ticket);
   add_least_delay(command, flags->config.least_delay);
+  flags->give_up.add_flag(command);
   add_port_mapping(command, flags->options.port_mapping);
   add_events(command, flags->options.events);
   make_role(command,

@@ -52,6 +52,7 @@ test("a viewer that missed the end gives up and says so", () =>
     const viewer = await show.watch("--give-up-s", 3);
     await until("it plays", () => allLive([viewer]));
     await origin.stop("SIGKILL");
+    await viewer.says(/giving up after 3 s/);
     await viewer.says(/gave up .* probably over/);
-    assert.equal(await viewer.exited, 1);
+    assert.equal(await viewer.exited, 3);
   }));

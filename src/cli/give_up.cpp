@@ -1,0 +1,40 @@
+#include "cli/give_up.h"
+
+#include "os/stop.h"
+#include "os/system.h"
+
+namespace mixcast {
+namespace {
+
+// Longer than a hiccup, or the restart of a server.
+constexpr Duration kWorthAWarning = 10s;
+
+}  // namespace
+
+void GiveUp::add_flag(CLI::App& command) {
+  command
+      .add_option("--give-up-s", seconds_,
+                  "Exit with status 3 when the event has not been heard of for this long; 0 is never")
+      ->type_name("SECONDS")
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->capture_default_str();
+}
+
+void GiveUp::note(const ViewerStats& stats) {
+  if (seconds_ == 0) return;
+  const bool deserted = stats.deserted_for > std::min<Duration>(kWorthAWarning, seconds_ * 1s / 2);
+  if (!std::exchange(warned_, deserted) && deserted)
+    warn(fmt::format("the event is silent; giving up after {} s of that (--give-up-s)", seconds_));
+  gave_up_ = gave_up_ || stats.deserted_for > seconds_ * 1s;
+  if (gave_up_) request_stop();
+}
+
+void GiveUp::conclude() const {
+  if (!gave_up_) return;
+  throw CLI::RuntimeError{
+      fmt::format("gave up after {} s without video or an answer from a tracker; the event is probably over",
+                  seconds_),
+      kExitStatus};
+}
+
+}  // namespace mixcast

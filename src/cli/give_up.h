@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cli/command.h"
+#include "roles/run_viewer.h"
+
+namespace mixcast {
+
+// --give-up-s. A viewer that was cut off when its event ended may never be told: the servers have gone too.
+class GiveUp {
+ public:
+  static constexpr int kExitStatus = 3;
+
+  explicit GiveUp(int seconds) : seconds_(seconds) {}
+
+  void add_flag(CLI::App& command);
+  // Once a second. Says when it will give up, and then requests a stop.
+  void note(const ViewerStats& stats);
+  // After the viewer has stopped: throws what ends the program with kExitStatus, if it gave up.
+  void conclude() const;
+
+ private:
+  int seconds_;
+  bool warned_ = false;
+  bool gave_up_ = false;
+};
+
+}  // namespace mixcast
