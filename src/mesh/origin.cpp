@@ -15,11 +15,6 @@ constexpr Duration kStuck = 600ms;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
-// The age up to which a segment is pushed. Uplinks are booked nearly full, so a backlog holds up the live
-// segments behind it for almost as long as it is old. A third of the delay is left for their flight, and no
-// push queue keeps much more than a second. Below the floor, input is merely uneven.
-Duration oldest_pushed(Duration delay) { return std::clamp<Duration>(delay * 2 / 3, 350ms, 1s); }
-
 wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
   wire::SegmentHeader header{.id = segment.id,
                              .size = static_cast<std::uint16_t>(segment.size),
@@ -72,8 +67,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
     withheld_until_.reset();
     exchange_.pusher.expect_roots(now);
   }
-  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
-    return std::nullopt;
+  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
   const Dealing dealing = deal(segment);
   spread(now, segment, dealing);
   return dealing;
@@ -223,6 +217,16 @@ bool Origin::has_stuck_segment(Instant now) const {
     const Duration age = now - entry.segment->born();
     return age > kStuck && age < delay_ - kStuck / 2 && is_stuck(entry.id, exchange_.neighbors.all());
   });
+}
+
+// The age up to which a segment is pushed. Uplinks are usually booked nearly full, so a backlog holds up the
+// live segments behind it for almost as long as it is old. A third of the delay is left for their flight, and
+// no push queue keeps much more than a second. Below the floor, input is merely uneven.
+//
+// With upload to spare a backlog passes at once, and a fan would rather wait for it than lose the picture.
+Duration Origin::oldest_pushed() const {
+  const bool ample = exchange_.supplier.free_places() >= 2 * exchange_.supplier.booked();
+  return std::clamp<Duration>(delay_ * 2 / 3, 350ms, ample ? 2500ms : 1s);
 }
 
 bool Origin::awaits_roots(Instant now) const {

@@ -76,6 +76,7 @@ class Origin final : public Node {
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment, const Dealing& dealing);
   [[nodiscard]] bool has_stuck_segment(Instant now) const;
+  [[nodiscard]] Duration oldest_pushed() const;
   [[nodiscard]] bool awaits_roots(Instant now) const;
   void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);

@@ -102,6 +102,17 @@ TEST_F(Playing, InputThatWaitedForAPausedOriginIsNotPlayedAsLive) {
   EXPECT_TRUE(std::ranges::search(output, too_old).empty());
 }
 
+TEST_F(Playing, WithUploadToSpareAShortStallOfTheEncoderCostsNoFrame) {
+  origin_kbps = 200'000;
+  delay_ms = 4000;
+  start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 30));
+  std::this_thread::sleep_for(1300ms);  // The source writes only while run_until() runs.
+  ASSERT_TRUE(plays(viewer, 90));
+  EXPECT_TRUE(viewer.events("skipped").empty());
+}
+
 TEST_F(Playing, WhatAStalledEncoderHeldBackIsArchivedButNotPlayedAsLive) {
   Program& origin = start_origin();
   Program& viewer = start_viewer();

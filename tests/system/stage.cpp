@@ -49,7 +49,7 @@ lab::Command Stage::origin_command(const std::string& listen) const {
           "--upload-kbps",
           std::to_string(origin_kbps),
           "--delay-ms",
-          "1800",
+          std::to_string(delay_ms),
           "--input",
           "-",
           "--events",

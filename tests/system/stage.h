@@ -44,6 +44,7 @@ class Stage : public ::testing::Test {
   std::string tracker_address;
   std::string origin_address;
   int origin_kbps = 20'000;
+  int delay_ms = 1800;
   std::optional<Program> tracker;
   Bytes stream;
   Bytes fed;  // What the latest origin was given.
