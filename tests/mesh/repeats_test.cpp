@@ -11,14 +11,14 @@ constexpr Duration kFrame = 40ms;
 // The encoder's clock wraps at frame 98.
 constexpr std::int64_t kWrapping = (std::int64_t{1} << 33) - 98 * 3600;
 
-// One packet for each frame, which holds only the start of its PES header.
-Bytes frames(int from, int until, std::int64_t first_dts = kWrapping) {
+// One packet for each frame. The pictures recur with that period.
+Bytes frames(int from, int until, std::int64_t first_dts = kWrapping, int period = 256) {
   Bytes media;
   for (int frame = from; frame < until; ++frame) {
     const std::int64_t dts = first_dts + frame * 3600;
     for (const std::int64_t byte : std::initializer_list<std::int64_t>{
              0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21 | (dts >> 29 & 0x0e), dts >> 22,
-             dts >> 14 | 1, dts >> 7, dts << 1 | 1})
+             dts >> 14 | 1, dts >> 7, dts << 1 | 1, frame % period})
       media.push_back(static_cast<std::uint8_t>(byte));
     media.resize((frame - from + 1) * kTsPacketBytes);
   }
@@ -27,15 +27,16 @@ Bytes frames(int from, int until, std::int64_t first_dts = kWrapping) {
 
 class TwoTerms : public testing::Test {
  protected:
-  TwoTerms() {
+  explicit TwoTerms(int period = 256) : period_(period) {
     for (int frame = 25; frame < 100; ++frame)
-      screen.deliver_as(frame, frame * kFrame, 200ms, frames(frame, frame + 1));
+      screen.deliver_as(frame, frame * kFrame, 200ms, frames(frame, frame + 1, kWrapping, period_));
   }
 
   // The successor publishes from frame `from` on, and reads each `lag` later than the first origin.
   void take_over(int from, Duration lag, std::int64_t first_dts = kWrapping) {
     for (int frame = from; frame < 400; ++frame)
-      screen.deliver_as(kTermSpan + frame, frame * kFrame + lag, 200ms, frames(frame, frame + 1, first_dts));
+      screen.deliver_as(kTermSpan + frame, frame * kFrame + lag, 200ms,
+                        frames(frame, frame + 1, first_dts, period_));
   }
 
   // The first of the successor's frames that was played.
@@ -45,6 +46,13 @@ class TwoTerms : public testing::Test {
   }
 
   Screen screen;
+
+ private:
+  int period_;
+};
+
+struct TwoTermsOfAStill : TwoTerms {
+  TwoTermsOfAStill() : TwoTerms(25) {}
 };
 
 TEST_F(TwoTerms, AStandbyWhoseInputIsLateRepeatsNoFrame) {
@@ -73,9 +81,20 @@ TEST_F(TwoTerms, AViewerThatStartsOverRemembersWhatItHasShown) {
   EXPECT_EQ(goes_on_with(), 100);
 }
 
-TEST_F(TwoTerms, AnotherEncodersTimestampsHoldNothingUp) {
-  take_over(110, 0ms, kWrapping - 60 * kTsTicksPerSecond);
+// Over RTMP, each connection counts from its own start.
+TEST_F(TwoTerms, TimestampsThatAreOnlyBehindHoldNothingUp) {
+  take_over(110, 0ms, kWrapping - 2 * kTsTicksPerSecond);
   EXPECT_EQ(goes_on_with(), 110);
+}
+
+TEST_F(TwoTerms, TimestampsThatAreAheadHideNoRepeat) {
+  take_over(90, 1s, kWrapping + 60 * kTsTicksPerSecond);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
+TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {
+  take_over(90, 1s);
+  EXPECT_EQ(goes_on_with(), 100);
 }
 
 }  // namespace

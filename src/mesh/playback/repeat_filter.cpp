@@ -8,19 +8,16 @@ namespace {
 
 // Two origins that read a frame at once may date it this differently.
 constexpr Duration kOriginSkew = 100ms;
-// Of a standby's input. Timestamps that are further behind are taken for another encoder's.
+// Of a standby's input. It is also the longest that a wrong guess stops the picture.
 constexpr std::chrono::seconds kLongestLag = 3s;
-constexpr std::int64_t kDtsMask = (std::int64_t{1} << 33) - 1;
+// Several keyframe intervals, so that the pictures of a still are seen to recur.
+constexpr std::size_t kRemembered = 512;
+// Past a keyframe's parameter sets, which are always the same.
+constexpr std::size_t kHashedBytes = 512;
 
-// Of the first and the last picture that begin in it.
-std::optional<std::pair<std::int64_t, std::int64_t>> timestamps_of(ByteView media) {
-  std::optional<std::pair<std::int64_t, std::int64_t>> span;
-  for (; media.size() >= kTsPacketBytes; media = media.subspan(kTsPacketBytes)) {
-    const TsPacket packet{media.first(kTsPacketBytes)};
-    const auto dts = packet.dts();
-    if (dts && (*packet.pes_stream() & 0xf0) == 0xe0) span = {span ? span->first : *dts, *dts};
-  }
-  return span;
+// In ticks, on a clock of 33 bits that wraps.
+constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
+  return (to - from) & ((std::int64_t{1} << 33) - 1);
 }
 
 }  // namespace
@@ -28,17 +25,51 @@ std::optional<std::pair<std::int64_t, std::int64_t>> timestamps_of(ByteView medi
 void RepeatFilter::note_played(const HeldSegment& segment) {
   id_ = segment.header().id;
   born_ = segment.body()->born();
-  if (const auto span = timestamps_of(segment.body()->media())) dts_ = span->second;
+  for (const Picture& picture : pictures_in(segment)) shown_.push_back(picture);
+  while (shown_.size() > kRemembered) shown_.pop_front();
 }
 
 bool RepeatFilter::repeats(const HeldSegment& segment) const {
   if (!id_ || !is_new_term(*id_, segment.header().id)) return false;
   const Duration later = segment.body()->born() - born_;
   if (later < kOriginSkew) return true;
-  if (!dts_ || later > kLongestLag + kOriginSkew) return false;
+  if (shown_.empty() || later > kLongestLag + kOriginSkew) return false;
   // A segment in which no picture begins is the rest of one that was not played.
-  const auto span = timestamps_of(segment.body()->media());
-  return !span || ((*dts_ - span->first) & kDtsMask) <= kLongestLag.count() * kTsTicksPerSecond;
+  const std::vector<Picture> pictures = pictures_in(segment);
+  return pictures.empty() || was_shown(pictures.front());
+}
+
+bool RepeatFilter::was_shown(const Picture& picture) const {
+  if (std::ranges::count(shown_, picture) > 0 ||
+      std::ranges::count(shown_, picture.hash, &Picture::hash) == 1)
+    return true;
+  // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
+  // another base.
+  const auto at_that_time = [&](const Picture& each) {
+    return since(each.dts, picture.dts) < kTsTicksPerSecond / 20;
+  };
+  return since(picture.dts, shown_.back().dts) <= kLongestLag.count() * kTsTicksPerSecond &&
+         std::ranges::none_of(shown_, at_that_time);
+}
+
+std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& segment) {
+  std::vector<Picture> pictures;
+  std::optional<int> pid;
+  std::size_t hashed = 0;
+  for (ByteView rest = segment.body()->media(); rest.size() >= kTsPacketBytes;
+       rest = rest.subspan(kTsPacketBytes)) {
+    const TsPacket packet{rest.first(kTsPacketBytes)};
+    if (const auto dts = packet.dts(); dts && (*packet.pes_stream() & 0xf0) == 0xe0) {
+      pictures.push_back({*dts});
+      pid = packet.pid();
+      hashed = 0;
+    }
+    if (packet.pid() != pid) continue;
+    const ByteView bytes = packet.elementary_bytes();
+    for (std::size_t i = 0; i < bytes.size() && hashed < kHashedBytes; ++i, ++hashed)
+      pictures.back().hash = pictures.back().hash * 257 + bytes[i];
+  }
+  return pictures;
 }
 
 }  // namespace mixcast

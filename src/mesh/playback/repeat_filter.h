@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "mesh/segments/held_segment.h"
 
 namespace mixcast {
@@ -8,17 +10,27 @@ namespace mixcast {
 // can begin with frames that we have already shown.
 //
 // Births cannot tell that alone: they say when each origin read a frame, and a standby's input may be late.
-// The encoder's timestamps (DTS) are the same on both. Only where the encoders differ do births decide.
+// The encoder's timestamps (DTS) can, but over RTMP each origin's have a base of their own. The pictures'
+// bytes can too, but not those of a still. So it goes by all three.
 class RepeatFilter {
  public:
   void note_played(const HeldSegment& segment);
   [[nodiscard]] bool repeats(const HeldSegment& segment) const;
 
  private:
-  // Of the last that was played.
+  struct Picture {
+    std::int64_t dts = 0;
+    std::uint64_t hash = 0;  // Of its first bytes.
+    bool operator==(const Picture&) const = default;
+  };
+
+  [[nodiscard]] static std::vector<Picture> pictures_in(const HeldSegment& segment);
+  [[nodiscard]] bool was_shown(const Picture& picture) const;
+
+  // Of the last segment that was played.
   std::optional<SegmentId> id_;
   EventTime born_;
-  std::optional<std::int64_t> dts_;
+  std::deque<Picture> shown_;
 };
 
 }  // namespace mixcast
