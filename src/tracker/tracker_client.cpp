@@ -251,6 +251,7 @@ bool TrackerClient::handle_origin_reply(const Datagram& datagram, Reply& reply) 
 
 void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& reply) {
   heard_ = arrived;
+  last_round_trip_ = arrived - sent;
   const bool usable = reply.beacon && (reply.time || clock_.known());
   if (usable && edition_of(reply.beacon) > edition() && is_authentic(*crypto_, channel_, *reply.beacon)) {
     if (run_of(edition_of(reply.beacon)) != run_of(edition())) origin_.reset();

@@ -76,6 +76,7 @@ class TrackerClient {
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] const tracking::Wallet& wallet() const { return wallet_; }
   [[nodiscard]] Reach reach() const;
+  [[nodiscard]] Duration last_round_trip() const { return last_round_trip_; }
   // In plain words, if the last answer was in another version of the protocol.
   [[nodiscard]] const std::optional<std::string>& version_mismatch() const { return version_mismatch_; }
   // Since a tracker or the origin last answered. Zero if none ever has.
@@ -122,6 +123,7 @@ class TrackerClient {
   SegmentId clock_run_ = 0;
   Instant last_birth_ = kLongAgo;
   Instant heard_ = kNever;
+  Duration last_round_trip_{};
   std::optional<std::string> version_mismatch_;
 
   // The present wish for candidates.
