@@ -35,6 +35,14 @@ class Screen {
     joiner.note_holdings(now(), neighbor);
   }
 
+  // Further neighbors, who have met these peaks.
+  void meet(std::initializer_list<Duration> peaks) {
+    for (const Duration peak : peaks) {
+      others_.emplace_back().offer.peak_age = peak;
+      neighbors_.push_back(&others_.back());
+    }
+  }
+
   void run_until(Duration end) {
     for (; time < end; time += tuning::kTick) {
       if (trackers_answer) joiner.note_tracker(now());
@@ -58,6 +66,7 @@ class Screen {
 
  private:
   std::deque<ViewerEvent> events_;
+  std::deque<Neighbor> others_;
   std::vector<Neighbor*> neighbors_{&neighbor};
 
  public:

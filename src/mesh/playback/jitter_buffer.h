@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/units.h"
 
 namespace mixcast {
@@ -10,18 +12,22 @@ namespace mixcast {
 // age over a minute or so. One late segment is a glitch, so no percentile will do. The target adds headroom
 // to the peak, since the next one may be higher.
 //
-// A joiner has seen no peak yet, and its first large keyframe would be a glitch. So it begins with its
-// neighbors'. journal/playout.md has what each number costs.
+// A peak of its own comes too late to prevent the first glitch. So it also expects what its neighbors have
+// met, and keeps more headroom while it is new. journal/playout.md has what each number costs.
 class JitterBuffer {
  public:
-  void assume_peak(Duration peak) { peak_ = peak; }
   void note_decoded(Instant now, Duration age);
+  void note_neighbors(std::vector<Duration> peaks);
 
   [[nodiscard]] Duration peak() const { return peak_; }
-  [[nodiscard]] Duration target() const;
+  [[nodiscard]] Duration neighbors_peak() const { return neighbors_peak_; }
+  // `overdue`: the age of a segment that has yet to come.
+  [[nodiscard]] Duration target(Duration overdue = {}) const;
 
  private:
   Duration peak_{};
+  Duration neighbors_peak_{};
+  Duration observed_{};  // For how long segments have been coming.
   Instant noted_ = kLongAgo;
 };
 
