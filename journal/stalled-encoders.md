@@ -23,3 +23,14 @@ loaded 32-core VM. Live segments that the worst viewer missed in the 6 s after t
 
 **What it cannot do.** A source that falls behind gradually, or trickles at its own pace for over 400 ms before it catches up, is taken to be live.
 Its later burst is then pushed as it comes.
+
+## With upload to spare, up to 2.5 s is played
+
+A stall of 2 s cost every viewer 30 frames, even where the origin had 80 times the upload. Simulated, one run each, with own delays and a source held back by hand:
+
+| Frames missed by each viewer, and `play_p50_ms` | Push up to 1 s | Push up to 3 s | Offer 1 to 3 s for repair only |
+| --- | --- | --- | --- |
+| 20 viewers, an origin of 200 Mbit/s | 30, 1,017 | 0, 1,864 | 0, 2,330 |
+| 100 viewers, a full origin | 30, 1,374 | 18, 4,289 | 30, 2,792 |
+
+So the origin pushes the older frames only while two thirds of its places are free. **A full origin, which is the usual one, still loses them.**
