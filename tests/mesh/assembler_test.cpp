@@ -158,6 +158,15 @@ TEST_F(Assembling, TwoTermsAtOnceAreNoPoison) {
   EXPECT_FALSE(assembler_.alarm().on(now_));
 }
 
+TEST_F(Assembling, ATermThatIsNeverProvenGoesAndRaisesTheAlarm) {
+  push(kPolluter, kClaimed, header(kTermSpan, 1000));
+  EXPECT_TRUE(completes(kOther, kClaimed, header(11, 3100)));
+
+  EXPECT_EQ(store_.find(kTermSpan), nullptr);
+  EXPECT_TRUE(assembler_.alarm().on(now_));
+  EXPECT_THAT(assembler_.take_convicted(), IsEmpty()) << "it may be a true one whose origin is cut off";
+}
+
 TEST_F(Assembling, AMadeUpTermDoesNotHideThatTheStreamFlows) {
   push(kPolluter, kMix, header(kTermSpan));
   store_.add(now_ + 1s, channel_, header(11), now_ + 1s);

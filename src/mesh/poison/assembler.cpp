@@ -10,13 +10,19 @@ constexpr Duration kChangeOver = 500ms;
 // More than the longest delay holds at 30 frames a second.
 constexpr std::ptrdiff_t kMaxUnproven = 192;
 
-// Within a term, births rise with numbers, so a header that runs against a true one is made up. Two terms can
-// be on the air at once, and say nothing about each other.
+// Births rise with numbers, so a header that runs against a true one is made up. At a takeover two terms are
+// on the air at once, so a header of the other term is given time to be proven.
 bool contradicts(const wire::SegmentHeader& header, const wire::SegmentHeader& truth) {
-  constexpr int kSlackMs = 100;
-  if (is_new_term(header.id, truth.id) || is_new_term(truth.id, header.id)) return false;
+  const int slack_ms = is_new_term(header.id, truth.id) || is_new_term(truth.id, header.id) ? 2000 : 100;
   const int later_ms = static_cast<std::int16_t>(header.born_ms - truth.born_ms);
-  return header.id > truth.id ? later_ms < -kSlackMs : later_ms > kSlackMs;
+  return header.id > truth.id ? later_ms < -slack_ms : later_ms > slack_ms;
+}
+
+// Two origins with one key may overlap, and honest hosts then pass on both. Each run numbers its segments
+// one by one from the clock's milliseconds, so runs that began a second apart stay that far apart. Only a
+// contradiction within a run convicts.
+bool of_one_run(const wire::SegmentHeader& a, const wire::SegmentHeader& b) {
+  return std::abs(a.id - b.id) < 1s / 1ms;
 }
 
 // Two origins with one key may overlap, and honest hosts then pass on both. Each run numbers its segments
