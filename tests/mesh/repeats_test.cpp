@@ -92,6 +92,13 @@ TEST_F(TwoTerms, TimestampsThatAreAheadHideNoRepeat) {
   EXPECT_EQ(goes_on_with(), 100);
 }
 
+TEST_F(TwoTerms, ASourceThatLoopsIsNoRepeat) {
+  screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 280));
+  screen.deliver_as(kTermSpan + 300, 110 * kFrame, 200ms, frames(300, 301));
+  screen.run_until(10s);
+  EXPECT_TRUE(screen.ages.contains(kTermSpan + 300));
+}
+
 TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {
   take_over(90, 1s);
   EXPECT_EQ(goes_on_with(), 100);

@@ -40,16 +40,19 @@ bool RepeatFilter::repeats(const HeldSegment& segment) const {
 }
 
 bool RepeatFilter::was_shown(const Picture& picture) const {
-  if (std::ranges::count(shown_, picture) > 0 ||
-      std::ranges::count(shown_, picture.hash, &Picture::hash) == 1)
-    return true;
+  const auto recent = [&](const Picture& each) {
+    return since(each.dts, shown_.back().dts) <= kLongestLag.count() * kTsTicksPerSecond;
+  };
+  if (std::ranges::count(shown_, picture) > 0) return true;
+  // Bytes that recur, or that we showed longer ago, are those of a still or a loop.
+  if (std::ranges::count(shown_, picture.hash, &Picture::hash) == 1)
+    return recent(*std::ranges::find(shown_, picture.hash, &Picture::hash));
   // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
   // another base.
   const auto at_that_time = [&](const Picture& each) {
     return since(each.dts, picture.dts) < kTsTicksPerSecond / 20;
   };
-  return since(picture.dts, shown_.back().dts) <= kLongestLag.count() * kTsTicksPerSecond &&
-         std::ranges::none_of(shown_, at_that_time);
+  return recent(picture) && std::ranges::none_of(shown_, at_that_time);
 }
 
 std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& segment) {
