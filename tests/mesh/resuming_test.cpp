@@ -235,7 +235,7 @@ TEST(Joiner, BackFromACutIsNotMisledByANeighborThatIsFarBehind) {
 }
 
 // What is born during a cut never comes. It may wait for one such hole, but not for one after another.
-TEST(Joiner, OnAFlappingLineNeverStopsForLong) {
+TEST(Joiner, OnAFlappingLinePlaysMostOfWhatItDecodesAndNeverStopsForLong) {
   constexpr Duration kLongestCut = 1500ms;
   constexpr Duration kLongestStop = Playback::kLongestWait + 2 * kLongestCut;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
@@ -244,6 +244,7 @@ TEST(Joiner, OnAFlappingLineNeverStopsForLong) {
       Screen screen{delay};
       screen.deliver(25, 100);
       screen.run_until(4200ms);
+      SegmentId decoded = 75;
       while (screen.time < 60s) {
         screen.trackers_answer = false;
         screen.run_until(screen.time + random.between(300ms, kLongestCut));
@@ -251,6 +252,7 @@ TEST(Joiner, OnAFlappingLineNeverStopsForLong) {
         const Duration up = random.between(100ms, 1500ms);
         const SegmentId from = (screen.time - 200ms) / 40ms;
         screen.deliver(from, from + up / 40ms);
+        decoded += up / 40ms;
         screen.run_until(screen.time + up);
       }
       Duration last = 4s;
@@ -259,6 +261,8 @@ TEST(Joiner, OnAFlappingLineNeverStopsForLong) {
         EXPECT_LT(at - std::exchange(last, at), kLongestStop) << seed;
       }
       EXPECT_LT(screen.time - last, kLongestStop) << seed;
+      screen.run_until(screen.time + kMaxDelay);
+      EXPECT_GE(std::ssize(screen.ages), decoded * 3 / 4) << seed;
     }
   }
 }

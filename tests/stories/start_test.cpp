@@ -22,6 +22,7 @@ TEST(Start, WaitingForTheLongestDelayBreaksNoPromise) {
              .options = {.delay = kMaxDelay}});
 
   EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("retry_later_share"), 0.01);
 }
 
 TEST(OwnDelays, ViewersAreNearLiveAgainSoonAfterFaultsAndAnOriginsRestart) {
