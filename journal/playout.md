@@ -59,6 +59,24 @@ Fresh seeds from 8400000, 8401000, 8402000 and 8403000 (`tools/scoreboard`, c499
 **That is 38% fewer glitchy stretches, not half.** An earlier try on 520 other seeds gave 67.8 → 80.9%, and 17 → 10 broken runs. One of those ten was a new bug,
 since mended: a joiner that was paused while it waited for its first picture began without a keyframe.
 
+## In step, and on a flapping line
+
+A joiner that plays in step is at most 1.5 s ahead. Where that means a long wait it holds its first picture, **which counts as a glitch**. Simulated, three seeds from
+9100000, before and after:
+
+| `--delay-ms` | | Broken runs | Told to retry | `start_p50_ms` | `clean_share` |
+| --- | --- | --- | --- | --- | --- |
+| 3000 | Homes, 400 viewers | 0 → 0 | 5 → 5% | 1,207 → 1,564 | 95 → 98% |
+| | Jitter, 300 | 0 → 0 | 21 → 22% | 2,289 → 2,434 | 93 → 92% |
+| | Corners, 400 | 2 → 2 (77 → 86 violations) | 59 → 55% | 4,619 → 5,425 | 95 → 68% |
+| 5500 | Homes | 0 → 0 | 5 → 5% | 1,187 → 6,058 | 96 → 47% |
+| | Jitter | 0 → 0 | 21 → 20% | 2,221 → 5,926 | 92 → 5% |
+| | Corners | 2 → 2 (66 → 75) | 52 → 54% | 3,911 → 16,020 | 96 → 21% |
+
+A second reader ruled on the changed tests. A start within 1.5 s at the longest delay contradicts that wait, so it is now checked at 1,800 ms, and the longest
+must cost no retry. The flapping test had lost its first demand, to play three quarters of what is decoded. That was right, and is back: a viewer that was far behind
+jumped over all that it held (59% played at worst, now 86%). Its limit of 6 s for a stop was wrong, since a wait of 4.8 s and a cut of 1.5 s exceed it. Stops reach 7 s.
+
 ## Not done
 
 A hole that nobody can fill costs the whole wait to 5.5 s, which is more than promise 3's 3 s. Giving up sooner would lose all

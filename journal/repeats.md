@@ -15,5 +15,7 @@ The audit's two stories held after that, in one run each with real processes.
 
 **What it cannot do.** It misses an input that is over 3 s late, two separate encoders that are over 100 ms apart, and a still picture with timestamps of another base.
 
-Viewers also banned each other while two terms were on the air, since births did not rise with numbers. Headers of different terms are no longer compared.
-The price: a made-up number in another term is not convicted by its birth. It stays until it is old, or until 192 unproven segments raise the alarm.
+Viewers also banned each other while two terms were on the air, since births did not rise with numbers. We first stopped comparing headers of different terms,
+but a made-up term would then have been relayed for 6 s with no alarm. Now it has 2 s to be proven, then goes and raises the alarm. Nobody is convicted for it.
+
+A second reader made that change, and found that a source which loops was taken for a repeat. Neither has run with real processes.

@@ -3,26 +3,28 @@
 namespace mixcast::lab {
 namespace {
 
+MeshSetup joiners_at(Duration delay) {
+  return {.viewers = 60,
+          .duration = 30s,
+          .toml = R"(stream.keyframe_interval_s = 4
+            audience.initial_share = 0.3
+            event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])",
+          .options = {.delay = delay}};
+}
+
 // Waiting for the next keyframe would take 2 s at the median.
 TEST(Start, DoesNotDependOnTheNextKeyframe) {
-  Mesh mesh({.viewers = 60, .duration = 30s, .toml = R"(stream.keyframe_interval_s = 4
-    audience.initial_share = 0.3
-    event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])"});
+  Mesh mesh(joiners_at(1800ms));
 
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_LE(mesh.figure("start_p50_ms"), 1500);
 }
 
-TEST(Start, WaitingForTheLongestDelayBreaksNoPromise) {
-  Mesh mesh({.viewers = 60,
-             .duration = 30s,
-             .toml = R"(stream.keyframe_interval_s = 4
-    audience.initial_share = 0.3
-    event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])",
-             .options = {.delay = kMaxDelay}});
+TEST(Start, WaitingForTheLongestDelayBreaksNoPromiseAndCostsNoRetry) {
+  Mesh mesh(joiners_at(kMaxDelay));
 
   EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_LE(mesh.figure("retry_later_share"), 0.01);
+  EXPECT_LE(mesh.figure("retry_later_share"), Mesh(joiners_at(1800ms)).figure("retry_later_share"));
 }
 
 TEST(OwnDelays, ViewersAreNearLiveAgainSoonAfterFaultsAndAnOriginsRestart) {
