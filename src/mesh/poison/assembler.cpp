@@ -25,13 +25,6 @@ bool of_one_run(const wire::SegmentHeader& a, const wire::SegmentHeader& b) {
   return std::abs(a.id - b.id) < 1s / 1ms;
 }
 
-// Two origins with one key may overlap, and honest hosts then pass on both. Each run numbers its segments
-// one by one from the clock's milliseconds, so runs that began a second apart stay that far apart. Only a
-// contradiction within a run convicts.
-bool of_one_run(const wire::SegmentHeader& a, const wire::SegmentHeader& b) {
-  return std::abs(a.id - b.id) < 1s / 1ms;
-}
-
 bool restore(HeldSegment& segment, const HeldSegment::Claim& claim) {
   return segment.add({.header = claim.header, .lane = claim.lane, .verified = true, .row = claim.row},
                      claim.sender);
