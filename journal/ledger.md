@@ -54,6 +54,22 @@ A tenth of the audience cries poison. The last column is the story in which real
 We guessed that a quorum of seven would be out of a tenth's reach. It was not: a few viewers meet that many liars, and pass the alarm on.
 A tenth that lies looks just like a tenth that was poisoned, so no quorum serves both. The later poison was one to four segments in the whole audience.
 
+## Trials that were saved for later
+
+`FirstAtTheOrigin` once asked that attackers hold no place at the origin at 22 s, and had been loosened. It is restored. A trial ran only while its
+host had a place, so squatters spent it in pieces, and impostors that had had no place began it whenever they liked.
+
+| A site's trial (hosts known to give keep their own, as before) | Runs with an attacker in a place at 22 s |
+| --- | --- |
+| Runs only in a place (before) | 1 of 12 squatter runs |
+| Runs on after the first place | 0 of 96 on seeds 1 to 48, but 10 of 400 on seeds 49 to 248, all impostors |
+| The same, with a low ceiling until then | 5 of 96: it only puts the trial off |
+| **Runs from the first link** | 0 of 496 on seeds 1 to 248 |
+
+With 150 viewers and seeds from 8101, decode p99 moved by +0.2 ± 0.5% on `finals` (12 seeds), -2 ± 3% on `homes` (12) and 0 ± 2% on `hostile` (8), and
+by -1.2 ± 0.5% in the sweep (48). Broken runs went from 4 to 3. Sweep seed 8107 breaks either way, and there viewers wait while there is room.
+Not measured: a standby that links to the origin anew after minutes of giving nothing has no trial left when it is called.
+
 ## What it costs
 
 `tools/scoreboard BEFORE AFTER`, with each change beside its standard error.

@@ -183,6 +183,26 @@ TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
   EXPECT_LT(neighbor_.credit.highest(1), wire::kHighestBid);
 }
 
+TEST_F(AtTheOrigin, OnlyAHostThatGivesCanSaveTheRestOfItsTrial) {
+  const auto bid_after_a_break = [&](int given) {
+    verdict_ = {.given = given};
+    run_for(3s);
+    neighbor_.served_lanes = 0b1;
+    run_for(1s);
+    neighbor_.served_lanes = 0;
+    run_for(5s);
+    return neighbor_.credit.highest(0);
+  };
+  EXPECT_EQ(bid_after_a_break(0), tuning::kPlayingBid);
+  EXPECT_GT(bid_after_a_break(12), 100);
+}
+
+TEST_F(AtTheOrigin, AHostThatGivesNothingCannotSaveItsTrialForLater) {
+  audit_.assess(now_, neighbor_, {});
+  run_for(5s);
+  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
+}
+
 TEST_F(AtTheOrigin, AStrangersBidsCountInTwoLanesOnly) {
   audit_.assess(now_, neighbor_, {});
   EXPECT_THAT(believed_bids(neighbor_.credit), ElementsAre(30, 30, 30, 30, 90, 130));

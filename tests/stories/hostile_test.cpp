@@ -1,7 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <bitset>
-
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -107,27 +105,20 @@ TEST_P(FirstAtTheOrigin, KeepsNoPlaceThatItHasNotEarned) {
                       {{name = 'good', share = 0, upload_kbps = [5000, 8000]}}]
     event = [{{at_s = 8, action = 'join', share = 8, over_s = 4, pick = 'class:good'}}])",
                                        GetParam());
-  Mesh mesh({.viewers = 6, .duration = 30s, .toml = toml});
+  Mesh mesh({.viewers = 6, .duration = 25s, .toml = toml});
   const auto places = [&] {
-    std::bitset<6 * wire::kLanes> held;
-    for (int viewer = 0; viewer < 6; ++viewer) {
-      const ViewerStats stats = mesh.stats(viewer);
-      for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
-        held[viewer * wire::kLanes + lane] = stats.lanes[lane].hops == 1;
-    }
-    return held;
+    std::ptrdiff_t count = 0;
+    for (int viewer = 0; viewer < 6; ++viewer)
+      count += std::ranges::count(mesh.stats(viewer).lanes, 1, &LaneStats::hops);
+    return count;
   };
   mesh.run_for(7s);
   const auto at_first = places();
 
   mesh.run_for(15s);
-  const auto later = places();
-  mesh.run_for(6s);
 
-  EXPECT_GE(at_first.count(), wire::kLanes);
-  EXPECT_EQ((at_first & later).count(), 0);
-  // One that had had no trial may have been having it.
-  EXPECT_EQ((later & places()).count(), 0);
+  EXPECT_GE(at_first, wire::kLanes);
+  EXPECT_EQ(places(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Hostile, FirstAtTheOrigin, testing::Values("squatter", "impostor"), name_of);

@@ -16,13 +16,20 @@ void RootTrials::review(Instant now, const Contact& host, bool serving, Duration
   // Keys cost nothing, so those who have given nothing share their site's trial.
   const std::pair defendant{site_of(host.address), credit.given > 0 ? host.id : PeerId{}};
   auto trial = trials_.find(defendant);
-  if (trial == trials_.end() && serving && trials_.size() < kMaxTrials)
+  // A site's begins with its first link, or it could be saved up. Links are cheap, so they leave room for
+  // roots.
+  const bool begins = serving || (host.id == PeerId{} && trials_.size() < kMaxTrials / 2);
+  if (trial == trials_.end() && begins && trials_.size() < kMaxTrials)
     trial = trials_.emplace(defendant, Trial{kTrial, now + kTrialRest}).first;
   bool believed = !serving;
   if (trial != trials_.end()) {
     Duration& left = trial->second.left;
+    // A site's trial runs on between places, or a squatter could spend it in pieces for two minutes. Its
+    // hosts that have no place count as one, so that a crowd behind one address does not hurry it.
+    const bool runs_on = defendant.second == PeerId{} && std::exchange(trial->second.ran_on, now) != now;
+    if (serving || runs_on) left -= elapsed;
     // One that has done its job may begin anew in another lane.
-    left = credit.vouched != 0 ? kTrial : serving ? left - elapsed : left;
+    if (credit.vouched != 0) left = kTrial;
     believed = left > 0ms;
   }
   credit.ceiling = believed ? kTrialCeiling : tuning::kPlayingBid;

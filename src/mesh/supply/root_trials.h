@@ -13,7 +13,8 @@ namespace mixcast {
 // out, but any honest bidder displaces it.
 class RootTrials {
  public:
-  // Counts `elapsed` against the trial of a host that is `serving` as a root, and sets its credit's ceiling.
+  // Counts `elapsed` against the host's trial, and sets its credit's ceiling. A host that is known to give is
+  // on trial only while it is `serving` as a root. `host` has no id until there is a verdict on it.
   void review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit);
   void forget_old(Instant now);
 
@@ -21,6 +22,7 @@ class RootTrials {
   struct Trial {
     Duration left;
     Instant forget_at;
+    Instant ran_on = kLongAgo;  // The last round that was counted against a whole site.
   };
 
   std::map<std::pair<Address, PeerId>, Trial> trials_;
