@@ -60,7 +60,6 @@ void RateEstimator::note_probe(const Probe::Result& result) {
   // Inverse variances add up. However noisy they are, five probes must do.
   const double precision = kPrecision * to_ms(span) / to_ms(std::max(result.error, wire::kStampStep));
   evidence_ += std::max(precision * precision, 0.2);
-  measured_ = true;
   grew_ = rate_over(span) > rate_ * kClearly;
   grew_ ? replace(std::max(rate_, rate_over(span + result.error))) : add_result(rate_over(span));
   MIXCAST_TRACE("uplink.probed", {"rate_kbps", rate_}, {"bytes", result.bytes},
@@ -79,7 +78,6 @@ void RateEstimator::add_result(Rate rate) {
 }
 
 void RateEstimator::replace(Rate rate) {
-  measured_ = true;
   rate_ = rate;
   results_.clear();
   evidence_ = 0;

@@ -40,9 +40,6 @@ class RateEstimator {
   // A probe would now measure a queue that it did not make.
   [[nodiscard]] bool congested() const;
 
-  // It holds until the first probe or cut.
-  void assume(Rate rate) { rate_ = measured_ ? rate_ : rate; }
-  [[nodiscard]] bool measured() const { return measured_; }
   void note_probe(const Probe::Result& result);
   // If the modem's buffer needs a pause: when it will have drained.
   [[nodiscard]] std::optional<Instant> note_reading(Instant now, const QueueGauge::Reading& reading,
@@ -76,7 +73,6 @@ class RateEstimator {
   wire::Few<Rate, 3> results_;  // Of probes, the newest last.
   double evidence_ = 0;         // Of all since it was provisional. At 1, together they are precise enough.
   bool grew_ = false;
-  bool measured_ = false;
 
   State state_ = State::kClear;
   std::optional<QueueGauge::Reading> anchor_;  // The first of the readings in a row that found a queue.

@@ -35,8 +35,6 @@ class Uplink {
   [[nodiscard]] Instant resume_at() const { return pacer().resume_at(); }
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
-  // An audience that can carry a stream has about this much on average.
-  void set_stream_rate(Rate rate) { estimator_.assume(rate * 1.6); }
   void note_sent(Instant now, std::size_t bytes);
   // Only a browser calls this, and from the start: how many of those bytes wait for SCTP's windows now.
   void note_held_back(Instant now, std::int64_t bytes);
