@@ -141,6 +141,7 @@ void Roster::list(Index index) {
   ++entry.site->listed;
   entry.counted = entry.site->counted < kHousehold;
   entry.site->counted += entry.counted;
+  open_ += entry.counted && entry.reach == Reach::kOpen;
   if (entry.counted) census_.add(entry.presence);
   join_pool(index);
 }
@@ -149,6 +150,7 @@ void Roster::unlist(Entry& entry) {
   if (!std::exchange(entry.listed, false)) return;
   --entry.site->listed;
   entry.site->counted -= entry.counted;
+  open_ -= entry.counted && entry.reach == Reach::kOpen;
   if (entry.counted) census_.remove(entry.presence);
   leave_pool(entry);
 }

@@ -63,6 +63,8 @@ class Roster {
   [[nodiscard]] static double weight_of(const Member& member);
 
   [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
+  // Of those in the census.
+  [[nodiscard]] double open_share() const { return open_ / std::max<double>(census_.size(), 1); }
   [[nodiscard]] int browsers() const { return browsers_; }
   [[nodiscard]] int relays() const { return relays_; }
   // The port does not count.
@@ -130,6 +132,7 @@ class Roster {
   Census census_;
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
+  int open_ = 0;
   int browsers_ = 0;
   int shed_ = 0;
   Index sweep_cursor_ = 0;

@@ -1,5 +1,7 @@
 #include "tracker/tracker.h"
 
+#include <cmath>
+
 namespace mixcast {
 namespace {
 
@@ -7,6 +9,7 @@ using namespace tracking;
 
 // While fewer viewers than this have the stream, everybody is sent to the origin too.
 constexpr int kSmallAudience = 30;
+constexpr std::size_t kLeastOpenHosts = 2;
 constexpr Duration kSweepInterval = 100ms;
 constexpr int kSweepsPerRound = 20;
 constexpr Duration kLedgerRound = 30s;
@@ -208,14 +211,16 @@ bool Tracker::admit(Instant now, const Address& from, const Request& request) {
   return request.presence.receiving || load_.take_join(now);
 }
 
-// Only hosts that need no introduction.
+// Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
+// few, those would have no link left for the viewers that can reach nobody else.
 Batch Tracker::first_batch(Instant now, const Address& from) {
   Batch batch;
   if (offers_origin()) batch.candidates.push_back(origin_.contact());
-  for (const Member* member :
-       roster_.draw(now, {.address = from}, kMaxCandidates - batch.candidates.size())) {
+  const std::size_t room = kMaxCandidates - batch.candidates.size();
+  const std::size_t count =
+      std::clamp<std::size_t>(std::lround(2 * room * roster_.open_share()), kLeastOpenHosts, room);
+  for (const Member* member : roster_.draw(now, {.address = from}, count))
     batch.candidates.push_back(member->contact);
-  }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
   for (const Member* member : roster_.draw(now, untested, kMaxStrangers - 1)) {
     batch.strangers.push_back(member->contact.address);

@@ -158,6 +158,21 @@ TEST_F(MixedHomes, OnlyReachablePairsAreMade) {
   EXPECT_EQ(share_offered(world, *homes[NatKind::kPortRestricted][0], symmetric), 0);
 }
 
+// Their tables of links were full of joiners, so that those who can reach nobody else found no room.
+TEST(Candidates, AFewOpenHostsAreNotTheFirstAnswerToEveryone) {
+  const auto first_answer = [](int open, int guarded) {
+    World world(1);
+    world.start_event();
+    world.add_audience(open);
+    world.add_audience(guarded, {.nat = NatKind::kPortRestricted});
+    const Host& joiner = world.add_viewer();
+    world.run_for(1s);
+    return joiner.batches.at(0).contacts.size();
+  };
+  EXPECT_LE(first_answer(30, 170), 4);
+  EXPECT_GE(first_answer(200, 0), 8);
+}
+
 TEST_F(MixedHomes, BrowsersMeetEachOtherAndOpenHostsOnly) {
   Host& browser = *world.add_audience(40, {.browser = true})[0];
   const auto is_browser = [](const Host& host) { return host.line.browser; };
