@@ -52,7 +52,7 @@ class Viewer final : public Node {
 
   [[nodiscard]] std::string_view hindrance(Instant now) const;
   [[nodiscard]] Duration deserted_for(Instant now) const;
-  [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric; }
+  [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
   [[nodiscard]] Situation situation(Instant now) const;
   [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
 

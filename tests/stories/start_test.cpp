@@ -16,6 +16,20 @@ TEST(Start, DependsNeitherOnTheDelayNorOnTheNextKeyframe) {
   EXPECT_LE(mesh.figure("start_p50_ms"), 1500);
 }
 
+// A single tracker cannot tell them that their NAT is symmetric. The others outbid them for the origin's
+// places, though those had each other to turn to.
+TEST(Start, ViewersThatCanReachOnlyTheOriginFindThatOut) {
+  Mesh mesh({.viewers = 12,
+             .toml = R"(origin = {trackers = 1, min_upload_kbps = 17000}
+    network.region_shares = [1.0]
+    network.region_rtt_ms = [[20]]
+    audience.class = [{name = 'home', share = 0.75, upload_kbps = [6000, 9000], nat = 'port_restricted'},
+                      {name = 'phone', share = 0.25, nat = 'symmetric'}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
 TEST(OwnDelays, ViewersAreNearLiveAgainSoonAfterFaultsAndAnOriginsRestart) {
   Mesh mesh({.viewers = 40,
              .duration = 50s,

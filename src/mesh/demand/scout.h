@@ -15,6 +15,8 @@ class Scout {
   void handle_candidates(Instant now, const Candidates& candidates);
   void handle_lead(Instant now, Neighbor& from, const wire::Lead& lead);
   void tick(Instant now, const Situation& situation);
+  // Whether the trackers keep naming hosts, and hardly any can be reached.
+  [[nodiscard]] bool isolated() const;
 
  private:
   [[nodiscard]] Duration rest() const;
@@ -35,6 +37,7 @@ class Scout {
   Instant redialed_ = kLongAgo;
   Instant stood_by_ = kLongAgo;
   int searches_ = 0;
+  int fruitless_batches_ = 0;           // Of candidates, since there were last a handful of neighbors.
   int dials_left_ = 0;                  // In this search.
   wire::Few<PeerId, 16> tried_;         // Lately, and not worth another try yet.
   wire::Few<Contact, 16> old_friends_;  // Lost to silence.
