@@ -60,7 +60,7 @@ class Supplier {
   [[nodiscard]] bool can_seat(Instant now, const Neighbor& neighbor, SeatUse use = SeatUse::kLane) const;
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes this share of the uplink could carry, with the fraction.
-  [[nodiscard]] double lanes_in(double share) const;
+  [[nodiscard]] double lanes_in(double share) const { return lanes_in(share, control_); }
   [[nodiscard]] double bookable_lanes() const;
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
@@ -68,6 +68,7 @@ class Supplier {
   [[nodiscard]] int load() const;
 
  private:
+  [[nodiscard]] double lanes_in(double share, Rate control) const;
   [[nodiscard]] Auction& auction(wire::Lane lane) { return auctions_[is_origin_ ? lane : 0]; }
   [[nodiscard]] const Auction& auction(wire::Lane lane) const { return auctions_[is_origin_ ? lane : 0]; }
 

@@ -12,6 +12,8 @@ namespace mixcast {
 // and so keep the trouble going.
 class ControlLoad {
  public:
+  static constexpr Rate kCalm = Rate::kbps(70);
+
   void note_sent(std::size_t bytes) { bytes_ += static_cast<double>(bytes); }
 
   // Never more than half of the uplink: strangers can make a host talk.
@@ -24,7 +26,6 @@ class ControlLoad {
  private:
   // Long enough that one train of probes evicts nobody.
   static constexpr Duration kMemory = 1500ms;
-  static constexpr Rate kCalm = Rate::kbps(70);
 
   double bytes_ = 0;
   Instant faded_ = kLongAgo;
