@@ -62,6 +62,23 @@ TEST_F(Estimate, FindsASlowLineAndAFastOne) {
   }
 }
 
+// Four datagrams pass this line in 11 ms, so their delay showed nothing but the jitter.
+TEST_F(Estimate, TheFirstProbeFindsMostOfALineOnBusyWifi) {
+  double sum = 0;
+  on_every_seed(
+      4'000,
+      [&](Line& line) {
+        line.jitter = 20ms;
+        line.receivers = 0;
+        line.run_for(1s);
+        line.receivers = 6;
+        while (line.estimate() == Rate{}) line.run_for(10ms);
+        sum += note("estimate / rate", std::min(ratio(line), 1.0));
+      },
+      12);
+  EXPECT_GT(sum / kSeeds, 0.55);
+}
+
 TEST_F(Estimate, FollowsAThrottleToAQuarterAndBack) {
   on_every_seed(8'000, [&](Line& line) {
     line.run_for(5s);
@@ -136,6 +153,23 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
     line.loss = 0;
     EXPECT_LT(note("back after ms", time_to_find(line, 15s)), 10'000);
   });
+}
+
+// Most of an audience on such lines once kept to a fifth of its upload for good.
+TEST_F(Estimate, DoesNotTakeJitterAndARadiosLossForAnotherProgram) {
+  double sum = 0;
+  on_every_seed(
+      16'000,
+      [&](Line& line) {
+        line.buffer = 50ms;
+        line.jitter = 9ms;
+        line.loss = 0.06;
+        line.load = 0.78;
+        line.run_for(20s);
+        sum += note("estimate / rate", ratio(line));
+      },
+      12);
+  EXPECT_GT(sum / kSeeds, 0.85);
 }
 
 TEST_F(Estimate, IsRightNineTimesInTenOnBusyWifi) {

@@ -1,5 +1,7 @@
 #include "mesh/uplink/rate_estimator.h"
 
+#include <numeric>
+
 #include "base/node.h"
 #include "base/trace.h"
 
@@ -41,7 +43,8 @@ bool RateEstimator::diminished() const {
 
 bool RateEstimator::confirmed() const {
   if (evidence_ < 1 || results_.size() < 2) return false;
-  return results_.size() > 2 || std::min(results_[0], results_[1]) * (1 + 2 * kPrecision) > rate_;
+  return results_.size() > 2 ||
+         std::min(results_[0], results_[1]) * (1 + 2 * kPrecision) > std::max(results_[0], results_[1]);
 }
 
 bool RateEstimator::congested() const {
@@ -73,7 +76,9 @@ void RateEstimator::add_result(Rate rate) {
   auto ranked = results_;
   const auto median = ranked.begin() + std::ssize(ranked) / 2;
   std::ranges::nth_element(ranked, median);
-  rate_ = *median;
+  // Of two, the older counts at least half: too high an estimate queues everyone below us.
+  rate_ = results_.size() == 2 ? Rate{std::midpoint(results_[0].bits_per_second, median->bits_per_second)}
+                               : *median;
   if (state_ != State::kYielding) best_ = std::max(best_ * kForgetting, rate_);
 }
 
@@ -147,7 +152,10 @@ Rate RateEstimator::ceiling() const {
 
 Duration RateEstimator::threshold(const QueueGauge& gauge) const {
   const Duration usual = kQueue + 2 * gauge.jitter();
-  if (!gauge.overflowing() && !(state_ == State::kYielding && short_buffer_)) return usual;
+  // With more jitter than a short buffer makes, the loss is a radio's, and its noise would pass for the
+  // queue.
+  const bool overflowing = gauge.overflowing() && gauge.jitter() < kQueue / 3;
+  if (!overflowing && !(state_ == State::kYielding && short_buffer_)) return usual;
   // On a slow line, a short buffer holds so few datagrams that our own bursts fill it.
   const Duration least = kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram) + gauge.jitter();
   return least < kQueue * 3 / 4 ? least : usual;
