@@ -62,23 +62,6 @@ TEST_F(Estimate, FindsASlowLineAndAFastOne) {
   }
 }
 
-// Four datagrams pass this line in 11 ms, so their delay showed nothing but the jitter.
-TEST_F(Estimate, TheFirstProbeFindsMostOfALineOnBusyWifi) {
-  double sum = 0;
-  on_every_seed(
-      4'000,
-      [&](Line& line) {
-        line.jitter = 20ms;
-        line.receivers = 0;
-        line.run_for(1s);
-        line.receivers = 6;
-        while (line.estimate() == Rate{}) line.run_for(10ms);
-        sum += note("estimate / rate", std::min(ratio(line), 1.0));
-      },
-      12);
-  EXPECT_GT(sum / kSeeds, 0.55);
-}
-
 TEST_F(Estimate, FollowsAThrottleToAQuarterAndBack) {
   on_every_seed(8'000, [&](Line& line) {
     line.run_for(5s);

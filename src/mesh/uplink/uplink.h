@@ -35,8 +35,6 @@ class Uplink {
   [[nodiscard]] Instant resume_at() const { return pacer().resume_at(); }
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
-  // The first probe is sized for a line of this rate.
-  void set_stream_rate(Rate rate) { stream_rate_ = rate > Rate{} ? rate : stream_rate_; }
   void note_sent(Instant now, std::size_t bytes);
   // Only a browser calls this, and from the start: how many of those bytes wait for SCTP's windows now.
   void note_held_back(Instant now, std::int64_t bytes);
@@ -64,7 +62,6 @@ class Uplink {
 
   bool known_;
   Rate cap_;
-  Rate stream_rate_ = Rate::kbps(2500);
   Pacer pacer_;
   SendHistory history_;
   QueueGauge gauge_;
