@@ -8,7 +8,7 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | The idea | [coding](coding.md), [lanes](lanes.md), [solver](solver.md), [strategies](strategies.md), [what mixing and flow are worth](ablations.md) |
 | Failure | [breaks](breaks.md), [standbys](standbys.md), [liveness](liveness.md), [repair](repair.md) |
 | Upload | [uplink](uplink.md), [shedding](shedding.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md) |
-| Watching | [start](start.md), [playout](playout.md), [delay](delay.md), [player](player.md) |
+| Watching | [start](start.md), [the first seconds](cold-start.md), [playout](playout.md), [delay](delay.md), [player](player.md) |
 | Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [what a fan expects](fans.md) |
 | Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [tickets](tickets.md), [admission](admission.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [the badge](verdict.md) |
