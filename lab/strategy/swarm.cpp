@@ -222,12 +222,17 @@ std::optional<Transmit> Swarm::poll_ping(Instant now, ByteSpan buffer) {
 }
 
 std::optional<Transmit> Swarm::poll_padding(Instant now, ByteSpan buffer) {
-  if (mates.empty()) {
+  // Padding counts as a coded packet, so it goes only where those do.
+  std::vector<Mate*> seated;
+  for (Mate& mate : mates) {
+    if (mate.seated && mate.heard > mate.opened) seated.push_back(&mate);
+  }
+  if (seated.empty()) {
     uplink.abandon_probe(now);
     return std::nullopt;
   }
   const wire::Message padding = wire::Probe{.padding = kMaxPlaintext - 6};
-  return seal(now, *std::next(mates.begin(), random.below(mates.size())), buffer, &padding, kMaxPlaintext);
+  return seal(now, *seated[random.below(seated.size())], buffer, &padding, kMaxPlaintext);
 }
 
 std::optional<Transmit> Swarm::push(Instant now, Job& job, ByteSpan buffer) {

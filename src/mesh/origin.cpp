@@ -13,11 +13,6 @@ constexpr Duration kFairWindow = 2s;
 // Time for a visitor to place an order.
 constexpr Duration kVisit = 2s;
 
-// The age up to which a segment is pushed. Uplinks are booked nearly full, so a backlog holds up the live
-// segments behind it for almost as long as it is old. A third of the delay is left for their flight, and no
-// push queue keeps much more than a second. Below the floor, input is merely uneven.
-Duration oldest_pushed(Duration delay) { return std::clamp<Duration>(delay * 2 / 3, 350ms, 1s); }
-
 wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
   wire::SegmentHeader header{.id = segment.id,
                              .size = static_cast<std::uint16_t>(segment.size),
@@ -66,7 +61,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
     withheld_until_.reset();
     policy_.expect_roots(now);
   }
-  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed(delay_))
+  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed())
     return std::nullopt;
   const Dealing dealing = deal(now, segment);
   spread(now, segment, dealing);
@@ -126,7 +121,7 @@ void Origin::handle_wakeup(Instant now) {
   if (published_ == 0) recall_rate();
   exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
                             ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
-  store_.drop_born_before(std::min(now - delay_ - 400ms, store_.keyframe_born(now - kMaxDelay)));
+  store_.drop_born_before(now - tuning::kKept);
   exchange_.tick(now);
   part_with_idlers(now);
   if (now >= next_knock_) knock_at_roots(now);
@@ -213,6 +208,16 @@ void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing)
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   store_.note_verified(now, *held);
   exchange_.release(now, *held);
+}
+
+// The age up to which a segment is pushed. Uplinks are usually booked nearly full, so a backlog holds up the
+// live segments behind it for almost as long as it is old. A third of the delay is left for their flight, and
+// no push queue keeps much more than a second. Below the floor, input is merely uneven.
+//
+// With upload to spare a backlog passes at once, and a fan would rather wait for it than lose the picture.
+Duration Origin::oldest_pushed() const {
+  const bool ample = exchange_.supplier().free_places() >= 2 * exchange_.supplier().booked();
+  return std::clamp<Duration>(delay_ * 2 / 3, 350ms, ample ? 2500ms : 1s);
 }
 
 bool Origin::awaits_roots(Instant now) const {

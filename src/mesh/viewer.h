@@ -26,6 +26,8 @@ class Viewer final : public Node {
   [[nodiscard]] bool finished() const override { return finished_; }
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
+  // Replaces the `max_upload` of its config.
+  void limit_upload(std::optional<Rate> most) { exchange_.limit_upload(most); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Neighborhood& neighbors() const { return neighbors_; }
@@ -52,7 +54,7 @@ class Viewer final : public Node {
 
   [[nodiscard]] std::string_view hindrance(Instant now) const;
   [[nodiscard]] Duration deserted_for(Instant now) const;
-  [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric; }
+  [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
   [[nodiscard]] Situation situation(Instant now) const;
   [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
 

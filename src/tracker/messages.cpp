@@ -6,7 +6,6 @@ namespace mixcast::tracking {
 namespace {
 
 constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of Message.
-constexpr std::size_t kChannelPrefixBytes = 4;
 constexpr std::string_view kClaimContext = "mixcast announce";
 // Times take 56 bits, so that no sum of a few of them overflows.
 constexpr std::uint64_t kTimeLimit = std::uint64_t{1} << 56;
@@ -287,14 +286,16 @@ void layout(Io& io, Field<Io, Statement>& statement) {
   for (auto& dealing : statement.dealings) {
     io.u64(dealing.peer);
     io.millis(dealing.taken);
+    io.u8(dealing.lanes);
   }
 }
 
 template <typename Io>
 void layout(Io& io, Field<Io, Verdict>& verdict) {
   io.u8(verdict.given);
-  io.flags(verdict.overdrawn);
+  io.flags(verdict.overdrawn, verdict.unheard);
   io.u8(verdict.lanes);
+  io.u16(verdict.port);
 }
 
 template <typename Io>
@@ -306,6 +307,11 @@ void layout(Io& io, Field<Io, Verdicts>& verdicts) {
   io.flags(verdicts.cheats_about);
   io.count(verdicts.peers, kMaxDealings);
   for (auto& verdict : verdicts.peers) layout(io, verdict);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, VersionNotice>& notice) {
+  io.u32(notice.token);
 }
 
 template <std::size_t kIndex = 0>

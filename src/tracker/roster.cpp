@@ -1,6 +1,6 @@
 #include "tracker/roster.h"
 
-#include <cmath>
+#include "base/guest.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -119,9 +119,7 @@ void Roster::note_offered(Member& member) {
   join_pool(static_cast<Index>(&entry - entries_.data()));
 }
 
-double Roster::weight_of(const Member& member) {
-  return std::sqrt(std::min(double{kHousehold} / static_cast<const Entry&>(member).site->members, 1.0));
-}
+int Roster::site_members(const Member& member) { return static_cast<const Entry&>(member).site->members; }
 
 int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
@@ -139,6 +137,7 @@ void Roster::list(Index index) {
   ++entry.site->listed;
   entry.counted = entry.site->counted < kHousehold;
   entry.site->counted += entry.counted;
+  open_ += entry.counted && entry.reach == Reach::kOpen;
   if (entry.counted) census_.add(entry.presence);
   join_pool(index);
 }
@@ -147,6 +146,7 @@ void Roster::unlist(Entry& entry) {
   if (!std::exchange(entry.listed, false)) return;
   --entry.site->listed;
   entry.site->counted -= entry.counted;
+  open_ -= entry.counted && entry.reach == Reach::kOpen;
   if (entry.counted) census_.remove(entry.presence);
   leave_pool(entry);
 }
@@ -222,7 +222,8 @@ bool Roster::may_add(const Entry& entry, const std::vector<Member*>& drawn) {
   const auto same_site = [&](const Member* other) {
     return static_cast<const Entry*>(other)->site == entry.site;
   };
-  return std::ranges::find(drawn, &entry) == drawn.end() &&
+  // Nobody can reach a guest, whatever it claims to have.
+  return !is_guest(entry.address) && std::ranges::find(drawn, &entry) == drawn.end() &&
          std::ranges::count_if(drawn, same_site) < kMostDrawnPerSite;
 }
 

@@ -1,5 +1,7 @@
 #include "tracker/tracker.h"
 
+#include <cmath>
+
 namespace mixcast {
 namespace {
 
@@ -7,6 +9,7 @@ using namespace tracking;
 
 // While fewer viewers than this have the stream, everybody is sent to the origin too.
 constexpr int kSmallAudience = 30;
+constexpr std::size_t kLeastOpenHosts = 2;
 constexpr Duration kSweepInterval = 100ms;
 constexpr int kSweepsPerRound = 20;
 constexpr Duration kLedgerRound = 30s;
@@ -47,6 +50,9 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
     handle_announce(now, datagram, std::get<Announce>(*message));
   } else if (message && std::holds_alternative<Statement>(*message)) {
     handle_statement(now, datagram.from, std::get<Statement>(*message));
+  } else if (const auto other = other_version(config_.channel, datagram.bytes); other && other->asks) {
+    ++stats_.other_versions;
+    send(now, datagram.from, VersionNotice{other->token});
   } else {
     ++stats_.dropped;
   }
@@ -137,10 +143,11 @@ void Tracker::handle_statement(Instant now, const Address& from, const Statement
   const Duration period = Load::heartbeat(roster_.size());
   const auto& run = origin_.run();
   if (run && run->address == from && run->token == statement.token)
-    return send(now, from, ledger_.hear_origin(now, statement, period));
-  const Member* member = roster_.find(from);
+    return send(now, from, ledger_.hear_origin(now, from, statement, period));
+  Member* member = roster_.find(from);
   if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return;
-  send(now, from, ledger_.hear(now, {member->contact, Roster::weight_of(*member)}, statement, period));
+  const Ledger::Witness witness{{from, member->contact.id}, member->voter, Roster::site_members(*member)};
+  send(now, from, ledger_.hear(now, witness, statement, period));
 }
 
 // The address may be forged, so this changes nothing and troubles nobody else.
@@ -208,14 +215,16 @@ bool Tracker::admit(Instant now, const Address& from, const Request& request) {
   return request.presence.receiving || load_.take_join(now);
 }
 
-// Only hosts that need no introduction.
+// Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
+// few, those would have no link left for the viewers that can reach nobody else.
 Batch Tracker::first_batch(Instant now, const Address& from) {
   Batch batch;
   if (offers_origin()) batch.candidates.push_back(origin_.contact());
-  for (const Member* member :
-       roster_.draw(now, {.address = from}, kMaxCandidates - batch.candidates.size())) {
+  const std::size_t room = kMaxCandidates - batch.candidates.size();
+  const std::size_t count =
+      std::clamp<std::size_t>(std::lround(2 * room * roster_.open_share()), kLeastOpenHosts, room);
+  for (const Member* member : roster_.draw(now, {.address = from}, count))
     batch.candidates.push_back(member->contact);
-  }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
   for (const Member* member : roster_.draw(now, untested, kMaxStrangers - 1)) {
     batch.strangers.push_back(member->contact.address);

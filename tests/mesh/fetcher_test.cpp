@@ -64,7 +64,9 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   hear_advert();
   EXPECT_EQ(plan().at(0).slack, std::nullopt);
   situation_.playing = true;
-  now_ += 600ms;
+  situation_.live_edge = 0;
+  fetcher_.clear();
+  hear_advert();
   EXPECT_NE(plan().at(0).slack, std::nullopt);
 }
 

@@ -138,6 +138,23 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
   });
 }
 
+// Most of an audience on such lines once kept to a fifth of its upload for good.
+TEST_F(Estimate, DoesNotTakeJitterAndARadiosLossForAnotherProgram) {
+  double sum = 0;
+  on_every_seed(
+      16'000,
+      [&](Line& line) {
+        line.buffer = 50ms;
+        line.jitter = 9ms;
+        line.loss = 0.06;
+        line.load = 0.78;
+        line.run_for(20s);
+        sum += note("estimate / rate", ratio(line));
+      },
+      12);
+  EXPECT_GT(sum / kSeeds, 0.85);
+}
+
 TEST_F(Estimate, IsRightNineTimesInTenOnBusyWifi) {
   for (const double kbps : {1'500, 8'000}) {
     double sum = 0;

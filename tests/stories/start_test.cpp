@@ -3,17 +3,42 @@
 namespace mixcast::lab {
 namespace {
 
-// Waiting for the next keyframe would take 2 s at the median, and playing it at the event's delay 5.5 s more.
-TEST(Start, DependsNeitherOnTheDelayNorOnTheNextKeyframe) {
-  Mesh mesh({.viewers = 60,
-             .duration = 30s,
-             .toml = R"(stream.keyframe_interval_s = 4
-    audience.initial_share = 0.3
-    event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])",
-             .options = {.delay = kMaxDelay}});
+MeshSetup joiners_at(Duration delay) {
+  return {.viewers = 60,
+          .duration = 30s,
+          .toml = R"(stream.keyframe_interval_s = 4
+            audience.initial_share = 0.3
+            event = [{at_s = 10, over_s = 12, action = 'join', share = 0.7}])",
+          .options = {.delay = delay}};
+}
+
+// Waiting for the next keyframe would take 2 s at the median.
+TEST(Start, DoesNotDependOnTheNextKeyframe) {
+  Mesh mesh(joiners_at(1800ms));
 
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_LE(mesh.figure("start_p50_ms"), 1500);
+}
+
+TEST(Start, WaitingForTheLongestDelayBreaksNoPromiseAndCostsNoRetry) {
+  Mesh mesh(joiners_at(kMaxDelay));
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("retry_later_share"), Mesh(joiners_at(1800ms)).figure("retry_later_share"));
+}
+
+// A single tracker cannot tell them that their NAT is symmetric. The others outbid them for the origin's
+// places, though those had each other to turn to.
+TEST(Start, ViewersThatCanReachOnlyTheOriginFindThatOut) {
+  Mesh mesh({.viewers = 12,
+             .toml = R"(origin = {trackers = 1, min_upload_kbps = 17000}
+    network.region_shares = [1.0]
+    network.region_rtt_ms = [[20]]
+    audience.class = [{name = 'home', share = 0.75, upload_kbps = [6000, 9000], nat = 'port_restricted'},
+                      {name = 'phone', share = 0.25, nat = 'symmetric'}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
 }
 
 TEST(OwnDelays, ViewersAreNearLiveAgainSoonAfterFaultsAndAnOriginsRestart) {

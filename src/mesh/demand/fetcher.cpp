@@ -91,7 +91,7 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
-  keyframe_ = situation.playing ? 0 : situation.first_wanted;
+  keyframe_ = situation.keyframe;
   timer_.advance(now, neighbors_.jitter());
   timer_.eager = store_.headroom().steps > 0 && store_.headroom().steps < 8;
   const Duration oldest = situation.deadline + tuning::kOverdue;
@@ -111,11 +111,17 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;
   int room = window(now, clock);
+  int heads = KNOB(HOL, 4);
+  bool any_blocks = false;
   for (Want& want : wants_) {
-    if (room <= 0) break;
     if (want.id < situation.first_wanted) continue;
-    const Shortfall shortfall = this->shortfall(clock, want, situation);
-    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const bool blocks = heads > 0 && (situation.playing ? now - want.born > std::max(situation.playout - KMS(HOLEARLY, 500), tuning::kLiveAge) : KNOB(JPRESS, 1) && situation.overdue() > 0ms && want.id >= situation.keyframe && now - want.born > tuning::kLiveAge);
+    heads -= blocks;
+    if (!blocks && room < KNOB(BATCH, 4)) break;
+    Shortfall shortfall = this->shortfall(clock, want, situation);
+    shortfall.blocks = blocks;
+    if (blocks && !situation.playing) shortfall.slack = 0ms;
+        for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
       if (KNOB(STALL, 1) && (store_.headroom().steps > 0 || KNOB(STALL, 1) > 1) &&
           wire::contains(shortfall.late_lanes, lane) && store_.find(want.id) != nullptr &&
           lanes_[lane].covering(want.id) != nullptr &&
@@ -130,13 +136,18 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
         snapshot.options.push_back({static_cast<int>(shortfalls.size()), i, *wait});
     }
     shortfalls.push_back(shortfall);
-    snapshot.deficits.push_back({std::min(shortfall.packets, room), want.born + oldest - now});
-    if (snapshot.options.size() > options) room -= shortfall.packets;
+    snapshot.deficits.push_back({std::min(shortfall.packets, blocks ? std::max(room, kLeastWindow) : room), want.born + oldest - now});
+    if (snapshot.options.size() > options) room -= shortfall.packets, any_blocks |= blocks;
   }
   next_plan_ = now + std::min(kRestPerShortfall * std::ssize(shortfalls), neighbors_.clock().lag().strain());
   if (snapshot.options.empty()) return false;
 
   snapshot.neighbors = rooms(clock);
+  if (any_blocks) {
+    // Only the heads are planned now, as if nothing else were on order.
+    std::erase_if(snapshot.options, [&](const auto& option) { return !shortfalls[option.deficit].blocks; });
+    for (auto& each : snapshot.neighbors) each = {std::max<int>(each.room, KNOB(HOLROOM, 4)), each.packet_time, 0};
+  }
   for (const schedule::Share& share : schedule::plan_repairs(snapshot, solver_)) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
@@ -256,7 +267,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   const auto failed = [&](const Order& order) {
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
-  if (neighbor.offer.repair_room == 0 || neighbor.holdings.newest == 0 ||
+  if ((neighbor.offer.repair_room == 0 && !(shortfall.blocks && neighbor.offer.packet_time > 0ms)) || neighbor.holdings.newest == 0 ||
       !neighbors_.takes_orders(now, neighbor) || std::ranges::any_of(want.orders, failed) ||
       assembler_.suspects(want.id, neighbor.peer) ||
       !neighbors_.seats().available(now, neighbor.id, shortfall.seat_use())) {
@@ -264,7 +275,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
+  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more + (neighbor.offer.repair_room == 0 ? 50ms : 0ms) +
          (neighbors_.seats().held_by(now, neighbor.id) ? 0ms : KMS(NEWSEAT, 0));
 }
 
@@ -315,7 +326,9 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) co
 void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count,
                     Duration wait) {
   Want& want = *shortfall.want;
-  if (want.orders.size() == want.orders.capacity()) {
+  const auto same = std::ranges::find_if(want.orders, [&](const Order& each) { return each.supplier == supplier.id && now < each.expires; });
+  const bool extends = same != want.orders.end();
+  if (!extends && want.orders.size() == want.orders.capacity()) {
     const auto oldest = std::ranges::min_element(want.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
     want.orders.erase(oldest);
@@ -334,7 +347,8 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
   const Instant expires = now + wait - supplier.path.penalty() + KMS(RMARGIN, 50) + timer_.margin();
   (shortfall.spare ? want.spared : want.repaired) = true;
-  want.orders.push_back({supplier.id, count, expires});
+  if (extends) *same = {supplier.id, same->count + count, std::max(same->expires, expires)};
+  else want.orders.push_back({supplier.id, count, expires});
   if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);
   if (segment != nullptr && supplier.holdings.has(want.id)) segment->expect_repair(expires);
 }

@@ -63,6 +63,7 @@ class Fetcher {
     int packets = 0;
     wire::LaneSet late_lanes = 0;  // Those that owe packets and are no longer counted on.
     bool spare = false;
+    bool blocks = false;
     bool mixes = false;             // Rows of a segment that the sender has not verified will do.
     std::optional<Duration> slack;  // Until it is due to play. None before playback has begun.
 

@@ -16,6 +16,7 @@ struct Situation {
   double downtime = 0;
   bool wary = false;
   SegmentId first_wanted = 0;
+  SegmentId keyframe = wire::kNoEnd;  // That a joiner means to begin with.
   SegmentId live_edge = 0;         // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool symmetric = false;          // Its NAT lets it reach only open hosts.

@@ -22,13 +22,13 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
       roots_(neighbors.max_links()) {}
 
 // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
-Rooms OriginPolicy::rooms(Instant /*now*/, int auction, double lanes, Headroom headroom) const {
-  int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;
+Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
+  int places = (static_cast<int>(capacity.lanes * terms.bookable) + auction) / wire::kLanes;
   // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the
   // queue.
-  const double each = lanes * terms.bookable / wire::kLanes;
-  if (headroom.steps > 0)
-    places = std::min<int>(std::lround(each / headroom.factor()), each * KNOB(OVER, 1.05));
+  const double each = capacity.lanes * terms.bookable / wire::kLanes;
+  if (capacity.headroom.steps > 0)
+    places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * KNOB(OVER, 1.05));
   const Room share{std::max(places, 1), INT_MAX};
   return {share, share};
 }
@@ -39,6 +39,8 @@ int OriginPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& 
   if (bidder.credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
       !wire::contains(bidder.credit.vouched, lane))
     return UINT8_MAX;
+  // A captive has no tree to add its distance to, and perhaps nobody else to turn to.
+  if (bidder.offer.captive && KNOB(OCAPT, 1)) return 0;
   return static_cast<int>(to_ms(bidder.path.round_trip()) * KNOB(FAR, 1.3));
 }
 

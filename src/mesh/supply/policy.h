@@ -21,6 +21,12 @@ class Policy {
     Duration behind = tuning::kBehind;
     double pressing_share = tuning::kPressingShare;
   };
+  // How many lanes the whole uplink could carry, with the fraction.
+  struct Capacity {
+    double lanes = 0;
+    double lanes_when_calm = 0;  // Beside no more control traffic than is usual.
+    Headroom headroom;
+  };
   struct Ruling {
     bool refused = false;
     const Neighbor* replaces = nullptr;  // The order takes this one's place, whatever it bids.
@@ -29,8 +35,7 @@ class Policy {
   explicit Policy(const Terms& terms) : terms(terms) {}
   virtual ~Policy() = default;
 
-  // `lanes` is how many the whole uplink could carry, with the fraction.
-  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, double lanes, Headroom headroom) const = 0;
+  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, const Capacity& capacity) const = 0;
   // Taken off the neighbor's bid.
   [[nodiscard]] virtual int handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const = 0;
   // On a new order, before it goes to the auction.

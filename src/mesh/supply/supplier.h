@@ -25,7 +25,7 @@ class Supplier {
   [[nodiscard]] bool wanted_sealed(wire::Lane lane) const;
   [[nodiscard]] Rate capacity() const { return capacity_; }
   // How many lanes the whole uplink could carry, with the fraction, and how many it may be booked for.
-  [[nodiscard]] double lanes() const;
+  [[nodiscard]] double lanes() const { return lanes_beside(control_); }
   [[nodiscard]] double bookable_lanes() const {
     return lanes() * policy_.terms.bookable / (KNOB(BIDRES, 1) ? store_.headroom().factor() : 1);
   }
@@ -33,6 +33,7 @@ class Supplier {
   [[nodiscard]] int booked() const;
 
  private:
+  [[nodiscard]] double lanes_beside(Rate control) const;
   [[nodiscard]] Auction& auction_for(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] int handicap(const Neighbor& bidder, wire::Lane lane) const {
     return policy_.handicap(bidder, lane, feeds_[lane]);

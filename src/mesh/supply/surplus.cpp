@@ -37,7 +37,8 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes,
   const Duration elapsed = std::clamp<Duration>(now - std::min(std::exchange(updated_, now), now), 0ms, 1s);
   peak_burst_ = std::max(peak_burst_ - peak_burst_ * elapsed.count() / kBurstMemory.count(), burst.total());
 
-  const double affordable = ((audience ? supply_of(*audience, lanes) : 0) / kNeeded - 1) / Headroom::kStep;
+  supply_ = audience ? supply_of(*audience, lanes) : 0;
+  const double affordable = (supply_ / kNeeded - 1) / Headroom::kStep;
   const double useful = Headroom::kMostSteps * std::min(to_ms(peak_burst_) / to_ms(kLongBurst), 1.0);
   const double wanted = std::max(std::min(affordable, std::max(useful, 1.0)), 0.0);
   const int before = headroom().steps;
@@ -52,7 +53,7 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes,
 
 bool Surplus::take_spare(const Burst& burst, int blocks) {
   spares_ = std::min(spares_ + blocks * kSpareShare, kMostSaved);
-  if (headroom().steps == 0 || peak_burst_ > kLongBurst / 2 ||
+  if ((headroom().steps == 0 && supply_ < KNOB(SNEED, 9)) || peak_burst_ > kLongBurst / 2 ||
       burst.total() < peak_burst_ * KNOB(SPEAK, 0.5) || spares_ < 1)
     return false;
   --spares_;

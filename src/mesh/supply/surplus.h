@@ -29,6 +29,7 @@ class Surplus {
  private:
   Instant updated_ = kNever;
   Duration peak_burst_{};
+  double supply_ = 0;
   double steps_ = 0;
   double spares_ = 0;  // That may be dealt now.
 };

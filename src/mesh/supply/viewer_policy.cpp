@@ -9,12 +9,13 @@ constexpr int kCaptiveBonus = wire::kHighestBid / 2;
 
 }  // namespace
 
-Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, double lanes, Headroom headroom) const {
+Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity) const {
   if (retired_ || (standing_by_ && now - called_ > kCall)) return {};
-  lanes /= headroom.factor();
-  return {{static_cast<int>(lanes * terms.bookable), relay_ ? INT_MAX : int(KNOB(RECV, 11))},
-          {static_cast<int>(lanes * (terms.bookable + KNOB(URG, 0.14))),
-           relay_ ? INT_MAX : int(KNOB(RECV, 11)) + 1}};
+  const double normal = capacity.lanes * terms.bookable / capacity.headroom.factor();
+  // A burst of control traffic only crowds receivers. Evicting them would make more of it.
+  const double urgent = capacity.lanes_when_calm * tuning::kUrgentBookable / capacity.headroom.factor();
+  return {{static_cast<int>(normal), relay_ ? INT_MAX : tuning::kReceivers},
+          {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
 }
 
 int ViewerPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const {

@@ -1,0 +1,178 @@
+#include "archive/reel.h"
+
+#include <map>
+#include <ranges>
+
+#include "media/alignment.h"
+
+namespace mixcast {
+namespace {
+
+// Two origins usually date one moment less differently than this.
+constexpr Duration kUsualSkew = 100ms;
+
+EventTime born_of(const Part& part) { return part.clip.born; }
+
+// What the part has from `begin` to `end`, which may be nothing.
+Part slice(Part part, std::int64_t begin, std::int64_t end) {
+  const auto size = static_cast<std::int64_t>(part.clip.size);
+  const std::int64_t skipped = std::clamp(begin, part.position, part.position + size) - part.position;
+  part.clip.size = std::clamp(end, part.position + skipped, part.position + size) - part.position - skipped;
+  part.clip.offset += skipped;
+  part.clip.keyframe = part.clip.keyframe && skipped == 0;
+  part.position += skipped;
+  return part;
+}
+
+// How a shot lies on an older one by the same encoder.
+struct Fit {
+  std::int64_t offset = 0;  // From the older one's timestamps to the shot's.
+  // The positions in the older one at which the shot begins and ends, if it has those frames.
+  std::optional<std::int64_t> begin;
+  std::optional<std::int64_t> end;
+};
+
+std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
+  const auto recent = [since = born_of(shot.parts.front()).time_since_epoch() - 2 * kMostSkew](Take take) {
+    return Take{std::ranges::lower_bound(take, since, {}, &VideoFrame::born), take.end()};
+  };
+  const Take older = older_shot.take;
+  const auto offset = align(recent(older_shot.timeline), recent(shot.timeline));
+  if (!offset) return std::nullopt;
+  Fit fit{*offset};
+  if (const auto [index, found] = find_frame(older, shot.take.front().dts - *offset); found)
+    fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
+  if (const auto [index, found] = find_frame(older, shot.take.back().dts - *offset); found)
+    fit.end = end_of(shot.take.back(), older[index], true);
+  return fit;
+}
+
+// Merges a shot with the older parts that it may overlap.
+class Overlay {
+ public:
+  Overlay(const Shot& shot, std::vector<Part> older) : shot_(shot), older_(std::move(older)) {
+    for (const Part& part : older_) {
+      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot);
+    }
+  }
+
+  std::vector<Part> merge() {
+    if (follows_all()) {
+      merged_ = older_;
+      place_shot_until(kept_);
+      return merged_;
+    }
+    end_at_other_encoders_keyframe();
+    for (const Part& part : std::span{shot_.parts}.subspan(kept_)) note_guess(part);
+    if (kept_ == 0) return older_;
+    for (const Part& part : older_) {
+      const std::optional<Fit>& fit = fits_[part.shot];
+      fit ? place_by_dts(part, *fit) : place_by_birth(part);
+    }
+    place_shot_until(kept_);
+    return merged_;
+  }
+
+  [[nodiscard]] bool joined() const {
+    return std::ranges::any_of(fits_, [](const auto& entry) {
+      return entry.second && entry.second->begin > entry.first->parts.front().position;
+    });
+  }
+  [[nodiscard]] std::optional<Guess> guess() const { return guess_; }
+
+ private:
+  // Only an exact splice begins between keyframes. The first format of chunks does not say after what.
+  [[nodiscard]] bool follows_all() const {
+    const Part& first = shot_.parts.front();
+    const auto overlaps = [](const std::optional<Fit>& fit) { return fit && (fit->begin || fit->end); };
+    return shot_.previous == 0 && first.position == 0 && !first.clip.keyframe &&
+           std::ranges::none_of(std::views::values(fits_), overlaps);
+  }
+
+  // Another encoder's version that outlasts the shot can be decoded only from one of its keyframes.
+  void end_at_other_encoders_keyframe() {
+    const EventTime end = born_of(shot_.parts.back());
+    EventTime keyframe = EventTime::min();
+    for (const Part& part : older_) {
+      if (fits_[part.shot]) continue;
+      const bool outlasts = born_of(part) > end + kUsualSkew;
+      const bool opens_shot = part.position == part.shot->parts.front().position;
+      if (outlasts ? opens_shot : part.clip.keyframe) keyframe = born_of(part);
+      if (outlasts) return end_at(keyframe);
+    }
+  }
+
+  void end_at(EventTime time) {
+    hidden_until_ = time;
+    const auto is_beyond = [&](const Part& part) {
+      return born_of(part) >= time && (part.frame == nullptr || part.position == part.frame->begin);
+    };
+    const auto beyond = std::ranges::find_if(shot_.parts, is_beyond);
+    kept_ = time <= born_of(shot_.parts.front()) ? 0 : beyond - shot_.parts.begin();
+  }
+
+  void place_by_birth(const Part& part) {
+    if (born_of(part) >= hidden_until_) place_shot_until(kept_);
+    const bool hidden = born_of(shot_.parts.front()) <= born_of(part) && born_of(part) < hidden_until_;
+    hidden ? note_guess(part) : keep(part);
+  }
+
+  void place_by_dts(const Part& part, const Fit& fit) {
+    const auto [index, found] = find_frame(shot_.take, part.frame->dts + fit.offset);
+    const bool before = !found && index == 0;
+    const bool after = index == shot_.take.size();
+    if (!found && !before && !after) {  // The shot's input lacked this frame.
+      const auto next = std::ranges::lower_bound(shot_.parts, shot_.take[index].begin, {}, &Part::position);
+      place_shot_until(next - shot_.parts.begin());
+      return keep(part);
+    }
+    const Part head = slice(part, INT64_MIN, fit.begin.value_or(before ? INT64_MAX : INT64_MIN));
+    keep(head);
+    const Part rest = slice(part, fit.end.value_or(after ? INT64_MIN : INT64_MAX), INT64_MAX);
+    if (rest.clip.size > 0) place_shot_until(kept_);
+    keep(rest);
+    // Timestamps with different starts may be equal by chance.
+    const bool confirmed = found && shot_.take[index].opening == part.frame->opening;
+    if (!confirmed && head.clip.size + rest.clip.size < part.clip.size) note_guess(part);
+  }
+
+  void note_guess(const Part& left_out) {
+    const EventTime born = born_of(left_out);
+    guess_ = guess_ ? Guess{std::min(guess_->from, born), std::max(guess_->to, born)} : Guess{born, born};
+  }
+
+  void place_shot_until(std::size_t end) {
+    while (placed_ < std::min(end, kept_)) merged_.push_back(shot_.parts[placed_++]);
+  }
+
+  void keep(const Part& part) {
+    if (part.clip.size > 0) merged_.push_back(part);
+  }
+
+  const Shot& shot_;
+  std::vector<Part> older_;
+  std::map<const Shot*, std::optional<Fit>> fits_;  // Nothing for another encoder's.
+  EventTime hidden_until_ = EventTime::max();       // Of the other encoders' parts.
+  std::size_t kept_ = shot_.parts.size();           // Of the shot's.
+  std::size_t placed_ = 0;
+  std::vector<Part> merged_;
+  std::optional<Guess> guess_;
+};
+
+}  // namespace
+
+bool Reel::lay(const Shot& shot) {
+  const Part& first = shot.parts.front();
+  // What its origin had published itself, or knew to have been published, is before it for certain.
+  const auto settled = std::ranges::find_if(std::views::reverse(parts_), [&](const Part& part) {
+    return part.shot->term == shot.term || part.clip.segment == shot.previous ||
+           born_of(part) < born_of(first) - 2 * kMostSkew;
+  });
+  Overlay overlay{shot, {settled.base(), parts_.end()}};
+  parts_.erase(settled.base(), parts_.end());
+  std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
+  if (overlay.guess()) guesses_.push_back(*overlay.guess());
+  return overlay.joined();
+}
+
+}  // namespace mixcast

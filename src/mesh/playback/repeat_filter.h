@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "mesh/segments/held_segment.h"
+
+namespace mixcast {
+
+// Keeps a moment from playing twice. An origin that has been replaced may go on for a while, so its successor
+// can begin with frames that we have already shown.
+//
+// Births cannot tell that alone: they say when each origin read a frame, and a standby's input may be late.
+// The encoder's timestamps (DTS) can, but over RTMP each origin's have a base of their own. The pictures'
+// bytes can too, but not those of a still. So it goes by all three.
+class RepeatFilter {
+ public:
+  void note_played(const HeldSegment& segment);
+  [[nodiscard]] bool repeats(const HeldSegment& segment) const;
+
+ private:
+  struct Picture {
+    std::int64_t dts = 0;
+    std::uint64_t hash = 0;  // Of its first bytes.
+    bool operator==(const Picture&) const = default;
+  };
+
+  [[nodiscard]] static std::vector<Picture> pictures_in(const HeldSegment& segment);
+  [[nodiscard]] bool was_shown(const Picture& picture) const;
+
+  // Of the last segment that was played.
+  std::optional<SegmentId> id_;
+  EventTime born_;
+  std::deque<Picture> shown_;
+};
+
+}  // namespace mixcast

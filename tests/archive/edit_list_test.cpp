@@ -1,0 +1,264 @@
+#include "archive/edit_list.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Editing : public ::testing::Test {
+ protected:
+  // Returns the last segment's number.
+  SegmentId store(const std::vector<Segment>& segments) {
+    for (const Segment& segment : segments) stored[segment.id] = segment;
+    return segments.back().id;
+  }
+  SegmentId publish(const Footage& input, Term term, int from, int to, SegmentId previous = 0,
+                    Duration lag = {}) {
+    return store(numbered(input.cuts(input.starts[from], input.starts[to], lag), term, previous));
+  }
+  // Of a term that began with frame 0.
+  static SegmentId number(Term term, int frame) { return number_at(kShowBegins, term) + frame; }
+
+  [[nodiscard]] EditList edit() const {
+    Editor editor;
+    for (const auto& entry : stored) editor.add(entry.second);
+    return editor.finish();
+  }
+  [[nodiscard]] bool exports(const Bytes& expected) const {
+    Bytes all;
+    for (const Clip& clip : edit().clips)
+      std::copy_n(&stored.at(clip.segment).media[clip.offset], clip.size, std::back_inserter(all));
+    return all == expected;
+  }
+
+  Footage show = film({});
+  std::map<SegmentId, Segment> stored;
+};
+
+TEST_F(Editing, AReplacedOriginFillsInWhereItsSuccessorHasNothing) {
+  publish(show, 1, 0, 200);
+  const SegmentId last = publish(show, 2, 40, 90, number(1, 39));
+  publish(show, 3, 150, 300, last);
+
+  EXPECT_TRUE(exports(show.stream));
+  EXPECT_THAT(edit().replaced, ElementsAre(SegmentRange{number(1, 40), number(1, 89)},
+                                           SegmentRange{number(1, 150), number(1, 199)}));
+  EXPECT_THAT(edit().holes, IsEmpty());
+}
+
+TEST_F(Editing, AReplacedOriginFillsAGapInItsSuccessorsInput) {
+  publish(show, 1, 0, 200);
+  for (const int resumes : {75, 150}) {
+    std::vector<Cut> cuts = show.cuts(show.starts[40], show.stream.size());
+    cuts.erase(cuts.begin() + 30, cuts.begin() + resumes - 40);
+    std::erase_if(stored, [](const auto& entry) { return entry.first >= number(2, 0); });
+    store(numbered(cuts, 2, number(1, 39)));
+    EXPECT_TRUE(exports(show.stream)) << resumes;
+  }
+}
+
+// Random terms. Each goes on from some segment of an earlier one, at the very packet or at a later keyframe.
+// All cut and date the stream in their own way, and some miss a part of it.
+class RandomTerms {
+ public:
+  // Each term has one of the inputs, which differ only in their timestamps.
+  RandomTerms(std::span<const Footage> inputs, std::uint64_t seed) : random_(seed) {
+    for (Term term = 1; term <= 5; ++term)
+      add(term, inputs[inputs.size() > 1 ? random_.below(inputs.size()) : 0]);
+    list_ = editor_.finish();
+    for (const Clip& clip : list_.clips) {
+      for (std::size_t at = 0; at < clip.size; at += kTsPacketBytes)
+        exported_.push_back(spans_.at(clip.segment).first + clip.offset + at);
+    }
+  }
+
+  [[nodiscard]] bool export_each_packet_once() const { return std::ranges::equal(exported_, published_); }
+  [[nodiscard]] bool export_every_packet() const {
+    return std::set(exported_.begin(), exported_.end()) == published_;
+  }
+  [[nodiscard]] bool guessed() const { return !list_.guesses.empty(); }
+
+ private:
+  void add(Term term, const Footage& show) {
+    SegmentId previous = spans_.empty() ? 0 : std::next(spans_.begin(), random_.below(spans_.size()))->first;
+    std::size_t from = previous == 0 ? 0 : spans_[previous].second;
+    if (previous != 0 && random_.chance(0.3)) {
+      from = show.starts[(show.frame_at(from) / kGop + 1) * kGop];
+      if (random_.chance(0.3)) previous = 0;
+    }
+    std::size_t to = from + kTsPacketBytes * (1 + random_.below(random_.chance(0.3) ? 12 : 500));
+    while (TsPacket{show.bytes(to - kTsPacketBytes, to)}.pid() % kPmtPid == kPatPid)
+      to += kTsPacketBytes;  // The cutter keeps tables with their picture.
+    const int gap = show.frame_at(from) + 1 + static_cast<int>(random_.below(50));
+    const int gap_end = gap + static_cast<int>(random_.below(35));
+
+    std::vector<Cut> cuts;
+    for (const Cut& cut : show.cuts(from, to, random_.below(2000) * 1ms, 1 + random_.below(12))) {
+      const std::size_t begin = std::exchange(from, from + cut.size);
+      if (gap <= show.frame_at(begin) && show.frame_at(begin) < gap_end) continue;
+      spans_[number_at(kShowBegins, term) + std::ssize(cuts)] = {begin, from};
+      for (std::size_t at = begin; at < from; at += kTsPacketBytes) published_.insert(at);
+      cuts.push_back(cut);
+    }
+    for (const Segment& segment : numbered(cuts, term, previous)) editor_.add(segment);
+  }
+
+  Random random_;
+  Editor editor_;
+  EditList list_;
+  std::vector<std::size_t> exported_;
+  std::map<SegmentId, std::pair<std::size_t, std::size_t>> spans_;
+  std::set<std::size_t> published_;
+};
+
+TEST_F(Editing, EveryPublishedPacketComesOnceWhereverTermsBeginAndEnd) {
+  const std::array shows{film({}, 500), film({.still = true}, 500),
+                         film({.still = true, .silent = true}, 500)};
+  for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+    const RandomTerms terms{{&shows[seed % 3], 1}, seed};
+    EXPECT_TRUE(terms.export_each_packet_once()) << "seed " << seed;
+    EXPECT_FALSE(terms.guessed()) << "seed " << seed;
+  }
+}
+
+// As over RTMP, where versions that share no whole frame cannot be placed for certain.
+TEST_F(Editing, WithTimestampsFromOtherStartsNothingIsLeftOutInSilence) {
+  std::vector<Footage> inputs;
+  for (const Duration start : {1000ms, 1400ms, 2001ms, 5010ms, 60'000ms})
+    inputs.push_back(film({.first_stamp = start}, 500));
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    const RandomTerms terms{inputs, seed};
+    EXPECT_TRUE(terms.export_every_packet() || terms.guessed()) << "seed " << seed;
+  }
+}
+
+TEST_F(Editing, VersionsAreJoinedWithoutALinkAndWithTimestampsFromAnotherStart) {
+  const Footage other = film({.first_stamp = 3s});
+  publish(show, 1, 0, 200);
+  publish(other, 2, 50, 100, 0, 2s);
+  EXPECT_TRUE(exports(join({show.frames(0, 50), other.frames(50, 100), show.frames(100, 200)})));
+}
+
+TEST_F(Editing, AShortTermThatBeginsInsideAFrameHasItsPredecessorsTimestampsThere) {
+  const Footage second = film({.first_stamp = 4s});
+  const Footage third = film({.first_stamp = 6s});
+  const std::size_t inside = show.starts[60] + 3 * kTsPacketBytes;
+  const SegmentId last = store(numbered(show.cuts(0, inside), 1));
+  store(numbered(second.cuts(inside, show.starts[61], 1s), 2, last));
+  publish(third, 3, 40, 70, number(1, 39));
+  EXPECT_TRUE(exports(join({show.frames(0, 40), third.frames(40, 70)})));
+}
+
+TEST_F(Editing, TwoEncodersAreJoinedAtKeyframes) {
+  const Footage other = film({.encoder = 2});
+  publish(show, 1, 0, 200);
+  publish(other, 2, 50, 110, number(1, 39));
+  EXPECT_TRUE(exports(join({show.frames(0, 50), other.frames(50, 100), show.frames(100, 200)})));
+}
+
+TEST_F(Editing, TheSameFilePlayedAgainLaterIsNotASecondVersion) {
+  publish(show, 2, 0, 300, publish(show, 1, 0, 300), 13s);
+  EXPECT_TRUE(exports(join({show.stream, show.stream})));
+}
+
+TEST_F(Editing, ALowerTermThatCameLaterIsNotLost) {
+  publish(show, 1, 0, 50);
+  publish(show, 0, 100, 300, 0, 1min);
+  EXPECT_TRUE(exports(join({show.frames(0, 50), show.frames(100, 300)})));
+}
+
+TEST_F(Editing, MissingSegmentsAreHolesButAPrunedBeginningAndAPauseAreNot) {
+  publish(show, 2, 200, 250, publish(show, 1, 0, 100));
+  stored.erase(number(1, 0));
+  EXPECT_THAT(edit().holes, IsEmpty());
+  EXPECT_EQ(edit().begins_after, number(1, 0));
+
+  stored.erase(number(1, 50));
+  stored.erase(number(1, 99));
+  const std::vector<Hole> holes = edit().holes;
+  ASSERT_EQ(holes.size(), 2);
+  EXPECT_EQ(holes[0].last_missing, number(1, 50));
+  EXPECT_EQ(holes[0].before_clip, 49);
+  EXPECT_EQ(holes[1].last_missing, number(1, 99));
+  EXPECT_FALSE(holes[0].at_restart || holes[1].at_restart);
+}
+
+TEST_F(Editing, MissingSegmentsAreNoHoleWhereAnotherVersionIsHere) {
+  publish(show, 1, 0, 200);
+  publish(show, 2, 0, 300);
+  stored.erase(number(1, 20));
+  stored.erase(number(2, 70));
+  EXPECT_TRUE(exports(show.stream));
+  EXPECT_THAT(edit().holes, IsEmpty());
+}
+
+TEST_F(Editing, AHoleStaysWhereAnotherVersionHasOnlyItsEnd) {
+  const SegmentId last_here = number(1, 49);
+  // The first frame of each of two later terms, and the segment that it follows.
+  using Start = std::pair<int, SegmentId>;
+  for (const auto& [second, third] : {std::pair{Start{100, number(1, 99)}, Start{100, number(1, 99)}},
+                                      std::pair{Start{100, number(1, 99)}, Start{75, last_here}},
+                                      std::pair{Start{100, last_here}, Start{110, number(1, 109)}}}) {
+    stored.clear();
+    publish(show, 1, 0, 50);
+    publish(show, 2, second.first, 120, second.second);
+    publish(show, 3, third.first, 200, third.second);
+    ASSERT_EQ(edit().holes.size(), 1) << third.first;
+    EXPECT_EQ(edit().holes[0].before_clip, 50);
+  }
+}
+
+// Two origins publish frames of one stream, and the second dates and stamps them differently. Neither names a
+// predecessor, as in the first format of chunks.
+class Takeover : public ::testing::TestWithParam<int> {
+ protected:
+  // Numbered by frame. Every tenth is a keyframe.
+  void publish(Term term, int from, int to, Duration skew = {}) {
+    for (int i = from; i < to; ++i) {
+      Bytes media = frame(2, i % 10 == 0, 40ms * i + skew + 1s);
+      media.back() = static_cast<std::uint8_t>(i);
+      editor.add({number_at(kShowBegins, term) + i, kShowBegins + 40ms * i + skew, i % 10 == 0, media.size(),
+                  media});
+    }
+  }
+  [[nodiscard]] std::vector<SegmentId> frames() const {
+    std::vector<SegmentId> all;
+    for (const Clip& clip : editor.finish().clips)
+      all.push_back((clip.segment - number_at(kShowBegins, 1)) % kTermSpan);
+    return all;
+  }
+  static Duration skew() { return GetParam() * 1ms; }
+
+  Editor editor;
+};
+
+TEST_P(Takeover, AtAKeyframeThatWasPublishedLeavesEachFrameOnce) {
+  publish(1, 8, 13);
+  publish(2, 10, 14, skew());
+  EXPECT_THAT(frames(), ElementsAre(8, 9, 10, 11, 12, 13));
+}
+
+TEST_P(Takeover, BetweenKeyframesLeavesEachFrameOnce) {
+  publish(1, 10, 14);
+  publish(2, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+TEST_P(Takeover, WithTheVeryNextFrameLosesNone) {
+  publish(1, 10, 13);
+  publish(2, 13, 15, skew());
+  EXPECT_THAT(frames(), ElementsAre(10, 11, 12, 13, 14));
+}
+
+INSTANTIATE_TEST_SUITE_P(SkewInMs, Takeover, ::testing::Values(-200, -45, -3, 0, 3, 45, 200));
+
+}  // namespace
+}  // namespace mixcast::testing
