@@ -10,6 +10,7 @@
 #include "lab/strategy/strategy.h"
 #include "lab/sweep/random_scenario.h"
 #include "lab/sweep/sweep.h"
+#include "mesh/rules.h"
 
 // jemalloc's settings. A simulation walks through gigabytes, which huge pages make cheaper.
 [[gnu::used]] const char* malloc_conf = "thp:always,metadata_thp:auto";
@@ -52,6 +53,14 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
   sim.add_option("--threads", options.threads, "Changes the speed, never the result")
       ->check(CLI::Range(1, 256));
   sim.add_option("--shuffle", arguments.options.shuffle, "Gives the same hosts other keys and other luck");
+  const auto switch_off = [](const std::string& name) {
+    rules_off.set(std::ranges::find(kRuleNames, name) - kRuleNames.begin());
+  };
+  sim.add_option("--without", "Switches these rules of the mesh off")
+      ->delimiter(',')
+      ->expected(1, kRuleNames.size())
+      ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
+      ->each(switch_off);
   sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
       ->delimiter(',');
   return sim;

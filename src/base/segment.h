@@ -28,6 +28,7 @@ struct Headroom {
   static constexpr int kMostSteps = 15;
 
   std::uint8_t steps = 0;
+  bool hedging = false;  // The rest is spent against loss: on spares, and on ordering repairs early.
 
   [[nodiscard]] double factor() const { return 1 + kStep * steps; }
 };

@@ -6,6 +6,8 @@
 namespace mixcast {
 namespace {
 
+// A large segment often loses a packet, so it always gets spares.
+constexpr int kBlocksPerSpare = 30;
 // Long enough to span keyframes, short enough to follow an encoder's swings.
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
@@ -19,7 +21,7 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
                              .keyframe = segment.keyframe};
-  header.spares = std::clamp<int>(shape_of(header).blocks / tuning::kBlocksPerSpare, dealing.spare ? 1 : 0,
+  header.spares = std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0,
                                   wire::kMaxSpares);
   return header;
 }
@@ -121,7 +123,7 @@ void Origin::handle_wakeup(Instant now) {
   if (published_ == 0) recall_rate();
   exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
                             ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
-  store_.drop_born_before(now - tuning::kKept);
+  store_.drop_expired(now);
   exchange_.tick(now);
   part_with_idlers(now);
   if (now >= next_knock_) knock_at_roots(now);

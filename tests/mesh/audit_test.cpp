@@ -50,7 +50,7 @@ class Audited : public testing::Test {
     }
   }
   [[nodiscard]] bool allows(wire::Lane lane) const {
-    return neighbor_.credit.allows(lane, neighbor_.served_lanes);
+    return audit_.credits()[neighbor_].allows(lane, neighbor_.served_lanes);
   }
 
   Books books_{4};
@@ -87,7 +87,7 @@ TEST_F(Audited, AGluttonKeepsOnlyTheLaneThatItNamesUsFor) {
   run_for(500ms);
   EXPECT_TRUE(allows(0));
   EXPECT_FALSE(allows(1));
-  EXPECT_EQ(neighbor_.credit.highest(0), 0);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), 0);
 }
 
 TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
@@ -98,7 +98,7 @@ TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
   run_for(5s);
   EXPECT_TRUE(allows(3));
   EXPECT_TRUE(allows(4));
-  EXPECT_EQ(neighbor_.credit.highest(3), wire::kHighestBid);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(3), wire::kHighestBid);
 }
 
 TEST_F(Audited, AViewerWhoseIdIsStolenKeepsItsLanes) {
@@ -157,7 +157,7 @@ TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
   audit_.note_cheat(now_);
   audit_.assess(now_, neighbor_, {});
-  EXPECT_EQ(neighbor_.credit.highest(0), 70);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), 70);
   EXPECT_FALSE(audit_.allows_extras(now_, neighbor_));
   EXPECT_GT(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).room, 1);
@@ -174,13 +174,13 @@ TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
   verdict_ = {.given = 12};
   neighbor_.served_lanes = 0b11;
   run_for(1s);
-  EXPECT_GT(neighbor_.credit.highest(0), 100);
+  EXPECT_GT(audit_.credits()[neighbor_].highest(0), 100);
   run_for(4s);
-  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), tuning::kPlayingBid);
   verdict_.lanes = 0b1;
   run_for(3s);
-  EXPECT_EQ(neighbor_.credit.highest(0), wire::kHighestBid);
-  EXPECT_LT(neighbor_.credit.highest(1), wire::kHighestBid);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), wire::kHighestBid);
+  EXPECT_LT(audit_.credits()[neighbor_].highest(1), wire::kHighestBid);
 }
 
 TEST_F(AtTheOrigin, OnlyAHostThatGivesCanSaveTheRestOfItsTrial) {
@@ -191,7 +191,7 @@ TEST_F(AtTheOrigin, OnlyAHostThatGivesCanSaveTheRestOfItsTrial) {
     run_for(1s);
     neighbor_.served_lanes = 0;
     run_for(5s);
-    return neighbor_.credit.highest(0);
+    return audit_.credits()[neighbor_].highest(0);
   };
   EXPECT_EQ(bid_after_a_break(0), tuning::kPlayingBid);
   EXPECT_GT(bid_after_a_break(12), 100);
@@ -200,12 +200,12 @@ TEST_F(AtTheOrigin, OnlyAHostThatGivesCanSaveTheRestOfItsTrial) {
 TEST_F(AtTheOrigin, AHostThatGivesNothingCannotSaveItsTrialForLater) {
   audit_.assess(now_, neighbor_, {});
   run_for(5s);
-  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), tuning::kPlayingBid);
 }
 
 TEST_F(AtTheOrigin, AStrangersBidsCountInTwoLanesOnly) {
   audit_.assess(now_, neighbor_, {});
-  EXPECT_THAT(believed_bids(neighbor_.credit), ElementsAre(30, 30, 30, 30, 90, 130));
+  EXPECT_THAT(believed_bids(audit_.credits()[neighbor_]), ElementsAre(30, 30, 30, 30, 90, 130));
 }
 
 TEST_F(AtTheOrigin, ANewKeyAtTheSameSiteGetsNoNewTrial) {
@@ -213,7 +213,7 @@ TEST_F(AtTheOrigin, ANewKeyAtTheSameSiteGetsNoNewTrial) {
   run_for(5s);
   neighbor_ = {.id = {1, 2}, .peer = PeerId{8}};
   run_for(100ms);
-  EXPECT_EQ(neighbor_.credit.highest(0), tuning::kPlayingBid);
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), tuning::kPlayingBid);
 }
 
 }  // namespace

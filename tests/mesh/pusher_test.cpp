@@ -49,7 +49,8 @@ struct Sender {
   OriginPolicy as_origin{neighbors};
   ViewerPolicy as_viewer{false};
   Policy& policy;
-  Supplier supplier{neighbors, store, policy};
+  const Credits credits{8};
+  Supplier supplier{neighbors, store, credits, policy};
   Pusher pusher{neighbors, store, supplier, policy};
 };
 
@@ -94,7 +95,7 @@ TEST(Pusher, RepairsThatAreDueHoldLivePacketsUpOnlyBriefly) {
   const std::vector<SegmentId> sent = host.drain(kNow + 200ms);
   const auto ahead = std::ranges::find(sent, kLive) - sent.begin();
   EXPECT_GT(std::ssize(sent), ahead + 1);
-  EXPECT_LE(Rate::kbps(10'000).time_for(ahead * kPacketBytes), tuning::kPressingBurst);
+  EXPECT_LE(Rate::kbps(10'000).time_for(ahead * kPacketBytes), 120ms);
 }
 
 TEST(Pusher, RepairsFromUndecodedRowsOnlyWhatIsSureToBeNew) {

@@ -57,7 +57,7 @@ std::size_t played_after_silence(Duration silence, bool held_up) {
   screen.trackers_answer = false;
   screen.run_until(4200ms + silence);
   screen.trackers_answer = true;
-  if (held_up) screen.joiner.note_held_up(screen.now());
+  if (held_up) screen.joiner.note_held_up(screen.now() - silence);
   screen.run_until(screen.time + 800ms);
   screen.deliver(100, 400);
   screen.run_until(22s);

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/supply/exchange.h"
+#include "mesh/segments/store.h"
 
 namespace mixcast {
 namespace {
@@ -10,12 +10,12 @@ namespace {
 TEST(Store, KeepsASegmentForAsLongAsItsPacketsAreTaken) {
   const Instant born{1h};
   const Channel channel{lab::stand_in_crypto(), {}, true};
-  Exchange host{channel, {.max_links = 8}, {}};
-  host.store.add(born, channel, {.id = 10, .size = 9000}, born);
-  host.tick(born + kMaxDelay + 350ms);
-  EXPECT_NE(host.store.find(10), nullptr);
-  host.tick(born + 6s);
-  EXPECT_EQ(host.store.find(10), nullptr);
+  Store store;
+  store.add(born, channel, {.id = 10, .size = 9000}, born);
+  store.drop_expired(born + kMaxDelay + 350ms);
+  EXPECT_NE(store.find(10), nullptr);
+  store.drop_expired(born + 6s);
+  EXPECT_EQ(store.find(10), nullptr);
 }
 
 }  // namespace

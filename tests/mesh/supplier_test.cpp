@@ -14,7 +14,8 @@ TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
     Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, kViewerSeats, {}};
     Store store;
     ViewerPolicy policy{false};
-    Supplier supplier{neighbors, store, policy};
+    const Credits credits{8};
+    Supplier supplier{neighbors, store, credits, policy};
     store.hear_pace(Rate::kbps(500), 33ms);
     supplier.tick(kNow, Rate::kbps(700), control);
     wire::Status status;

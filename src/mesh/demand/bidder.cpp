@@ -5,6 +5,7 @@
 namespace mixcast {
 namespace {
 
+constexpr double kGuessedLanes = 5;  // What a viewer bids before it has measured its uplink.
 // Of a viewer behind a symmetric NAT, which can reach only open hosts. It displaces any leaf there, since a
 // leaf has the whole audience to turn to.
 constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
@@ -42,7 +43,7 @@ void Bidder::set_bids(const Situation& situation) {
   // Beyond the hosts that a viewer may serve, more upload only makes it a little quicker.
   // Until the uplink is measured, which takes a supplier, it passes for an ordinary one.
   const double bookable =
-      exchange_.uplink().unmeasured() ? tuning::kGuessedLanes : exchange_.supplier().bookable_lanes();
+      exchange_.uplink().unmeasured() ? kGuessedLanes : exchange_.supplier().bookable_lanes();
 
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
 
@@ -51,9 +52,7 @@ void Bidder::set_bids(const Situation& situation) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use =
-        std::max(std::max(worth, 10.0 * receivers_[lane]) /
-                     (1 + KNOB(DBID, 0) * std::max(situation.downtime - KNOB(DFREE, 0.017), 0.0)),
-                 giving);
+        std::max({worth, 10.0 * receivers_[lane], giving});
     const double bid = std::max(seniority + use, situation.symmetric ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));

@@ -1,26 +1,43 @@
 #include "mesh/demand/fetcher.h"
 
-#include "mesh/tuning.h"
-
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kMaxWants = 1024;
+// In ordinary frames, until its first packet tells. Few keyframes are smaller.
+constexpr int kKeyframeSize = 4;
+
+// So much of the stream may be on order. The window closes as our downlink's queue or its loss nears these.
+constexpr Duration kWindow = 700ms;
+constexpr Duration kFullQueue = 250ms;
+constexpr double kUsualLoss = 0.04;
+constexpr double kFullLoss = 0.16;
+constexpr Duration kLeastWindow = 100ms;
+constexpr int kLeastPackets = 16;
+// Packets for which the window must have room, and which any neighbor is asked for if the picture waits.
+constexpr int kBatch = 4;
+constexpr int kMostBlocking = 4;  // Wants.
+
+// An order that is this late is placed elsewhere, and its neighbor is not asked again for a while.
+constexpr Duration kOrderMargin = 50ms;
+constexpr Duration kSecondChance = 300ms;
 // A neighbor is asked no longer than this before it is expected to have what we lack.
 constexpr Duration kEarliest = 80ms;
-// So much of the stream may be on order, and less behind a full downlink.
-constexpr Duration kWindow = 600ms;
-constexpr int kLeastWindow = 16;
-// What it costs to ask a neighbor that may not have the segment yet, and one that probably lacks what we
-// lack.
+// What it costs to ask a neighbor that may not have the segment yet, one that offers no room, and one that
+// probably lacks what we lack.
 constexpr Duration kUnsure = 20ms;
+constexpr Duration kBusy = 50ms;
 constexpr Duration kUnlikely = 120ms;
 // Each order counts against a neighbor that has never delivered, until it does.
 constexpr Duration kUntried = 30ms;
-// A neighbor that has let an order run out is not asked for the same segment again for this long.
-constexpr Duration kSecondChance = 300ms;
 // A plan costs more the more is missing, so a host that is short of CPU rests this long for each shortfall.
 constexpr Duration kRestPerShortfall = 1ms;
+
+// A joiner's backlog has no deadline, since it plays only once that has come.
+std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
+  if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
+  return (live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout) - age;
+}
 
 }  // namespace
 
@@ -71,11 +88,10 @@ void Fetcher::note_packet(Instant now, NeighborId from, const wire::Coded& packe
   } else if (want != nullptr) {
     const auto fills = [&](const Order& each) { return each.supplier == from && each.count > 0; };
     if (const auto order = std::ranges::find_if(want->orders, fills); order != want->orders.end()) {
-      arrivals_.push_back(now);
-      if (KNOB(EXTEND, 1)) order->expires = std::max(order->expires, now + tuning::kRepairMargin);
+      order->expires = std::max(order->expires, now + kOrderMargin);
       if (--order->count == 0) want->orders.erase(order);
     }
-    if (!outcome.useful && want->repaired) timer_.note_needless();
+    if (!outcome.useful) timer_.note_needless();
   }
   if (outcome.verified && want != nullptr) close(now, *want, *outcome.segment);
 }
@@ -91,63 +107,44 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
-  keyframe_ = situation.keyframe;
-  timer_.advance(now, neighbors_.jitter());
-  timer_.eager = store_.headroom().steps > 0 && store_.headroom().steps < 8;
+  timer_.advance(now, neighbors_.jitter(), store_.headroom().hedging && is_on(Rule::kEarlyRepair));
   const Duration oldest = situation.deadline + tuning::kOverdue;
   std::erase_if(wants_, [&](const Want& want) { return now - want.born > oldest; });
   // A join or a fault opens ten times as many as are usual.
   if (wants_.capacity() > 4 * wants_.size() + 16) wants_.shrink_to_fit();
 
-  int overdue = 0;
-  for (const Want& want : wants_) {
-    if (situation.playing && want.id >= situation.first_wanted && now - want.born > tuning::kLiveAge)
-      overdue += deficit(want.id);
-  }
-  debt_ = Duration{1s} * overdue / packets_in(1s);
-
-  const auto& neighbors = neighbors_.all();
+  const Neighbors& neighbors = neighbors_.all();
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
+  const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, tuning::kLiveAge);
+  int may_block = situation.playing && is_on(Rule::kRescue) ? kMostBlocking : 0;
+  int room = window(now, clock);
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;
-  int room = window(now, clock);
-  int heads = KNOB(HOL, 4);
-  bool any_blocks = false;
+  bool blocked = false;
   for (Want& want : wants_) {
     if (want.id < situation.first_wanted) continue;
-    const bool blocks = heads > 0 && (situation.playing ? now - want.born > std::max(situation.playout - KMS(HOLEARLY, 500), tuning::kLiveAge) : KNOB(JPRESS, 1) && situation.overdue() > 0ms && want.id >= situation.keyframe && now - want.born > tuning::kLiveAge);
-    heads -= blocks;
-    if (!blocks && room < KNOB(BATCH, 4)) break;
+    // Those that block are planned by themselves, as if nothing else were on order.
+    const bool blocking = may_block-- > 0 && now - want.born > blocking_age;
+    if (!blocking && (blocked || room < kBatch)) break;
     Shortfall shortfall = this->shortfall(clock, want, situation);
-    shortfall.blocks = blocks;
-    if (blocks && !situation.playing) shortfall.slack = 0ms;
-        for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-      if (KNOB(STALL, 1) && (store_.headroom().steps > 0 || KNOB(STALL, 1) > 1) &&
-          wire::contains(shortfall.late_lanes, lane) && store_.find(want.id) != nullptr &&
-          lanes_[lane].covering(want.id) != nullptr &&
-          lane_moved_[lane] < want.born + lanes_[lane].usual_age() &&
-          clock - lane_moved_[lane] > KMS(STALLMS, 60) + timer_.margin())
-        stalled_ |= wire::only(lane);
-    }
     if (shortfall.packets <= 0) continue;
+    shortfall.blocking = blocking;
     const std::size_t options = snapshot.options.size();
     for (int i = 0; i < std::ssize(neighbors); ++i) {
       if (const auto wait = wait_for(now, *neighbors[i], shortfall))
         snapshot.options.push_back({static_cast<int>(shortfalls.size()), i, *wait});
     }
     shortfalls.push_back(shortfall);
-    snapshot.deficits.push_back({std::min(shortfall.packets, blocks ? std::max(room, kLeastWindow) : room), want.born + oldest - now});
-    if (snapshot.options.size() > options) room -= shortfall.packets, any_blocks |= blocks;
+    const int most = blocking ? std::max(room, kLeastPackets) : room;
+    snapshot.deficits.push_back({std::min(shortfall.packets, most), want.born + oldest - now});
+    if (snapshot.options.size() == options) continue;
+    room -= shortfall.packets;
+    blocked = blocked || blocking;
   }
   next_plan_ = now + std::min(kRestPerShortfall * std::ssize(shortfalls), neighbors_.clock().lag().strain());
   if (snapshot.options.empty()) return false;
 
-  snapshot.neighbors = rooms(clock);
-  if (any_blocks) {
-    // Only the heads are planned now, as if nothing else were on order.
-    std::erase_if(snapshot.options, [&](const auto& option) { return !shortfalls[option.deficit].blocks; });
-    for (auto& each : snapshot.neighbors) each = {std::max<int>(each.room, KNOB(HOLROOM, 4)), each.packet_time, 0};
-  }
+  snapshot.neighbors = rooms(clock, blocked);
   for (const schedule::Share& share : schedule::plan_repairs(snapshot, solver_)) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
@@ -164,6 +161,15 @@ bool Fetcher::ordered(SegmentId segment, NeighborId from) const {
   const auto want = std::ranges::lower_bound(wants_, segment, {}, &Want::id);
   return want != wants_.end() && want->id == segment &&
          std::ranges::count(want->orders, from, &Order::supplier) > 0;
+}
+
+Duration Fetcher::arrears(Instant now, const Situation& situation) const {
+  int packets = 0;
+  for (const Want& want : wants_) {
+    if (want.id >= situation.first_wanted && now - want.born > tuning::kLiveAge)
+      packets += deficit(want.id, situation);
+  }
+  return Duration{1s} * packets / packets_in(1s);
 }
 
 Fetcher::Want* Fetcher::find(SegmentId id) {
@@ -183,7 +189,7 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
     if (const Neighbor* neighbor = neighbors_.find(supplier)) neighbors_.send_status(*neighbor);
   };
   for (const Order& order : want.orders) {
-    if (order.count > 0 && want.repaired) tell(order.supplier);
+    if (order.count > 0) tell(order.supplier);
   }
   for (wire::Lane lane = 0; lane < wire::kLanes && want.repaired; ++lane) {
     const Placed* placed = lanes_[lane].covering(want.id);
@@ -193,24 +199,18 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
 }
 
 // How many more packets may be ordered.
-int Fetcher::window(Instant now, Instant clock) {
-  while (!arrivals_.empty() && now - arrivals_.front() > wire::kRoomSpan) arrivals_.pop_front();
-  int room = std::max(packets_in(neighbors_.full() ? KMS(FULLWIN, 150) : KMS(WIN, 600)), kLeastWindow);
-  if (KNOB(GROW, 1) && !neighbors_.full()) room = std::max<int>(room, arrivals_.size());
-  if (KNOB(QT, 250) > 0) {
-    const double open = std::min(1 - to_ms(neighbors_.clock().own_delay(now)) / KNOB(QT, 250),
-                                 1 - (neighbors_.loss() - 0.04) / KNOB(LT, 0.12));
-    room = std::max(packets_in(from_ms(std::max(KNOB(WIN, 600) * std::min(open, 1.0), KNOB(MINWIN, 100)))),
-                    kLeastWindow);
-  }
+int Fetcher::window(Instant now, Instant clock) const {
+  const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(kFullQueue),
+                                   (neighbors_.inbound_loss() - kUsualLoss) / (kFullLoss - kUsualLoss));
+  int room = std::max(packets_in(std::max(from_ms(to_ms(kWindow) * (1 - fullness)), kLeastWindow)), kLeastPackets);
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
 
 // Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
-int Fetcher::deficit(SegmentId id) const {
+int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
-  if (id == keyframe_ && KNOB(KEYGUESS, 4) > 0) return packets_in(store_.interval()) * KNOB(KEYGUESS, 4);
+  if (!situation.playing && id == situation.first_wanted) return packets_in(store_.interval()) * kKeyframeSize;
   return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
 }
 
@@ -218,46 +218,33 @@ int Fetcher::packets_in(Duration span) const {
   return static_cast<int>(store_.stream_rate().bytes_in(span) / kPacketBytes) + 1;
 }
 
-bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) const {
+bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) {
   const Placed* placed = lanes_[lane].covering(want.id);
   const Neighbor* supplier = placed != nullptr ? neighbors_.find(placed->supplier) : nullptr;
   if (supplier == nullptr) return false;
-  if (KNOB(NOCUT, 0) && lanes_[lane].state() == Subscription::State::kCutOff &&
-      placed == &*lanes_[lane].current())
-    return false;
-  const Duration age = std::min<Duration>(
-      std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised), tuning::kStillLive);
-  const Instant due = std::max(want.born + age, placed->placed + supplier->path.round_trip());
-  if (wire::contains(stalled_, lane) &&
-      clock > placed->placed + supplier->path.round_trip() + timer_.margin() &&
-      lane_moved_[lane] + timer_.margin() < clock)
-    return false;
+  const Instant answered = placed->placed + supplier->path.round_trip();
+  if (wire::contains(stalled_, lane) && clock > answered + timer_.margin()) return false;
+
+  const Duration age = std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised);
+  const Instant due = std::max(want.born + std::min(age, tuning::kStillLive), answered);
   const HeldSegment* segment = store_.find(want.id);
-  return clock <
-         timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{});
+  if (clock < timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
+    return true;
+  if (segment != nullptr && timer_.stalled(clock, {due, lane_moved_[lane]})) stalled_ |= wire::only(lane);
+  return false;
 }
 
-Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation& situation) const {
+Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation& situation) {
   const HeldSegment* segment = store_.find(want.id);
-  Shortfall result{.want = &want, .packets = deficit(want.id)};
+  const int deficit = this->deficit(want.id, situation);
+  Shortfall result{.want = &want,
+                   .packets = deficit - want.on_order(clock),
+                   .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const int owed = segment != nullptr ? segment->owed(lane) : deficit(want.id);
-    if (owed > 0)
-      counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
+    const int owed = segment != nullptr ? segment->owed(lane) : deficit;
+    if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
-  if (KNOB(SPARE, 0) > 0 && segment != nullptr && situation.playing && result.late_lanes == 0 &&
-      !want.spared && result.packets <= 0 && store_.decode_age() + segment->burst().total() > KMS(SPARE, 0)) {
-    result.packets += 1;
-    result.spare = true;
-  }
-  result.packets -= want.on_order(clock);
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
-  const bool live = want.id >= situation.live_edge;
-  const Duration slack = want.born + situation.playout - clock;
-  if (situation.playing && (live || slack < KMS(SOON, 9000)))
-    result.slack = live ? std::min(slack, want.born + tuning::kLiveAge - clock) : slack;
-  if (situation.playing && live && result.packets <= KNOB(PRESS, 0)) result.slack = KMS(PRESSAT, 250);
-  if (!situation.playing && live && KNOB(JLIVE, 1)) result.slack = tuning::kLiveAge;
   return result;
 }
 
@@ -267,7 +254,8 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   const auto failed = [&](const Order& order) {
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
-  if ((neighbor.offer.repair_room == 0 && !(shortfall.blocks && neighbor.offer.packet_time > 0ms)) || neighbor.holdings.newest == 0 ||
+  const bool busy = neighbor.offer.repair_room == 0;
+  if ((busy && !shortfall.blocking) || neighbor.offer.packet_time == 0ms || neighbor.holdings.newest == 0 ||
       !neighbors_.takes_orders(now, neighbor) || std::ranges::any_of(want.orders, failed) ||
       assembler_.suspects(want.id, neighbor.peer) ||
       !neighbors_.seats().available(now, neighbor.id, shortfall.seat_use())) {
@@ -275,8 +263,8 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more + (neighbor.offer.repair_room == 0 ? 50ms : 0ms) +
-         (neighbors_.seats().held_by(now, neighbor.id) ? 0ms : KMS(NEWSEAT, 0));
+  return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
+         (busy ? kBusy : 0ms);
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
@@ -288,7 +276,7 @@ std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbo
     return std::nullopt;
   const Instant paced = segment->born() + segment->burst().total() * 3 / 4;
   const Instant decodes = paced + neighbor.offer.decode_age;
-  bool unlikely = *neighbor.status_heard - neighbor.path.one_way() > decodes + 50ms;
+  bool unlikely = *neighbor.status_heard - neighbor.path.one_way() > decodes + kOrderMargin;
   Duration lanes_age{};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!wire::contains(shortfall.late_lanes, lane)) continue;
@@ -298,21 +286,21 @@ std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbo
   }
   const Instant ready = shortfall.mixes ? std::min(decodes, paced + lanes_age) : decodes;
   const Duration left = ready - now - neighbor.path.one_way();
-  if (left > KMS(EARLIEST, 80)) return std::nullopt;
-  return std::max<Duration>(left, 0ms) + (unlikely ? KMS(UNLIKELY, 120) : KMS(UNSURE, 20));
+  if (left > kEarliest) return std::nullopt;
+  return std::max<Duration>(left, 0ms) + (unlikely ? kUnlikely : kUnsure);
 }
 
-std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) const {
-  const auto& neighbors = neighbors_.all();
+std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock, bool blocking) const {
+  const Neighbors& neighbors = neighbors_.all();
   std::vector<schedule::RepairSnapshot::Neighbor> rooms;
   for (const Neighbor* neighbor : neighbors) {
-    const Duration spacing =
-        KNOB(SPACING, 1) ? wire::kRoomSpan / std::max<int>(neighbor->offer.repair_room, 1) : 0ms;
-    const Duration own = neighbor->offer.packet_time;
-    rooms.push_back(
-        {neighbor->offer.repair_room,
-         std::max<Duration>(std::clamp<Duration>(spacing, 2 * own, int(KNOB(MAXSP, 4)) * own), 4ms)});
+    const wire::Offer& offer = neighbor->offer;
+    // Its room gives the pace at which it has time to spare, on average. A few packets leave sooner.
+    const Duration spacing = std::clamp<Duration>(wire::kRoomSpan / std::max<int>(offer.repair_room, 1),
+                                                  2 * offer.packet_time, 4 * offer.packet_time);
+    rooms.push_back({std::max<int>(offer.repair_room, blocking ? kBatch : 0), std::max<Duration>(spacing, 4ms)});
   }
+  if (blocking) return rooms;
   for (const Want& want : wants_) {
     for (const Order& order : want.orders) {
       const auto supplier = std::ranges::find(neighbors, order.supplier, &Neighbor::id);
@@ -326,9 +314,8 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock) co
 void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count,
                     Duration wait) {
   Want& want = *shortfall.want;
-  const auto same = std::ranges::find_if(want.orders, [&](const Order& each) { return each.supplier == supplier.id && now < each.expires; });
-  const bool extends = same != want.orders.end();
-  if (!extends && want.orders.size() == want.orders.capacity()) {
+  const auto open = [&](const Order& each) { return each.supplier == supplier.id && now < each.expires; };
+  if (want.orders.size() == want.orders.capacity() && std::ranges::none_of(want.orders, open)) {
     const auto oldest = std::ranges::min_element(want.orders, {}, &Order::expires);
     if (now < oldest->expires) return;
     want.orders.erase(oldest);
@@ -338,17 +325,17 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
   if (shortfall.mixes) {
     message.lanes = shortfall.late_lanes;
     // Orders that are still open may bring the same packets.
-    message.held =
-        std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
+    message.held = std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
   }
-  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message))
-    return;
+  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message)) return;
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
-  const Instant expires = now + wait - supplier.path.penalty() + KMS(RMARGIN, 50) + timer_.margin();
-  (shortfall.spare ? want.spared : want.repaired) = true;
-  if (extends) *same = {supplier.id, same->count + count, std::max(same->expires, expires)};
-  else want.orders.push_back({supplier.id, count, expires});
+
+  const Instant expires = now + wait - supplier.path.penalty() + kOrderMargin + timer_.margin();
+  const auto earlier = std::ranges::find_if(want.orders, open);
+  Order& order = earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});
+  order = {supplier.id, order.count + count, std::max(order.expires, expires)};
+  want.repaired = true;
   if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);
   if (segment != nullptr && supplier.holdings.has(want.id)) segment->expect_repair(expires);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "mesh/demand/lanes.h"
 #include "mesh/demand/repair_timer.h"
 #include "mesh/poison/assembler.h"
@@ -17,8 +15,9 @@ namespace mixcast {
 // exceeds that count by is ordered, with the time that is left, from the neighbors that min-cost flow picks.
 // A neighbor need not have decoded: whatever it has of the lanes that we lack is new to us.
 //
-// The oldest goes first, and arrivals clock the next orders as acknowledgements clock TCP, so a large hole
-// cannot flood a narrow downlink.
+// The oldest goes first, within a congestion window that arrivals clock, so a large hole cannot flood a narrow
+// downlink. Only the few wants that the picture waits for pass the window: head-of-line blocking costs more
+// than they do.
 class Fetcher {
  public:
   Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes,
@@ -26,19 +25,15 @@ class Fetcher {
 
   // Learns of segments of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
-  void note_packet(Instant now, NeighborId from, const wire::Coded& packet,
-                   const Assembler::Outcome& outcome);
+  void note_packet(Instant now, NeighborId from, const wire::Coded& packet, const Assembler::Outcome& outcome);
   void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
-  void clear() {
-    wants_.clear();
-    debt_ = {};
-  }
+  void clear() { wants_.clear(); }
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
 
-  // How much of the stream should have come by now, and has not.
-  [[nodiscard]] Duration debt() const { return debt_; }
   [[nodiscard]] bool ordered(SegmentId segment, NeighborId from) const;
+  // How much of the stream is older than kLiveAge and still missing.
+  [[nodiscard]] Duration arrears(Instant now, const Situation& situation) const;
 
  private:
   struct Order {
@@ -53,7 +48,6 @@ class Fetcher {
     std::array<Instant, wire::kLanes> lane_moved{};
     wire::Few<Order, 8> orders;
     bool repaired = false;
-    bool spared = false;
 
     [[nodiscard]] int on_order(Instant now) const;
   };
@@ -61,11 +55,10 @@ class Fetcher {
   struct Shortfall {
     Want* want = nullptr;
     int packets = 0;
-    wire::LaneSet late_lanes = 0;  // Those that owe packets and are no longer counted on.
-    bool spare = false;
-    bool blocks = false;
+    wire::LaneSet late_lanes = 0;   // Those that owe packets and are no longer counted on.
     bool mixes = false;             // Rows of a segment that the sender has not verified will do.
-    std::optional<Duration> slack;  // Until it is due to play. None before playback has begun.
+    bool blocking = false;          // The picture waits for it, or soon will.
+    std::optional<Duration> slack;  // Until it is due. None for a joiner's backlog.
 
     [[nodiscard]] SeatUse seat_use() const;
   };
@@ -73,17 +66,17 @@ class Fetcher {
   [[nodiscard]] Want* find(SegmentId id);
   Want* add(SegmentId id, Instant born);
   void close(Instant now, Want& want, const HeldSegment& segment);
-  [[nodiscard]] int window(Instant now, Instant clock);
-  [[nodiscard]] int deficit(SegmentId id) const;
+  [[nodiscard]] int window(Instant now, Instant clock) const;
+  [[nodiscard]] int deficit(SegmentId id, const Situation& situation) const;
   [[nodiscard]] int packets_in(Duration span) const;
-  [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane) const;
-  [[nodiscard]] Shortfall shortfall(Instant clock, Want& want, const Situation& situation) const;
+  [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane);
+  [[nodiscard]] Shortfall shortfall(Instant clock, Want& want, const Situation& situation);
   // How long its first packet would take, if the neighbor can be asked.
   [[nodiscard]] std::optional<Duration> wait_for(Instant now, const Neighbor& neighbor,
                                                  const Shortfall& shortfall) const;
   [[nodiscard]] std::optional<Duration> guess_wait(Instant now, const Neighbor& neighbor,
                                                    const Shortfall& shortfall) const;
-  [[nodiscard]] std::vector<schedule::RepairSnapshot::Neighbor> rooms(Instant clock) const;
+  [[nodiscard]] std::vector<schedule::RepairSnapshot::Neighbor> rooms(Instant clock, bool blocking) const;
   void order(Instant now, const Neighbor& supplier, const Shortfall& shortfall, int count, Duration wait);
 
   Neighborhood& neighbors_;
@@ -93,11 +86,8 @@ class Fetcher {
   const Assembler& assembler_;
   std::vector<Want> wants_;  // In the order of their numbers.
   std::array<Instant, wire::kLanes> lane_moved_{};
-  wire::LaneSet stalled_ = 0;
+  wire::LaneSet stalled_ = 0;  // Overdue for one segment, and silent since, so not waited for again.
   RepairTimer timer_;
-  std::deque<Instant> arrivals_;  // Of the packets that it ordered, lately.
-  Duration debt_{};
-  SegmentId keyframe_ = 0;
   Instant next_plan_ = kLongAgo;
 };
 

@@ -19,6 +19,8 @@ class Lanes {
   // Orders all lanes again, sealed, from the oldest segment that is not verified.
   void start_over(Instant now);
   void tick(Instant now, const Situation& situation);
+  // For a full downlink, behind which so much of the stream is overdue.
+  void make_room(Instant now, Duration arrears);
   // Whether it ran the solver.
   bool plan(Instant now, const Situation& situation);
   void add_orders(NeighborId to, wire::Status& status) const;
@@ -58,7 +60,6 @@ class Lanes {
   [[nodiscard]] Feed feed(Instant now, wire::Lane lane, const Situation& situation) const;
   void order(Instant now, const Neighbor& supplier, wire::Lane lane, const Situation& situation);
 
-  void make_room(Instant now);
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
 
   Neighborhood& neighbors_;

@@ -17,24 +17,29 @@ class RepairTimer {
  public:
   struct Lane {
     Instant due;      // When the packets would come, were the stream even.
-    Instant stirred;  // When the lane last brought one of them, or an earlier one.
+    Instant moved;  // When the lane last brought one of them, or an earlier one.
   };
 
-  void note_needless() { patience_ = std::min(patience_ + KMS(PSTEP, 3), kMostPatience); }
-  void advance(Instant now, Duration jitter) {
+  void note_needless() { patience_ = std::min(patience_ + kPatienceStep, kMostPatience); }
+  // `early`: there is upload to spare, so nothing waits for a replacement.
+  void advance(Instant now, Duration jitter, bool early = false) {
     patience_ -= std::min(patience_, (now - std::exchange(advanced_, now)) / kPatienceFade);
     jitter_ = jitter;
+    early_ = early;
   }
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
     const Instant stopped =
-        std::max(lane.due + (eager ? KMS(LATE, 30) : kLate), lane.stirred + KMS(STILL, 35));
+        std::max(lane.due + (early_ ? kStill : kLate), lane.moved + kStill);
     return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
   }
+  // Whether a lane that is overdue has stopped, rather than lost a packet.
+  [[nodiscard]] bool stalled(Instant now, const Lane& lane) const {
+    return early_ && lane.moved < lane.due && now - lane.moved > kLate + margin();
+  }
   // For anything that crosses the network, as in TCP's retransmission timer.
-  [[nodiscard]] Duration margin() const { return patience_ + from_ms(KNOB(JIT, 4) * to_ms(jitter_)); }
+  [[nodiscard]] Duration margin() const { return patience_ + 4 * jitter_; }
 
-  bool eager = false;
 
  private:
   static constexpr Duration kLate = 70ms;   // A loss is noticed within a frame, and replaced in a round trip.
@@ -47,6 +52,7 @@ class RepairTimer {
   Instant advanced_ = kLongAgo;
   Duration patience_{};
   Duration jitter_{};
+  bool early_ = false;
 };
 
 }  // namespace mixcast

@@ -12,11 +12,8 @@ struct Situation {
   Duration playout{};   // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
-  Duration debt{};    // Of the stream, that should have come and has not.
-  double downtime = 0;
   bool wary = false;
   SegmentId first_wanted = 0;
-  SegmentId keyframe = wire::kNoEnd;  // That a joiner means to begin with.
   SegmentId live_edge = 0;         // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool symmetric = false;          // Its NAT lets it reach only open hosts.

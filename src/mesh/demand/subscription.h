@@ -66,7 +66,7 @@ class Subscription {
   // What was pushed before we withdrew an order may have lain in a queue since, and is still welcome.
   [[nodiscard]] bool expects(Instant now, NeighborId neighbor) const {
     return uses(neighbor) ||
-           (KNOB(FORMER, 1) && neighbor == former_ && now - withdrawn_ < tuning::kLongestHiccup);
+           (neighbor == former_ && now - withdrawn_ < tuning::kLongestHiccup);
   }
   // The order that should bring this segment's packets, if any.
   [[nodiscard]] const Placed* covering(SegmentId id) const;

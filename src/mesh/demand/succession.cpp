@@ -14,6 +14,8 @@ constexpr Duration kEarliestTakeover = 400ms;
 
 // It could serve all the others.
 constexpr int kStrongEnough = 120;
+constexpr int kStandbyLoyalty = 40;       // Added to its bid when a root chooses again.
+constexpr double kStandbyDistance = 0.7;  // Off it, for each ms of round trip.
 
 }  // namespace
 
@@ -98,13 +100,13 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
       continue;
     ++relaying;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
-                         to_ms(neighbor->path.round_trip()) * tuning::kStandbyDistance +
-                         (neighbor->id == standby_ ? tuning::kStandbyLoyalty : 0);
+                         to_ms(neighbor->path.round_trip()) * kStandbyDistance +
+                         (neighbor->id == standby_ ? kStandbyLoyalty : 0);
     if (best != nullptr && merit <= best_merit) continue;
     best = neighbor;
     best_merit = merit;
   }
-  return KNOB(STANDBYS, 1) && relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
+  return is_on(Rule::kStandbys) && relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {

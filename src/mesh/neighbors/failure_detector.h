@@ -43,7 +43,7 @@ class FailureDetector {
   [[nodiscard]] Duration spike(Duration queued) const { return queued - queued_ - margin(); }
   [[nodiscard]] bool suspect(Instant clock, Cadence cadence) const {
     const Duration period =
-        cadence == Cadence::kKeepalive ? KMS(DEAD, 110) : tuning::kIdleStatusPeriod + tuning::kKeepalive;
+        cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick : tuning::kIdleStatusPeriod + tuning::kKeepalive;
     return silence(clock) > period + margin();
   }
 

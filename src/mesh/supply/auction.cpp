@@ -30,7 +30,7 @@ bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, i
 }
 
 wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
-  if (normal_room(bidder) > 0) return contested_ && bidder.credit.ceiling < reserve_ ? reserve_ : 0;
+  if (normal_room(bidder) > 0) return contested_ && credits_[bidder].ceiling < reserve_ ? reserve_ : 0;
   return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
 }
 
@@ -99,7 +99,7 @@ void Auction::settle(Instant now) {
     if (standing == Standing::kGranted)
       to_beat_ = place.score() +
                  static_cast<int>(place.order.bid *
-                                  (place.order.bid > tuning::kRelayBid ? KNOB(OUTBID, 0.45) : 0.45)) +
+                                  (tuning::kOutbid - 1)) +
                  4;
   }
   note_contest(now);
@@ -130,13 +130,13 @@ void Auction::drop_lapsed(Instant now) {
     const Neighbor* holder = neighbors_.find(place.neighbor);
     if (holder == nullptr) continue;
     // Credit that runs out must not wait for the bidder's next status, which it could withhold.
-    place.order.bid = std::min(place.order.bid, holder->credit.highest(place.order.lane));
+    place.order.bid = std::min(place.order.bid, credits_[*holder].highest(place.order.lane));
     const bool was_silent = std::exchange(place.silent, neighbors_.suspects(*holder, cadence_));
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;
     const bool evicted =
         place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
-    if (evicted || !holder->credit.allows(place.order.lane, held_[*holder]) ||
+    if (evicted || !credits_[*holder].allows(place.order.lane, held_[*holder]) ||
         now - holder->status_heard.value_or(kLongAgo) > tuning::kLease) {
       MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", holder->peer}, {"evicted", evicted});
       held_[*holder] &= ~wire::only(place.order.lane);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/neighbors/neighborhood.h"
+#include "mesh/supply/credit.h"
 
 namespace mixcast {
 
@@ -40,8 +41,8 @@ class Auction {
 
   // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
   // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
-  Auction(Neighborhood& neighbors, Cadence cadence, wire::Bid reserve)
-      : neighbors_(neighbors), cadence_(cadence), reserve_(reserve), held_(neighbors.max_links()) {}
+  Auction(Neighborhood& neighbors, const Credits& credits, Cadence cadence, wire::Bid reserve)
+      : neighbors_(neighbors), credits_(credits), cadence_(cadence), reserve_(reserve), held_(neighbors.max_links()) {}
 
   void set_room(const Rooms& rooms) { rooms_ = rooms; }
   void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap);
@@ -73,6 +74,7 @@ class Auction {
   void drop_lapsed(Instant now);
 
   Neighborhood& neighbors_;
+  const Credits& credits_;
   Cadence cadence_;
   wire::Bid reserve_;
   wire::Bid least_price_ = 1;

@@ -20,11 +20,11 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
   for (const Neighbor* neighbor : neighbors.all()) {
-    const Credit::Extras before = neighbor->credit.extras;
+    const Credit::Extras before = credits_[*neighbor].extras;
     assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
-    if (neighbor->credit.extras == before) continue;
-    MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", neighbor->credit.given},
-                  {"rationed", neighbor->credit.extras == Credit::Extras::kRationed});
+    if (credits_[*neighbor].extras == before) continue;
+    MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
+                  {"rationed", credits_[*neighbor].extras == Credit::Extras::kRationed});
     if (before == Credit::Extras::kNone) neighbors.send_status(*neighbor);
   }
   for (wire::Lane lane = 0; lane < wire::kLanes && wary(now); ++lane)
@@ -33,7 +33,7 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
 }
 
 void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial) {
-  Credit& credit = neighbor.credit = {};
+  Credit& credit = credits_[neighbor] = {};
   credit.appointed = relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0;
   if (credit.appointed) return;
   const Books::Record& record = books_.record(neighbor);
@@ -53,15 +53,15 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   } else if (verdict && verdict->overdrawn) {
     put_on_ration(now, neighbor, record);
   } else if (scarce_ && !(verdict && verdict->given > 0)) {
-    credit.most_lanes = wary(now) ? 1 : KNOB(TWO, 2);
+    credit.most_lanes = wary(now) ? 1 : 2;
   }
 }
 
 wire::Offer Audit::believed(Instant now, const Neighbor& from, wire::Offer offer) {
-  std::ranges::transform(offer.lanes, docket(from).offered.begin(), &wire::Offer::LaneOffer::age);
+  std::ranges::transform(offer.lanes, dockets_[from].offered.begin(), &wire::Offer::LaneOffer::age);
   const Books::Record& record = books_.record(from);
   if (offer.captive && record.ports[0] == 0 && now - record.listed > kAnswerWait) books_.inquire(from, now);
-  offer.captive = offer.captive && from.credit.captive;
+  offer.captive = offer.captive && credits_[from].captive;
   if (!wary(now) || from.path.has_delivered()) return offer;
   const auto& verdict = record.verdict;
   const Duration doubt = verdict && verdict->given > 0 ? 0ms : kUnproven;
@@ -77,36 +77,31 @@ void Audit::note_cheat(Instant now) { cheated_until_ = now + kWariness; }
 
 void Audit::note_pushed(Instant now, const Neighbor& to, Duration share) {
   books_.note_pushed(to, share);
-  if (to.credit.extras == Credit::Extras::kRationed)
-    docket(to).ration.note_pushed(now, share, to.served_lanes);
+  if (credits_[to].extras == Credit::Extras::kRationed)
+    dockets_[to].ration.note_pushed(now, share, to.served_lanes);
 }
 
 bool Audit::allows_extras(Instant now, const Neighbor& neighbor) {
-  if (neighbor.credit.extras != Credit::Extras::kRationed)
-    return neighbor.credit.extras == Credit::Extras::kFree;
-  return docket(neighbor).ration.allows_extras(now, neighbor.served_lanes);
-}
-
-Audit::Docket& Audit::docket(const Neighbor& neighbor) {
-  Docket& docket = dockets_[neighbor.id.link];
-  return docket.neighbor == neighbor.id ? docket : docket = {neighbor.id};
+  const Credit::Extras extras = credits()[neighbor].extras;
+  if (extras != Credit::Extras::kRationed) return extras == Credit::Extras::kFree;
+  return dockets_[neighbor].ration.allows_extras(now, neighbor.served_lanes);
 }
 
 // Those who also give nothing bid nothing. They share one trust, or each new link would bring them a lane.
 void Audit::put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record) {
-  Docket& docket = this->docket(neighbor);
-  const bool taker = neighbor.credit.given == 0;
-  if (taker) neighbor.credit.ceiling = 0;
-  neighbor.credit.extras = Credit::Extras::kRationed;
+  Docket& docket = dockets_[neighbor];
+  const bool taker = credits_[neighbor].given == 0;
+  if (taker) credits_[neighbor].ceiling = 0;
+  credits_[neighbor].extras = Credit::Extras::kRationed;
   // With no word of its own to hold it to, it loses only priority: what it has, it keeps until it is outbid.
   if (record.verdict->unheard) {
-    if (scarce_ && taker) neighbor.credit.most_lanes = 1;
+    if (scarce_ && taker) credits_[neighbor].most_lanes = 1;
     return;
   }
   const Ration::Standing standing{neighbor.served_lanes, static_cast<std::uint8_t>(record.verdict->lanes),
                                   record.asked};
   Instant& trusted_from = taker ? takers_trusted_from_ : docket.trusted_from;
-  if (const auto ask_at = docket.ration.review(now, standing, trusted_from, neighbor.credit))
+  if (const auto ask_at = docket.ration.review(now, standing, trusted_from, credits_[neighbor]))
     books_.inquire(neighbor, *ask_at);
   // Being overdrawn is hearsay. Taking a lane without naming us for it is not.
   if (now < trusted_from) note_cheat(now);
@@ -115,7 +110,7 @@ void Audit::put_on_ration(Instant now, const Neighbor& neighbor, const Books::Re
 Duration Audit::median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors) {
   std::vector<Duration> ages;
   for (const Neighbor* neighbor : neighbors) {
-    if (const auto age = docket(*neighbor).offered[lane]) ages.push_back(*age);
+    if (const auto age = dockets_[*neighbor].offered[lane]) ages.push_back(*age);
   }
   if (ages.empty()) return {};
   const auto median = ages.begin() + std::ssize(ages) / 2;

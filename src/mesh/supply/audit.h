@@ -24,7 +24,7 @@ class Audit {
  public:
   // Only the origin has `relays`: those that the organizer has named, which are taken at their word.
   Audit(Books& books, std::optional<std::vector<Address>> relays, int max_links)
-      : books_(books), relays_(std::move(relays)), dockets_(max_links) {}
+      : books_(books), relays_(std::move(relays)), dockets_(max_links), credits_(max_links) {}
 
   // Trials run only while there is a stream to pass on.
   void tick(Instant now, Neighborhood& neighbors, bool flowing, int free_places);
@@ -35,6 +35,7 @@ class Audit {
   // `share` is the length of stream that the packet amounts to.
   void note_pushed(Instant now, const Neighbor& to, Duration share);
 
+  [[nodiscard]] const Credits& credits() const { return credits_; }
   // Whether it may have repairs, backlog and replacements.
   [[nodiscard]] bool allows_extras(Instant now, const Neighbor& neighbor);
   [[nodiscard]] bool cheated(Instant now) const { return now < cheated_until_; }
@@ -43,19 +44,18 @@ class Audit {
  private:
   using Ages = std::array<std::optional<Duration>, wire::kLanes>;
   struct Docket {
-    NeighborId neighbor;
     Ration ration;
     Instant trusted_from = kLongAgo;
     Ages offered;  // As it claims them.
   };
 
-  Docket& docket(const Neighbor& neighbor);
   void put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record);
   [[nodiscard]] Duration median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors);
 
   Books& books_;
   std::optional<std::vector<Address>> relays_;
-  std::vector<Docket> dockets_;  // By link.
+  PerNeighbor<Docket> dockets_;
+  Credits credits_;
   RootTrials trials_;
   std::array<Duration, wire::kLanes> median_offers_{};
   bool scarce_ = false;  // Our places are few, and our neighbors have others to turn to.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "mesh/tuning.h"
-#include "wire/messages.h"
+#include "mesh/neighbors/neighbor.h"
 
 namespace mixcast {
 
@@ -46,5 +45,7 @@ struct Credit {
   // The orders, with each bid cut down to what is believed of it. Lanes that are `served` come first.
   [[nodiscard]] wire::Orders believed(wire::Orders orders, std::uint8_t served) const;
 };
+
+using Credits = PerNeighbor<Credit>;
 
 }  // namespace mixcast

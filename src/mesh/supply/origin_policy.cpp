@@ -5,6 +5,9 @@
 namespace mixcast {
 namespace {
 
+constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
+// How far it may overbook, to give every lane the same number of roots.
+constexpr double kRoundingUp = 1.05;
 // Or a root could fall silent for a moment, and then order its past again and again.
 constexpr Duration kHurryRest = 2s;
 
@@ -15,7 +18,7 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
     : Policy({.auctions = wire::kLanes,
               .cadence = Cadence::kKeepalive,
               .reserve_price = tuning::kRelayBid,
-              .bookable = KNOB(OBOOK, 0.81),
+              .bookable = 0.81,
               .behind = 50ms,
               .pressing_share = 0.02}),
       neighbors_(neighbors),
@@ -28,20 +31,20 @@ Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity
   // queue.
   const double each = capacity.lanes * terms.bookable / wire::kLanes;
   if (capacity.headroom.steps > 0)
-    places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * KNOB(OVER, 1.05));
+    places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * kRoundingUp);
   const Room share{std::max(places, 1), INT_MAX};
   return {share, share};
 }
 
-int OriginPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& /*feed*/) const {
-  if (bidder.credit.appointed) return -wire::kHighestBid;
+int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane, const Feed& /*feed*/) const {
+  if (credit.appointed) return -wire::kHighestBid;
   // Whoever has failed its trial keeps a place only while nobody else calls, however near it is.
-  if (bidder.credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
-      !wire::contains(bidder.credit.vouched, lane))
+  if (credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
+      !wire::contains(credit.vouched, lane))
     return UINT8_MAX;
-  // A captive has no tree to add its distance to, and perhaps nobody else to turn to.
-  if (bidder.offer.captive && KNOB(OCAPT, 1)) return 0;
-  return static_cast<int>(to_ms(bidder.path.round_trip()) * KNOB(FAR, 1.3));
+  // It has no tree to add its distance to, and nobody else to turn to.
+  if (bidder.offer.captive && bidder.offer.isolated) return 0;
+  return static_cast<int>(to_ms(bidder.path.round_trip()) * kFarHandicap);
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "mesh/tuning.h"
+
 namespace mixcast {
 namespace {
-
-constexpr Duration kStale = 800ms;
 
 // A total order, so that no library's heap decides between equals.
 bool leaves_later(const Push& a, const Push& b) {
@@ -34,7 +34,7 @@ std::optional<Push> PushQueue::take(Instant now, bool repair_first) {
     const Push push = heap.back();
     heap.pop_back();
     --size_;
-    if (now - push.queued < kStale + push.burst) return push;
+    if (now - push.queued < tuning::kLiveAge + push.burst) return push;
   }
   return std::nullopt;
 }

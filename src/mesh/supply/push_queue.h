@@ -29,9 +29,9 @@ struct Push {
 
 // The pushes that wait for the uplink, and a short memory of those that have left.
 //
-// Classes have strict priority, and Pusher admits to each within its budget. Live packets leave in the order
-// in which they came: one that is late may be on its way by repair already, and must not make others late
-// too. In the other classes the earliest deadline goes first.
+// Classes have strict priority, but for a repair that presses. Live packets leave in the order in which they
+// came: one that is late may be on its way by repair already, and must not make others late too. In the other
+// classes the earliest deadline goes first.
 class PushQueue {
  public:
   explicit PushQueue(std::size_t capacity) : capacity_(capacity) {}

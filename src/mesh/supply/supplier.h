@@ -8,7 +8,7 @@ namespace mixcast {
 // Makes this host's offers, and decides whose standing orders are served.
 class Supplier {
  public:
-  Supplier(Neighborhood& neighbors, const Store& store, Policy& policy);
+  Supplier(Neighborhood& neighbors, const Store& store, const Credits& credits, Policy& policy);
 
   void set_feed(wire::Lane lane, const Feed& feed);
   // `control` is the part of the capacity that is not there for coded packets.
@@ -27,7 +27,7 @@ class Supplier {
   // How many lanes the whole uplink could carry, with the fraction, and how many it may be booked for.
   [[nodiscard]] double lanes() const { return lanes_beside(control_); }
   [[nodiscard]] double bookable_lanes() const {
-    return lanes() * policy_.terms.bookable / (KNOB(BIDRES, 1) ? store_.headroom().factor() : 1);
+    return lanes() * policy_.terms.bookable / store_.headroom().factor();
   }
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
@@ -36,7 +36,7 @@ class Supplier {
   [[nodiscard]] double lanes_beside(Rate control) const;
   [[nodiscard]] Auction& auction_for(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
   [[nodiscard]] int handicap(const Neighbor& bidder, wire::Lane lane) const {
-    return policy_.handicap(bidder, lane, feeds_[lane]);
+    return policy_.handicap(bidder, credits_[bidder], lane, feeds_[lane]);
   }
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
   [[nodiscard]] wire::Offer offer(Instant now, const Neighbor& to) const;
@@ -49,6 +49,7 @@ class Supplier {
 
   Neighborhood& neighbors_;
   const Store& store_;
+  const Credits& credits_;
   Policy& policy_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;

@@ -3,6 +3,7 @@
 namespace mixcast {
 namespace {
 
+constexpr int kOffLaneHandicap = 12;
 // Time for a standby to notice by itself that its root has failed.
 constexpr Duration kCall = 300ms;
 constexpr int kCaptiveBonus = wire::kHighestBid / 2;
@@ -18,13 +19,10 @@ Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity
           {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
 }
 
-int ViewerPolicy::handicap(const Neighbor& bidder, wire::Lane lane, const Feed& feed) const {
+int ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane, const Feed& feed) const {
   // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
   if (bidder.offer.captive && feed.path.size() > 1) return -kCaptiveBonus;
-  const int far = feed.path.size() == 1 && bidder.path.round_trip() > 80ms
-                      ? to_ms(bidder.path.round_trip() - 50ms) * KNOB(FAR2, 0)
-                      : 0;
-  return (at_home_in(lane) ? 0 : KNOB(OFFLANE, 12)) - far;
+  return at_home_in(lane) ? 0 : kOffLaneHandicap;
 }
 
 Policy::Ruling ViewerPolicy::rule_on(Instant now, const Neighbor& /*bidder*/,

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <string_view>
+
+// Rules that the lab can switch off by name, so that tools/scoreboard can say what each is worth.
+namespace mixcast {
+
+enum class Rule { kStandbys, kHeadroom, kSpares, kEarlyRepair, kPausing, kRescue };
+inline constexpr std::array<std::string_view, 6> kRuleNames{"standbys",     "headroom", "spares",
+                                                            "early_repair", "pausing",  "rescue"};
+
+// Only `mixcast-lab sim --without` writes it, before any host runs.
+inline constinit std::bitset<kRuleNames.size()> rules_off;
+
+inline bool is_on(Rule rule) { return !rules_off[static_cast<std::size_t>(rule)]; }
+
+}  // namespace mixcast
