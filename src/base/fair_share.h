@@ -1,0 +1,137 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "base/address.h"
+#include "base/check.h"
+#include "base/token_bucket.h"
+
+// How every listener limits strangers: what is scarce is shared between sites (see site_of), max-min fairly.
+// One site may use all that nobody else wants, as the fans behind a carrier's address must. Once it runs out,
+// the site that has most gives way. docs/security.md lists the listeners and their bounds.
+namespace mixcast {
+
+// A bounded number of places, such as connections or unfinished handshakes. The listener keeps whatever a key
+// stands for, and bounds the bytes and the time that one place may take.
+template <typename Key>
+class FairTable {
+ public:
+  explicit FairTable(std::size_t capacity) : capacity_(capacity) {}
+
+  // Always gives `key` a place. If that is one too many, it returns next_to_go(), which has lost its own.
+  [[nodiscard]] std::optional<Key> add(const Address& from, const Key& key) {
+    insert(site_of(from), key);
+    if (size() <= capacity_) return std::nullopt;
+    const std::optional<Key> evicted = next_to_go();
+    remove(*evicted);
+    return evicted;
+  }
+  // Whether it had a place.
+  bool remove(const Key& key) {
+    const auto place = places_.find(key);
+    if (place == places_.end()) return false;
+    change(place->second.site, [&](Keys& keys) { keys.erase(place->second.turn); });
+    places_.erase(place);
+    return true;
+  }
+  // Notes that a place is in use, so that it is the last of its site's to go.
+  void touch(const Key& key) {
+    const auto place = places_.find(key);
+    if (place == places_.end()) return;
+    const Address site = place->second.site;
+    remove(key);
+    insert(site, key);
+  }
+
+  // The least recently used place of the sites that hold most.
+  [[nodiscard]] std::optional<Key> next_to_go() const {
+    if (ranking_.empty()) return std::nullopt;
+    return sites_.at(std::get<Address>(*ranking_.begin())).begin()->second;
+  }
+  // Whether a place is free, or another site holds at least two more. Ask before add() where a place is
+  // worth as much to its holder as to a newcomer: equals would otherwise push each other out in turn.
+  [[nodiscard]] bool has_room_for(const Address& from) const {
+    return size() < capacity_ || most_held() > held_by(from) + 1;
+  }
+
+  [[nodiscard]] std::size_t size() const { return places_.size(); }
+  [[nodiscard]] bool contains(const Key& key) const { return places_.contains(key); }
+  [[nodiscard]] std::size_t held_by(const Address& from) const {
+    const auto site = sites_.find(site_of(from));
+    return site == sites_.end() ? 0 : site->second.size();
+  }
+  [[nodiscard]] std::size_t most_held() const {
+    return ranking_.empty() ? 0 : held_by(std::get<Address>(*ranking_.begin()));
+  }
+
+ private:
+  using Turn = std::uint64_t;  // Counts up with each use of any place.
+  using Keys = std::map<Turn, Key>;
+  using Rank = std::tuple<std::ptrdiff_t, Turn, Address>;  // Minus its places, its earliest turn, the site.
+  struct Place {
+    Address site;
+    Turn turn;
+  };
+
+  void insert(const Address& site, const Key& key) {
+    const bool is_new = places_.emplace(key, Place{site, ++turn_}).second;
+    MIXCAST_CHECK(is_new);
+    change(site, [&](Keys& keys) { keys.emplace(turn_, key); });
+  }
+  void change(const Address& site, const auto& edit) {
+    Keys& keys = sites_[site];
+    const auto rank = [&] { return Rank{-std::ssize(keys), keys.begin()->first, site}; };
+    if (!keys.empty()) ranking_.erase(rank());
+    edit(keys);
+    if (keys.empty()) {
+      sites_.erase(site);
+    } else {
+      ranking_.insert(rank());
+    }
+  }
+
+  std::size_t capacity_;
+  Turn turn_ = 0;
+  std::map<Key, Place> places_;
+  std::map<Address, Keys> sites_;
+  std::set<Rank> ranking_;
+};
+
+// A bounded rate of work, such as replies or signature checks.
+//
+// It is one token bucket, from which a site may take only while more is left than it has taken lately itself
+// (the dynamic threshold of Choudhury and Hahne). So n greedy sites get equal parts of the whole rate, and
+// leave an nth of the bucket standing for those who ask for little. A flood from forged addresses looks like
+// a crowd of modest sites, and does use it up.
+class FairRate {
+ public:
+  // The bucket holds `burst`'s worth, of which one site can take half at once.
+  explicit FairRate(double per_second, Duration burst = 1s) : per_second_(per_second), burst_(burst) {}
+
+  [[nodiscard]] bool take(Instant now, const Address& from);
+  // The share of a full bucket that is left.
+  [[nodiscard]] double level(Instant now) const;
+  // At most about two bursts' worth: only what is granted is remembered, and not for long.
+  [[nodiscard]] std::size_t sites() const { return uses_.size(); }
+
+ private:
+  // What a site has taken. It fades exponentially, with `burst` as the time constant.
+  struct Use {
+    double amount = 0;
+    Instant at;
+  };
+
+  [[nodiscard]] double faded(Instant now, const Use& use) const;
+  void forget_modest_sites(Instant now);
+
+  double per_second_;
+  Duration burst_;
+  TokenBucket bucket_;
+  std::map<Address, Use> uses_;
+  Instant next_sweep_ = kLongAgo;
+};
+
+}  // namespace mixcast
