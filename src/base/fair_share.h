@@ -21,12 +21,11 @@ class FairTable {
  public:
   explicit FairTable(std::size_t capacity) : capacity_(capacity) {}
 
-  // Always gives `key` a place. If that is one too many, it returns next_to_go(), which has lost its own.
+  // Always gives `key` a place. A full table takes that of next_to_go(), and returns its key.
   [[nodiscard]] std::optional<Key> add(const Address& from, const Key& key) {
+    const std::optional<Key> evicted = size() < capacity_ ? std::nullopt : next_to_go();
+    if (evicted) remove(*evicted);
     insert(site_of(from), key);
-    if (size() <= capacity_) return std::nullopt;
-    const std::optional<Key> evicted = next_to_go();
-    remove(*evicted);
     return evicted;
   }
   // Whether it had a place.
@@ -108,27 +107,31 @@ class FairTable {
 // a crowd of modest sites, and does use it up.
 class FairRate {
  public:
-  // The bucket holds `burst`'s worth, of which one site can take half at once.
-  explicit FairRate(double per_second, Duration burst = 1s) : per_second_(per_second), burst_(burst) {}
+  // The bucket holds `burst`'s worth. Where the work is a large share of a core, `per_site` caps the rate of
+  // one site even while there is enough.
+  explicit FairRate(double per_second, Duration burst = 1s, std::optional<double> per_site = {})
+      : per_second_(per_second), burst_(burst), per_site_(per_site.value_or(per_second)) {}
 
   [[nodiscard]] bool take(Instant now, const Address& from);
   // The share of a full bucket that is left.
   [[nodiscard]] double level(Instant now) const;
-  // At most about two bursts' worth: only what is granted is remembered, and not for long.
+  // Only what is granted is remembered, for about two memory()s.
   [[nodiscard]] std::size_t sites() const { return uses_.size(); }
 
  private:
-  // What a site has taken. It fades exponentially, with `burst` as the time constant.
+  // What a site has taken. It fades exponentially, with memory() as the time constant.
   struct Use {
     double amount = 0;
     Instant at;
   };
 
+  [[nodiscard]] Duration memory() const { return std::max<Duration>(burst_, 1s); }
   [[nodiscard]] double faded(Instant now, const Use& use) const;
   void forget_modest_sites(Instant now);
 
   double per_second_;
   Duration burst_;
+  double per_site_;
   TokenBucket bucket_;
   std::map<Address, Use> uses_;
   Instant next_sweep_ = kLongAgo;
