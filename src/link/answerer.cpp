@@ -10,6 +10,7 @@ void Answerer::end_if(Predicate is_over) {
   std::erase_if(answers_, [&](const Answer& answer) {
     if (!is_over(answer)) return false;
     table_.release(answer.route);
+    unfinished_.remove(answer.route);
     return true;
   });
   if (answers_.empty()) answers_.shrink_to_fit();
@@ -19,7 +20,7 @@ bool Answerer::handle_hello(Instant now, const Contact& caller, const Hello& hel
   const auto earlier = std::ranges::find_if(answers_, [&](const Answer& answer) {
     return answer.welcome.token == hello.token && answer.peer == caller;
   });
-  if (earlier != answers_.end() && !gate_.admit_reply(now)) return false;
+  if (earlier != answers_.end() && !gate_.admit_reply(now, caller.address)) return false;
   const Answer* reply = earlier != answers_.end() ? &*earlier : answer(now, caller, hello);
   if (reply) outbox_.send(caller.address, reply->welcome);
   return reply != nullptr;
@@ -34,6 +35,7 @@ Answerer::Answer* Answerer::find(Route route) {
 void Answerer::confirm(Route route) {
   const auto answer = std::ranges::find(answers_, route, &Answer::route);
   table_.open(route, answer->peer, answer->session);
+  unfinished_.remove(route);
   answers_.erase(answer);
   if (answers_.empty()) answers_.shrink_to_fit();
 }
@@ -57,7 +59,9 @@ Instant Answerer::next_wakeup() const {
 }
 
 const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, const Hello& hello) {
-  if (!gate_.admit_hello(now, caller.address) || !has_room_at_site(caller.address)) return nullptr;
+  if (unfinished_.held_by(caller.address) >= kMaxPerSite || !gate_.admit_hello(now, caller.address))
+    return nullptr;
+  if (table_.is_full()) make_room_for(now, caller.address);
   const auto route = table_.reserve(caller);
   if (!route) return nullptr;
   const auto agreed = noise_.answer(hello.greeting, *route);
@@ -70,13 +74,14 @@ const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, con
                       .sent = now,
                       .welcome = {hello.token, agreed->reply},
                       .session = Session{agreed->keys}});
+  std::ignore = unfinished_.add(caller.address, *route);
   has_new_ = true;
   return &answers_.back();
 }
 
-bool Answerer::has_room_at_site(const Address& address) const {
-  const auto site = [](const Answer& answer) { return site_of(answer.peer.address); };
-  return std::ranges::count(answers_, site_of(address), site) < kMaxPerSite;
+void Answerer::make_room_for(Instant now, const Address& caller) {
+  if (unfinished_.most_held() > unfinished_.held_by(caller) + 1) cancel(unfinished_.next_to_go()->slot);
+  if (table_.is_full()) make_room(now);
 }
 
 }  // namespace mixcast::linking

@@ -22,7 +22,7 @@ class Answerer {
   };
 
   Answerer(Noise& noise, Gate& gate, Table& table, Outbox& outbox)
-      : noise_(noise), gate_(gate), table_(table), outbox_(outbox) {}
+      : noise_(noise), gate_(gate), table_(table), outbox_(outbox), unfinished_(SIZE_MAX) {}
 
   // For a hello whose cookie is good. False if it is refused.
   bool handle_hello(Instant now, const Contact& caller, const Hello& hello);
@@ -44,7 +44,7 @@ class Answerer {
 
  private:
   const Answer* answer(Instant now, const Contact& caller, const Hello& hello);
-  [[nodiscard]] bool has_room_at_site(const Address& address) const;
+  void make_room_for(Instant now, const Address& caller);
   template <typename Predicate>
   void end_if(Predicate is_over);
 
@@ -54,6 +54,7 @@ class Answerer {
   Outbox& outbox_;
   bool has_new_ = false;
   std::vector<Answer> answers_;  // Oldest first. The gate's rate and their lifetime bound their number.
+  FairTable<Route> unfinished_;  // The same, by site. It is the table of links that fills up.
 };
 
 }  // namespace mixcast::linking

@@ -16,7 +16,7 @@ struct Route {
   std::uint16_t slot = 0;
   std::uint8_t generation = 0;
 
-  bool operator==(const Route&) const = default;
+  auto operator<=>(const Route&) const = default;
 };
 
 // The owner's messages and the link's own probes are counted apart.

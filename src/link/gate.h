@@ -1,13 +1,11 @@
 #pragma once
 
-#include <vector>
-
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 #include "link/datagrams.h"
 
 namespace mixcast::linking {
 
-// Decides what a stranger may cost us, and remembers nothing about any one of them.
+// Decides what a stranger may cost us, before anything is kept for it.
 class Gate {
  public:
   Gate(const Crypto& crypto, const Seed& seed, int max_links);
@@ -17,9 +15,9 @@ class Gate {
   [[nodiscard]] bool honors(Instant now, const Address& address, Token token, Cookie shown) const;
 
   // A flood of knocks or probes must not fill our uplink with replies.
-  [[nodiscard]] bool admit_reply(Instant now);
+  [[nodiscard]] bool admit_reply(Instant now, const Address& to) { return replies_.take(now, to); }
   // Nor may a flood of hellos, from proven addresses, fill our core with key exchanges.
-  [[nodiscard]] bool admit_hello(Instant now, const Address& from);
+  [[nodiscard]] bool admit_hello(Instant now, const Address& from) { return hellos_.take(now, from); }
 
  private:
   [[nodiscard]] std::uint64_t keyed_hash(const Address& address, std::uint64_t first,
@@ -27,10 +25,8 @@ class Gate {
 
   const Crypto& crypto_;
   Key key_;
-  int hellos_per_second_;
-  TokenBucket replies_;
-  TokenBucket hellos_;
-  std::vector<TokenBucket> sites_;  // Shared, by a hash that nobody else can compute.
+  FairRate replies_;
+  FairRate hellos_;
 };
 
 }  // namespace mixcast::linking

@@ -94,7 +94,7 @@ bool Links::handle_handshake(Instant now, const Datagram& datagram) {
 }
 
 bool Links::handle(Instant now, const Address& from, const linking::Knock& knock) {
-  if (knock.callee != self() || !gate_.admit_reply(now)) return false;
+  if (knock.callee != self() || !gate_.admit_reply(now, from)) return false;
   outbox_.send(from, linking::Challenge{knock.token, gate_.cookie(now, from, knock.token)});
   return true;
 }
@@ -136,7 +136,7 @@ bool Links::handle_probe(Instant now, const Address& from, Slot& slot, ByteView 
   const auto probe = linking::parse_probe(plaintext);
   if (!probe) return false;
   if (!probe->echo) {
-    if (!gate_.admit_reply(now)) return false;
+    if (!gate_.admit_reply(now, from)) return false;
     outbox_.send(from, slot.session, {.echo = true, .cookie = probe->cookie});
   } else if (from != slot.peer.address) {
     const Contact moved{.address = from, .id = slot.peer.id};

@@ -126,6 +126,19 @@ TEST_F(Attacks, AFloodOfKnocksTakesLittleUplink) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+TEST_F(Attacks, AFloodOfKnocksFromSixteenSitesKeepsNobodyElseOut) {
+  for (std::uint32_t caller = 100; caller < 110; ++caller) {
+    Host& cat = net.add(Address::v4(caller, 1));
+    for (int ms = 0; ms < 199; ++ms) {
+      for (std::uint32_t site = 1; site <= 16; ++site)
+        net.deliver(packet_of(Address::v4(site, 1), bob.address, Knock{.callee = bob.links.self()}));
+      if (ms == 50) net.dial(cat, bob);
+      net.run_for(1ms);
+    }
+    EXPECT_EQ(cat.opened.size(), 1) << "its first knock went unanswered";
+  }
+}
+
 TEST_F(Attacks, AFloodOfHellosFromOneAddressKeepsNobodyElseOut) {
   Packet hello = first_hello();
   net.sent.clear();

@@ -80,6 +80,24 @@ TEST(Limits, UnfinishedHandshakesLeaveRoomForOurOwnDials) {
   EXPECT_TRUE(net.can_talk(target, other));
 }
 
+TEST(Limits, AndForOtherCallers) {
+  for (const int sites : {4, 32}) {
+    Net net{lab::stand_in_crypto()};
+    Host& target = net.add(at("192.0.2.1:7000"), {.max_links = 32});
+    Host& honest = net.add(at("192.0.2.2:7000"));
+    net.filter = [&](Packet& packet) {
+      return packet.to == honest.address || !packet.is<linking::Welcome>();
+    };
+    for (int n = 0; n < 32; ++n)
+      net.dial(net.add(at(fmt::format("198.51.100.{}:{}", n % sites, 1 + n))), target);
+    net.run_for(100ms);
+
+    net.dial(honest, target);
+    net.run_for(sites == 4 ? 100ms : 700ms);  // Among equals, an answer must first be overdue.
+    EXPECT_EQ(honest.opened.size(), 1) << sites;
+  }
+}
+
 TEST(Limits, AClosedSlotIsUsedAgain) {
   Net net;
   Host& callee = net.add(at("192.0.2.1:7000"), {.max_links = 1});
