@@ -182,7 +182,7 @@ bool Announcer::handle_viewer(Instant now, const Address& from, const Request& r
   } else {
     // Others get time to be heard, so that the first need not be honest.
     if (!last_resort_.testimony(now, false)) hearing_until_ = now + kWaitIfUnknown;
-    last_resort_.hear(now, *request.retelling);
+    last_resort_.hear(now, from, *request.retelling);
   }
   return true;
 }

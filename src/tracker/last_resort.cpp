@@ -1,12 +1,6 @@
 #include "tracker/last_resort.h"
 
 namespace mixcast::tracking {
-namespace {
-
-// About 0.7 Mbit/s, however many forged requests arrive.
-constexpr double kAnswersPerSecond = 500;
-
-}  // namespace
 
 std::optional<Testimony> LastResort::testimony(Instant now, bool has_floor) const {
   const Status status = hearsay_.status(now);
@@ -22,7 +16,7 @@ std::optional<Testimony> LastResort::testimony(Instant now, bool has_floor) cons
 void LastResort::answer(Instant now, const Address& from, const Request& request, const SignedBeacon& beacon,
                         EventTime time) {
   const Edition edition = edition_of(beacon.beacon);
-  if (request.edition >= edition || !answers_.take(now, 1, kAnswersPerSecond, 100ms)) return;
+  if (request.edition >= edition || !answers_.take(now, from)) return;
   outbox_.push(now, from,
                Reply{.token = request.token,
                      .sent_us = request.sent_us,

@@ -10,14 +10,16 @@ namespace mixcast::tracking {
 // their beacon and clock to its address, and are told the new ones. The rest of the audience needs neither,
 // since the clock goes on and the stream reaches them through these.
 //
-// No address is proved, so nothing is kept for any, and each answer is shorter than its request.
+// No address is proved, so each answer is shorter than its request.
 class LastResort {
  public:
   LastResort(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock)
       : hearsay_(now, crypto, channel, wall_clock), outbox_(channel) {}
 
   // Before the new run begins.
-  void hear(Instant now, const Retelling& retelling) { hearsay_.hear_retelling(now, retelling); }
+  void hear(Instant now, const Address& from, const Retelling& retelling) {
+    hearsay_.hear_retelling(now, from, retelling);
+  }
   // What the viewers have told, if any has. `has_floor`: whether the disk or the mark can refute it.
   [[nodiscard]] std::optional<Testimony> testimony(Instant now, bool has_floor) const;
 
@@ -29,7 +31,7 @@ class LastResort {
  private:
   OriginRecord hearsay_;
   Outbox outbox_;
-  TokenBucket answers_;
+  FairRate answers_{500, 100ms};  // About 0.7 Mbit/s, however many forged requests arrive.
 };
 
 }  // namespace mixcast::tracking

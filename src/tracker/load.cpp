@@ -25,8 +25,6 @@ void Load::note_repeat(Instant now, std::size_t bytes, int viewers) {
   repeat_bytes_.take(now, static_cast<double>(bytes), repeat_budget(viewers));
 }
 
-bool Load::take_join(Instant now) { return joins_.take(now, 1, joins_per_second_); }
-
 // The last tenth of the allowance is kept for those whose echo is on its way.
 bool Load::welcomes(Instant now) const { return joins_.level(now) >= 0.1 && lag_ < kRefusalLag; }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 
 namespace mixcast::tracking {
 
@@ -11,13 +11,13 @@ namespace mixcast::tracking {
 // lag it makes fewer introductions, and at last it refuses joiners, which costs one datagram each.
 class Load {
  public:
-  explicit Load(int joins_per_second) : joins_per_second_(joins_per_second) {}
+  explicit Load(int joins_per_second) : joins_(joins_per_second, 1s, kJoinsPerSecondOfSite) {}
 
   // `lag` is how long this request and its answer wait in all.
   void note_request(Instant now, Duration lag);
   // A member that asked again has cost `bytes`.
   void note_repeat(Instant now, std::size_t bytes, int viewers);
-  [[nodiscard]] bool take_join(Instant now);
+  [[nodiscard]] bool take_join(Instant now, const Address& from) { return joins_.take(now, from); }
 
   // Whether a joiner should bother to echo its cookie.
   [[nodiscard]] bool welcomes(Instant now) const;
@@ -27,8 +27,10 @@ class Load {
   [[nodiscard]] static Duration heartbeat(int viewers);
 
  private:
-  int joins_per_second_;
-  TokenBucket joins_;
+  // As many as a site may have members.
+  static constexpr double kJoinsPerSecondOfSite = 1000;
+
+  FairRate joins_;
   TokenBucket repeat_bytes_;
   TokenBucket light_traffic_;
   Duration lag_{};

@@ -3,8 +3,6 @@
 namespace mixcast::tracking {
 namespace {
 
-// A twentieth of a core, however many forgeries arrive.
-constexpr double kVerificationsPerSecond = 1000;
 // Eight announcements in a row are not lost by chance.
 constexpr Duration kGone = 2s;
 // A viewer's word can only move the next run forward, which is safe. This bounds how far a liar moves it.
@@ -20,7 +18,9 @@ OriginRecord::OriginRecord(Instant now, const Crypto& crypto, const ChannelId& c
 bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Instant issued) {
   const Claim& claim = held.claim;
   const bool familiar = run_ && run_->address == datagram.from;
-  if (!(familiar || may_verify(datagram.arrived)) || !is_authentic(crypto_, channel_, held)) return false;
+  if (!(familiar || verifications_.take(datagram.arrived, datagram.from)) ||
+      !is_authentic(crypto_, channel_, held))
+    return false;
 
   adopt(claim.beacon);
   if (claim.beacon.beacon.origin != beacon_->beacon.origin) {
@@ -43,10 +43,10 @@ bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Ins
   return true;
 }
 
-void OriginRecord::hear_retelling(Instant now, const Retelling& retelling) {
+void OriginRecord::hear_retelling(Instant now, const Address& from, const Retelling& retelling) {
   const SignedBeacon& told = retelling.beacon;
   if (edition_of(told.beacon) > edition_of(beacon_)) {
-    if (!may_verify(now) || !is_authentic(crypto_, channel_, told)) return;
+    if (!verifications_.take(now, from) || !is_authentic(crypto_, channel_, told)) return;
     adopt(told);
   }
   if (!beacon_ || told.beacon.first_segment != beacon_->beacon.first_segment) return;
@@ -70,8 +70,6 @@ Status OriginRecord::status(Instant now, const Address& asker) const {
 bool OriginRecord::on_air(Instant now) const {
   return run_ && (!beacon_->beacon.end || now - run_->heard < kGone);
 }
-
-bool OriginRecord::may_verify(Instant now) { return verifications_.take(now, 1, kVerificationsPerSecond); }
 
 void OriginRecord::adopt(const SignedBeacon& beacon) {
   if (edition_of(beacon.beacon) <= edition_of(beacon_)) return;

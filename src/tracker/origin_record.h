@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 #include "tracker/clock_bounds.h"
 #include "tracker/messages.h"
 
@@ -25,7 +25,7 @@ class OriginRecord {
   // The claim's cookie, issued at `issued`, has proved its address. False if it is forged, old or a rival's.
   bool accept(const Datagram& datagram, const SignedClaim& held, Instant issued);
   // From a viewer at a proven address.
-  void hear_retelling(Instant now, const Retelling& retelling);
+  void hear_retelling(Instant now, const Address& from, const Retelling& retelling);
   // Counts the origin's spare lanes down until its next announcement. Only if run() is known.
   void note_offered() { run_->offers_left = std::max(run_->offers_left - 1, 0); }
 
@@ -45,7 +45,6 @@ class OriginRecord {
   [[nodiscard]] Contact contact() const { return {run_->address, beacon_->beacon.origin}; }
 
  private:
-  bool may_verify(Instant now);
   void adopt(const SignedBeacon& beacon);
 
   const Crypto& crypto_;
@@ -56,7 +55,7 @@ class OriginRecord {
   std::optional<Duration> retold_offset_;
   Address rival_;  // An origin of an earlier run that is still announcing.
   Instant rival_heard_ = kLongAgo;
-  TokenBucket verifications_;
+  FairRate verifications_{1000};  // A twentieth of a core, however many forgeries arrive.
 };
 
 }  // namespace mixcast::tracking

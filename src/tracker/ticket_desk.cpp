@@ -11,7 +11,6 @@ using ticket::Flaw;
 constexpr double kChecksPerSecond = 5000;
 // Room for a carrier's address, while one attacker takes only a fiftieth.
 constexpr double kChecksPerSecondOfSite = 100;
-constexpr std::size_t kSiteBuckets = 4096;
 
 constexpr int kMissedHeartbeats = 3;
 // A page may be reloaded a few times in a row, and then once a minute.
@@ -25,7 +24,7 @@ TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const See
       channel_(channel),
       secret_(seed),
       capacity_(2 * static_cast<std::size_t>(most_viewers)),
-      checks_by_site_(kSiteBuckets) {}
+      checks_(kChecksPerSecond, 100ms, kChecksPerSecondOfSite) {}
 
 void TicketDesk::take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope) {
   if (has_secrets(keys)) return;
@@ -45,7 +44,7 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
   if (!has_secrets(event.keys) || !event.time) return Refusal::kNoOrigin;
   Found seat = find(now, from, request.id);
   if (!seat && request.ticket) {
-    if (!may_check(now, from)) return Refusal::kBusy;
+    if (seats_.size() >= capacity_ || !checks_.take(now, from)) return Refusal::kBusy;
     seat = check(now, event.wall_clock, from, request);
   }
   if (!seat) {
@@ -78,13 +77,6 @@ void TicketDesk::sweep(Instant now, double share) {
 
 bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) const {
   return secrets_ && secrets_->public_keys() == keys;
-}
-
-bool TicketDesk::may_check(Instant now, const Address& from) {
-  const Tag hash = crypto_.mac(secret_, bytes_of(site_of(from).to_string()));
-  TokenBucket& site = checks_by_site_[Reader{hash}.u32() % kSiteBuckets];
-  return seats_.size() < capacity_ && site.take(now, 1, kChecksPerSecondOfSite) &&
-         checks_.take(now, 1, kChecksPerSecond, 100ms);
 }
 
 TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 #include "tracker/messages.h"
 
 namespace mixcast::tracking {
@@ -51,7 +51,6 @@ class TicketDesk {
   using Found = tl::expected<Seats::iterator, ticket::Flaw>;
 
   [[nodiscard]] bool has_secrets(const std::optional<ticket::PublicKeys>& keys) const;
-  [[nodiscard]] bool may_check(Instant now, const Address& from);
   [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
   [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);
   void vacate(Seats::iterator seat);
@@ -65,8 +64,7 @@ class TicketDesk {
   Seats seats_;
   std::map<Address, Seats::iterator> by_address_;
   std::uint64_t sweep_cursor_ = 0;
-  TokenBucket checks_;
-  std::vector<TokenBucket> checks_by_site_;  // Sites share them, by a keyed hash.
+  FairRate checks_;
 };
 
 }  // namespace mixcast::tracking

@@ -116,7 +116,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
     if (proven) desk_.release(from);
     return;
   }
-  if (proven && request.retelling) origin_.hear_retelling(now, *request.retelling);
+  if (proven && request.retelling) origin_.hear_retelling(now, from, *request.retelling);
 
   Reply reply{.token = request.token,
               .sent_us = request.sent_us,
@@ -209,7 +209,7 @@ void Tracker::refuse(Refusal refusal, Reply& reply) {
 // A viewer that has the stream is no burden on the mesh: it is only new to a tracker that has restarted.
 bool Tracker::admit(Instant now, const Address& from, const Request& request) {
   if (!has_room_for(from)) return false;
-  return request.presence.receiving || load_.take_join(now);
+  return request.presence.receiving || load_.take_join(now, from);
 }
 
 // Only hosts that need no introduction.

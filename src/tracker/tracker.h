@@ -63,6 +63,10 @@ class Tracker final : public Node {
 
   [[nodiscard]] AudienceSummary audience() const;
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
+  // Whether that host is in the audience. While no event is on, whoever waits for one is.
+  [[nodiscard]] bool counts_in(Instant now, const Address& host) {
+    return roster_.find(host) != nullptr || !origin_.on_air(now);
+  }
   [[nodiscard]] TrackerStats stats() const;
 
  private:

@@ -108,6 +108,19 @@ TEST(Attack, AnotherKeyCannotAnnounceOrBeRetold) {
   EXPECT_EQ(joiner.viewer->origin(), origin.contact);
 }
 
+TEST(Attack, ForgedAnnouncementsDoNotKeepTheOriginOut) {
+  const EventKey key = real_crypto().event_key(Seed{7});
+  const auto claim_by = [&](const EventKey& signer) {
+    return sign_claim(real_crypto(), signer,
+                      {.time = kEpoch, .beacon = sign_beacon(real_crypto(), signer, {1})});
+  };
+  OriginRecord record{Instant{}, real_crypto(), key.channel, kEpoch};
+  const SignedClaim forged = claim_by(real_crypto().event_key(Seed{8}));
+  for (std::uint32_t n = 0; n < 2000; ++n)
+    ASSERT_FALSE(record.accept({.from = Address::v4(n % 16, 1)}, forged, {}));
+  EXPECT_TRUE(record.accept({.from = Address::v4(99, 1)}, claim_by(key), {}));
+}
+
 TEST(Attack, AFalseRetellingCannotSetTheNextRunBackOrFarAhead) {
   World world(1);
   Host& origin = world.start_event();
