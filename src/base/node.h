@@ -20,6 +20,7 @@ inline constexpr std::uint8_t kProtocolVersion = 2;
 //   0x00-0x03 STUN    0x08-0x0f handshakes of links    0x10-0x13 signals of browsers    0x14-0x3f DTLS
 //   0x40-0x7f links   0x80-0xff trackers
 constexpr bool is_tracker_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >= 0x80; }
+constexpr bool is_link_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >> 6 == 1; }
 
 struct Datagram {
   Address from;

@@ -54,7 +54,10 @@ class OriginHost {
                                                                 *options.tunnels, config.uplink)
                               : nullptr),
         gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : *origin_, real_crypto(),
-                 shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed()),
+                 shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed(),
+                 [this](Instant now, const Address& browser) {
+                   return shared_port_ && shared_port_->counts_in(now, browser);
+                 }),
         ingest_(host_now(), options.input),
         partnership_(member ? std::make_unique<Partnership>(std::move(member), gateway_, *origin_, ingest_)
                             : nullptr),

@@ -14,7 +14,8 @@ Result<> run_tracker(const TrackerOptions& options) {
     socket.answer_from_address_asked();
     Tracker tracker{
         host_now(), real_crypto(), {.channel = options.channel, .wall_clock = wall_clock()}, fresh_seed()};
-    rtc::Gateway gateway{tracker, real_crypto(), kTrackerChannels, fresh_seed()};
+    rtc::Gateway gateway{tracker, real_crypto(), kTrackerChannels, fresh_seed(),
+                         std::bind_front(&Tracker::counts_in, &tracker)};
     Loop loop{socket, gateway, {.send_threads = kSendThreads}};
     SecondTicker ticker;
     while (!tracker.finished()) {

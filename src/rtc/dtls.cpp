@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "rtc/host_identity.h"
+#include "rtc/network_order.h"
 
 namespace mixcast::rtc {
 namespace {
@@ -18,6 +19,12 @@ constexpr const char* kCipher = "ECDHE-ECDSA-AES128-GCM-SHA256";
 constexpr unsigned kFirstResendUs = 300'000;
 // A hello with a post-quantum key share takes a tenth of this.
 constexpr long kMaxHandshakeMessage = 16'384;
+// Until the handshake ends, OpenSSL keeps whatever it cannot use yet: up to a hundred sealed records, with a
+// whole read buffer for each, and ten messages at the length that they announce. This is room for two such
+// records and many hellos. An honest caller's only sealed record ends the handshake.
+constexpr std::size_t kHandshakeAllowance = 48'000;
+constexpr std::size_t kReadBuffer = 17'000;
+constexpr std::size_t kRecordHeader = 13;
 
 // What OpenSSL reads and writes during one call.
 struct Wire {
@@ -79,16 +86,40 @@ void use_host_identity(SSL_CTX* context) {
 // Whether it consists of whole DTLS 1.2 records, of which the sealed ones have room for their nonce and tag.
 // OpenSSL 3.0.20 ends a session on a shorter one, which anyone can forge.
 bool is_well_formed(ByteView datagram) {
-  constexpr std::size_t kHeader = 13;
   constexpr std::size_t kNonceAndTag = 8 + 16;
-  while (datagram.size() >= kHeader) {
+  while (datagram.size() >= kRecordHeader) {
     const auto u16_at = [&](std::size_t at) -> std::size_t { return datagram[at] << 8 | datagram[at + 1]; };
     const std::size_t version = u16_at(1), epoch = u16_at(3), length = u16_at(11);
-    if (version != DTLS1_2_VERSION || length > datagram.size() - kHeader) return false;
+    if (version != DTLS1_2_VERSION || length > datagram.size() - kRecordHeader) return false;
     if (epoch > 0 && length < kNonceAndTag) return false;
-    datagram = datagram.subspan(kHeader + length);
+    datagram = datagram.subspan(kRecordHeader + length);
   }
   return datagram.empty();
+}
+
+// The most that OpenSSL may keep of a datagram that comes before the handshake's end.
+std::size_t bytes_kept_of(ByteView datagram) {
+  constexpr std::size_t kBookkeeping = 256;
+  const auto read_be24 = [](Reader& in) -> std::size_t {
+    const std::size_t high = in.u8();
+    return high << 16 | read_be16(in);
+  };
+  std::size_t kept = 0;
+  for (Reader records{datagram}; records.ok() && records.remaining() >= kRecordHeader;) {
+    const std::uint8_t type = records.u8();
+    records.bytes(2);  // The version.
+    const bool sealed = read_be16(records) != 0;
+    records.bytes(6);  // The sequence number.
+    Reader fragments{records.bytes(read_be16(records))};
+    if (sealed) kept += kReadBuffer;
+    while (!sealed && type == SSL3_RT_HANDSHAKE && fragments.ok() && fragments.remaining() > 0) {
+      fragments.u8();  // The message's type.
+      kept += kBookkeeping + read_be24(fragments);
+      fragments.bytes(5);  // Its number, and the fragment's offset.
+      fragments.bytes(read_be24(fragments));
+    }
+  }
+  return kept;
 }
 
 }  // namespace
@@ -107,6 +138,7 @@ struct DtlsSession::State {
   Wire wire;
   std::unique_ptr<SSL, Freed<SSL_free>> ssl;
   bool ended = false;
+  std::size_t allowance = kHandshakeAllowance;
 };
 
 DtlsSession::DtlsSession(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -117,6 +149,9 @@ DtlsSession::~DtlsSession() = default;
 void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
                           const std::function<void(ByteSpan)>& deliver) {
   if (established() && !is_well_formed(datagram)) return;
+  const std::size_t kept = established() ? 0 : bytes_kept_of(datagram);
+  if (kept > state_->allowance) return;
+  state_->allowance -= kept;
   state_->wire.incoming = datagram;
   std::array<std::uint8_t, kMaxDatagram> plaintext;
   while (!state_->ended) {

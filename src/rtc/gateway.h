@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 #include "rtc/dtls.h"
 #include "rtc/sctp.h"
 
@@ -16,10 +16,16 @@ namespace mixcast::rtc {
 // it is one of the node's ordinary datagrams, from or to an address that is marked as a browser's. All else
 // passes through untouched, and a host that no browser calls never starts OpenSSL.
 //
-// An address that has not returned a DTLS cookie leaves no state, and gets no more bytes than it sent.
+// An address that has not returned a DTLS cookie leaves no state, and gets no more bytes than it sent. One
+// that has is a *stranger* until the node takes it in, by a link or as one of a tracker's audience. Strangers
+// have a small table of their own, so they cannot push the others out, and they can neither call nor be
+// called.
 class Gateway final : public Node {
  public:
-  Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed& seed);
+  // For a node that is a tracker: whether a browser is in its audience.
+  using Audience = std::function<bool(Instant now, const Address& browser)>;
+
+  Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed& seed, Audience audience = {});
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
@@ -33,13 +39,12 @@ class Gateway final : public Node {
  private:
   struct Channel {
     DtlsSession dtls;
+    Instant opened;
     Instant expires;
     Sctp sctp;
     TokenBucket signals;
-  };
-  struct Site {
-    int channels = 0;
-    TokenBucket handshakes;
+    TokenBucket checks;
+    bool stranger = true;
   };
   using Channels = std::map<Address, Channel>;  // By the address on the wire.
 
@@ -48,6 +53,7 @@ class Gateway final : public Node {
   void handle_record(Instant now, const Datagram& datagram, Channels::iterator channel);
   void handle_message(Instant now, const Datagram& message, Channel& channel);
   [[nodiscard]] bool admit(Instant now, const Address& caller);
+  void take_in(Instant now, const Address& browser, ByteView message);
   [[nodiscard]] Tag cookie_for(Instant now, const Address& caller) const;
   void send_message(Address to, ByteView message);
   void acknowledge(const Address& address);
@@ -63,12 +69,13 @@ class Gateway final : public Node {
 
   const Crypto& crypto_;
   Key cookie_key_;
-  int max_channels_;
-  TokenBucket replies_;
-  TokenBucket handshakes_;
+  Audience audience_;
+  FairRate replies_;
+  FairRate handshakes_;
   std::optional<DtlsListener> listener_;
   Channels channels_;
-  std::map<Address, Site> sites_;
+  FairTable<Address> strangers_;  // Each channel is in one of these two.
+  FairTable<Address> members_;
   std::set<Address> unsettled_;  // Channels that the next tick looks at.
   Instant next_sweep_ = kLongAgo;
 };

@@ -1,6 +1,7 @@
 #include "rtc/gateway.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
@@ -75,6 +76,8 @@ class GatewayTest : public testing::Test {
  protected:
   static constexpr int kChannels = 12;
 
+  explicit GatewayTest(int channels = kChannels) : gateway(node, real_crypto(), channels, {}) {}
+
   // Returns the bytes that go back to the sender.
   std::size_t inject(const Address& from, Bytes datagram) {
     gateway.handle_datagram(now, {from, datagram, now});
@@ -102,6 +105,26 @@ class GatewayTest : public testing::Test {
     write(caller, init_packet(1));
     return caller;
   }
+  // The node answers with a link's datagram, and so takes it in.
+  Caller& join(const Address& from) {
+    Caller& caller = connect(from);
+    say(caller, {0x40});
+    caller.messages.clear();
+    return caller;
+  }
+  // It returns the cookie, and then falls silent.
+  void half_open(const Address& from) {
+    Caller& caller = callers.insert_or_assign(from, Caller{from}).first->second;
+    inject(from, caller.take_output());
+    const Bytes hello = caller.take_output();
+    callers.erase(from);
+    inject(from, hello);
+  }
+  bool is_served(Caller& caller) {
+    caller.messages.clear();
+    say(caller, datagram);
+    return !caller.messages.empty();
+  }
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += 10ms) {
       if (now >= gateway.next_wakeup()) gateway.handle_wakeup(now);
@@ -110,7 +133,7 @@ class GatewayTest : public testing::Test {
 
   Instant now{1h};
   Echo node;
-  Gateway gateway{node, real_crypto(), kChannels, {}};
+  Gateway gateway;
   std::map<Address, Caller> callers;
   const Bytes datagram{0x80, 1, 2};
   const Bytes bare_stun{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
@@ -177,12 +200,12 @@ TEST_F(GatewayTest, APortMayBeUsedAgain) {
 }
 
 TEST_F(GatewayTest, ChannelsAreBoundedAndSilentOnesExpire) {
-  for (int port = 1; port <= kChannels; ++port) connect(Address::v4(1, port));
-  EXPECT_EQ(gateway.channels(), 8);
-  for (int ip = 2; ip <= kChannels; ++ip) connect(Address::v4(ip, 1));
+  for (int port = 1; port <= kChannels; ++port) join(Address::v4(1, port));
+  EXPECT_EQ(gateway.channels(), kChannels);
+  for (int ip = 2; ip <= kChannels; ++ip) join(Address::v4(ip, 1));
   EXPECT_EQ(gateway.channels(), kChannels);
   run_for(10s);
-  inject(Address::v4(1, 1), bare_stun);
+  inject(Address::v4(2, 1), bare_stun);
   run_for(10s);
   EXPECT_EQ(gateway.channels(), 1);
   run_for(10s);
@@ -190,8 +213,9 @@ TEST_F(GatewayTest, ChannelsAreBoundedAndSilentOnesExpire) {
 }
 
 TEST_F(GatewayTest, SignalsGoOnlyToBrowsersThatHaveAChannelAndOnlySoOften) {
-  Caller& caller = connect(Address::v4(1, 1));
-  Caller& callee = connect(Address::v4(2, 2));
+  Caller& caller = join(Address::v4(1, 1));
+  Caller& callee = join(Address::v4(2, 2));
+  node.heard_from.clear();
   const Bytes text{'h', 'i'};
   say(caller, write_signal(Signal::kPassOn, {callee.address, text}));
   EXPECT_THAT(callee.messages, IsEmpty());
@@ -199,6 +223,70 @@ TEST_F(GatewayTest, SignalsGoOnlyToBrowsersThatHaveAChannelAndOnlySoOften) {
   EXPECT_EQ(callee.messages.at(0), write_signal(Signal::kPassedOn, {caller.as_browser(), text}));
   EXPECT_LE(callee.messages.size(), kSignalsPerSecond);
   EXPECT_THAT(node.heard_from, IsEmpty());
+}
+
+TEST_F(GatewayTest, AStrangerCanNeitherCallNorBeCalled) {
+  Caller& fan = join(Address::v4(1, 1));
+  Caller& stranger = connect(Address::v4(2, 2));
+  say(stranger, write_signal(Signal::kPassOn, {fan.as_browser(), datagram}));
+  say(fan, write_signal(Signal::kPassOn, {stranger.as_browser(), datagram}));
+  EXPECT_THAT(fan.messages, IsEmpty());
+  EXPECT_THAT(stranger.messages, IsEmpty());
+}
+
+TEST_F(GatewayTest, StrangersThatStayGiveWayToANewcomerButMembersDoNot) {
+  Caller& member = join(Address::v4(100, 1));
+  for (int ip = 1; ip <= kChannels; ++ip) connect(Address::v4(ip, 1));
+  run_for(6s);
+  EXPECT_TRUE(is_served(connect(Address::v4(101, 1))));
+  EXPECT_TRUE(is_served(member));
+}
+
+TEST_F(GatewayTest, AnUnfinishedHandshakeHoldsLittleWhateverItIsSent) {
+  const Address attacker = Address::v4(1, 1);
+  half_open(attacker);
+  const std::size_t before = mallinfo2().uordblks;
+  for (std::uint8_t n = 2; n < 102; ++n) {
+    inject(attacker, {22, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, n, 0, 1, 0});  // Sealed, for the next epoch.
+    // The first byte of a later message, which is said to have 16,000.
+    inject(attacker,
+           {22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, n, 0, 13, 16, 0, 0x3e, 0x80, 0, n, 0, 0, 0, 0, 0, 1, 0});
+  }
+  EXPECT_LT(mallinfo2().uordblks, before + 60'000);
+}
+
+TEST_F(GatewayTest, AFloodOfStunKeepsNoOtherSiteFromItsAnswers) {
+  Bytes check = bare_stun;
+  check[3] = 60;
+  check.insert(check.end(), {0, 6, 0, 56});  // A user name.
+  check.resize(80);
+  const Address linked = join(Address::v4(100, 1)).address;
+  for (std::uint32_t ms = 1; ms <= 4000; ++ms, now += 1ms) {
+    const bool forged = ms > 2000;
+    for (std::uint32_t site = 1; site <= 16; ++site)
+      inject(Address::v4(forged ? 16 * ms + site : site, 1), check);
+    if (ms % 250 != 0) continue;
+    EXPECT_GT(inject(linked, check), 0) << ms;
+    if (!forged) {
+      EXPECT_GT(inject(Address::v4(101, 1), check), 0) << ms;
+    }
+  }
+}
+
+struct TrackersGateway : GatewayTest {
+  TrackersGateway() : GatewayTest(100'000) {}
+};
+
+TEST_F(TrackersGateway, ACarriersFansGetInWhileSixteenSitesLeaveHandshakesUnfinished) {
+  constexpr std::uint16_t kFans = 300;
+  for (std::uint16_t port = 1; port <= 64; ++port) {
+    for (std::uint32_t site = 1; site <= 16; ++site, now += 1ms) half_open(Address::v4(site, port));
+  }
+  for (std::uint16_t port = 1; port <= kFans; ++port, now += 5ms) {
+    half_open(Address::v4(1 + port % 16, 100 + port));
+    ASSERT_TRUE(is_served(join(Address::v4(99, port)))) << port;
+  }
+  EXPECT_LE(gateway.channels(), kFans + 512);
 }
 
 }  // namespace
