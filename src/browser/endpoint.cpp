@@ -35,6 +35,20 @@ void add_candidate(const Words& fields, std::vector<Endpoint::Candidate>& candid
                     {std::string{fields[4]}, std::string{fields[5]}});
 }
 
+bool is_at(const Endpoint::Candidate& candidate, const Address& address) {
+  const bool v6 = candidate.host.find(':') != std::string::npos;
+  const auto parsed =
+      Address::parse((v6 ? '[' + candidate.host + ']' : candidate.host) + ':' + candidate.port);
+  return parsed && parsed->ip == address.ip;
+}
+
+// A browser makes up a UUID for it, which no printer on the local network answers to.
+bool has_hidden_name(const Endpoint::Candidate& candidate) {
+  constexpr std::size_t kUuidLength = 36;
+  return candidate.host.find_first_not_of("0123456789abcdef-") == kUuidLength &&
+         candidate.host.substr(kUuidLength) == ".local";
+}
+
 std::string answer(const Endpoint& endpoint, std::string_view session_lines, std::string_view setup) {
   std::string sdp = fmt::format(
       "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n{}"
@@ -82,6 +96,18 @@ std::string Endpoint::to_string() const {
   std::string text = fmt::format("{} {} {}", user, password, fingerprint);
   for (const auto& [host, port] : candidates) text += fmt::format(" {} {}", host, port);
   return text;
+}
+
+Endpoint Endpoint::confined_to(const Address& seen, const Endpoint& ours) const {
+  Endpoint confined{user, password, fingerprint};
+  const auto keep_first = [&](const auto& fits) {
+    const auto found = std::ranges::find_if(candidates, fits);
+    if (found != candidates.end()) confined.candidates.push_back(*found);
+  };
+  const auto is_there = [&](const Candidate& candidate) { return is_at(candidate, seen); };
+  keep_first(is_there);
+  if (std::ranges::any_of(ours.candidates, is_there)) keep_first(has_hidden_name);
+  return confined;
 }
 
 std::string answer_of_browser(const Endpoint& theirs, const Endpoint& ours) {

@@ -30,6 +30,9 @@ struct Endpoint {
   // Reads what to_string() wrote.
   static std::optional<Endpoint> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
+  // Keeps the candidates that `ours` may dial, for a browser that its introducer sees at `seen`: one at that
+  // IP address, and its hidden local name if that address is ours too. Any other could be a third party's.
+  [[nodiscard]] Endpoint confined_to(const Address& seen, const Endpoint& ours) const;
 
   bool operator==(const Endpoint&) const = default;
 };

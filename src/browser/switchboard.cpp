@@ -22,12 +22,21 @@ constexpr Duration kSilenceLimit = 5 * kRepeatInterval;
 constexpr double kConnectionsPerSecond = 2;
 constexpr Duration kConnectionBurst = 12s;
 constexpr std::size_t kMaxChannels = 56;
+// A browser sends a candidate up to 4.5 kB of checks before it gives up. An introducer that is no tracker may
+// have made the address up, so it must first have sent us a third of that, as in RFC 9000, section 8.
+constexpr std::size_t kCreditPerCall = 1500;
 
 // The first letter of a signal's text. Only a call is answered.
 constexpr char kCall = 'C';
 constexpr char kReply = 'R';
 
 }  // namespace
+
+Switchboard::Switchboard(Connections& connections, std::vector<Address> trackers)
+    : connections_(connections),
+      trackers_(std::move(trackers)),
+      answers_(kConnectionsPerSecond, kConnectionBurst),
+      places_(kMaxChannels) {}
 
 void Switchboard::send(Instant now, const Address& to, ByteView datagram,
                        const std::optional<Address>& introducer) {
@@ -36,7 +45,7 @@ void Switchboard::send(Instant now, const Address& to, ByteView datagram,
   const bool reachable = !to.browser || (by_way_of != nullptr && by_way_of->open);
   if (channel == nullptr && reachable &&
       (is_tracker(to) || dials_.take(now, 1, kConnectionsPerSecond, kConnectionBurst)))
-    channel = add(now, to, introducer.value_or(Address{}));
+    channel = add(now, to, introducer.value_or(Address{}), to);
   if (channel == nullptr) return;
   channel->used = now;
   if (!channel->open) return channel->waiting.assign(datagram.begin(), datagram.end());
@@ -50,6 +59,7 @@ std::optional<Address> Switchboard::handle_message(Instant now, ConnectionId id,
   if (channel == nullptr) return std::nullopt;
   channel->heard = now;
   channel->unanswered_since = kNever;
+  channel->credit = std::min(channel->credit + message.size(), kMaxChannels * kCreditPerCall);
   if (rtc::is_signal(message)) {
     handle_signal(now, *channel, message);
     return std::nullopt;
@@ -64,7 +74,7 @@ void Switchboard::handle_offer(Instant now, ConnectionId id, std::string_view sd
   channel->ours = Endpoint::from_offer(sdp);
   if (!channel->ours) return close(*channel);
   describe_ourselves(now, *channel);
-  if (channel->theirs) connections_.connect(id, answer_of_browser(*channel->theirs, *channel->ours));
+  if (channel->theirs) connect(*channel);
 }
 
 void Switchboard::handle_open(Instant now, ConnectionId id) {
@@ -94,13 +104,22 @@ void Switchboard::tick(Instant now) {
   }
 }
 
-Switchboard::Channel* Switchboard::add(Instant now, const Address& address, const Address& introducer) {
-  if (channels_.size() >= kMaxChannels && !is_tracker(address)) return nullptr;
+// The channel counts against the site of `payer`.
+Switchboard::Channel* Switchboard::add(Instant now, const Address& address, const Address& introducer,
+                                       const Address& payer) {
+  if (!is_tracker(address) && !places_.has_room_for(payer)) return nullptr;
   const ConnectionId id{++created_};
+  if (const auto evicted = is_tracker(address) ? std::nullopt : places_.add(payer, id))
+    close(*find(*evicted));
   connections_.create(id, address.browser);
   if (!address.browser) connections_.connect(id, answer_of_native_host(address));
   return &channels_.emplace_back(
       Channel{.id = id, .address = address, .created = now, .heard = now, .introducer = introducer});
+}
+
+void Switchboard::connect(const Channel& channel) {
+  const Endpoint theirs = channel.theirs->confined_to(channel.address, *channel.ours);
+  connections_.connect(channel.id, answer_of_browser(theirs, *channel.ours));
 }
 
 void Switchboard::handle_signal(Instant now, Channel& from, ByteView message) {
@@ -108,28 +127,33 @@ void Switchboard::handle_signal(Instant now, Channel& from, ByteView message) {
   if (const auto errand = rtc::serve_signal(from.address, message))
     return send_if_open(errand->to, errand->message);
   if (rtc::Signal{message[0]} != rtc::Signal::kPassedOn) return;
-  const Address introducer = from.address;
-  if (const auto envelope = rtc::parse_envelope(message)) handle_call(now, introducer, *envelope);
+  if (const auto envelope = rtc::parse_envelope(message)) handle_call(now, from, *envelope);
 }
 
-void Switchboard::handle_call(Instant now, const Address& introducer, const rtc::Envelope& envelope) {
+void Switchboard::handle_call(Instant now, Channel& introducer, const rtc::Envelope& envelope) {
   const std::string text{envelope.text.begin(), envelope.text.end()};
   const auto theirs = text.empty() ? std::nullopt : Endpoint::parse(text.substr(1));
   if (!theirs) return;
   const bool is_call = text[0] == kCall;
+  const Address by_way_of = introducer.address;  // Its channel may be closed below.
   Channel* channel = find(envelope.browser);
+  if (!is_tracker(by_way_of) && (channel == nullptr || channel->theirs != theirs)) {
+    if (introducer.credit < kCreditPerCall) return;
+    introducer.credit -= kCreditPerCall;
+  }
   if (channel != nullptr && channel->theirs && channel->theirs != theirs) {
     // It has given up on this channel. Or the introducer lies, which must not end one that works.
     if (!is_call || now - channel->heard < kSilenceLimit) return;
     close(*std::exchange(channel, nullptr));
   }
-  if (channel == nullptr && is_call && answers_.take(now, 1, kConnectionsPerSecond, kConnectionBurst))
-    channel = add(now, envelope.browser, introducer);
+  const Address payer = is_tracker(by_way_of) ? envelope.browser : by_way_of;
+  if (channel == nullptr && is_call && answers_.take(now, payer))
+    channel = add(now, envelope.browser, by_way_of, payer);
   if (channel == nullptr) return;
   const bool is_news = !std::exchange(channel->theirs, theirs);
   if (!channel->ours) return;
   if (is_call) describe_ourselves(now, *channel);
-  if (is_news) connections_.connect(channel->id, answer_of_browser(*theirs, *channel->ours));
+  if (is_news) connect(*channel);
 }
 
 void Switchboard::describe_ourselves(Instant now, Channel& channel) {
@@ -153,6 +177,7 @@ void Switchboard::send_if_open(const Address& to, ByteView message) {
 
 void Switchboard::close(const Channel& channel) {
   connections_.close(channel.id);
+  places_.remove(channel.id);
   channels_.remove_if([id = channel.id](const Channel& each) { return each.id == id; });
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/token_bucket.h"
+#include "base/fair_share.h"
 #include "browser/endpoint.h"
 #include "rtc/signals.h"
 
@@ -35,8 +35,7 @@ class Connections {
 //     | <========== ICE, DTLS and SCTP, directly ======> |
 class Switchboard {
  public:
-  Switchboard(Connections& connections, std::vector<Address> trackers)
-      : connections_(connections), trackers_(std::move(trackers)) {}
+  Switchboard(Connections& connections, std::vector<Address> trackers);
 
   // Without an introducer, a datagram for a browser goes only over a channel that is there already.
   void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
@@ -61,15 +60,17 @@ class Switchboard {
     Instant repeat_at = kLongAgo;  // The call, or the ping.
     Bytes waiting;                 // The newest datagram from before it opened.
     TokenBucket signals;
+    std::size_t credit = 0;  // Bytes that have come on it, and have not yet paid for a call.
     // Toward a browser.
     Address introducer;
     std::optional<Endpoint> ours;
     std::optional<Endpoint> theirs;
   };
 
-  Channel* add(Instant now, const Address& address, const Address& introducer);
+  Channel* add(Instant now, const Address& address, const Address& introducer, const Address& payer);
+  void connect(const Channel& channel);
   void handle_signal(Instant now, Channel& from, ByteView message);
-  void handle_call(Instant now, const Address& introducer, const rtc::Envelope& envelope);
+  void handle_call(Instant now, Channel& introducer, const rtc::Envelope& envelope);
   void describe_ourselves(Instant now, Channel& channel);
   void repeat(Instant now, Channel& channel);
   void send_if_open(const Address& to, ByteView message);
@@ -84,7 +85,8 @@ class Switchboard {
   std::list<Channel> channels_;
   std::int32_t created_ = 0;
   TokenBucket dials_;
-  TokenBucket answers_;
+  FairRate answers_;
+  FairTable<ConnectionId> places_;  // Of all channels but the trackers'.
 };
 
 }  // namespace mixcast::browser

@@ -19,11 +19,12 @@ const Bytes kDatagram{0x40, 1};
 
 Address browser_at(std::uint32_t ip) { return {Address::v4(ip, 0).ip, 5000, true}; }
 
-std::string offer_of(const std::string& user) {
+std::string offer_of(const std::string& user, const std::string& ip = "203.0.113.9") {
   return "v=0\r\na=ice-ufrag:" + user +
          "\r\na=ice-pwd:secret\r\na=fingerprint:sha-256 AB:CD\r\n"
          "a=candidate:1 1 udp 2 name.local 4000 typ host\r\na=candidate:2 1 tcp 2 name.local 9 typ host\r\n"
-         "a=candidate:3 1 udp 1 203.0.113.9 4001 typ srflx raddr 0.0.0.0 rport 0\r\n";
+         "a=candidate:3 1 udp 1 " +
+         ip + " 4001 typ srflx raddr 0.0.0.0 rport 0\r\n";
 }
 
 // A switchboard whose channel to the tracker, the first, is open.
@@ -51,7 +52,9 @@ struct Tab final : Connections {
   void close(ConnectionId id) override { made.at(static_cast<int>(id)).closed = true; }
 
   void dial(const Tab& other) { board.send(now, other.name, kDatagram, kTracker); }
-  void offer(int id, const std::string& user) { board.handle_offer(now, ConnectionId{id}, offer_of(user)); }
+  void offer(int id, const std::string& user) {
+    board.handle_offer(now, ConnectionId{id}, offer_of(user, fmt::format("0.0.0.{}", name.v4_ip())));
+  }
   // Does the tracker's part.
   void pass_signals_to(Tab& other) {
     for (const Bytes& message : std::exchange(made[1].sent, {})) {
@@ -59,6 +62,17 @@ struct Tab final : Connections {
       if (errand->to == other.name)
         std::ignore = other.board.handle_message(other.now, ConnectionId{1}, errand->message);
     }
+  }
+  // The connection that a call from `caller`, passed on over connection `via`, makes it open; or 0.
+  int take_call(const Address& caller, const std::string& candidates, int via = 1) {
+    const std::size_t before = made.size();
+    const std::string text = "Cuser secret AB " + candidates;
+    std::ignore = board.handle_message(now, ConnectionId{via},
+                                       rtc::write_signal(Signal::kPassedOn, {caller, bytes_of(text)}));
+    if (made.size() == before) return 0;
+    const int id = made.rbegin()->first;
+    offer(id, "bbbb");
+    return id;
   }
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += 40ms) board.tick(now);
@@ -81,7 +95,7 @@ TEST(Switchboard, ABrowserIsCalledThroughItsIntroducerDespiteLoss) {
   caller.pass_signals_to(callee);
   callee.pass_signals_to(caller);
   EXPECT_THAT(caller.made[2].answer,
-              AllOf(HasSubstr("ufrag:bbbb"), HasSubstr("203.0.113.9 4001"), HasSubstr("passive")));
+              AllOf(HasSubstr("ufrag:bbbb"), HasSubstr("0.0.0.3 4001"), HasSubstr("passive")));
   EXPECT_THAT(callee.made[2].answer, AllOf(HasSubstr("ufrag:aaaa"), HasSubstr("setup:active")));
 
   caller.board.handle_open(caller.now, ConnectionId{2});
@@ -147,6 +161,47 @@ TEST(Switchboard, NobodyCanMakeItOpenConnectionsWithoutEnd) {
   EXPECT_LT(tab.made.size(), 5 * 60);
   tab.run_for(5s);
   EXPECT_EQ(std::ranges::count(tab.made, false, [](const auto& each) { return each.second.closed; }), 1);
+}
+
+TEST(Switchboard, ACallAimsAtNobodyButTheCaller) {
+  const std::string hidden = "0a1b2c3d-0a1b-4c2d-8e3f-0a1b2c3d4e5f.local";
+  const std::string others = "203.0.113.9 1 192.168.77.1 2 printer.local 3 " + hidden + " 4 ";
+  Tab tab{2};
+  const int stranger = tab.take_call(browser_at(3), others + "0.0.0.3 5 0.0.0.3 6");
+  const int housemate = tab.take_call(browser_at(2), others + "0.0.0.2 5");
+
+  const auto dialed = [&](int id) {
+    return tab.made[id].answer.substr(tab.made[id].answer.find("a=candidate"));
+  };
+  EXPECT_EQ(dialed(stranger), "a=candidate:1 1 udp 2000000001 0.0.0.3 5 typ host\r\n");
+  EXPECT_EQ(dialed(housemate),
+            "a=candidate:1 1 udp 2000000001 0.0.0.2 5 typ host\r\n"
+            "a=candidate:2 1 udp 2000000002 " +
+                hidden + " 4 typ host\r\n");
+}
+
+TEST(Switchboard, ANeighborThatPassesOnACallHasSentAThirdOfWhatItCosts) {
+  Tab tab{2};
+  const int neighbor = tab.take_call(browser_at(3), "0.0.0.3 1");
+  EXPECT_EQ(tab.take_call(browser_at(4), "0.0.0.4 1", neighbor), 0);
+  for (int i = 0; i < 2; ++i)
+    std::ignore = tab.board.handle_message(tab.now, ConnectionId{neighbor}, Bytes(1000, 0x40));
+  EXPECT_NE(tab.take_call(browser_at(4), "0.0.0.4 1", neighbor), 0);
+  EXPECT_EQ(tab.take_call(browser_at(5), "0.0.0.5 1", neighbor), 0);
+}
+
+TEST(Switchboard, SitesThatKeepCallingKeepNobodyElseOut) {
+  for (const std::uint32_t sites : {1, 16}) {
+    Tab tab{2};
+    for (std::uint16_t port = 1; port <= 1500; ++port) {
+      tab.take_call({browser_at(10 + port % sites).ip, port, true}, "0.0.0.9 1");
+      for (const auto& [id, connection] : tab.made)
+        std::ignore = tab.board.handle_message(tab.now, ConnectionId{id}, kDatagram);
+      tab.run_for(40ms);
+    }
+    EXPECT_NE(tab.take_call(browser_at(3), "0.0.0.3 1"), 0) << sites;
+    EXPECT_LE(std::ranges::count(tab.made, false, [](const auto& each) { return each.second.closed; }), 57);
+  }
 }
 
 TEST(Endpoint, KeepsUdpCandidatesAndPutsThePublicOneFirst) {
