@@ -16,7 +16,7 @@ std::string type_of(std::string_view name) {
 Response serve_asset(std::string_view name) {
   const auto asset = std::ranges::find(assets(), name, &Asset::name);
   if (asset == assets().end()) return not_found();
-  return {.type = type_of(name), .body = std::string{asset->bytes}};
+  return {.type = type_of(name), .shared_body = SharedBody{asset->bytes}};
 }
 
 Response serve_compressed(const std::string& name) {

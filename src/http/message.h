@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -36,10 +37,17 @@ class Receiver {
   virtual void receive(Bytes message) = 0;
 };
 
+// Bytes that many responses carry at once, so that slow readers cannot each make us hold a copy.
+struct SharedBody {
+  std::string_view bytes;
+  std::shared_ptr<const void> owner;  // None if they last for ever.
+};
+
 struct Response {
   int status = 200;
   std::string type = "text/plain; charset=utf-8";
   std::string body;
+  std::optional<SharedBody> shared_body;  // In place of `body`.
   bool gzipped = false;
   std::string location;  // Of a redirection.
   std::string cache;     // Replaces the server's Cache-Control.

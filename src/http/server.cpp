@@ -19,7 +19,7 @@
 #include <deque>
 #include <thread>
 
-#include "base/units.h"
+#include "base/fair_share.h"
 #include "http/guard.h"
 
 namespace mixcast::http {
@@ -34,12 +34,16 @@ using Task = asio::awaitable<void>;
 constexpr int kMaxConnections = 64;
 // Half of the usual limit on open files: strangers must not take those that the archive needs.
 constexpr int kMaxPublicConnections = 512;
+// Each takes up to a millisecond.
+constexpr double kTlsHandshakesPerSecond = 500;
 constexpr auto kRequestLimit = 5s;
 constexpr auto kResponseLimit = 20s;
 // Together they bound how old the video is that a stalled player finds when it wakes.
 constexpr auto kChunkLimit = 2s;
 constexpr int kSendBufferBytes = 128 * 1024;
 constexpr std::size_t kMaxQueuedChunks = 1024;
+// A WebSocket that is so far behind is not listened to, so its client cannot pile up answers.
+constexpr std::size_t kMaxQueuedAnswers = 128;
 constexpr auto kPauseAfterError = 100ms;
 constexpr std::size_t kMaxSocketMessage = 2048;
 constexpr auto kFarewell = 200ms;
@@ -66,6 +70,40 @@ constexpr Header kPublicHeaders[] = {
     {"X-Content-Type-Options", "nosniff"},
 };
 
+// A connection's place in its server's table, for as long as it lives.
+class Place {
+ public:
+  using Table = FairTable<Place*>;
+
+  // Idle connections give way to anyone, since their clients just come again. A WebSocket or a stream has a
+  // viewer behind it, and gives way only to a site that holds fewer.
+  static bool is_free(const Table& table, const Address& from) {
+    return table.has_room_for(from) || !(*table.next_to_go())->lasting;
+  }
+
+  Place(Table& table, const Address& from, beast::tcp_stream& connection)
+      : carrier(&connection), table_(table) {
+    if (const auto evicted = table.add(from, this)) (*evicted)->hang_up();
+  }
+  Place(const Place&) = delete;
+  ~Place() { table_.remove(this); }
+
+  void note_use() { table_.touch(this); }
+
+  beast::tcp_stream* carrier;
+  bool lasting = false;
+
+ private:
+  // It fails whatever waits on the socket. Without lingering, the kernel lets go of unsent bytes too.
+  void hang_up() {
+    boost::system::error_code ignored;
+    carrier->socket().set_option(tcp::socket::linger{true, 0}, ignored);
+    carrier->socket().shutdown(tcp::socket::shutdown_both, ignored);
+  }
+
+  Table& table_;
+};
+
 class ChunkQueue final : public Stream {
  public:
   explicit ChunkQueue(const asio::any_io_executor& executor) : bell_(executor) {}
@@ -80,6 +118,7 @@ class ChunkQueue final : public Stream {
     ended_ = true;
     bell_.cancel();
   }
+  [[nodiscard]] std::size_t size() const { return chunks_.size(); }
 
   Task write_to(auto& connection) {
     beast::tcp_stream& carrier = beast::get_lowest_layer(connection);
@@ -125,15 +164,15 @@ class ChunkQueue final : public Stream {
 };
 
 using BeastRequest = beast::http::request<beast::http::empty_body>;
-using BeastResponse = beast::http::response<beast::http::string_body>;
+using BeastResponse = beast::http::response<beast::http::span_body<const char>>;
 
 // Until the socket fails or closes.
-Task read_messages(auto& socket, Receiver& receiver) {
+Task read_messages(auto& socket, Receiver& receiver, const ChunkQueue& answers) {
   for (boost::system::error_code error; !error;) {
     Bytes message;
     auto buffer = asio::dynamic_buffer(message);
     co_await socket.async_read(buffer, asio::redirect_error(use_awaitable, error));
-    if (!error) receiver.receive(std::move(message));
+    if (!error && answers.size() < kMaxQueuedAnswers) receiver.receive(std::move(message));
   }
 }
 
@@ -148,7 +187,11 @@ Task serve_socket(auto& connection, const BeastRequest& request, const Response&
   co_await socket.async_accept(request, use_awaitable);
   const auto queue = std::make_shared<ChunkQueue>(connection.get_executor());
   const std::unique_ptr<Receiver> receiver = response.socket(queue);
-  co_await (read_messages(socket, *receiver) || queue->write_messages_to(socket));
+  co_await (read_messages(socket, *receiver, *queue) || queue->write_messages_to(socket));
+}
+
+Instant steady_now() {
+  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
 Address to_address(const tcp::endpoint& endpoint) {
@@ -173,8 +216,11 @@ Request from_beast(const BeastRequest& request, const tcp::socket& socket) {
           .fetch_dest = request["Sec-Fetch-Dest"]};
 }
 
+// It refers to the body of `response`.
 BeastResponse to_beast(const Response& response, std::span<const Header> headers, bool keep_alive) {
-  BeastResponse message{beast::http::int_to_status(response.status), 11, response.body};
+  const std::string_view body = response.shared_body ? response.shared_body->bytes : response.body;
+  BeastResponse message{beast::http::int_to_status(response.status), 11,
+                        beast::span<const char>{body.data(), body.size()}};
   message.set("Content-Type", response.type);
   if (!response.location.empty()) message.set("Location", response.location);
   if (response.gzipped) message.set("Content-Encoding", "gzip");
@@ -206,7 +252,8 @@ class Server::Worker {
  public:
   // Throws if it cannot listen.
   Worker(const Address& wanted, Handler handler, bool is_public, std::optional<asio::ssl::context> tls)
-      : address(wanted),
+      : places(is_public ? kMaxPublicConnections : kMaxConnections),
+        address(wanted),
         handler_(std::move(handler)),
         is_public_(is_public),
         tls_(std::move(tls)),
@@ -222,6 +269,7 @@ class Server::Worker {
     });
   }
 
+  Place::Table places;  // It outlasts the connections, which end with `context`.
   Address address;
   asio::io_context context;
 
@@ -238,12 +286,13 @@ class Server::Worker {
   Task accept() {
     while (acceptor_.is_open()) {
       boost::system::error_code error;
-      tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+      tcp::endpoint caller;
+      tcp::socket socket =
+          co_await acceptor_.async_accept(caller, asio::redirect_error(use_awaitable, error));
       if (error && acceptor_.is_open()) co_await pause();
-      if (error || connections_ == (is_public_ ? kMaxPublicConnections : kMaxConnections)) continue;
-      ++connections_;
-      asio::co_spawn(context, greet(beast::tcp_stream{std::move(socket)}),
-                     [this](const std::exception_ptr&) { --connections_; });
+      if (error) continue;
+      asio::co_spawn(context, greet(beast::tcp_stream{std::move(socket)}, {to_address(caller).ip}),
+                     asio::detached);
     }
   }
 
@@ -254,23 +303,31 @@ class Server::Worker {
   }
 
   // Any error is thrown, and closes the connection.
-  Task greet(beast::tcp_stream connection) {
+  Task greet(beast::tcp_stream connection, Address from) {
+    if (!Place::is_free(places, from) || (tls_ && !tls_handshakes_.take(steady_now(), from))) co_return;
+    Place place{places, from, connection};
     connection.socket().set_option(tcp::no_delay{true});
-    if (!tls_) co_return co_await converse(connection);
+    // Otherwise the kernel holds megabytes for a client that does not read.
+    setsockopt(connection.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kSendBufferBytes,
+               sizeof kSendBufferBytes);
+    if (!tls_) co_return co_await converse(connection, place);
     connection.expires_after(kRequestLimit);
     // Not Beast's ssl_stream, whose teardown clang finds ambiguous in Boost 1.81.
     asio::ssl::stream<beast::tcp_stream> secured{std::move(connection), *tls_};
+    place.carrier = &secured.next_layer();
     co_await secured.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    co_await converse(secured);
+    co_await converse(secured, place);
   }
 
-  Task converse(auto& connection) {
+  Task converse(auto& connection, Place& place) {
     beast::flat_buffer buffer;
     for (bool more = true; more;) {
       BeastRequest request;
       beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
       const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
+      place.note_use();
+      place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
       beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
@@ -299,7 +356,7 @@ class Server::Worker {
   bool is_public_;
   std::optional<asio::ssl::context> tls_;
   tcp::acceptor acceptor_;
-  int connections_ = 0;
+  FairRate tls_handshakes_{kTlsHandshakesPerSecond};
   std::jthread thread_;
 };
 

@@ -15,8 +15,11 @@ namespace {
 using testing::EndsWith;
 using testing::StartsWith;
 
-Fd ask(const Server& server, std::string_view request) {
+// From 127.0.0.`host`.
+Fd ask(const Server& server, std::string_view request, std::uint32_t host = 1) {
   Fd client{socket(AF_INET, SOCK_STREAM, 0)};
+  const SocketAddress own = to_socket_address(Address::v4(0x7f000000 + host, 0), true);
+  EXPECT_EQ(bind(client.get(), &own.any, sizeof own), 0);
   const SocketAddress address = to_socket_address(server.address(), true);
   EXPECT_EQ(connect(client.get(), &address.any, sizeof address), 0);
   EXPECT_EQ(send(client.get(), request.data(), request.size(), 0), std::ssize(request));
@@ -91,6 +94,49 @@ TEST_F(ServerTest, OutOfFileDescriptorsItRestsAndThenServesAgain) {
   ASSERT_EQ(connected, 0);
   send(client.get(), kRequest.data(), kRequest.size(), 0);
   EXPECT_TRUE(with_stream([](Stream&) {}));
+}
+
+// Its requests for /stream never end.
+struct Crowded : testing::Test {
+  static constexpr std::size_t kPlaces = 64;
+
+  // Nothing if the server hangs up instead of answering.
+  std::optional<Fd> hold(std::string_view path, std::uint32_t host) {
+    Fd client = ask(server, fmt::format("GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", path), host);
+    std::array<char, 4096> answer;
+    if (recv(client.get(), answer.data(), answer.size(), 0) <= 0) return std::nullopt;
+    return client;
+  }
+  static bool is_open(const Fd& client) {
+    char byte = 0;
+    return recv(client.get(), &byte, 1, MSG_DONTWAIT) < 0 && errno == EAGAIN;
+  }
+
+  Server server = *Server::start(Address::loopback(0), [](const Request& request) {
+    return request.path == "/stream" ? Response{.stream = [](auto) {}} : Response{};
+  });
+  std::vector<std::optional<Fd>> held;
+};
+
+TEST_F(Crowded, SitesThatHoldEveryConnectionGiveWayToAnother) {
+  const auto viewer = hold("/stream", 99);
+  for (const char* path : {"/", "/stream"}) {
+    for (const std::uint32_t sites : {1, 16}) {
+      for (std::uint32_t n = 0; n < 2 * kPlaces; ++n) held.push_back(hold(path, 1 + n % sites));
+      EXPECT_TRUE(hold("/", 100)) << path << " from " << sites;
+    }
+  }
+  EXPECT_TRUE(is_open(*viewer));
+}
+
+TEST_F(Crowded, ASitesNewcomerTakesThePlaceOfItsIdleConnection) {
+  for (std::size_t n = 0; n < 2 * kPlaces; ++n) EXPECT_TRUE(held.emplace_back(hold("/", 1))) << n;
+}
+
+TEST_F(Crowded, ButNotThatOfItsViewer) {
+  for (std::size_t n = 0; n < kPlaces; ++n) ASSERT_TRUE(held.emplace_back(hold("/stream", 1))) << n;
+  EXPECT_FALSE(hold("/stream", 1));
+  EXPECT_TRUE(is_open(*held.front()));
 }
 
 }  // namespace
