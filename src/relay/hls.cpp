@@ -19,10 +19,10 @@ constexpr Duration kFrame = 33ms;
 
 void Hls::add(const Segment& segment) {
   if (open_ && (segment.id != last_id_ + 1 || segment.born - last_born_ > kLongestStep ||
-                open_->media.size() > kMaxChunkBytes))
+                open_->media->size() > kMaxChunkBytes))
     break_off();
   if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
-  if (open_) open_->media.append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
+  if (open_) open_->media->append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
   last_id_ = segment.id;
   last_born_ = segment.born;
 }
@@ -46,9 +46,9 @@ std::optional<std::string> Hls::playlist() const {
   return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
 }
 
-const std::string* Hls::chunk(std::string_view name) const {
+std::shared_ptr<const std::string> Hls::chunk(std::string_view name) const {
   const auto found = std::ranges::find(chunks_, name, &Chunk::name);
-  return found == chunks_.end() ? nullptr : &found->media;
+  return found == chunks_.end() ? nullptr : found->media;
 }
 
 // The sequence begins at the clock, so that it does not go back when the relay is started again.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -21,7 +22,7 @@ class Hls {
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> playlist() const;
   // Null if it is not in the window.
-  [[nodiscard]] const std::string* chunk(std::string_view name) const;
+  [[nodiscard]] std::shared_ptr<const std::string> chunk(std::string_view name) const;
 
  private:
   struct Chunk {
@@ -31,7 +32,7 @@ class Hls {
     bool after_break = false;
     std::int64_t sequence = 0;
     std::int64_t breaks_before = 0;
-    std::string media;
+    std::shared_ptr<std::string> media = std::make_shared<std::string>();
   };
 
   void begin(const Segment& keyframe);

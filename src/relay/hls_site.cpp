@@ -21,29 +21,37 @@ http::Response unavailable(std::string_view why) { return {.status = 503, .body 
 
 }  // namespace
 
+bool HlsSite::Session::is_open_to(EventTime now, const Address& from) const {
+  return site == site_of({from.ip}) || now - used >= kIdle;
+}
+
 void HlsSite::show(const ViewerEvent& event) {
   if (const auto* played = std::get_if<Played>(&event)) hls_.add(played->segment);
   if (std::holds_alternative<Ended>(event)) hls_.end();
 }
 
 // A cache in front may keep only an open event's video.
-http::Response HlsSite::respond(EventTime now, const http::Request& request) {
-  http::Response response = route(now, request);
+http::Response HlsSite::respond(Instant host_time, EventTime now, const http::Request& request) {
+  http::Response response = route(host_time, now, request);
   response.cache = !entry_.open || response.status != 200 ? "no-store"
                    : request.path.ends_with(kPlaylist)    ? "public, max-age=1"
                                                           : "public, max-age=60, immutable";
   return response;
 }
 
-http::Response HlsSite::route(EventTime now, const http::Request& request) {
+http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
   if (entry_.open) return serve(path);
+  if (path == kPlaylist && !checks_.take(host_time, {request.from.ip}))
+    return {.status = 429, .body = "too many tickets at once\n"};
   if (path == kPlaylist) return open_session(now, request);
   const std::size_t slash = path.find('/');
   const auto session = sessions_.find(path.substr(0, slash));
   if (session == sessions_.end() || slash == std::string_view::npos) return refusal(Flaw::kMissing);
   if (now >= session->second.expires) return refusal(Flaw::kExpired);
+  if (!session->second.is_open_to(now, request.from)) return refusal(Flaw::kInUse);
+  session->second.site = site_of({request.from.ip});
   session->second.used = now;
   return serve(path.substr(slash + 1));
 }
@@ -57,18 +65,16 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
       ticket::read_ticket(real_crypto(), *entry_.issuer, channel_, rest.substr(0, rest.find('&')), now);
   if (!ticket) return refusal(ticket.error());
 
-  const Address site = site_of({request.from.ip});
   const auto same_seat = [&](const auto& entry) { return entry.second.seat == ticket->seat; };
   const auto old = std::ranges::find_if(sessions_, same_seat);
-  if (old != sessions_.end() && old->second.site != site && now - old->second.used < kIdle)
-    return refusal(Flaw::kInUse);
+  if (old != sessions_.end() && !old->second.is_open_to(now, request.from)) return refusal(Flaw::kInUse);
   std::erase_if(sessions_,
                 [&](const auto& entry) { return same_seat(entry) || now - entry.second.used > kForgotten; });
   if (sessions_.size() == kMaxSessions) return unavailable("this relay is full");
 
   const std::string folder = to_hex(real_crypto().mac(seed_, bytes_of("folder")));
   seed_ = real_crypto().derive(seed_, "next");
-  sessions_[folder] = {ticket->seat, site, now, ticket->expires};
+  sessions_[folder] = {ticket->seat, site_of({request.from.ip}), now, ticket->expires};
   return {.status = 302, .location = fmt::format("{}/{}", folder, kPlaylist)};
 }
 
@@ -78,9 +84,9 @@ http::Response HlsSite::serve(std::string_view name) const {
     if (!playlist) return unavailable("no video yet");
     return {.type = "application/vnd.apple.mpegurl", .body = *playlist};
   }
-  const std::string* chunk = hls_.chunk(name);
+  const auto chunk = hls_.chunk(name);
   if (chunk == nullptr) return http::not_found();
-  return {.type = "video/mp2t", .body = *chunk};
+  return {.type = "video/mp2t", .shared_body = http::SharedBody{*chunk, chunk}};
 }
 
 }  // namespace mixcast

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/fair_share.h"
 #include "http/message.h"
 #include "mesh/viewer_types.h"
 #include "relay/hls.h"
@@ -18,7 +19,7 @@ class HlsSite {
   void show(const ViewerEvent& event);
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
-  [[nodiscard]] http::Response respond(EventTime now, const http::Request& request);
+  [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
 
  private:
   struct Session {
@@ -26,9 +27,11 @@ class HlsSite {
     Address site;
     EventTime used;
     EventTime expires;
+
+    [[nodiscard]] bool is_open_to(EventTime now, const Address& from) const;
   };
 
-  [[nodiscard]] http::Response route(EventTime now, const http::Request& request);
+  [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);
   [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
   [[nodiscard]] http::Response serve(std::string_view name) const;
 
@@ -37,6 +40,7 @@ class HlsSite {
   Hls hls_;
   EntryRule entry_;
   std::map<std::string, Session, std::less<>> sessions_;  // By folder.
+  FairRate checks_{1000, 100ms, 100};  // Of tickets. They take a tenth of the server's thread.
 };
 
 }  // namespace mixcast

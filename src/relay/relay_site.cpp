@@ -14,7 +14,7 @@ struct RelaySite::Site {
 
   http::Response respond(const http::Request& request) {
     if (request.path == "/socket") return sockets.accept({request.from.ip, request.from.port, true});
-    return hls.respond(wall_clock(), request);
+    return hls.respond(host_now(), wall_clock(), request);
   }
 };
 

@@ -56,7 +56,7 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   for (SegmentId id = 0; id < 9; ++id) site.show(Played{segment(id)});
   const auto get = [&](Duration at, std::uint32_t ip, const std::string& path) {
     const std::string ticket = ticket::write_ticket(real_crypto(), issuer, {}, {"ada", EventTime{100s}});
-    return site.respond(EventTime{at},
+    return site.respond(Instant{at}, EventTime{at},
                         {.from = Address::v4(ip, 1), .path = '/' + path, .query = "ticket=" + ticket});
   };
   EXPECT_EQ(get(0s, 1, "live.m3u8").status, 503);
@@ -66,11 +66,30 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   const std::string first = get(0s, 1, "live.m3u8").location;
   EXPECT_EQ(get(10s, 1, first).status, 200);
   EXPECT_EQ(get(10s, 1, first).cache, "no-store");
+  EXPECT_THAT(get(10s, 2, first).body, HasSubstr("in use"));
   EXPECT_THAT(get(20s, 2, "live.m3u8").body, HasSubstr("in use"));
   const std::string second = get(30s, 2, "live.m3u8").location;
   EXPECT_EQ(get(30s, 1, first).status, 403);
   EXPECT_EQ(get(99s, 2, second).status, 200);
   EXPECT_THAT(get(100s, 2, second).body, HasSubstr("expired"));
+}
+
+TEST(HlsSite, FloodsOfTicketsAreCheckedOnlySoOftenAndKeepNobodyOut) {
+  const EventKey issuer = real_crypto().event_key({1});
+  HlsSite site{{}, {}};
+  site.set_entry({.issuer = issuer.channel});
+  const auto status_for = [&](Duration at, std::uint32_t ip, const std::string& ticket) {
+    const http::Request request{
+        .from = Address::v4(ip, 1), .path = "/live.m3u8", .query = "ticket=" + ticket};
+    return site.respond(Instant{at}, EventTime{at}, request).status;
+  };
+  int checked = 0;
+  for (Duration at{}; at < 2s; at += 1ms) {
+    for (std::uint32_t ip = 1; ip <= 16; ++ip) checked += status_for(at, ip, "forged") == 403;
+  }
+  EXPECT_LE(checked, 2100);
+  EXPECT_EQ(status_for(1999ms, 99, ticket::write_ticket(real_crypto(), issuer, {}, {"ada", EventTime{100s}})),
+            302);
 }
 
 }  // namespace
