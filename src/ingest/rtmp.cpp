@@ -1,6 +1,6 @@
 #include <sodium.h>
 
-#include <deque>
+#include <map>
 #include <thread>
 
 #include "ingest/flv_remuxer.h"
@@ -11,8 +11,37 @@
 namespace mixcast::ingest {
 namespace {
 
-// Callers that have not shown the key yet. One more hangs up on the oldest, so idlers cannot keep OBS out.
-constexpr std::size_t kMaxStrangers = 16;
+constexpr std::size_t kMaxStrangers = 128;
+// An encoder shows its key within six round trips.
+constexpr Duration kKeyLimit = 10s;
+
+// The sockets of callers that have not shown the key yet. Shared between threads.
+class Strangers {
+ public:
+  void add(const Address& from, int socket) {
+    const std::lock_guard lock{mutex_};
+    deadlines_[socket] = host_now() + kKeyLimit;
+    if (const auto evicted = places_.add({from.ip}, socket)) shutdown(*evicted, SHUT_RDWR);
+  }
+  // Before the socket is closed, since its number will be used again.
+  void remove(int socket) {
+    const std::lock_guard lock{mutex_};
+    deadlines_.erase(socket);
+    places_.remove(socket);
+  }
+  void hang_up_on_the_late() {
+    const std::lock_guard lock{mutex_};
+    const Instant now = host_now();
+    for (const auto& [socket, deadline] : deadlines_) {
+      if (now >= deadline) shutdown(socket, SHUT_RDWR);
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  FairTable<int> places_{kMaxStrangers};
+  std::map<int, Instant> deadlines_;
+};
 
 bool same_secret(const std::string& given, const std::string& wanted) {
   return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
@@ -27,12 +56,12 @@ void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
   }
 }
 
-// `stranger` keeps our place among those who may be hung up on.
-void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::string& stream_key,
-           Stage& stage) {
-  RtmpSession session{Fd{dup(stranger->get())}};
+void serve(Fd caller, const std::string& who, const std::string& stream_key, Stage& stage,
+           Strangers& strangers) {
+  const int socket = caller.get();
+  RtmpSession session{std::move(caller)};
   const auto key = session.await_publish();
-  stranger.reset();
+  strangers.remove(socket);
   if (!key) return;
   if (!same_secret(*key, stream_key)) {
     tell_refusal(who, "wrong stream key");
@@ -45,25 +74,17 @@ void serve(std::shared_ptr<Fd> stranger, const std::string& who, const std::stri
   publish(session, who, *turn);
 }
 
-void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
-  std::erase_if(strangers, [](const auto& stranger) { return stranger.expired(); });
-  if (strangers.size() < kMaxStrangers) return;
-  if (const auto oldest = strangers.front().lock()) shutdown(oldest->get(), SHUT_RDWR);
-  strangers.pop_front();
-}
-
-[[noreturn]] void accept_encoders(int listening, const std::string& stream_key, Stage& stage) {
-  std::deque<std::weak_ptr<Fd>> strangers;
-  for (;;) {
+[[noreturn]] void accept_encoders(const Fd& listening, const std::string& stream_key, Stage& stage) {
+  limit_silence(listening, 1s);
+  for (Strangers strangers;; strangers.hang_up_on_the_late()) {
     SocketAddress from{};
     socklen_t from_size = sizeof from;
-    auto caller = std::make_shared<Fd>(accept4(listening, &from.any, &from_size, SOCK_CLOEXEC));
-    if (caller->get() < 0) continue;
-    limit_silence(*caller, kDropAfterSilence);
-    make_room(strangers);
-    strangers.push_back(caller);
-    std::thread{serve, std::move(caller), "RTMP from " + to_address(from).to_string(), stream_key,
-                std::ref(stage)}
+    Fd caller{accept4(listening.get(), &from.any, &from_size, SOCK_CLOEXEC)};
+    if (caller.get() < 0 || !stage.hears(to_address(from))) continue;
+    limit_silence(caller, kDropAfterSilence);
+    strangers.add(to_address(from), caller.get());
+    std::thread{serve,      std::move(caller), "RTMP from " + to_address(from).to_string(),
+                stream_key, std::ref(stage),   std::ref(strangers)}
         .detach();
   }
 }
@@ -72,7 +93,7 @@ void make_room(std::deque<std::weak_ptr<Fd>>& strangers) {
 
 Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage) {
   return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
-    return [port, stream_key, &stage] { accept_encoders(port->get(), stream_key, stage); };
+    return [port, stream_key, &stage] { accept_encoders(*port, stream_key, stage); };
   });
 }
 

@@ -23,7 +23,7 @@ Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   if (type == SOCK_DGRAM)
     setsockopt(port->get(), SOL_SOCKET, SO_RCVBUF, &keyframe_room, sizeof keyframe_room);
   if (bind(port->get(), &local.any, sizeof local) != 0 ||
-      (type == SOCK_STREAM && listen(port->get(), 16) != 0)) {
+      (type == SOCK_STREAM && listen(port->get(), SOMAXCONN) != 0)) {
     return fail_errno("cannot listen for encoders on {}", address.to_string());
   }
   return port;

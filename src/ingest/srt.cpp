@@ -4,18 +4,30 @@
 
 #include <thread>
 
+#include "ingest/handshake_filter.h"
 #include "ingest/listeners.h"
 #include "ingest/socket.h"
 
 namespace mixcast::ingest {
 namespace {
 
+struct Door {
+  Door(Stage& shared, std::vector<Fd> sockets) : stage(shared), filter(std::move(sockets)) {}
+
+  Stage& stage;
+  HandshakeFilter filter;
+};
+
 std::string describe(const sockaddr* caller) { return "SRT from " + to_address(caller).to_string(); }
 
-// Refusing within the handshake lets the encoder tell its user why.
-int screen_caller(void* stage, SRTSOCKET socket, int, const sockaddr* caller, const char*) {
-  if (!static_cast<Stage*>(stage)->turns_away(describe(caller))) return 0;
-  srt_setrejectreason(socket, SRT_REJX_CONFLICT);
+// Refusing within the handshake lets the encoder tell its user why. libsrt calls this once the caller has
+// returned its cookie, and before it derives a key from the passphrase.
+int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, const char*) {
+  Door& door = *static_cast<Door*>(context);
+  const bool heard = door.stage.hears(to_address(caller));
+  if (!heard) door.filter.mute(to_address(caller));
+  if (heard && !door.stage.turns_away(describe(caller))) return 0;
+  srt_setrejectreason(socket, heard ? SRT_REJX_CONFLICT : SRT_REJX_OVERLOAD);
   return -1;
 }
 
@@ -49,13 +61,13 @@ void serve(SRTSOCKET socket, const std::string& who, Stage& stage) {
   }
 }
 
-Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Stage& stage) {
+Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& door) {
   const SRTSOCKET port = srt_create_socket();
   const int silence_ms = static_cast<int>(to_ms(kDropAfterSilence));
   const bool listening =
       srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
       srt_setsockflag(port, SRTO_RCVTIMEO, &silence_ms, sizeof silence_ms) == 0 &&
-      srt_listen_callback(port, screen_caller, &stage) == 0 &&
+      srt_listen_callback(port, screen_caller, &door) == 0 &&
       srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
   if (!listening) return fail("{}", srt_getlasterror_str());
   return port;
@@ -66,17 +78,19 @@ Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Stage&
 Result<Listener> listen_srt(const Address& address, const std::string& passphrase, Stage& stage) {
   srt_startup();
   srt_setloghandler(nullptr, tell_of_wrong_passphrase);
-  const auto sockets = open_port_at_each_address(address);
+  auto sockets = open_port_at_each_address(address);
   if (!sockets) return fail("{}", sockets.error());
+  const auto door = std::make_shared<Door>(stage, std::move(*sockets));
   std::vector<SRTSOCKET> ports;
-  for (const Fd& udp : *sockets) {
-    const auto port = listen_on(udp, passphrase, stage);
+  for (const Fd& udp : door->filter.sockets()) {
+    const auto port = listen_on(udp, passphrase, *door);
     if (!port) return fail("cannot listen for SRT on {}: {}", address.to_string(), port.error());
     ports.push_back(*port);
   }
-  return [ports, &stage] {
+  return [ports, door] {
     std::vector<std::jthread> threads;
-    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(stage));
+    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(door->stage));
+    for (;; std::this_thread::sleep_for(250ms)) door->filter.unmute_the_due();
   };
 }
 

@@ -1,0 +1,60 @@
+#include "ingest/handshake_filter.h"
+
+#include <linux/filter.h>
+#include <sys/socket.h>
+
+#include "base/bytes.h"
+#include "ingest/rtmp_chunks.h"
+
+namespace mixcast::ingest {
+namespace {
+
+// The kernel gives a socket's filter 20 kB, the old and the new one together.
+constexpr std::size_t kMaxMuted = 128;
+
+std::uint32_t key_of(const Address& address) {
+  if (address.is_v4()) return address.v4_ip();
+  Reader in{address.ip};
+  return static_cast<std::uint32_t>(read_big_endian(in, 4) ^ read_big_endian(in, 4));
+}
+
+}  // namespace
+
+void HandshakeFilter::mute(const Address& caller) {
+  const std::lock_guard lock{mutex_};
+  if (muted_until_.size() < kMaxMuted && muted_until_.emplace(key_of(caller), host_now() + 1s).second)
+    attach();
+}
+
+void HandshakeFilter::unmute_the_due() {
+  const std::lock_guard lock{mutex_};
+  if (std::erase_if(muted_until_, [now = host_now()](const auto& site) { return now >= site.second; }) > 0)
+    attach();
+}
+
+void HandshakeFilter::attach() const {
+  constexpr std::uint32_t kPayload = 8, kHandshake = 0x8000'0000;
+  constexpr auto kIp = static_cast<std::uint32_t>(SKF_NET_OFF);
+  constexpr sock_filter kPass = BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), kDrop = BPF_STMT(BPF_RET | BPF_K, 0);
+  std::vector<sock_filter> program = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kPayload),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kHandshake, 1, 0),
+      kPass,
+      // An IPv4 header has the source at byte 12, and an IPv6 header at byte 8.
+      BPF_STMT(BPF_LDX | BPF_IMM, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIp),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x60, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIp + 8),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIp + 12),
+      BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
+  };
+  for (const auto& [key, until] : muted_until_)
+    program.insert(program.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1), kDrop});
+  program.push_back(kPass);
+  const sock_fprog filter{static_cast<unsigned short>(program.size()), program.data()};
+  for (const Fd& socket : sockets_)
+    setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
+}
+
+}  // namespace mixcast::ingest
