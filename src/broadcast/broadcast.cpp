@@ -17,6 +17,9 @@ constexpr const char* kNotEnded =
     "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
 constexpr const char* kTunnelsFull =
     "this uplink has no room for another browser whose network blocks UDP. A relay has: see --fallback";
+constexpr std::string_view kPlainPageWarning =
+    "the watch page is served without TLS: whoever is on a fan's path can change the page, show other video "
+    "and take the fan's ticket. Give --web-cert and --web-key, or an https --web-url";
 constexpr std::string_view kFarewell =
     "the event has ended. For a recording: mixcast archive export --data {} --event last --out event.mp4";
 
@@ -163,6 +166,7 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
 
   auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
   if (!page) return fail("the watch page: {}", page.error());
+  if (page->link().starts_with("http:")) warn(kPlainPageWarning);
   std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);
   auto room = ControlRoom::open({.address = options.control,
                                  .token = identity->control_token,
