@@ -8,7 +8,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all wasm packages test simulate sanitize audit fuzz bench compare demo package test-package format format-check tidy clean
+.PHONY: all wasm packages test simulate sanitize audit siege fuzz bench compare demo package test-package format format-check tidy clean
 
 all: $(BUILD)/build.ninja wasm
 	cmake --build $(BUILD) -j $(JOBS)
@@ -45,6 +45,12 @@ sanitize:
 audit: all
 	@tools/install-packages audit
 	audit/audit.py $(BUILD)/bin out/audit $(STORIES)
+
+# Attacks every open port of a running event, for about four minutes. ATTACKS picks some by name.
+siege: all
+	@tools/install-packages test
+	cmake --build $(BUILD) -j $(JOBS) --target delay_line
+	SIEGE="$(or $(ATTACKS),all)" tests/product/run $(BUILD) tests/product/strangers_test.mjs
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.
 fuzz: | packages
