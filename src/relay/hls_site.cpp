@@ -43,7 +43,7 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   if (!request.path.starts_with('/')) return http::not_found();
   const std::string_view path = std::string_view{request.path}.substr(1);
   if (entry_.open) return serve(path);
-  if (path == kPlaylist && !checks_.take(host_time, {request.from.ip}))
+  if (path == kPlaylist && !checks_.take(host_time, request.from))
     return {.status = 429, .body = "too many tickets at once\n"};
   if (path == kPlaylist) return open_session(now, request);
   const std::size_t slash = path.find('/');
