@@ -46,6 +46,9 @@ constexpr std::size_t kMaxQueuedChunks = 1024;
 constexpr std::size_t kMaxQueuedAnswers = 128;
 constexpr auto kPauseAfterError = 100ms;
 constexpr std::size_t kMaxSocketMessage = 2048;
+// A few dozen for each of a full server's WebSockets.
+constexpr double kSocketMessagesPerSecond = 20'000;
+constexpr auto kPauseAfterFlood = 200ms;
 constexpr auto kFarewell = 200ms;
 
 using Header = std::pair<const char*, const char*>;
@@ -81,8 +84,8 @@ class Place {
     return table.has_room_for(from) || !(*table.next_to_go())->lasting;
   }
 
-  Place(Table& table, const Address& from, beast::tcp_stream& connection)
-      : carrier(&connection), table_(table) {
+  Place(Table& table, const Address& caller, beast::tcp_stream& connection)
+      : from(caller), carrier(&connection), table_(table) {
     if (const auto evicted = table.add(from, this)) (*evicted)->hang_up();
   }
   Place(const Place&) = delete;
@@ -90,6 +93,7 @@ class Place {
 
   void note_use() { table_.touch(this); }
 
+  Address from;
   beast::tcp_stream* carrier;
   bool lasting = false;
 
@@ -166,17 +170,28 @@ class ChunkQueue final : public Stream {
 using BeastRequest = beast::http::request<beast::http::empty_body>;
 using BeastResponse = beast::http::response<beast::http::span_body<const char>>;
 
-// Until the socket fails or closes.
-Task read_messages(auto& socket, Receiver& receiver, const ChunkQueue& answers) {
+Instant steady_now() {
+  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+}
+
+// Until the socket fails or closes. A site that has had its share of `messages` is left waiting, so that its
+// flood stays in its own buffers and off our thread.
+Task read_messages(auto& socket, Receiver& receiver, const ChunkQueue& answers, FairRate& messages,
+                   Address from) {
+  asio::steady_timer rest{socket.get_executor()};
   for (boost::system::error_code error; !error;) {
     Bytes message;
     auto buffer = asio::dynamic_buffer(message);
     co_await socket.async_read(buffer, asio::redirect_error(use_awaitable, error));
     if (!error && answers.size() < kMaxQueuedAnswers) receiver.receive(std::move(message));
+    if (error || messages.take(steady_now(), from)) continue;
+    rest.expires_after(kPauseAfterFlood);
+    co_await rest.async_wait(asio::redirect_error(use_awaitable, error));
   }
 }
 
-Task serve_socket(auto& connection, const BeastRequest& request, const Response& response) {
+Task serve_socket(auto& connection, const BeastRequest& request, const Response& response, FairRate& messages,
+                  Address from) {
   using namespace asio::experimental::awaitable_operators;
   beast::get_lowest_layer(connection).expires_never();
   beast::get_lowest_layer(connection).socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
@@ -187,11 +202,7 @@ Task serve_socket(auto& connection, const BeastRequest& request, const Response&
   co_await socket.async_accept(request, use_awaitable);
   const auto queue = std::make_shared<ChunkQueue>(connection.get_executor());
   const std::unique_ptr<Receiver> receiver = response.socket(queue);
-  co_await (read_messages(socket, *receiver, *queue) || queue->write_messages_to(socket));
-}
-
-Instant steady_now() {
-  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+  co_await (read_messages(socket, *receiver, *queue, messages, from) || queue->write_messages_to(socket));
 }
 
 Address to_address(const tcp::endpoint& endpoint) {
@@ -328,7 +339,8 @@ class Server::Worker {
       const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
       place.note_use();
       place.lasting = response.socket || response.stream;
-      if (response.socket) co_return co_await serve_socket(connection, request, response);
+      if (response.socket)
+        co_return co_await serve_socket(connection, request, response, messages_, place.from);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
       beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
       co_await beast::http::async_write(connection, message, use_awaitable);
@@ -357,6 +369,7 @@ class Server::Worker {
   std::optional<asio::ssl::context> tls_;
   tcp::acceptor acceptor_;
   FairRate tls_handshakes_{kTlsHandshakesPerSecond};
+  FairRate messages_{kSocketMessagesPerSecond, 100ms};
   std::jthread thread_;
 };
 
