@@ -61,7 +61,8 @@ Result<http::Response> read_poster(const Path& path) {
                      : body.starts_with("RIFF")    ? "image/webp"
                                                    : nullptr;
   if (type == nullptr) return fail("--poster: give a JPEG, PNG or WebP");
-  return http::Response{.type = type, .body = std::move(body)};
+  const auto shared = std::make_shared<const std::string>(std::move(body));
+  return http::Response{.type = type, .shared_body = http::SharedBody{*shared, shared}};
 }
 
 }  // namespace
