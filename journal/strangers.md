@@ -33,3 +33,9 @@ All four viewers played every due segment on time.
   With the flooding site left waiting they took 0.3 s (one run each).
 - **That an encoder next door shows the RTMP attack.** It showed its key before sixteen more callers had come. The test's is now 40 ms away.
 - **That membership stops false calls.** In an open event anyone can join. The fan's own filter stops them.
+
+## What it costs the mesh
+
+Simulated, `tools/scoreboard --seed 565476729 --play homes:8@300 finals:8@300` against c499c25. No run broke a promise. `decode_p99_ms` moved by
+-0.1 ±0.7% in finals and +0.2 ±0.3% in homes, `start_p50_ms` by -0.2 ±1.1% and 0.0 ±1.2%. In homes `retry_later_share` rose from 3.4 to 3.9% (±0.2),
+and `play_p99_ms` by 2.4 ±1.1%, which eight seeds cannot tell from chance.
