@@ -23,7 +23,7 @@ class FairTable {
 
   // Always gives `key` a place. A full table takes that of next_to_go(), and returns its key.
   [[nodiscard]] std::optional<Key> add(const Address& from, const Key& key) {
-    const std::optional<Key> evicted = size() < capacity_ ? std::nullopt : next_to_go();
+    const std::optional<Key> evicted = is_full() ? next_to_go() : std::nullopt;
     if (evicted) remove(*evicted);
     insert(site_of(from), key);
     return evicted;
@@ -53,10 +53,11 @@ class FairTable {
   // Whether a place is free, or another site holds at least two more. Ask before add() where a place is
   // worth as much to its holder as to a newcomer: equals would otherwise push each other out in turn.
   [[nodiscard]] bool has_room_for(const Address& from) const {
-    return size() < capacity_ || most_held() > held_by(from) + 1;
+    return !is_full() || most_held() > held_by(from) + 1;
   }
 
   [[nodiscard]] std::size_t size() const { return places_.size(); }
+  [[nodiscard]] bool is_full() const { return size() >= capacity_; }
   [[nodiscard]] bool contains(const Key& key) const { return places_.contains(key); }
   [[nodiscard]] std::size_t held_by(const Address& from) const {
     const auto site = sites_.find(site_of(from));

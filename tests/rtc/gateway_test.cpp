@@ -289,5 +289,11 @@ TEST_F(TrackersGateway, ACarriersFansGetInWhileSixteenSitesLeaveHandshakesUnfini
   EXPECT_LE(gateway.channels(), kFans + 512);
 }
 
+// Far away, a join takes a second, so a second's joiners are all strangers at once.
+TEST_F(TrackersGateway, ACrowdOfManySitesMayAllBeJoining) {
+  for (std::uint32_t site = 1; site <= 1500; ++site, now += 666us) half_open(Address::v4(site, 1));
+  EXPECT_EQ(gateway.channels(), 1500);
+}
+
 }  // namespace
 }  // namespace mixcast::rtc
