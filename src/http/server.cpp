@@ -92,6 +92,7 @@ class Place {
   ~Place() { table_.remove(this); }
 
   void note_use() { table_.touch(this); }
+  [[nodiscard]] bool is_held() { return table_.contains(this); }
 
   Address from;
   beast::tcp_stream* carrier;
@@ -174,24 +175,24 @@ Instant steady_now() {
   return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
-// Until the socket fails or closes. A site that has had its share of `messages` is left waiting, so that its
-// flood stays in its own buffers and off our thread.
+// Until the socket fails, closes or gives way: one that has been shut down still yields what it had received.
+// A site that has had its share of `messages` is left waiting, so that its flood stays off our thread.
 Task read_messages(auto& socket, Receiver& receiver, const ChunkQueue& answers, FairRate& messages,
-                   Address from) {
+                   Place& place) {
   asio::steady_timer rest{socket.get_executor()};
-  for (boost::system::error_code error; !error;) {
+  for (boost::system::error_code error; !error && place.is_held();) {
     Bytes message;
     auto buffer = asio::dynamic_buffer(message);
     co_await socket.async_read(buffer, asio::redirect_error(use_awaitable, error));
     if (!error && answers.size() < kMaxQueuedAnswers) receiver.receive(std::move(message));
-    if (error || messages.take(steady_now(), from)) continue;
+    if (error || messages.take(steady_now(), place.from)) continue;
     rest.expires_after(kPauseAfterFlood);
     co_await rest.async_wait(asio::redirect_error(use_awaitable, error));
   }
 }
 
 Task serve_socket(auto& connection, const BeastRequest& request, const Response& response, FairRate& messages,
-                  Address from) {
+                  Place& place) {
   using namespace asio::experimental::awaitable_operators;
   beast::get_lowest_layer(connection).expires_never();
   beast::get_lowest_layer(connection).socket().set_option(tcp::socket::send_buffer_size{kSendBufferBytes});
@@ -202,7 +203,7 @@ Task serve_socket(auto& connection, const BeastRequest& request, const Response&
   co_await socket.async_accept(request, use_awaitable);
   const auto queue = std::make_shared<ChunkQueue>(connection.get_executor());
   const std::unique_ptr<Receiver> receiver = response.socket(queue);
-  co_await (read_messages(socket, *receiver, *queue, messages, from) || queue->write_messages_to(socket));
+  co_await (read_messages(socket, *receiver, *queue, messages, place) || queue->write_messages_to(socket));
 }
 
 Address to_address(const tcp::endpoint& endpoint) {
@@ -339,8 +340,7 @@ class Server::Worker {
       const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
       place.note_use();
       place.lasting = response.socket || response.stream;
-      if (response.socket)
-        co_return co_await serve_socket(connection, request, response, messages_, place.from);
+      if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
       beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
       co_await beast::http::async_write(connection, message, use_awaitable);
