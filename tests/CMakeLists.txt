@@ -40,3 +40,5 @@ foreach(script IN LISTS scripts)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
   set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
+# Seven attackers, a browser and seven of our programs, whose viewers must still play on time.
+set_tests_properties(product.strangers PROPERTIES RUN_SERIAL ON)
