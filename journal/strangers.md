@@ -33,6 +33,12 @@ All four viewers played every due segment on time.
   With the flooding site left waiting they took 0.3 s (one run each).
 - **That an encoder next door shows the RTMP attack.** It showed its key before sixteen more callers had come. The test's is now 40 ms away.
 - **That membership stops false calls.** In an open event anyone can join. The fan's own filter stops them.
+- **That 512 strangers are enough.** A join takes five or six round trips, so at 200 ms they would admit about 500 a second (computed).
+  Sites that hold few now have 2,048 places.
+- **That shutting a socket down ends its connection.** It still yields what it had received, so 60 flooding WebSockets that had given way stayed open.
+
+A second reader found the last two, and ruled on the changed tests. `SignalsGoOnly...`, the switchboard's offers and the HLS seat are as strict as before.
+`ChannelsAreBounded...` no longer caps one site at eight channels, on purpose; `ACarriersFansGetIn...` checks the rule that replaced that cap.
 
 ## What it costs the mesh
 
