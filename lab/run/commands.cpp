@@ -48,6 +48,7 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   const auto is_native = [](const auto& kind) { return kind.client == Client::kNative; };
   if (!std::ranges::all_of(scenario.audience.classes, is_native))
     return fail("browsers are only simulated here; bench/browsers.mjs runs real ones");
+  if (scenario.origin.own_tracker) return fail("origin.own_tracker is only simulated");
   Commands commands;
   if (scenario.origin.tickets) {
     const auto key = read_key_file(venue.key);
@@ -59,16 +60,17 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   commands.options_ = options;
   commands.venue_ = std::move(venue);
   commands.trackers_ = scenario.origin.trackers;
+  commands.told_ = scenario.origin.told;
   return commands;
 }
 
 Command Commands::origin(const Host& host, const std::filesystem::path& data, HostId id) const {
   Command command{program_, "origin"};
   if (options_.strategy != Options{}.strategy) command = {lab_, "peer", "--strategy", options_.strategy};
-  command.insert(
-      command.end(),
-      {"--key", venue_.key, "--data", data, "--listen", venue_.bound(id).to_string(), "--upload-kbps",
-       std::to_string(host.upload.bits_per_second / 1000), "--input", "-", "--events", kEventsPath});
+  command.insert(command.end(),
+                 {"--key", venue_.key, "--data", data, "--listen", venue_.bound(id).to_string(),
+                  "--upload-kbps", std::to_string((host.upload * told_).bits_per_second / 1000), "--input",
+                  "-", "--events", kEventsPath});
   if (options_.delay) command.insert(command.end(), {"--delay-ms", std::to_string(*options_.delay / 1ms)});
   if (ticket_key_) command.emplace_back("--tickets");
   return with_mesh_flags(id, command);

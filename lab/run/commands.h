@@ -44,6 +44,7 @@ class Commands {
   Venue venue_;
   std::optional<EventKey> ticket_key_;
   int trackers_ = 0;
+  double told_ = 1;
 };
 
 }  // namespace mixcast::lab

@@ -33,7 +33,9 @@ void read_stream(Section section, StreamShape& stream) {
 void read_origin(Section section, OriginSpec& origin) {
   section.read("upload_kbps_per_viewer", origin.upload_per_viewer, {0, 100'000});
   section.read("min_upload_kbps", origin.min_upload, kKbps);
-  section.read("trackers", origin.trackers, {1, 8});
+  section.read("told", origin.told, {0.1, 100});
+  section.read("own_tracker", origin.own_tracker);
+  section.read("trackers", origin.trackers, {origin.own_tracker ? 0.0 : 1.0, 8});
   section.read("tickets", origin.tickets);
   section.read("standbys", origin.standbys, {0, 1});
   section.reject_unknown_keys();

@@ -27,7 +27,9 @@ struct Range {
 struct OriginSpec {
   Rate upload_per_viewer = Rate::kbps(5);
   Rate min_upload = Rate::kbps(10'000);
+  double told = 1;  // The origin is told that its uplink is this many times what it is.
   int trackers = 2;
+  bool own_tracker = false;  // One more, on the origin's port and line, as `mixcast broadcast` has.
   bool tickets = false;
   int standbys = 0;
 };

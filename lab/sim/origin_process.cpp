@@ -6,6 +6,7 @@
 #include "lab/strategy/rival.h"
 #include "media/gatherer.h"
 #include "mesh/origin.h"
+#include "roles/shared_port.h"
 
 namespace mixcast::lab {
 namespace {
@@ -28,7 +29,7 @@ OriginConfig config_of(const World& world, Duration now) {
                  .wall_clock = world.wall_clock(kOriginHost, now),
                  .last_stored = world.disk.last_stored(),
                  .own_tickets = world.scenario.origin.tickets},
-          .uplink = world.hosts[kOriginHost].upload,
+          .uplink = world.hosts[kOriginHost].upload * world.scenario.origin.told,
           .relays = relays_of(world),
           .omit_media = true};
 }
@@ -48,9 +49,17 @@ class OriginProcess final : public Process {
   OriginProcess(World& world, const Tick& now, const Seed& seed, const auto&... strategy)
       : world_(world),
         origin_(now.local, world.crypto, config_of(world, now.at), seed, strategy...),
-        frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {}
+        frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {
+    if (!world.scenario.origin.own_tracker) return;
+    const Address self = address_of({kOriginHost});
+    const TrackerConfig config{.channel = world.key.channel,
+                               .wall_clock = world.wall_clock(kOriginHost, now.at)};
+    shared_port_.emplace(origin_,
+                         Tracker{now.local, world.crypto, config, world.crypto.derive(seed, "tracker")}, self,
+                         world.trackers);
+  }
 
-  Node& node() override { return origin_; }
+  Node& node() override { return shared_port_ ? static_cast<Node&>(*shared_port_) : origin_; }
 
   void drain(const Tick& now) override {
     if (origin_.ready() && may_cut_ == Duration::max()) may_cut_ = now.at;
@@ -137,6 +146,7 @@ class OriginProcess final : public Process {
 
   World& world_;
   OriginType origin_;
+  std::optional<SharedPort> shared_port_;
   Gatherer gatherer_;
   Duration gathered_at_ = Duration::max();
   Cut open_;                            // What a rival has gathered.

@@ -143,7 +143,7 @@ void Swarm::handle_note(Instant now, Instant arrived, Mate& from, const Note& no
   if (note.kind == Note::kEcho) {
     const wire::Echo echo{static_cast<wire::Stamp>(note.value >> 16), static_cast<wire::Stamp>(note.value)};
     const Duration elapsed = static_cast<wire::Stamp>(wire::stamp_of(arrived) - echo.sent) * wire::kStampStep;
-    uplink.handle_feedback(now, {id_of(from), echo, arrived - elapsed}, static_cast<int>(mates.size()));
+    uplink.handle_feedback(now, {id_of(from), echo, arrived - elapsed}, static_cast<int>(mates.size()), true);
   } else if (note.kind == Note::kUplink) {
     from.uplink = Rate::kbps(static_cast<double>(note.value));
     from.floor = note.segment;

@@ -47,6 +47,9 @@ class Node {
   virtual void handle_wakeup(Instant now) = 0;
   // Begins a clean stop. Keep driving it until finished(), which takes under a second.
   virtual void handle_stop(Instant now) = 0;
+  // Bytes that leave over this node's line beyond its own datagrams and their Address::header_bytes().
+  // Whatever stands between a node and its socket reports all that it adds, or the node overfills the line.
+  virtual void note_overhead(Instant /*now*/, std::size_t /*bytes*/) {}
 
   // `buffer` holds at least kMaxDatagram bytes.
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;

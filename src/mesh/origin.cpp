@@ -39,6 +39,7 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
                 seed),
       announcer_(now, crypto, std::move(config.event), exchange_.neighbors.self(),
                  crypto.derive(seed, "announcer")),
+      known_uplink_(config.uplink),
       next_tick_(now) {
   exchange_.supplier.expect_rate({});
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.supplier.set_feed(lane, {.age = 0ms});
@@ -151,6 +152,14 @@ std::optional<Transmit> Origin::poll_transmit(Instant now, ByteSpan buffer) {
 
 Instant Origin::next_wakeup() const {
   return stopping_ ? kNever : std::min({next_tick_, announcer_.next_wakeup(), exchange_.next_push()});
+}
+
+std::optional<std::string> Origin::poll_warning() {
+  if (exchange_.uplink.capacity() >= known_uplink_ * 0.8) return announcer_.poll_warning();
+  known_uplink_ = exchange_.uplink.capacity();
+  return fmt::format(
+      "the uplink carries less than --upload-kbps says, so the origin slows down to {:.0f} kbit/s",
+      known_uplink_.to_kbps());
 }
 
 OriginStats Origin::stats() const {

@@ -61,11 +61,12 @@ class Origin final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
+  void note_overhead(Instant now, std::size_t bytes) override { exchange_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }
 
-  [[nodiscard]] std::optional<std::string> poll_warning() { return announcer_.poll_warning(); }
+  [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] OriginStats stats() const;
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
@@ -96,6 +97,7 @@ class Origin final : public Node {
   wire::Lane next_lane_ = 0;
   std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
   Rate stream_rate_;
+  Rate known_uplink_;  // As the organizer said, or was last warned.
 
   Instant next_tick_;
   Instant next_parting_ = kLongAgo;

@@ -21,6 +21,7 @@ class Viewer final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
+  void note_overhead(Instant now, std::size_t bytes) override { exchange_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }

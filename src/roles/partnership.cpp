@@ -35,8 +35,10 @@ void Partnership::handle_wakeup(Instant now) {
 }
 
 std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer) {
-  if (const auto heartbeat = member_->partners().poll_transmit(now, buffer)) return heartbeat;
-  return inner_.poll_transmit(now, buffer);
+  const auto heartbeat = member_->partners().poll_transmit(now, buffer);
+  if (!heartbeat) return inner_.poll_transmit(now, buffer);
+  inner_.note_overhead(now, heartbeat->size + heartbeat->to.header_bytes());
+  return heartbeat;
 }
 
 void Partnership::advance(Instant now, bool stored) {

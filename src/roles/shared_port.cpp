@@ -27,7 +27,11 @@ std::optional<Transmit> SharedPort::poll_transmit(Instant now, ByteSpan buffer) 
       other = &origin_;
       transmit = tracker_.poll_transmit(now, buffer);
     }
-    if (!transmit || transmit->to != self_) return transmit;
+    if (!transmit) return std::nullopt;
+    if (transmit->to != self_) {
+      if (other == &origin_) origin_.note_overhead(now, transmit->size + transmit->to.header_bytes());
+      return transmit;
+    }
     other->handle_datagram(now, {.from = self_, .bytes = buffer.first(transmit->size), .arrived = now});
   }
 }

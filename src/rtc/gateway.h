@@ -30,6 +30,7 @@ class Gateway final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override { node_.handle_stop(now); }
+  void note_overhead(Instant now, std::size_t bytes) override { node_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override { return std::min(node_.next_wakeup(), next_tick_); }
   [[nodiscard]] bool finished() const override { return node_.finished(); }
@@ -66,6 +67,7 @@ class Gateway final : public Node {
   Instant next_tick_ = kNever;
   std::deque<std::pair<Address, Bytes>> outbox_;
   std::vector<Address> urgent_acks_;
+  std::int64_t overhead_ = 0;  // Bytes that have left the outbox, less those that the node has counted.
 
   const Crypto& crypto_;
   Key cookie_key_;

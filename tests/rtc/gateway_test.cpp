@@ -23,17 +23,20 @@ class Echo final : public Node {
   }
   void handle_wakeup(Instant) override {}
   void handle_stop(Instant) override {}
+  void note_overhead(Instant, std::size_t bytes) override { counted += bytes; }
   std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
     if (replies_.empty()) return std::nullopt;
     const auto [to, bytes] = replies_.front();
     replies_.pop_front();
     copy_bytes(bytes, buffer);
+    counted += bytes.size() + to.header_bytes();
     return Transmit{.to = to, .size = bytes.size()};
   }
   Instant next_wakeup() const override { return kNever; }
   bool finished() const override { return false; }
 
   std::vector<Address> heard_from;
+  std::size_t counted = 0;  // As a pacer would.
 
  private:
   std::deque<std::pair<Address, Bytes>> replies_;
@@ -85,6 +88,7 @@ class GatewayTest : public testing::Test {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = gateway.poll_transmit(now, buffer)) {
       EXPECT_FALSE(transmit->to.browser);
+      on_the_line += transmit->size + transmit->to.header_bytes();
       if (transmit->to == from) replied += transmit->size;
       if (callers.contains(transmit->to))
         callers.at(transmit->to).receive(ByteView{buffer}.first(transmit->size));
@@ -135,6 +139,7 @@ class GatewayTest : public testing::Test {
   Echo node;
   Gateway gateway;
   std::map<Address, Caller> callers;
+  std::size_t on_the_line = 0;
   const Bytes datagram{0x80, 1, 2};
   const Bytes bare_stun{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
 };
@@ -146,6 +151,16 @@ TEST_F(GatewayTest, BrowsersAndNativeHostsShareThePort) {
   say(caller, datagram);
   EXPECT_THAT(caller.messages, ElementsAre(datagram));
   EXPECT_THAT(node.heard_from, ElementsAre(Address::v4(9, 9), caller.as_browser()));
+}
+
+TEST_F(GatewayTest, TheNodeLearnsOfEveryByteOnItsLine) {
+  Caller& caller = connect(Address::v4(1, 1));
+  Caller& callee = connect(Address::v4(2, 2));
+  inject(Address::v4(1, 2), bare_stun);
+  inject(Address::v4(9, 9), datagram);
+  say(caller, write_signal(Signal::kPassOn, {callee.as_browser(), datagram}));
+  for (const std::size_t size : {1, 1000, 1400}) say(caller, Bytes(size, 0x80));
+  EXPECT_EQ(node.counted, on_the_line);
 }
 
 TEST_F(GatewayTest, ItsCertificateIsTheOneThatThePageExpects) {

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -9,6 +11,18 @@ TEST(BusyWifi, ViewersKnowTheirUplinksAndAllPlay) {
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_GE(mesh.figure("uplink_right_share"), 0.9);
 }
+
+class WrongUplink : public testing::TestWithParam<double> {};
+
+TEST_P(WrongUplink, TheOriginFindsOutWhatItsLineCarries) {
+  Mesh mesh({.viewers = 40, .toml = fmt::format("origin.told = {}", GetParam())});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("decode_p50_ms"), 250);
+  EXPECT_THAT(mesh.report().at("warnings").dump(), testing::HasSubstr("--upload-kbps"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Told, WrongUplink, testing::Values(1.5, 10));
 
 // The origin has places for both, and their lines are fast.
 TEST(Idle, AViewerWithNobodyToServeSendsLittle) {

@@ -5,6 +5,7 @@
 #include "mesh/uplink/pacer.h"
 #include "mesh/uplink/rate_estimator.h"
 #include "mesh/uplink/rate_ramp.h"
+#include "mesh/uplink/server_rate.h"
 
 namespace mixcast {
 
@@ -26,7 +27,7 @@ class Uplink {
 
   // Zero until it has been measured.
   [[nodiscard]] Rate capacity() const {
-    return known_ ? cap_ : std::min(ramp_ ? ramp_->rate() : estimator_.rate(), cap_);
+    return server_ ? server_->rate() : std::min(ramp_ ? ramp_->rate() : estimator_.rate(), cap_);
   }
   [[nodiscard]] bool unmeasured() const { return capacity() == Rate{} && cap_ > Rate{}; }
 
@@ -36,9 +37,12 @@ class Uplink {
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
   void note_sent(Instant now, std::size_t bytes);
+  // Bytes that left without waiting for the pacer, on another's behalf.
+  void note_overhead(Instant now, std::size_t bytes);
   // Only a browser calls this, and from the start: how many of those bytes wait for SCTP's windows now.
   void note_held_back(Instant now, std::int64_t bytes);
-  void handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors);
+  // `served`: its sender holds a standing order.
+  void handle_feedback(Instant now, const QueueGauge::Feedback& feedback, int neighbors, bool served);
 
   [[nodiscard]] bool probe_due(Instant now) const;
   // The witnesses begin with those who may be sent the load. There is at least one.
@@ -60,13 +64,13 @@ class Uplink {
   [[nodiscard]] Duration rest(bool riding) const;
   void end_probe(Instant now);
 
-  bool known_;
   Rate cap_;
   Pacer pacer_;
   SendHistory history_;
   QueueGauge gauge_;
   RateEstimator estimator_;
-  std::unique_ptr<RateRamp> ramp_;  // In a browser, in place of the estimator and its probes.
+  std::unique_ptr<RateRamp> ramp_;      // In a browser, in place of the estimator and its probes.
+  std::unique_ptr<ServerRate> server_;  // And in a server.
 
   std::optional<Probe> probe_;
   Pacer probe_pacer_;

@@ -1,0 +1,93 @@
+#include "mesh/uplink/server_rate.h"
+
+#include <cmath>
+
+#include "base/trace.h"
+
+namespace mixcast {
+namespace {
+
+// Well above the pacer's own bursts, and the jitter of most paths.
+constexpr Duration kQueue = 40ms;
+// A link that opens while the buffer is full takes that for its base delay, and shows only the loss.
+constexpr double kHeavyLoss = 0.25;
+// Between the two echoes of a vote. Over less, SendHistory's steps would blur it.
+constexpr Duration kShortestSpan = 150ms;
+constexpr Duration kLongestSpan = 1s;
+// Two receivers may well both have slow downlinks.
+constexpr int kFewestVoters = 3;
+constexpr Duration kLongestPause = 200ms;
+constexpr double kHeadroom = 0.95;
+// A full buffer drops unevenly, so that most votes are too high.
+constexpr double kMildestAfterOverflow = 0.6;
+constexpr Rate kLeast = Rate::kbps(300);
+// Cuts this close together have one cause.
+constexpr Duration kEpisode = 5s;
+constexpr Duration kSlowestDoubling = 10min;
+
+}  // namespace
+
+void ServerRate::note_echo(Instant now, const QueueGauge::Feedback& feedback, bool served) {
+  paths_.resize(std::max<std::size_t>(paths_.size(), feedback.from.link + 1));
+  Path& path = paths_[feedback.from.link];
+  if (path.id != feedback.from) path = {.id = feedback.from};
+  const Duration queue = path.base.excess(now, feedback.echo);
+  if (served) path.served = now;
+
+  const Duration span = feedback.sent - path.sent;
+  if (span < kShortestSpan) return;
+  const int datagrams =
+      static_cast<std::uint16_t>(feedback.counter - std::exchange(path.counter, feedback.counter));
+  const int lost =
+      static_cast<std::int8_t>(feedback.echo.lost - std::exchange(path.lost, feedback.echo.lost));
+  const double lately = std::clamp(lost / (datagrams + 1.0), 0.0, 0.9);
+  // Loss must show twice, since a short outage is no limit.
+  const double loss = std::min(lately, std::exchange(path.loss, lately));
+  // After a hiccup they all leave at once, which says nothing.
+  const Duration busy = span + queue - path.queue;
+  const bool full = std::min(queue, path.queue) >= kQueue || loss >= kHeavyLoss;
+  path.vote.reset();
+  if (full && path.sent > cut_ && span < kLongestSpan && busy > span / 2)
+    path.vote = Rate::of(history_.between(path.sent, feedback.sent), busy) * (1 - loss);
+  path.sent = feedback.sent;
+  path.queue = queue;
+}
+
+std::optional<Duration> ServerRate::tick(Instant now) {
+  if (now - counted_ < kShortestSpan) return std::nullopt;
+  counted_ = now;
+  if (rate_ < told_)
+    rate_ = std::min(cut_to_ * (1 + std::pow(to_seconds(now - cut_) / to_seconds(doubling_), 3)), told_);
+
+  std::size_t voters = 0;
+  std::vector<std::pair<Rate, Duration>> votes;
+  for (const Path& path : paths_) {
+    if (now - path.served > kLongestSpan) continue;
+    ++voters;
+    if (path.vote && *path.vote < rate_)
+      votes.emplace_back(*path.vote,
+                         path.loss >= kHeavyLoss ? kLongestPause : std::min(path.queue, kLongestPause));
+  }
+  if (voters < kFewestVoters || 2 * votes.size() <= voters) return std::nullopt;
+  // The median of all voters, those who see no limit included.
+  std::ranges::nth_element(votes, votes.begin() + static_cast<std::ptrdiff_t>(voters / 2));
+  const auto [line, pause] = votes[voters / 2];
+  cut(now, line, pause);
+  MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"pause_ms", pause});
+  return pause;
+}
+
+void ServerRate::cut(Instant now, Rate line, Duration pause) {
+  if (now - cut_ > kSlowestDoubling) {
+    doubling_ = kFirstDoubling;
+  } else if (now - cut_ > kEpisode) {
+    doubling_ = std::min(2 * doubling_, kSlowestDoubling);
+  }
+  rate_ = cut_to_ =
+      std::max(std::min(line * kHeadroom, pause == kLongestPause ? rate_ * kMildestAfterOverflow : rate_),
+               std::min(kLeast, told_));
+  cut_ = now;
+  for (Path& path : paths_) path.vote.reset();
+}
+
+}  // namespace mixcast

@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include "mesh/uplink/uplink.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Rate kTold = Rate::kbps(10'000);
+
+// A server that always has something to send, behind a buffer of 200 ms. Each neighbor echoes four times a
+// second.
+struct Server {
+  struct Peer {
+    bool served = true;
+    Duration lie{};  // Added to its delay.
+  };
+
+  void run_for(Duration span) {
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      queue = std::max<Duration>(queue - 1ms, 0ms);
+      while (uplink.may_send(now)) {
+        uplink.note_sent(now, 1200);
+        if (queue < 200ms) queue += line.time_for(1200);
+      }
+      if (const std::size_t turn = now.time_since_epoch() / 1ms % 250; turn < peers.size()) echo(turn);
+      uplink.tick(now);
+      longest_queue = std::max(longest_queue, queue);
+    }
+  }
+  void echo(std::size_t peer) {
+    const wire::Echo echo{.sent = wire::stamp_of(now),
+                          .received = wire::stamp_of(now + queue + peers[peer].lie)};
+    uplink.handle_feedback(now, {{static_cast<std::uint16_t>(peer)}, echo, now},
+                           static_cast<int>(peers.size()), peers[peer].served);
+  }
+
+  Rate line = kTold;
+  std::vector<Peer> peers{12};
+  Instant now{1h};
+  Uplink uplink{kTold, std::nullopt};
+  Duration queue{};
+  Duration longest_queue{};
+};
+
+TEST(ServerRate, FallsToWhatTheLineCarriesAndKeepsItsQueueShort) {
+  for (const double share : {0.9, 0.6}) {
+    Server server{kTold * share};
+    server.run_for(10s);
+    server.longest_queue = 0ms;
+    for (int second = 0; second < 300; ++second) {
+      server.run_for(1s);
+      ASSERT_NEAR(server.uplink.capacity().to_kbps() / server.line.to_kbps(), 1, 0.12);
+    }
+    EXPECT_LT(server.longest_queue, 100ms);
+  }
+}
+
+TEST(ServerRate, ComesBackWhenTheLineDoes) {
+  Server server{kTold * 0.6};
+  server.run_for(10s);
+  server.line = kTold;
+  server.run_for(60s);
+  EXPECT_EQ(server.uplink.capacity(), kTold);
+}
+
+TEST(ServerRate, NeitherStrangersNorHalfOfItsReceiversCanThrottleIt) {
+  Server server;
+  server.peers.resize(100, {.served = false});
+  server.run_for(1s);
+  for (int step = 0; step < 100; ++step) {
+    for (Server::Peer& liar : std::span{server.peers}.subspan(6)) liar.lie += 20ms;
+    server.run_for(100ms);
+    ASSERT_EQ(server.uplink.capacity(), kTold);
+  }
+}
+
+TEST(ServerRate, AHiccupCostsNothing) {
+  Server server;
+  server.run_for(1s);
+  server.queue = 800ms;
+  server.run_for(700ms);
+  EXPECT_EQ(server.uplink.capacity(), kTold);
+}
+
+TEST(Overhead, HoldsUpThePacerButAFloodLeavesNoDebt) {
+  Server server;
+  for (int i = 0; i < 100'000; ++i) server.uplink.note_overhead(server.now, 1000);
+  EXPECT_FALSE(server.uplink.may_send(server.now + 100ms));
+  EXPECT_TRUE(server.uplink.may_send(server.now + 250ms));
+}
+
+}  // namespace
+}  // namespace mixcast
