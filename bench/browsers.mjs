@@ -2,19 +2,24 @@
 // 80 ms from all others and with 0.5% loss. The origin has 10 Mbit/s. Every minute a fifth of the audience is
 // replaced: half of those close the tab, and half crash. A viewer needs about a third of a core.
 //
-//   VIEWERS=40 RUN_S=120 [DELAY_MS=N] [OUT=FILE] tests/product/run build bench/browsers.mjs
+//   [VIEWERS=40] [RUN_S=120] [ROUND_TRIP_MS=80] [LOSS=0.005] [PHONES=0] [TOLD_KBPS=10000] [DELAY_MS=N] [OUT=FILE] \
+//     tests/product/run build bench/browsers.mjs
+//
+// PHONES is the share that uploads nothing, and TOLD_KBPS what the origin is told of its uplink. It exits with 0 when
+// every promise held, 1 when one broke, and 2 when one broke on a machine that was short of CPU, which proves nothing.
 import { writeFileSync } from "node:fs";
 
 import { launchChromium, pictureAge } from "../tests/product/browser.mjs";
 import { Show, sleep, until } from "../tests/product/harness.mjs";
 import { Internet, isolate } from "../tests/product/internet.mjs";
 import { installProbe } from "../tests/product/probe.mjs";
+import { published, tapVideo } from "./browsers/fingerprints.mjs";
 import { judge, percentile } from "./browsers/judge.mjs";
-import { cpuSeconds, processesIn, pssMegabytes } from "./browsers/usage.mjs";
+import { cpuSeconds, processesIn, pssMegabytes, watchMachine } from "./browsers/usage.mjs";
 
 isolate();
 
-const { VIEWERS = 40, RUN_S = 120, DELAY_MS, OUT } = process.env;
+const { VIEWERS = 40, RUN_S = 120, ROUND_TRIP_MS = 80, LOSS = 0.005, PHONES = 0, TOLD_KBPS = 10_000, DELAY_MS, OUT } = process.env;
 const SHOWING_EVERY = 5; // The others decode no video.
 const JOIN_INTERVAL_MS = 500;
 
@@ -28,36 +33,42 @@ async function startOrigin(show, internet) {
 
   const server = await internet.home({ nat: "none", uplinkKbps: 10_000 });
   Object.assign(show, { origin: server.ip, enter: server.enter });
-  const origin = await show.broadcast("--input", "-", "--web-url", page.split("#")[0], ...(DELAY_MS ? ["--delay-ms", DELAY_MS] : []));
+  const flags = ["--web-url", page.split("#")[0], "--upload-kbps", TOLD_KBPS, ...(DELAY_MS ? ["--delay-ms", DELAY_MS] : [])];
+  const origin = await show.broadcast("--input", "-", ...flags);
   show.ffmpeg("-re -stream_loop -1 -i clip.flv -c copy -muxdelay 0 -pes_payload_size 0 -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
   return server;
 }
 
 class Seat {
-  constructor(show, home, uplinkKbps) {
-    Object.assign(this, { show, home, uplinkKbps });
+  constructor(show, home, uplinkKbps, phone) {
+    Object.assign(this, { show, home, uplinkKbps, phone });
   }
 
   async prepare() {
     this.browser ??= await launchChromium(this.show, this.home);
     this.page = await this.browser.newPage();
     await installProbe(this.page);
+    await tapVideo(this.page);
   }
 
   async join(showing) {
     const { page, show } = this;
-    const life = (this.life = { uplinkKbps: this.uplinkKbps, showing, openedAt: Date.now() });
+    const link = `${show.page}?events${this.phone ? "&upload_kbps=0" : ""}`;
+    const life = (this.life = { uplinkKbps: this.phone ? 0 : this.uplinkKbps, showing, openedAt: Date.now() });
     const record = () => window.peer.addEventListener("event", ({ detail }) => (window.events ??= []).push(detail));
     if (showing) {
-      await page.goto(`${show.page}?events`, { waitUntil: "domcontentloaded" });
+      await page.goto(link, { waitUntil: "domcontentloaded" });
       await page.evaluate(record);
       until("it shows a picture", async () => (await pictureAge(page)) !== null).then(() => (life.pictureAt = Date.now()), () => {});
     } else {
       await page.goto(new URL("style.css", show.page).href);
-      await page.evaluate(async (link) => {
+      await page.evaluate(async ([link, maxUploadKbps]) => {
         const { parseLink, Peer } = await import("/peer.js");
-        window.peer = new Peer(parseLink(link), { logEvents: true, waitingSince: performance.timeOrigin });
-      }, show.page);
+        window.peer = new Peer(parseLink(link), { maxUploadKbps, logEvents: true, waitingSince: performance.timeOrigin });
+        (async () => {
+          for (;;) await window.peer.openVideo().pipeTo(new WritableStream());
+        })();
+      }, [link, this.phone ? 0 : undefined]);
       await page.evaluate(record);
     }
     life.cpuFrom = { at: Date.now(), seconds: cpuSeconds(processesIn(this.home)) };
@@ -68,7 +79,7 @@ class Seat {
     const processes = processesIn(this.home);
     life.endedAt = Date.now();
     life.cpuPercent = (1e5 * (cpuSeconds(processes) - life.cpuFrom.seconds)) / (life.endedAt - life.cpuFrom.at);
-    Object.assign(life, await this.page.evaluate(() => ({ events: window.events ?? [], status: window.peer.status })));
+    Object.assign(life, await this.page.evaluate(() => ({ events: window.events ?? [], handed: window.handed, status: window.peer.status })));
     life.pssMb = pssMegabytes(processes);
     return life;
   }
@@ -80,15 +91,17 @@ class Seat {
   }
 }
 
-const { lives, ...sent } = await Show.of(async (show) => {
-  const internet = new Internet(show, { roundTripMs: 80, loss: 0.005 });
+const { lives, segments, machine, ...sent } = await Show.of(async (show) => {
+  const internet = new Internet(show, { roundTripMs: ROUND_TRIP_MS, loss: LOSS });
   const server = await startOrigin(show, internet);
   const seats = [];
   for (let i = 0; i < VIEWERS; ++i) {
     const uplinkKbps = Math.round(1000 + 7000 * ((0.5 + i * 0.618) % 1)); // Even, and in no order.
-    seats.push(new Seat(show, await internet.home({ uplinkKbps }), uplinkKbps));
+    const phone = Math.floor((i + 1) * PHONES) > Math.floor(i * PHONES);
+    seats.push(new Seat(show, await internet.home({ uplinkKbps }), uplinkKbps, phone));
     await seats[i].prepare();
   }
+  const machine = watchMachine();
   let joined = 0;
   const join = (seat) => seat.join(joined++ % SHOWING_EVERY === 0);
   await Promise.all(seats.map((seat, i) => sleep(i * JOIN_INTERVAL_MS).then(() => join(seat))));
@@ -100,7 +113,7 @@ const { lives, ...sent } = await Show.of(async (show) => {
   const browsers = -seats.reduce((sum, { home }) => sum + home.sentBytes(), 0);
   for (let turn = 0; turn < turns; ++turn) {
     await sleep(from + ((turn + 0.5) * RUN_S * 1000) / turns - Date.now());
-    const seat = seats[Math.floor(Math.random() * seats.length)];
+    const seat = seats[Math.floor(((turn * 0.414) % 1) * seats.length)]; // In no order, but the same each run.
     lives.push(await seat.finish());
     await seat.leave(turn % 2 === 1);
     await seat.prepare();
@@ -111,7 +124,9 @@ const { lives, ...sent } = await Show.of(async (show) => {
     from,
     origin: origin + server.sentBytes(),
     browsers: seats.reduce((sum, { home }) => sum + home.sentBytes(), browsers),
+    machine: machine(),
     lives: [...lives, ...(await Promise.all(seats.map((seat) => seat.finish())))],
+    segments: published(show.data),
   };
 });
 
@@ -121,12 +136,14 @@ const playedBytes = played.reduce((sum, { bytes }) => sum + bytes, 0);
 const median = (showing, of) => Math.round(percentile(lives.filter((life) => life.showing === showing).map(of), 0.5));
 const report = {
   viewers: Number(VIEWERS),
-  ...judge(lives, Number(DELAY_MS ?? 5500)),
+  ...judge(lives, segments, Number(DELAY_MS ?? 5500)),
   browser_share: Number((sent.browsers / (sent.browsers + sent.origin)).toFixed(3)),
   overhead: Number(((sent.browsers + sent.origin) / playedBytes - 1).toFixed(3)),
   first_picture_p50_ms: median(true, (life) => (life.pictureAt ?? Infinity) - life.openedAt),
   cpu_percent: { relaying: median(false, (life) => life.cpuPercent), showing: median(true, (life) => life.cpuPercent) },
   pss_mb: { relaying: median(false, (life) => life.pssMb), showing: median(true, (life) => life.pssMb) },
+  machine,
 };
 console.log(JSON.stringify(report));
-process.exit(Object.values(report.violations).some((count) => count > 0) ? 1 : 0);
+if (machine.was_the_limit) console.error("This machine was short of CPU: the figures tell of it, not of the mesh.");
+process.exit(Object.values(report.violations).every((count) => count === 0) ? 0 : machine.was_the_limit ? 2 : 1);
