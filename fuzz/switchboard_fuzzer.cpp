@@ -12,7 +12,11 @@ using browser::ConnectionId;
 namespace {
 
 struct Page final : browser::Connections {
-  void create(ConnectionId id, bool) override { MIXCAST_CHECK(live.insert(id).second && live.size() < 64); }
+  void dial(ConnectionId id, const Address&) override {
+    create(id);
+    connected.insert(id);
+  }
+  void create(ConnectionId id) override { MIXCAST_CHECK(live.insert(id).second && live.size() < 64); }
   void connect(ConnectionId id, const std::string& answer) override {
     MIXCAST_CHECK(live.contains(id) && connected.insert(id).second);
     MIXCAST_CHECK(std::ranges::count(answer, '\n') == std::ranges::count(answer, '='));

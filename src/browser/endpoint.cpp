@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "rtc/host_identity.h"
-
 namespace mixcast::browser {
 namespace {
 
@@ -47,21 +45,6 @@ bool has_hidden_name(const Endpoint::Candidate& candidate) {
   constexpr std::size_t kUuidLength = 36;
   return candidate.host.find_first_not_of("0123456789abcdef-") == kUuidLength &&
          candidate.host.substr(kUuidLength) == ".local";
-}
-
-std::string answer(const Endpoint& endpoint, std::string_view session_lines, std::string_view setup) {
-  std::string sdp = fmt::format(
-      "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n{}"
-      "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\nc=IN IP4 "
-      "0.0.0.0\r\na=mid:0\r\na=sctp-port:5000\r\n"
-      "a=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 {}\r\na=setup:{}\r\n",
-      session_lines, endpoint.user, endpoint.password, endpoint.fingerprint, setup);
-  int rank = 0;
-  for (const auto& [host, port] : endpoint.candidates) {
-    ++rank;
-    sdp += fmt::format("a=candidate:{} 1 udp {} {} {} typ host\r\n", rank, 2'000'000'000 + rank, host, port);
-  }
-  return sdp;
 }
 
 }  // namespace
@@ -111,16 +94,19 @@ Endpoint Endpoint::confined_to(const Address& seen, const Endpoint& ours) const 
 }
 
 std::string answer_of_browser(const Endpoint& theirs, const Endpoint& ours) {
-  return answer(theirs, "", theirs.user + theirs.password < ours.user + ours.password ? "active" : "passive");
-}
-
-std::string answer_of_native_host(const Address& address) {
-  const std::string host{split(address.to_string(), address.is_v4() ? ":" : "[]").front()};
-  return answer({std::string{rtc::kHostUser},
-                 std::string{rtc::kHostPassword},
-                 std::string{rtc::kHostFingerprint},
-                 {{host, std::to_string(address.port)}}},
-                "a=ice-lite\r\n", "passive");
+  std::string sdp = fmt::format(
+      "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n"
+      "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\nc=IN IP4 "
+      "0.0.0.0\r\na=mid:0\r\na=sctp-port:5000\r\n"
+      "a=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 {}\r\na=setup:{}\r\n",
+      theirs.user, theirs.password, theirs.fingerprint,
+      theirs.user + theirs.password < ours.user + ours.password ? "active" : "passive");
+  int rank = 0;
+  for (const auto& [host, port] : theirs.candidates) {
+    ++rank;
+    sdp += fmt::format("a=candidate:{} 1 udp {} {} {} typ host\r\n", rank, 2'000'000'000 + rank, host, port);
+  }
+  return sdp;
 }
 
 }  // namespace mixcast::browser

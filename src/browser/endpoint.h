@@ -40,6 +40,5 @@ struct Endpoint {
 // Both browsers make offers, and each makes up the other's answer. So it does not matter who calls whom, or
 // whether both call at once. ICE settles which of them leads, and their user names who begins DTLS.
 [[nodiscard]] std::string answer_of_browser(const Endpoint& theirs, const Endpoint& ours);
-[[nodiscard]] std::string answer_of_native_host(const Address& address);
 
 }  // namespace mixcast::browser

@@ -111,8 +111,7 @@ Switchboard::Channel* Switchboard::add(Instant now, const Address& address, cons
   const ConnectionId id{++created_};
   if (const auto evicted = is_tracker(address) ? std::nullopt : places_.add(payer, id))
     close(*find(*evicted));
-  connections_.create(id, address.browser);
-  if (!address.browser) connections_.connect(id, answer_of_native_host(address));
+  address.browser ? connections_.create(id) : connections_.dial(id, address);
   return &channels_.emplace_back(
       Channel{.id = id, .address = address, .created = now, .heard = now, .introducer = introducer});
 }

@@ -16,8 +16,10 @@ enum class ConnectionId : std::int32_t {};
 class Connections {
  public:
   virtual ~Connections() = default;
-  // With `gather`, it finds its public address, and its offer comes back through handle_offer().
-  virtual void create(ConnectionId id, bool gather) = 0;
+  // To a native host. The page knows their common credentials, so that it can dial while we are loading.
+  virtual void dial(ConnectionId id, const Address& host) = 0;
+  // For another browser. It finds its public address, and its offer comes back through handle_offer().
+  virtual void create(ConnectionId id) = 0;
   virtual void connect(ConnectionId id, const std::string& answer) = 0;
   virtual void send(ConnectionId id, ByteView message) = 0;
   virtual void close(ConnectionId id) = 0;

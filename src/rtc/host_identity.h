@@ -9,7 +9,7 @@
 // reach a host knowing only its address, with no signalling. journal/data-channels.md has the alternatives.
 namespace mixcast::rtc {
 
-inline constexpr std::string_view kHostUser = "mixcast";
+// web/peer.js has this too, and the certificate's fingerprint.
 inline constexpr std::string_view kHostPassword = "mixcast+has+no+password";
 
 // A P-256 scalar.
@@ -24,8 +24,5 @@ k8P9eKfHfTk7wf1+SCdmccsCIQDlGMPGX8wwtQ69MFzfbwQJUjLSxdP0fRzDWzlu
 87ndIQ==
 -----END CERTIFICATE-----
 )";
-// Its SHA-256.
-inline constexpr std::string_view kHostFingerprint =
-    "20:AC:10:76:F2:9C:DE:55:F6:39:09:09:5E:88:B8:A6:6D:AE:45:E4:1D:64:A0:16:C6:DA:4A:1B:AC:4D:E4:2F";
 
 }  // namespace mixcast::rtc

@@ -10,7 +10,8 @@
 #define TO_WORKER(name) extern "C" __attribute__((export_name(#name)))
 
 FROM_WORKER(now) double worker_now_ms();
-FROM_WORKER(create) void worker_create(int connection, bool gather);
+FROM_WORKER(dial) void worker_dial(int connection, const char* host, std::size_t size);
+FROM_WORKER(create) void worker_create(int connection);
 FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
@@ -34,7 +35,11 @@ constexpr Duration kStatusInterval = 100ms;
 Instant read_clock() { return Instant{from_ms(worker_now_ms())}; }
 
 class WorkerConnections final : public browser::Connections {
-  void create(ConnectionId id, bool gather) override { worker_create(static_cast<int>(id), gather); }
+  void dial(ConnectionId id, const Address& host) override {
+    const std::string text = host.to_string();
+    worker_dial(static_cast<int>(id), text.data(), text.size());
+  }
+  void create(ConnectionId id) override { worker_create(static_cast<int>(id)); }
   void connect(ConnectionId id, const std::string& answer) override {
     worker_connect(static_cast<int>(id), answer.data(), answer.size());
   }

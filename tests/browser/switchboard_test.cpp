@@ -30,6 +30,7 @@ std::string offer_of(const std::string& user, const std::string& ip = "203.0.113
 // A switchboard whose channel to the tracker, the first, is open.
 struct Tab final : Connections {
   struct Connection {
+    Address host;
     std::string answer;
     std::vector<Bytes> sent;
     bool closed = false;
@@ -41,7 +42,8 @@ struct Tab final : Connections {
     made[1].sent.clear();
   }
 
-  void create(ConnectionId id, bool) override { made[static_cast<int>(id)]; }
+  void dial(ConnectionId id, const Address& host) override { made[static_cast<int>(id)].host = host; }
+  void create(ConnectionId id) override { made[static_cast<int>(id)]; }
   void connect(ConnectionId id, const std::string& answer) override {
     EXPECT_EQ(std::exchange(made.at(static_cast<int>(id)).answer, answer), "");
   }
@@ -147,7 +149,7 @@ TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {
   tab.run_for(2s);
   EXPECT_TRUE(tab.made[1].closed);
   tab.board.send(tab.now, kTracker, kDatagram, {});
-  EXPECT_THAT(tab.made[2].answer, HasSubstr("0.0.0.1 7700"));
+  EXPECT_EQ(tab.made[2].host, kTracker);
 }
 
 TEST(Switchboard, NobodyCanMakeItOpenConnectionsWithoutEnd) {

@@ -5,6 +5,8 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <fstream>
+
 #include "rtc/host_identity.h"
 #include "rtc/signals.h"
 #include "tests/rtc/packets.h"
@@ -169,7 +171,10 @@ TEST_F(GatewayTest, ItsCertificateIsTheOneThatThePageExpects) {
               nullptr);
   std::string text;
   for (const std::uint8_t byte : digest) text += fmt::format(":{:02X}", byte);
-  EXPECT_EQ(text.substr(1), kHostFingerprint);
+  std::stringstream page;
+  page << std::ifstream{MIXCAST_SOURCE_DIR "/web/peer.js"}.rdbuf();
+  EXPECT_THAT(page.str(), testing::HasSubstr(text.substr(1)));
+  EXPECT_THAT(page.str(), testing::HasSubstr(std::string{kHostPassword}));
 }
 
 TEST_F(GatewayTest, AForgedAddressLeavesNoStateAndDrawsNoMoreThanItSent) {
