@@ -2,7 +2,7 @@ find_package(tomlplusplus REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 mixcast_layer(mixcast_lab lab
-  DEPENDS mixcast_roles tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads)
+  DEPENDS mixcast_roles mixcast_browser tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json Threads::Threads)
 
 add_executable(mixcast-lab main.cpp)
 target_link_libraries(mixcast-lab PRIVATE mixcast_lab $<$<NOT:$<BOOL:${MIXCAST_SANITIZE}>>:jemalloc>)

@@ -17,7 +17,7 @@ foreach(area IN LISTS areas)
   file(GLOB sources CONFIGURE_DEPENDS ${area}/*.cpp)
   add_executable(${area}_tests EXCLUDE_FROM_ALL ${sources})
   set_target_properties(${area}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-  target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest mixcast_browser GTest::gmock_main)
+  target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest GTest::gmock_main)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${area}_tests TEST_PREFIX ${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

@@ -1,6 +1,7 @@
 #include "lab/sim/machine.h"
 
 #include "lab/scenario/facts_of.h"
+#include "lab/sim/webrtc/gateway.h"
 
 namespace mixcast::lab {
 namespace {
@@ -87,12 +88,12 @@ void Machine::take(Desk& desk, const Step& step) {
 }
 
 void Machine::start(Desk& desk) {
-  if (const Host& self = desk.world.hosts[id_]; self.client != Client::kNative) {
-    desk.world.channels[id_] = std::make_unique<Channels>(Random{random_.next()}, self.loss);
-    channels_ = desk.world.channels[id_].get();
-  }
   process_ = desk.launch(desk.world, id_, tick(desk), draw_seed(random_));
   node_ = &process_->node();
+  if (desk.world.has_browsers && desk.world.hosts[id_].client == Client::kNative) {
+    gateway_ = std::make_unique<webrtc::Gateway>(*node_);
+    node_ = gateway_.get();
+  }
   settle(desk);
 }
 
@@ -107,6 +108,7 @@ void Machine::resume(Desk& desk) {
 
 void Machine::end(Desk& desk) {
   process_->finish(tick(desk));
+  gateway_.reset();
   process_.reset();
   hot_ = {};
   wakes_ = Duration::max();
@@ -127,14 +129,7 @@ void Machine::hold(Parcel& parcel) {
 }
 
 void Machine::read(Desk& desk, Parcel& parcel) {
-  Address from = address_of(desk.world.network.addresses().outside(parcel.flight.from));
-  from.browser = parcel.from_browser;
-  if (channels_ != nullptr) channels_->note_received(now_, from);
-  if (channels_ != nullptr || from.browser) {
-    // Every second packet is acknowledged.
-    unacknowledged_ += Channels::packets_for(parcel.flight.ip_bytes - Channels::kPacketOverhead);
-    for (; unacknowledged_ >= 2; unacknowledged_ -= 2) send_overhead(desk, Channels::kPacketOverhead);
-  }
+  const Address from = address_of(desk.world.network.addresses().outside(parcel.flight.from));
   node_->handle_datagram(zero_ + now_,
                          {.from = from, .bytes = parcel.bytes(), .arrived = zero_ + parcel.due()});
   settle(desk);
@@ -144,10 +139,8 @@ void Machine::settle(Desk& desk) {
   const Tick now = tick(desk);
   for (int count = 0; const auto transmit = node_->poll_transmit(now.local, desk.buffer); ++count) {
     if (count == kMaxTransmitsAtOnce) return give_up(desk, "poll_transmit() never runs dry");
-    channels_ != nullptr ? send_in_channel(desk, *transmit) : send(desk, *transmit, desk.buffer);
+    send(desk, *transmit);
   }
-  while (const auto due = channels_ != nullptr ? channels_->take_due(now_) : std::nullopt)
-    send(desk, due->transmit, due->bytes);
   process_->drain(now);
   if (node_->finished()) {
     if (!stopping_) process_->note(now, Change::kExited);
@@ -156,29 +149,11 @@ void Machine::settle(Desk& desk) {
   }
   const Instant wakeup = std::max(node_->next_wakeup(), now.local);
   wakes_ = std::min(wakeup - zero_, process_->next_chore());
-  if (channels_ != nullptr) wakes_ = std::min(wakes_, channels_->next_due());
 }
 
-void Machine::send_in_channel(Desk& desk, const Transmit& transmit) {
-  const Network& network = desk.world.network;
-  const HostId to = network.addresses().inside(endpoint_of(transmit.to)).host;
-  if (to < 0 || to >= network.host_count()) return;
-  channels_->send(now_, 2 * network.path_delay(id_, to), transmit,
-                  ByteView{desk.buffer}.first(transmit.size));
-}
-
-// It takes room on our line, and goes nowhere.
-void Machine::send_overhead(Desk& desk, int ip_bytes) {
-  std::ignore = desk.world.network.send(now_, id_, {.host = -1}, ip_bytes);
-  Traffic& traffic = desk.tally.traffic;
-  role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
-}
-
-void Machine::send(Desk& desk, const Transmit& transmit, ByteView bytes) {
+void Machine::send(Desk& desk, const Transmit& transmit) {
   MIXCAST_CHECK(transmit.size + transmit.omitted <= kMaxDatagram);
-  const int size = static_cast<int>(transmit.size + transmit.omitted);
-  const int ip_bytes = size + (channels_ != nullptr ? Channels::packets_for(size) * Channels::kPacketOverhead
-                                                    : transmit.to.header_bytes());
+  const int ip_bytes = static_cast<int>(transmit.size + transmit.omitted) + transmit.to.header_bytes();
   const Endpoint to = desk.world.network.addresses().inside(endpoint_of(transmit.to));
   const Sent sent = desk.world.network.send(now_, id_, to, ip_bytes);
   ++desk.packets;
@@ -187,12 +162,10 @@ void Machine::send(Desk& desk, const Transmit& transmit, ByteView bytes) {
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
   if (transmit.coded) process_->note_coded(tick(desk), to.host);
   if (!sent.flight) return;
-  Parcel parcel{.flight = *sent.flight,
-                .size = static_cast<std::uint16_t>(transmit.size),
-                .coded = transmit.coded,
-                .from_browser = channels_ != nullptr};
+  Parcel parcel{
+      .flight = *sent.flight, .size = static_cast<std::uint16_t>(transmit.size), .coded = transmit.coded};
   parcel.flight.arrives = std::max(parcel.flight.arrives, now_ + desk.least_flight);
-  desk.post.send(desk.thread, parcel, bytes.first(transmit.size));
+  desk.post.send(desk.thread, parcel, ByteView{desk.buffer}.first(transmit.size));
 }
 
 void Machine::give_up(Desk& desk, std::string_view why) {

@@ -42,16 +42,14 @@ class Machine {
   void hold(Parcel& parcel);
   void read(Desk& desk, Parcel& parcel);
   void settle(Desk& desk);
-  void send(Desk& desk, const Transmit& transmit, ByteView bytes);
-  void send_in_channel(Desk& desk, const Transmit& transmit);
-  void send_overhead(Desk& desk, int ip_bytes);
+  void send(Desk& desk, const Transmit& transmit);
   void give_up(Desk& desk, std::string_view why);
 
   std::unique_ptr<Process> process_;
+  std::unique_ptr<Node> gateway_;  // Around a native host, if browsers may call.
   std::unique_ptr<HostTrace> trace_;
   HotMemory hot_;
   Node* node_ = nullptr;
-  Channels* channels_ = nullptr;  // Only in a browser.
   Duration now_ = -kWarmUp;
   Duration wakes_ = Duration::max();
   Instant zero_;  // What the host's clock reads at time 0.
@@ -59,8 +57,7 @@ class Machine {
   Role role_;
   bool paused_ = false;
   bool stopping_ = false;
-  int unacknowledged_ = 0;  // SCTP packets.
-  int idle_wakeups_ = 0;    // In a row, without asking for a later one.
+  int idle_wakeups_ = 0;  // In a row, without asking for a later one.
   std::vector<Step> steps_;
   Crate socket_buffer_;  // Fills only while paused.
   int socket_buffer_used_ = 0;

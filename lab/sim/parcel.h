@@ -15,7 +15,6 @@ struct Parcel {
   std::int32_t downlink_us = -1;  // How long it spends in the downlink. Unknown until it gets there.
   std::uint16_t size = 0;
   bool coded = false;
-  bool from_browser = false;
 
   [[nodiscard]] bool entered_downlink() const { return downlink_us >= 0; }
   // When its receiver must next look at it.

@@ -5,6 +5,7 @@
 #include "lab/scenario/tickets.h"
 #include "lab/sim/hot_viewer.h"
 #include "lab/sim/launch.h"
+#include "lab/sim/webrtc/tab.h"
 #include "lab/strategy/ablations.h"
 #include "lab/strategy/rival.h"
 #include "mesh/viewer.h"
@@ -24,8 +25,6 @@ ViewerConfig config_of(const World& world, HostId host) {
       .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
   if (world.scenario.origin.tickets) config.ticket = ticket_for(world.crypto, world.key, host);
   config.conduct = ablation(world.options.strategy);
-  if (const Channels* channels = world.channels[host].get())
-    config.held_back = [channels](const Address& to) { return channels->held_back(to); };
   if (self.client == Client::kPhone) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
@@ -43,9 +42,13 @@ class ViewerProcess final : public Process {
         honest_(world.hosts[host].behavior == Behavior::kHonest),
         judge_(world.record, facts_of(host, world.hosts[host]), now.at) {
     start(now);
+    if constexpr (std::is_same_v<ViewerType, Viewer>) {
+      if (in_browser())
+        tab_ = std::make_unique<webrtc::Tab>(*viewer_, viewer_->introducers(), world.trackers);
+    }
   }
 
-  Node& node() override { return *viewer_; }
+  Node& node() override { return tab_ ? static_cast<Node&>(*tab_) : *viewer_; }
 
   void drain(const Tick& now) override {
     while (const auto event = viewer_->poll_event()) {
@@ -81,6 +84,8 @@ class ViewerProcess final : public Process {
   std::optional<ViewerStats> viewer_stats() override { return viewer_->take_stats(); }
 
  private:
+  [[nodiscard]] bool in_browser() const { return world_.hosts[host_].client != Client::kNative; }
+
   void start(const Tick& now) {
     ViewerConfig config = config_of(world_, host_);
     resting_ = viewer_ && !resting_;
@@ -88,6 +93,7 @@ class ViewerProcess final : public Process {
     if constexpr (std::is_same_v<ViewerType, RivalViewer>) {
       viewer_.emplace(now.local, world_.crypto, std::move(config), seed_, *world_.rival);
     } else {
+      if (in_browser()) config.held_back = [this](const Address& to) { return tab_->held_back(to); };
       viewer_.emplace(now.local, world_.crypto, std::move(config), seed_);
     }
     if (const auto life = lifetime(world_.hosts[host_].behavior)) {
@@ -121,6 +127,7 @@ class ViewerProcess final : public Process {
   NeighborCounter neighbors_;
   bool honest_;  // The limit of 20 neighbors is not for relays, and a glutton does not keep it.
   std::optional<ViewerType> viewer_;
+  std::unique_ptr<webrtc::Tab> tab_;  // Rivals have none, and run as native viewers.
   ViewerJudge judge_;
 };
 

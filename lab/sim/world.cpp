@@ -33,9 +33,9 @@ World::World(Scenario plan, const Options& options, int threads)
       crypto(options.gullible ? gullible_crypto() : stand_in_crypto()),
       key(draw_key(scenario, crypto)),
       trackers(tracker_addresses(scenario)),
+      has_browsers(std::ranges::count(hosts, Client::kNative, &Host::client) < std::ssize(hosts)),
       network(scenario, hosts),
-      record(facts_of(scenario, options, Mode::kSimulation), threads),
-      channels(hosts.size()) {}
+      record(facts_of(scenario, options, Mode::kSimulation), threads) {}
 
 EventTime World::wall_clock(HostId host, Duration now) const {
   return kEventStart + now + hosts[host].clock_skew;

@@ -7,7 +7,6 @@
 #include "lab/network/network.h"
 #include "lab/record/record.h"
 #include "lab/scenario/options.h"
-#include "lab/sim/channels.h"
 #include "lab/sim/origin_disk.h"
 #include "lab/strategy/strategy.h"
 
@@ -38,9 +37,9 @@ struct World {
   const Crypto& crypto;
   const EventKey key;
   const std::vector<Address> trackers;
+  const bool has_browsers;
   Network network;
   Record record;
-  std::vector<std::unique_ptr<Channels>> channels;  // By host: those of a browser, which it alone touches.
 
   // Only the origin touches these during a round.
   OriginDisk disk;

@@ -2,7 +2,6 @@
 
 #include "base/trace.h"
 #include "browser/switchboard.h"
-#include "link/datagrams.h"
 #include "mesh/viewer.h"
 #include "watch/showing.h"
 
@@ -118,10 +117,8 @@ class Peer {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
       if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;
-      // Only a dial is worth a new connection to a browser. One that dials us opens its own.
-      const bool knocks = buffer[0] == linking::kFirstHandshake;
-      switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size),
-                        knocks ? viewer_.introducers().of(transmit->to) : std::nullopt);
+      const ByteView datagram = ByteView{buffer}.first(transmit->size);
+      switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
     }
   }
 

@@ -26,7 +26,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"mesh", {"base", "coding", "crypto", "link", "media", "schedule", "ticket", "tracker", "wire"}},
     {"rtc", {"base", "crypto"}},
     {"browser", {"base", "crypto", "rtc"}},
-    {"wasm", {"base", "browser", "link", "mesh", "rtc", "watch"}},
+    {"wasm", {"base", "browser", "mesh", "rtc", "watch"}},
     {"os", {"base"}},
     {"net", {"base", "os"}},
     {"router", {"base", "net", "os"}},

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "link/datagrams.h"
 
 namespace mixcast {
 
@@ -19,7 +20,9 @@ class Introducers {
     entries_.push_back({named.address, introducer});
   }
 
-  [[nodiscard]] std::optional<Address> of(const Address& browser) const {
+  // Only a dial is worth a new connection to a browser. One that dials us opens its own.
+  [[nodiscard]] std::optional<Address> of(const Address& browser, ByteView datagram) const {
+    if (datagram[0] != linking::kFirstHandshake) return std::nullopt;
     const auto entry = std::ranges::find(entries_, browser, &Entry::named);
     return entry == entries_.end() ? std::nullopt : std::optional{entry->introducer};
   }
