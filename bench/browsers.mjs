@@ -65,9 +65,8 @@ class Seat {
       await page.evaluate(async ([link, maxUploadKbps]) => {
         const { parseLink, Peer } = await import("/peer.js");
         window.peer = new Peer(parseLink(link), { maxUploadKbps, logEvents: true, waitingSince: performance.timeOrigin });
-        (async () => {
-          for (;;) await window.peer.openVideo().pipeTo(new WritableStream());
-        })();
+        const drain = () => window.peer.openVideo().pipeTo(new WritableStream()).then(drain);
+        window.peer.addEventListener("status", drain, { once: true });
       }, [link, this.phone ? 0 : undefined]);
       await page.evaluate(record);
     }
