@@ -129,6 +129,12 @@ TEST_F(Assembling, SealedSparesStandInForAnyRows) {
   EXPECT_TRUE(push(kHonest, large, rows.back()).verified);
 }
 
+TEST(Rows, FitOneOfChromiumsPacketsAtEverySize) {
+  constexpr std::size_t kAround = kLinkHeaderBytes + wire::kStampBytes + wire::kCodedOverhead + kLinkTagBytes;
+  for (wire::SegmentHeader header; header.size < UINT16_MAX; ++header.size)
+    ASSERT_LE(kAround + shape_of(header).row_bytes(), 1160 - 16 /* an acknowledgement */);
+}
+
 TEST(Seals, FitADatagramAtEverySize) {
   for (wire::SegmentHeader header; header.size < UINT16_MAX; ++header.size) {
     header.spares = header.size % (wire::kMaxSpares + 1);

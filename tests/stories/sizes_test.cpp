@@ -44,6 +44,19 @@ TEST(Browsers, CarryTheStreamForEachOtherThroughSctpsWindows) {
   EXPECT_LE(mesh.figure("origin_share"), 0.2);
 }
 
+// All calls go through the origin's own line.
+TEST(Browsers, ACrowdGetsInByWayOfTheOriginsOwnTracker) {
+  Mesh mesh({.viewers = 40,
+             .toml = R"(
+    origin = {own_tracker = true, trackers = 0}
+    network = {region_shares = [1.0], region_rtt_ms = [[80]]}
+    audience.class = [{client = "browser", nat = "port_restricted"}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("origin_share"), 0.2);
+}
+
 // With up to 20 viewers, nobody could have too many neighbors.
 TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
   Mesh mesh({.viewers = 60, .bitrate_kbps = 500});
