@@ -9,10 +9,10 @@ namespace {
 struct Browser {
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += kStep) {
-      const std::int64_t handed = (ramp.rate() * share).bytes_in(kStep);
+      const std::int64_t handed = (ramp.rate() * (in_keyframe() ? 1 : share)).bytes_in(kStep);
       const std::int64_t left = std::min(held + handed, window.bytes_in(kStep));
       held += handed - left;
-      ramp.note_sent(handed);
+      ramp.note_sent(now, handed);
       ramp.note_held_back(now, held);
       queue = std::clamp<Duration>(queue + line.time_for(left) - kStep, 0ms, 200ms);
       if (now.time_since_epoch() % 120ms == 0ms)
@@ -20,11 +20,14 @@ struct Browser {
     }
   }
 
+  [[nodiscard]] bool in_keyframe() const { return now.time_since_epoch() % 2s < keyframe; }
+
   static constexpr Duration kStep = 10ms;
   Rate line;
   double share = 0.8;
   Rate window = Rate::kbps(1e5);
   Duration foreign_queue{};
+  Duration keyframe{};  // Every two seconds, it uses all of its rate for so long.
 
   Instant now{1h};
   RateRamp ramp;
@@ -42,6 +45,27 @@ TEST(RateRamp, FindsAnyLineWithinSecondsAndStaysNearIt) {
       ASSERT_LT(browser.ramp.rate().to_kbps(), 1.5 * kbps);
     }
   }
+}
+
+TEST(RateRamp, KeyframesShowTheLineThoughLittleOfItIsUsed) {
+  for (const double share : {0.3, 0.7}) {
+    Browser browser{.line = Rate::kbps(6'000), .share = share, .keyframe = 400ms};
+    browser.run_for(10s);
+    double sum = 0;
+    for (int second = 0; second < 100; ++second) {
+      browser.run_for(1s);
+      sum += browser.ramp.rate().to_kbps();
+    }
+    EXPECT_NEAR(sum / 100, 6'000, 600);
+  }
+}
+
+TEST(RateRamp, FollowsALineThatShrinks) {
+  Browser browser{Rate::kbps(6'000)};
+  browser.run_for(20s);
+  browser.line = Rate::kbps(1'500);
+  browser.run_for(10s);
+  EXPECT_LT(browser.ramp.rate(), Rate::kbps(2'000));
 }
 
 TEST(RateRamp, BytesThatWaitForAWindowEarnNoGrowth) {
