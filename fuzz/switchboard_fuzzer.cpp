@@ -12,11 +12,13 @@ using browser::ConnectionId;
 namespace {
 
 struct Page final : browser::Connections {
-  void dial(ConnectionId id, const Address&) override {
-    create(id);
+  void dial(ConnectionId id, const Address& host) override {
+    create(id, host);
     connected.insert(id);
   }
-  void create(ConnectionId id) override { MIXCAST_CHECK(live.insert(id).second && live.size() < 64); }
+  void create(ConnectionId id, const Address&) override {
+    MIXCAST_CHECK(live.insert(id).second && live.size() < 64);
+  }
   void connect(ConnectionId id, const std::string& answer) override {
     MIXCAST_CHECK(live.contains(id) && connected.insert(id).second);
     MIXCAST_CHECK(std::ranges::count(answer, '\n') == std::ranges::count(answer, '='));

@@ -43,8 +43,7 @@ class ViewerProcess final : public Process {
         judge_(world.record, facts_of(host, world.hosts[host]), now.at) {
     start(now);
     if constexpr (std::is_same_v<ViewerType, Viewer>) {
-      if (in_browser())
-        tab_ = std::make_unique<webrtc::Tab>(*viewer_, viewer_->introducers(), world.trackers);
+      if (in_browser()) tab_ = std::make_unique<webrtc::Tab>(*viewer_, world.trackers);
     }
   }
 

@@ -10,12 +10,15 @@ namespace {
 
 // Opening takes up to nine round trips.
 constexpr Duration kOpeningLimit = 4s;
+constexpr Duration kConnectingTime = 1500ms;  // For the last six of them.
 // Longer than any link is quiet, and than a viewer takes to dial a lost neighbor again.
 constexpr Duration kIdleLimit = 6s;
 constexpr Duration kRepeatInterval = 300ms;
 // A native host that has restarted still passes ICE's checks, so only our pings show that the channel is
 // gone.
 constexpr Duration kSilenceLimit = 5 * kRepeatInterval;
+// Longer than an answer takes through a full buffer, which pings would only fill further.
+constexpr Duration kPingAfter = 600ms;
 
 // A connection costs a browser as much as a thousand packets. Dials and answers each have this allowance, so
 // that callers cannot keep us from dialing.
@@ -42,7 +45,7 @@ void Switchboard::send(Instant now, const Address& to, ByteView datagram,
                        const std::optional<Address>& introducer) {
   Channel* channel = find(to);
   const Channel* by_way_of = introducer ? find(*introducer) : nullptr;
-  const bool reachable = !to.browser || (by_way_of != nullptr && by_way_of->open);
+  const bool reachable = !to.browser || (by_way_of != nullptr && by_way_of->open && is_worth_calling());
   if (channel == nullptr && reachable &&
       (is_tracker(to) || dials_.take(now, 1, kConnectionsPerSecond, kConnectionBurst)))
     channel = add(now, to, introducer.value_or(Address{}), to);
@@ -58,7 +61,9 @@ std::optional<Address> Switchboard::handle_message(Instant now, ConnectionId id,
   Channel* channel = find(id);
   if (channel == nullptr) return std::nullopt;
   channel->heard = now;
-  channel->unanswered_since = kNever;
+  if (channel->unanswered_since != kNever)
+    channel->answer_time +=
+        (now - std::exchange(channel->unanswered_since, kNever) - channel->answer_time) / 2;
   channel->credit = std::min(channel->credit + message.size(), kMaxChannels * kCreditPerCall);
   if (rtc::is_signal(message)) {
     handle_signal(now, *channel, message);
@@ -74,13 +79,14 @@ void Switchboard::handle_offer(Instant now, ConnectionId id, std::string_view sd
   channel->ours = Endpoint::from_offer(sdp);
   if (!channel->ours) return close(*channel);
   describe_ourselves(now, *channel);
-  if (channel->theirs) connect(*channel);
+  if (channel->theirs) connect(now, *channel);
 }
 
 void Switchboard::handle_open(Instant now, ConnectionId id) {
   Channel* channel = find(id);
   if (channel == nullptr || std::exchange(channel->open, true)) return;
   channel->used = channel->heard = now;
+  reached_browser_ = reached_browser_ || channel->address.browser;
   if (!channel->waiting.empty()) connections_.send(id, std::exchange(channel->waiting, {}));
 }
 
@@ -96,6 +102,10 @@ std::size_t Switchboard::held_back(const Address& to) const {
 void Switchboard::tick(Instant now) {
   for (auto next = channels_.begin(); next != channels_.end();) {
     Channel& channel = *next++;
+    if (!channel.open && now > channel.overdue) {
+      channel.overdue = kNever;
+      ++unreached_;
+    }
     if (is_over(now, channel)) {
       close(channel);
     } else if (now >= channel.repeat_at) {
@@ -111,12 +121,13 @@ Switchboard::Channel* Switchboard::add(Instant now, const Address& address, cons
   const ConnectionId id{++created_};
   if (const auto evicted = is_tracker(address) ? std::nullopt : places_.add(payer, id))
     close(*find(*evicted));
-  address.browser ? connections_.create(id) : connections_.dial(id, address);
+  address.browser ? connections_.create(id, stun_server()) : connections_.dial(id, address);
   return &channels_.emplace_back(
       Channel{.id = id, .address = address, .created = now, .heard = now, .introducer = introducer});
 }
 
-void Switchboard::connect(const Channel& channel) {
+void Switchboard::connect(Instant now, Channel& channel) {
+  channel.overdue = now + kConnectingTime;
   const Endpoint theirs = channel.theirs->confined_to(channel.address, *channel.ours);
   connections_.connect(channel.id, answer_of_browser(theirs, *channel.ours));
 }
@@ -152,11 +163,23 @@ void Switchboard::handle_call(Instant now, Channel& introducer, const rtc::Envel
   const bool is_news = !std::exchange(channel->theirs, theirs);
   if (!channel->ours) return;
   if (is_call) describe_ourselves(now, *channel);
-  if (is_news) connect(*channel);
+  if (is_news) connect(now, *channel);
+}
+
+// The tracker that was heard last is the likeliest to be up.
+Address Switchboard::stun_server() const {
+  const Channel* best = nullptr;
+  for (const Channel& channel : channels_) {
+    if (channel.open && is_tracker(channel.address) && (best == nullptr || channel.heard > best->heard))
+      best = &channel;
+  }
+  return best != nullptr ? best->address : trackers_.front();
 }
 
 void Switchboard::describe_ourselves(Instant now, Channel& channel) {
-  channel.repeat_at = now + kRepeatInterval;
+  // A reply takes three round trips, and a repeat makes a busy tracker busier.
+  const Channel* introducer = find(channel.introducer);
+  channel.repeat_at = now + kRepeatInterval + (introducer != nullptr ? 3 * introducer->answer_time : 0ms);
   const std::string text = (channel.theirs ? kReply : kCall) + channel.ours->to_string();
   send_if_open(channel.introducer,
                rtc::write_signal(rtc::Signal::kPassOn, {channel.address, bytes_of(text)}));
@@ -164,7 +187,7 @@ void Switchboard::describe_ourselves(Instant now, Channel& channel) {
 
 void Switchboard::repeat(Instant now, Channel& channel) {
   if (channel.ours && !channel.theirs) return describe_ourselves(now, channel);
-  if (channel.address.browser || channel.unanswered_since > now - kRepeatInterval) return;
+  if (channel.address.browser || channel.unanswered_since > now - kPingAfter) return;
   channel.repeat_at = now + kRepeatInterval / 2;
   connections_.send(channel.id, std::array{static_cast<std::uint8_t>(rtc::Signal::kPing)});
 }
@@ -185,6 +208,12 @@ bool Switchboard::is_over(Instant now, const Channel& channel) const {
   if (!channel.open) return now - channel.created > kOpeningLimit;
   if (!channel.address.browser && channel.unanswered_since < now - kSilenceLimit) return true;
   return now - channel.used > kIdleLimit && !is_tracker(channel.address);
+}
+
+// Calls that are bound to fail would use up the allowance that we need for native hosts.
+bool Switchboard::is_worth_calling() const {
+  return reaches_browsers() ||
+         std::ranges::none_of(channels_, [](const Channel& channel) { return channel.address.browser; });
 }
 
 bool Switchboard::is_tracker(const Address& address) const {

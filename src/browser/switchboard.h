@@ -18,8 +18,9 @@ class Connections {
   virtual ~Connections() = default;
   // To a native host. The page knows their common credentials, so that it can dial while we are loading.
   virtual void dial(ConnectionId id, const Address& host) = 0;
-  // For another browser. It finds its public address, and its offer comes back through handle_offer().
-  virtual void create(ConnectionId id) = 0;
+  // For another browser. It learns its public address from `stun`, and its offer comes back through
+  // handle_offer().
+  virtual void create(ConnectionId id, const Address& stun) = 0;
   virtual void connect(ConnectionId id, const std::string& answer) = 0;
   virtual void send(ConnectionId id, ByteView message) = 0;
   virtual void close(ConnectionId id) = 0;
@@ -47,10 +48,14 @@ class Switchboard {
   void handle_open(Instant now, ConnectionId id);
   void handle_close(ConnectionId id);
   [[nodiscard]] std::size_t held_back(const Address& to) const;
+  // False behind a symmetric NAT: several browsers have answered a call, and no channel to one has opened.
+  [[nodiscard]] bool reaches_browsers() const { return reached_browser_ || unreached_ < kUnreachedLimit; }
   // Call it at least every 50 ms.
   void tick(Instant now);
 
  private:
+  static constexpr int kUnreachedLimit = 3;
+
   struct Channel {
     ConnectionId id{};
     Address address;
@@ -59,6 +64,7 @@ class Switchboard {
     Instant used;   // By a datagram, either way.
     Instant heard;  // Anything.
     Instant unanswered_since = kNever;
+    Duration answer_time{};
     Instant repeat_at = kLongAgo;  // The call, or the ping.
     Bytes waiting;                 // The newest datagram from before it opened.
     TokenBucket signals;
@@ -67,17 +73,20 @@ class Switchboard {
     Address introducer;
     std::optional<Endpoint> ours;
     std::optional<Endpoint> theirs;
+    Instant overdue = kNever;  // Both endpoints are known, so it should be open by then.
   };
 
   Channel* add(Instant now, const Address& address, const Address& introducer, const Address& payer);
-  void connect(const Channel& channel);
   void handle_signal(Instant now, Channel& from, ByteView message);
   void handle_call(Instant now, Channel& introducer, const rtc::Envelope& envelope);
+  void connect(Instant now, Channel& channel);
+  [[nodiscard]] Address stun_server() const;
   void describe_ourselves(Instant now, Channel& channel);
   void repeat(Instant now, Channel& channel);
   void send_if_open(const Address& to, ByteView message);
   void close(const Channel& channel);
   [[nodiscard]] bool is_over(Instant now, const Channel& channel) const;
+  [[nodiscard]] bool is_worth_calling() const;
   [[nodiscard]] bool is_tracker(const Address& address) const;
   [[nodiscard]] Channel* find(const Address& address);
   [[nodiscard]] Channel* find(ConnectionId id);
@@ -86,6 +95,8 @@ class Switchboard {
   std::vector<Address> trackers_;
   std::list<Channel> channels_;
   std::int32_t created_ = 0;
+  int unreached_ = 0;
+  bool reached_browser_ = false;
   TokenBucket dials_;
   FairRate answers_;
   FairTable<ConnectionId> places_;  // Of all channels but the trackers'.

@@ -29,6 +29,7 @@ class Viewer final : public Node {
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   // Replaces the `max_upload` of its config.
   void limit_upload(std::optional<Rate> most) { exchange_.uplink.set_cap(most); }
+  void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Exchange& exchange() const { return exchange_; }

@@ -11,6 +11,10 @@ constexpr Duration kLagPerIntroduction = 1500us;
 constexpr int kLeastIntroductions = 3;
 constexpr Duration kRefusalLag = 35ms;
 
+// Two signals, their acknowledgements, and STUN's answer to each side.
+constexpr double kCallBytes = 900;
+constexpr std::size_t kFewestCandidates = 2;
+
 // Bytes a second: a third of the least uplink that a tracker is given.
 double repeat_budget(int viewers) { return std::max(100'000.0, 50.0 * viewers); }
 
@@ -23,6 +27,10 @@ void Load::note_request(Instant now, Duration lag) {
 
 void Load::note_repeat(Instant now, std::size_t bytes, int viewers) {
   repeat_bytes_.take(now, static_cast<double>(bytes), repeat_budget(viewers));
+}
+
+void Load::note_calls(Instant now, int calls, int viewers) {
+  for (; calls > 0; --calls) call_bytes_.take(now, kCallBytes, repeat_budget(viewers));
 }
 
 // The last tenth of the allowance is kept for those whose echo is on its way.
@@ -45,5 +53,14 @@ Duration Load::gap_between_asks(Instant now) const {
 
 // 2 s for a small audience and 10 s for 200,000. Two in a row fit in a NAT mapping's 30 s.
 Duration Load::heartbeat(int viewers) { return std::min<Duration>(2s + viewers * 40us, 14s); }
+
+std::size_t Load::browser_batch_size(Instant now) const {
+  return call_bytes_.level(now) < 0.5 ? kFewestCandidates : kMaxCandidates;
+}
+
+// Its calls take more than a second, and it must not ask again meanwhile.
+Duration Load::browser_gap(Instant now) const { return 2s + from_seconds(3 * (1 - call_bytes_.level(now))); }
+
+Duration Load::browser_heartbeat(int viewers) { return std::min<Duration>(3 * heartbeat(viewers), 14s); }
 
 }  // namespace mixcast::tracking

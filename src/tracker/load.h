@@ -17,6 +17,8 @@ class Load {
   void note_request(Instant now, Duration lag);
   // A member that asked again has cost `bytes`.
   void note_repeat(Instant now, std::size_t bytes, int viewers);
+  // A browser was sent to so many others, and will call them by way of us.
+  void note_calls(Instant now, int calls, int viewers);
   [[nodiscard]] bool take_join(Instant now, const Address& from) { return joins_.take(now, from); }
 
   // Whether a joiner should bother to echo its cookie.
@@ -26,12 +28,19 @@ class Load {
   [[nodiscard]] Duration gap_between_asks(Instant now) const;
   [[nodiscard]] static Duration heartbeat(int viewers);
 
+  // A call costs our uplink as much as four whole batches. So a crowd of browsers gets only enough of them
+  // to find the rest through each other, and is heard from less often.
+  [[nodiscard]] std::size_t browser_batch_size(Instant now) const;
+  [[nodiscard]] Duration browser_gap(Instant now) const;
+  [[nodiscard]] static Duration browser_heartbeat(int viewers);
+
  private:
   // As many as a site may have members.
   static constexpr double kJoinsPerSecondOfSite = 1000;
 
   FairRate joins_;
   TokenBucket repeat_bytes_;
+  TokenBucket call_bytes_;
   TokenBucket light_traffic_;
   Duration lag_{};
 };

@@ -69,6 +69,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
+  entry.secluded = is_secluded(from, request);
   entry.band = band_of(request.round_trip);
   const bool useless = entry.presence.shed && !entry.presence.receiving;
   if (!useless && entry.site->listed < kMostListedPerSite) list(found->second);
@@ -151,6 +152,7 @@ void Roster::unlist(Entry& entry) {
 
 void Roster::join_pool(Index index) {
   Entry& entry = entries_[index];
+  if (entry.secluded) return;
   const Supply supply = !entry.presence.receiving ? Supply::kWaiting
                         : entry.offers_left > 0   ? Supply::kSpare
                                                   : Supply::kFull;

@@ -28,6 +28,11 @@ inline Reach reach_of(const Address& from, const Request& request) {
   return from.browser ? Reach::kBrowser : std::max(request.reach, Reach::kOpen);
 }
 
+// A browser that has found that it cannot reach others, and so they cannot reach it.
+inline bool is_secluded(const Address& from, const Request& request) {
+  return from.browser && request.reach == Reach::kSymmetric;
+}
+
 // Who wants candidates.
 struct Asker {
   Address address;
@@ -85,6 +90,7 @@ class Roster {
   };
   struct Entry : Member {
     Site* site = nullptr;
+    bool secluded = false;  // It is counted, but never offered.
     bool listed = false;
     bool counted = false;
     int band = 0;

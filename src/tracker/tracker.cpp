@@ -123,7 +123,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
               .cookie = cookies_.issue(now, from),
               .edition = edition_of(origin_.beacon()),
               .proven = proven,
-              .heartbeat = Load::heartbeat(roster_.size())};
+              .heartbeat = (from.browser ? Load::browser_heartbeat : Load::heartbeat)(roster_.size())};
   if (!origin_.on_air(now) && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
   } else if (proven) {
@@ -175,7 +175,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
-  reply.wait = load_.gap_between_asks(now);
+  reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   if (const Presence& report = request.presence; report.receiving && !report.waiting && !report.relay) {
     stats_.decode_ages.add(report.decode_age);
     stats_.play_ages.add(report.play_age);
@@ -184,7 +184,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
     const std::uint64_t sent_before = stats_.bytes_sent;
-    const std::size_t count = load_.batch_size(now, repeat);
+    const std::size_t count = from.browser ? load_.browser_batch_size(now) : load_.batch_size(now, repeat);
     reply.batch = introduced_batch(now, member.contact, request, count);
     if (repeat) load_.note_repeat(now, stats_.bytes_sent - sent_before + reply_bytes(count), roster_.size());
   }
@@ -240,7 +240,10 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   }
   int introductions_left = load_.most_introductions();
   for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
-    if (member->reach != Reach::kOpen) {
+    if (caller.address.browser) {
+      // A browser cannot punch. Its call is its introduction.
+      load_.note_calls(now, member->address.browser, roster_.size());
+    } else if (member->reach != Reach::kOpen) {
       if (introductions_left-- <= 0) continue;
       introduce(now, member->address, member->token, caller);
     }
@@ -254,6 +257,13 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
                                              std::size_t count) {
   const Reach reach = reach_of(from, request);
   Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
+  if (is_secluded(from, request)) {
+    // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
+    std::vector<Member*> drawn = roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2);
+    asker.highest = Reach::kBrowser;
+    std::ranges::copy(roster_.draw(now, asker, 1), std::back_inserter(drawn));
+    return drawn;
+  }
   std::vector<Member*> drawn = roster_.draw(now, asker, count);
   // Some hosts are open and do not know it yet.
   if (asker.highest == Reach::kOpen && drawn.size() < count) {

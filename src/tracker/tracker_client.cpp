@@ -7,6 +7,8 @@ using namespace tracking;
 
 // A joiner waits this long before it reports a delay: a tracker may only be a moment behind the origin.
 constexpr Duration kPatience = 1500ms;
+// And a browser this much longer: its channel takes five round trips to open.
+constexpr Duration kChannelOpening = 1500ms;
 constexpr Duration kQuickRetry = 150ms;
 // Quick retries outlast an ordinary network cut. Then they slow down.
 constexpr int kQuickAsks = 200;
@@ -68,6 +70,13 @@ void TrackerClient::set_presence(const Presence& presence) {
 void TrackerClient::set_mapping(const std::optional<Address>& outer) {
   if (mapping_ == outer || leaving_) return;
   if (std::exchange(mapping_, outer)) nat_.note_move();
+  for (TrackerSession& session : sessions_) session.report_soon();
+  reschedule(rescheduled_);
+}
+
+void TrackerClient::set_reaches_browsers(bool reaches) {
+  if (!reaches_browsers_) patience_ends_ += kChannelOpening;
+  if (std::exchange(reaches_browsers_, reaches).value_or(true) == reaches || leaving_) return;
   for (TrackerSession& session : sessions_) session.report_soon();
   reschedule(rescheduled_);
 }
@@ -171,6 +180,7 @@ std::optional<Contact> TrackerClient::origin() const {
 }
 
 Reach TrackerClient::reach() const {
+  if (reaches_browsers_) return *reaches_browsers_ ? Reach::kGuarded : Reach::kSymmetric;
   if (nat_.open()) return Reach::kOpen;
   // A firewall on this host may still be in the way. Knocks will tell.
   if (mapped_port()) return Reach::kGuarded;

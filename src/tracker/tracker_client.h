@@ -42,6 +42,9 @@ class TrackerClient {
   void set_presence(const Presence& presence);
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
+  // Only a browser calls this, and from the start. Each of its channels has a port of its own, so the
+  // addresses at which the trackers see it tell nothing of its NAT.
+  void set_reaches_browsers(bool reaches);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
   void want_candidates(Instant now);
   // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
@@ -112,6 +115,7 @@ class TrackerClient {
   Presence presence_;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
+  std::optional<bool> reaches_browsers_;
 
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};

@@ -10,7 +10,7 @@
 
 FROM_WORKER(now) double worker_now_ms();
 FROM_WORKER(dial) void worker_dial(int connection, const char* host, std::size_t size);
-FROM_WORKER(create) void worker_create(int connection);
+FROM_WORKER(create) void worker_create(int connection, const char* stun, std::size_t size);
 FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
@@ -38,7 +38,10 @@ class WorkerConnections final : public browser::Connections {
     const std::string text = host.to_string();
     worker_dial(static_cast<int>(id), text.data(), text.size());
   }
-  void create(ConnectionId id) override { worker_create(static_cast<int>(id)); }
+  void create(ConnectionId id, const Address& stun) override {
+    const std::string text = stun.to_string();
+    worker_create(static_cast<int>(id), text.data(), text.size());
+  }
   void connect(ConnectionId id, const std::string& answer) override {
     worker_connect(static_cast<int>(id), answer.data(), answer.size());
   }
@@ -134,6 +137,7 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
+    viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
       next_stats_ = now + 1s;
       const ViewerStats stats = viewer_.take_stats();

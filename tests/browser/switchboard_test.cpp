@@ -43,7 +43,7 @@ struct Tab final : Connections {
   }
 
   void dial(ConnectionId id, const Address& host) override { made[static_cast<int>(id)].host = host; }
-  void create(ConnectionId id) override { made[static_cast<int>(id)]; }
+  void create(ConnectionId id, const Address& stun) override { made[static_cast<int>(id)].host = stun; }
   void connect(ConnectionId id, const std::string& answer) override {
     EXPECT_EQ(std::exchange(made.at(static_cast<int>(id)).answer, answer), "");
   }
@@ -133,6 +133,39 @@ TEST(Switchboard, ACallInANeighborsNameEndsNoChannelThatWorks) {
   }
   EXPECT_FALSE(callee.made[2].closed);
   EXPECT_EQ(callee.made.size(), 2);
+}
+
+TEST(Switchboard, ACallWaitsLongerBeforeItIsRepeatedThroughASlowTracker) {
+  Tab caller{2}, callee{3};
+  caller.board.send(caller.now, kTracker, kDatagram, {});
+  caller.now += 280ms;
+  std::ignore = caller.board.handle_message(caller.now, ConnectionId{1}, kDatagram);
+  caller.dial(callee);
+  caller.offer(2, "aaaa");
+  caller.made[1].sent.clear();
+  caller.run_for(600ms);
+  EXPECT_THAT(caller.made[1].sent, IsEmpty());
+}
+
+TEST(Switchboard, AfterThreeCallsThatOpenNothingItTriesOneAtATimeUntilOneDoes) {
+  Tab caller{2};
+  for (int id = 2; id <= 4; ++id) {
+    Tab callee(id + 1);
+    caller.dial(callee);
+    caller.offer(id, "aaaa");
+    caller.pass_signals_to(callee);
+    callee.offer(2, "bbbb");
+    callee.pass_signals_to(caller);
+  }
+  caller.run_for(1s);
+  EXPECT_TRUE(caller.board.reaches_browsers());
+  caller.run_for(4s);
+  EXPECT_FALSE(caller.board.reaches_browsers());
+
+  for (const std::uint32_t ip : {8, 9}) caller.dial(Tab{ip});
+  EXPECT_EQ(caller.made.size(), 5);
+  caller.board.handle_open(caller.now, ConnectionId{5});
+  EXPECT_TRUE(caller.board.reaches_browsers());
 }
 
 TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {

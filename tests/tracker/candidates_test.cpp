@@ -170,6 +170,43 @@ TEST_F(MixedHomes, BrowsersMeetEachOtherAndOpenHostsOnly) {
     EXPECT_EQ(contact.address.browser, is_browser(world.host_at(contact.address)));
 }
 
+// Like a symmetric NAT, a browser shows each tracker another port.
+TEST_F(MixedHomes, ABrowserJudgesItsNatByItsCalls) {
+  Host& browser = world.add_viewer({.nat = NatKind::kSymmetric, .browser = true});
+  browser.viewer->set_reaches_browsers(true);
+  world.run_for(1s);
+  EXPECT_EQ(browser.viewer->reach(), Reach::kGuarded);
+}
+
+TEST_F(MixedHomes, ABrowserThatReachesNoOtherIsSentToOpenHostsAndOfferedToNobody) {
+  const auto browsers = world.add_audience(200, {.browser = true});
+  for (Host* browser : std::span{browsers}.subspan(20))
+    world.call(*browser, [&](Instant) { browser->viewer->set_reaches_browsers(false); });
+  world.run_for(8s);
+  const auto is_browser = [](const Host& host) { return host.line.browser; };
+  const auto secluded = [](const Host& host) {
+    return host.viewer && host.viewer->reach() == Reach::kSymmetric;
+  };
+  EXPECT_LE(share_offered(world, *browsers[20], is_browser), 0.15);
+  EXPECT_EQ(share_offered(world, *browsers[0], secluded), 0);
+}
+
+TEST(Browsers, ACrowdIsSentToFewOthersAndDoesNotAskAgainWhileItCallsThem) {
+  World world(1);
+  world.start_event();
+  const auto crowd = world.add_audience(200, {.browser = true});
+  Host& last = *crowd.back();
+  for (int i = 0; i < 10; ++i) {
+    world.call(last, [&](Instant now) { last.viewer->want_candidates(now); });
+    world.run_for(20ms);
+  }
+  EXPECT_LE(last.batches.size(), 2);
+  EXPECT_LE(last.batches.back().contacts.size(), 3);
+  EXPECT_THAT(crowd.front()->callers, testing::IsEmpty());
+  world.run_for(6s);
+  EXPECT_EQ(world.ask(*crowd.front()).size(), tracking::kMaxCandidates);
+}
+
 TEST_F(MixedHomes, EveryCandidateBehindANatIsToldToPunch) {
   const Host& joiner = world.add_viewer({.nat = NatKind::kPortRestricted});
   world.run_for(61ms);

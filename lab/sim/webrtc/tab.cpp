@@ -14,7 +14,6 @@ constexpr Duration kSctpResend = 1s;
 constexpr Duration kCheckInterval = 2500ms;
 // The page's.
 constexpr Duration kGatherLimit = 700ms;
-constexpr std::size_t kStunServers = 2;
 constexpr std::size_t kMostBuffered = 64 * 1024;
 
 }  // namespace
@@ -52,6 +51,7 @@ void Tab::handle_wakeup(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
   switchboard_.tick(now);
+  viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
   for (auto next = connections_.begin(); next != connections_.end();) {
     auto& [id, connection] = *next++;
     if (connection.association) connection.association->tick(now);
@@ -70,7 +70,7 @@ std::optional<Transmit> Tab::poll_transmit(Instant now, ByteSpan buffer) {
     }
     const ByteView datagram = buffer.first(transmit->size);
     sending_ = *transmit;
-    switchboard_.send(now, transmit->to, datagram, introducers_.of(transmit->to, datagram));
+    switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
     sending_ = {};
   }
   return outbox_.take(buffer);
@@ -83,9 +83,11 @@ void Tab::dial(Id id, const Address& host) {
                                       .flights = kFlightsToNativeHost});
 }
 
-void Tab::create(Id id) {
-  connections_.emplace(
-      id, Connection{.created = now_, .repeat_at = now_ + kCreation, .flights = kFlightsToBrowser});
+void Tab::create(Id id, const Address& stun) {
+  connections_.emplace(id, Connection{.created = now_,
+                                      .repeat_at = now_ + kCreation,
+                                      .route = {stun, static_cast<std::uint16_t>(id)},
+                                      .flights = kFlightsToBrowser});
 }
 
 void Tab::connect(Id id, const std::string& answer) {
@@ -129,6 +131,7 @@ void Tab::handle_flight(Id id, Connection& connection, std::size_t flight) {
 void Tab::offer(Id id, Connection& connection, const std::optional<Address>& seen) {
   connection.state = Connection::State::kOffered;
   connection.repeat_at = kNever;
+  connection.route = {};
   std::string sdp =
       fmt::format("a=ice-ufrag:{}\na=ice-pwd:{:024}\na=fingerprint:sha-256 {:095}\n", static_cast<int>(id),
                   seen ? seen->v4_ip() + (std::uint64_t{seen->port} << 32) : 0, 0);
@@ -152,8 +155,7 @@ void Tab::repeat(Id id, Connection& connection) {
   } else if (now_ - connection.created >= kGatherLimit) {
     offer(id, connection, std::nullopt);
   } else {
-    for (std::size_t i = 0; i < std::min(trackers_.size(), kStunServers); ++i)
-      outbox_.add({trackers_[i], static_cast<std::uint16_t>(id)}, Kind::kGather, kGatherBytes);
+    outbox_.add(connection.route, Kind::kGather, kGatherBytes);
     connection.repeat_at = now_ + kResend;
   }
 }

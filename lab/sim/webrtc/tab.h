@@ -1,11 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "browser/switchboard.h"
 #include "lab/sim/webrtc/association.h"
-#include "mesh/neighbors/introducers.h"
+#include "mesh/viewer.h"
 
 namespace mixcast::lab::webrtc {
 
@@ -15,8 +14,8 @@ namespace mixcast::lab::webrtc {
 // Left out: the time that the page takes to load, and the CPU.
 class Tab final : public Node, private browser::Connections {
  public:
-  Tab(Node& viewer, const Introducers& introducers, const std::vector<Address>& trackers)
-      : viewer_(viewer), introducers_(introducers), trackers_(trackers), switchboard_(*this, trackers) {}
+  Tab(Viewer& viewer, const std::vector<Address>& trackers)
+      : viewer_(viewer), switchboard_(*this, trackers) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
@@ -43,7 +42,7 @@ class Tab final : public Node, private browser::Connections {
   };
 
   void dial(Id id, const Address& host) override;
-  void create(Id id) override;
+  void create(Id id, const Address& stun) override;
   void connect(Id id, const std::string& answer) override;
   void send(Id id, ByteView message) override;
   void close(Id id) override;
@@ -54,9 +53,7 @@ class Tab final : public Node, private browser::Connections {
   void repeat(Id id, Connection& connection);
   void send_flight(Connection& connection, std::size_t flight);
 
-  Node& viewer_;
-  const Introducers& introducers_;
-  std::vector<Address> trackers_;
+  Viewer& viewer_;
   browser::Switchboard switchboard_;
   std::map<Id, Connection> connections_;
   Outbox outbox_;
