@@ -27,6 +27,7 @@ struct Dealing {
   std::uint8_t first_lane = 0;
   Rate stream_rate;
   bool resumes = false;  // The segments just before it were never pushed.
+  bool small_rows = false;
 };
 
 // A cut that has its number.

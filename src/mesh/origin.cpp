@@ -7,6 +7,8 @@ namespace mixcast {
 namespace {
 
 // Long enough to span keyframes, short enough to follow an encoder's swings.
+// Of the audience. For no more than these, all others would pay more for small rows than browsers save.
+constexpr double kFewBrowsers = 0.05;
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
 constexpr Duration kFairWindow = 2s;
@@ -20,7 +22,8 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .size = static_cast<std::uint16_t>(segment.size),
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
-                             .keyframe = segment.keyframe};
+                             .keyframe = segment.keyframe,
+                             .small_rows = dealing.small_rows};
   header.spares = std::min(shape_of(header).blocks / tuning::kBlocksPerSpare, wire::kMaxSpares);
   return header;
 }
@@ -69,7 +72,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
     exchange_.pusher.expect_roots(now);
   }
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
-  const Dealing dealing = deal(segment);
+  const Dealing dealing = deal(now, segment);
   spread(now, segment, dealing);
   return dealing;
 }
@@ -96,7 +99,7 @@ void Origin::retire(Instant now) {
 void Origin::end_event(Instant now) {
   if (!ready()) return handle_stop(now);
   const Segment marker = number({.born = now});
-  spread(now, marker, deal(marker));
+  spread(now, marker, deal(now, marker));
   announcer_.end_event(now, marker.id);
   stop_at_ = now + delay_ + 500ms;
 }
@@ -176,10 +179,13 @@ OriginStats Origin::stats() const {
 
 SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }
 
-Dealing Origin::deal(const Segment& segment) {
+Dealing Origin::deal(Instant now, const Segment& segment) {
   const SegmentId expected =
       std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
-  const Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected};
+  const auto audience = announcer_.audience(now);
+  if (audience) small_rows_ = audience->browsers > audience->viewers * kFewBrowsers;
+  const Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected,
+                        small_rows_};
   next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
   return dealing;
 }

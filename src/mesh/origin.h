@@ -72,7 +72,7 @@ class Origin final : public Node {
 
  private:
   [[nodiscard]] SegmentId next_number() const;
-  [[nodiscard]] Dealing deal(const Segment& segment);
+  [[nodiscard]] Dealing deal(Instant now, const Segment& segment);
   void recall_rate();
   [[nodiscard]] Rate measure_rate(const Segment& segment);
   void spread(Instant now, const Segment& segment, const Dealing& dealing);
@@ -103,6 +103,7 @@ class Origin final : public Node {
   Instant next_parting_ = kLongAgo;
   Instant next_knock_ = kNever;
   Instant stop_at_ = kNever;
+  bool small_rows_ = false;
   bool rate_known_ = false;
   bool stopping_ = false;
   bool finished_ = false;

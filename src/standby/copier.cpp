@@ -8,6 +8,7 @@ enum Kind : std::uint8_t { kSegment, kCaughtUp, kStillThere };
 constexpr int kKeyframe = 1;
 constexpr int kDealt = 2;
 constexpr int kResumes = 4;
+constexpr int kSmallRows = 8;
 
 constexpr std::size_t kMostLoans = 16;
 constexpr std::size_t kMostInCommit = 64;
@@ -40,7 +41,7 @@ Bytes encode(const Segment& segment) {
   out.u64(segment.born.time_since_epoch().count());
   const Dealing dealing = segment.dealing.value_or(Dealing{});
   out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
-         (dealing.resumes ? kResumes : 0));
+         (dealing.resumes ? kResumes : 0) | (dealing.small_rows ? kSmallRows : 0));
   out.u8(dealing.first_lane);
   out.u32(dealing.stream_rate.bits_per_second);
   out.u48(segment.previous);
@@ -51,7 +52,7 @@ Bytes encode(const Segment& segment) {
 Segment read_segment(Reader& in) {
   Segment segment{.id = in.u48(), .born = EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
   const int flags = in.u8();
-  const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0};
+  const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0, (flags & kSmallRows) != 0};
   if ((flags & kDealt) != 0) segment.dealing = dealing;
   segment.previous = in.u48();
   segment.keyframe = (flags & kKeyframe) != 0;

@@ -253,6 +253,7 @@ void layout(Io& io, Field<Io, AudienceSummary>& audience) {
   io.kbps(audience.upload_used);
   io.share(audience.playing_share);
   io.u32(audience.relays);
+  io.u32(audience.browsers);
 }
 
 template <typename Io>

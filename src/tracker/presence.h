@@ -42,6 +42,7 @@ struct AudienceSummary {
   Rate upload_used;
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
+  int browsers = 0;  // Among the viewers.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };

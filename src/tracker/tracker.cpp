@@ -74,6 +74,7 @@ bool Tracker::finished() const { return stopped_; }
 AudienceSummary Tracker::audience() const {
   AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
   summary.shed = roster_.shed();
+  summary.browsers = roster_.browsers();
   // Most of those are not listed, and so unknown to the census.
   if (summary.shed > 0)
     summary.playing_share *= 1 - static_cast<double>(summary.shed) / std::max(summary.viewers, summary.shed);

@@ -129,9 +129,9 @@ TEST_F(Assembling, SealedSparesStandInForAnyRows) {
   EXPECT_TRUE(push(kHonest, large, rows.back()).verified);
 }
 
-TEST(Rows, FitOneOfChromiumsPacketsAtEverySize) {
+TEST(SmallRows, FitOneOfChromiumsPacketsAtEverySize) {
   constexpr std::size_t kAround = kLinkHeaderBytes + wire::kStampBytes + wire::kCodedOverhead + kLinkTagBytes;
-  for (wire::SegmentHeader header; header.size < UINT16_MAX; ++header.size)
+  for (wire::SegmentHeader header{.small_rows = true}; header.size < UINT16_MAX; ++header.size)
     ASSERT_LE(kAround + shape_of(header).row_bytes(), 1160 - 16 /* an acknowledgement */);
 }
 

@@ -57,6 +57,16 @@ TEST(Browsers, ACrowdGetsInByWayOfTheOriginsOwnTracker) {
   EXPECT_LE(mesh.figure("origin_share"), 0.2);
 }
 
+TEST(Browsers, GetMoreAndSmallerPacketsThanAnAudienceWithout) {
+  const auto packets = [](const char* client) {
+    Mesh mesh({.viewers = 1, .toml = fmt::format("audience.class = [{{client = '{}'}}]", client)});
+    mesh.run_for(20s);
+    return static_cast<double>(mesh.stats(0).coded_received);
+  };
+
+  EXPECT_NEAR(packets("browser") / packets("native"), 1.15, 0.1);
+}
+
 // With up to 20 viewers, nobody could have too many neighbors.
 TEST(Crowd, NobodyHasMoreThanTwentyNeighborsThoughThereAreMoreToHave) {
   Mesh mesh({.viewers = 60, .bitrate_kbps = 500});

@@ -19,10 +19,13 @@ inline constexpr std::size_t kBodyOverhead = kManifestBytes + sizeof(Signature);
 inline constexpr std::size_t kTokenBytes = 16;  // Of a simulated segment's media.
 // For a row and its seal.
 inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
+inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
 // What one of Chromium's SCTP packets holds beside an acknowledgement. A longer datagram takes two packets,
-// and so twice the CPU, twice the loss and twice the acknowledgements. Only a sealed row may be longer.
+// and so twice the CPU, twice the loss and twice the acknowledgements. Small rows fit, unless they are
+// sealed.
 inline constexpr std::size_t kChannelDatagram = 1144;
-inline constexpr std::size_t kMaxRowBytes = kRoomForRow - (kMaxDatagram - kChannelDatagram);
+inline constexpr std::size_t kSmallRowBytes = kRoomForRow - (kMaxDatagram - kChannelDatagram);
+static_assert(coding::kMaxBlocks * (kSmallRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
 
 // Of the smallest tree of seals that has so many leaves.
 constexpr int first_leaf(int leaves) {
@@ -38,15 +41,15 @@ static_assert(coding::kMaxBlocks * largest_block(coding::kMaxBlocks, wire::kMaxS
 static_assert(kMaxSegmentBytes <= UINT16_MAX);
 
 // A typical coded packet as the uplink sees it.
-inline constexpr int kPacketBytes = 1150;
+inline constexpr int kPacketBytes = 1400;
 
-// What seals add, for a frame of 10 blocks, whose coefficients then stay behind.
-inline constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(10)) - 10} / kPacketBytes;
+// What seals add, for a frame of 7 blocks, whose coefficients then stay behind.
+inline constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
 
 // What one lane takes of an uplink: its share of the stream, with headers and coefficients, and of each
 // segment's manifest and odd packet.
 constexpr Rate lane_rate(Rate stream, Duration segment_interval) {
-  return Rate::kbps((stream.to_kbps() * 1.08 + Rate::of(120, segment_interval).to_kbps()) / wire::kLanes);
+  return Rate::kbps((stream.to_kbps() * 1.065 + Rate::of(120, segment_interval).to_kbps()) / wire::kLanes);
 }
 
 // The fewest blocks that fit in datagrams, all of one length.
