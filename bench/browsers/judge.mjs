@@ -92,7 +92,7 @@ export function judge(lives, segments, delayMs) {
     violations: { exact: count("exact"), order: count("order"), smooth: count("smooth"), stall: count("stall") },
     never_played: verdicts.filter(({ neverPlayed }) => neverPlayed).length,
     told_to_retry: lives.filter(({ events }) => ofKind(events, "retry_later").length > 0).length,
-    bytes_checked_share: Number((total(({ handed }) => handed.length) / total(({ events }) => ofKind(events, "played").length)).toFixed(3)),
+    bytes_checked_share: Number((total(({ handed }) => new Set(handed).size) / total(({ events }) => ofKind(events, "played").length)).toFixed(3)),
     on_time: Number((due.filter(({ onTime }) => onTime).length / due.length).toFixed(4)),
     decode_p50_ms: at(0.5, "decodeMs"),
     decode_p99_ms: at(0.99, "decodeMs"),
