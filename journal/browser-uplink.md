@@ -32,19 +32,35 @@ no queue at any pace. Subtracting `bufferedAmount` was a wrong guess. `RateRamp`
 
 A joiner in a settled audience met the origin after 1.7 s and other browsers after 2.6 s. Connections that have gathered their addresses beforehand would save two round trips.
 
-**Forty real browsers have not been shown to work.** On a machine of their own, three runs played 21 to 25% on time, one of them with the cap. Even idle viewers saw a
-standing queue, so we suspect the one thread that then delayed all packets. There is now one for each home, and an idle viewer no longer cuts its rate. Three more runs did not
-end within 150 s, on a VM whose host withheld much of its CPU, and gave no figures.
+Forty failed then, because the origin overfilled [its own line](server-line.md).
 
-## Simulated
+## The second `RateRamp`
 
-`client = "browser"` has the window, the opening time and SCTP's extra bytes (`lab/sim/channels.h`). **It is not calibrated: it is too kind.** With the benchmark's network,
-on three seeds, at 2958d1a with this model:
+At 2% loss or 160 ms a crowd played 2 to 3 s behind. We blamed SCTP's window, and tried five ways to do less when lanes run late. Then a
+[simulated](simulated-browsers.md) browser was told its true uplink, and that gained more than all five. The first `RateRamp` grew while 62% of the rate was used,
+so half of the viewers believed in over 1.1 times their line, and their keyframes queued in the modem. The second takes a bound on the line from every echo.
 
-| Viewers | Promises | Decoded, p50 / p99 ms | Played, p50 ms | Overhead |
+Simulated: `scenarios/browsers-bench.toml` and three variants, means over seeds 1 to 4 (\* 1 and 2). The median's play delay in ms, and violations in all.
+
+| | Usual | 2% loss | 160 ms | A quarter phones |
 | --- | --- | --- | --- | --- |
-| 16 | held | 127 to 128 / 401 to 448 | 559 to 620 | 34% |
-| 40 | held | 177 to 210 / 499 to 639 | 718 to 828 | 35 to 37% |
+| The first `RateRamp` | 700 | 1,262 | 1,676 | 1,178; 10 |
+| and pushes wait while a window is shut | 694 | 1,108; 1 | 1,530 | 1,227; 11 |
+| or 1.5 round trips more before suspicion | 702 | 1,225 | 1,617 | 1,171; 9 |
+| or a round trip more before repair | 779 | 1,314 | 1,886 | 1,374; 10 |
+| or at most two lanes a link | 678 | 1,363; 1 | 1,670 | 1,174; 9 |
+| or no readings from a stalled link | 704 | 1,417 | 1,715 | 1,236; 11 |
+| or quicker growth | 997 | 2,495; 21 | 2,302; 6 | not run |
+| Told the true uplink\* | 638 | 937 | 1,362 | 1,054; 1 |
+| The second `RateRamp` | 624 | 1,013 | 1,468 | 856 |
+| and pushes wait, and suspicion too | 634 | 885; 1 | 1,322 | 908; 6 |
+| and a third as many searches (chosen) | 627 | 907 | 1,333 | 838 |
 
-With 30, keyframes every second and the usual access delays, the median played at 1,212 ms. `browsers.toml` with 1,000 viewers, seed 1, **broke promise 3** 39 times, first by joiners
-that had not played after 15 s. Those who played were on time, at a median of 780 ms, and the servers sent 0.70% of the bytes. 20,000 were not tried.
+The violations with phones are all but one of seed 2, where supply is barely the need, and any change tips it. Offering a joiner more than a window of backlog gained nothing.
+
+**Small rows** let a coded packet fit one SCTP packet. For all audiences they would leave `finals.toml`'s delays as they are (8 paired seeds: `decode_p99_ms` -0.2 ± 0.7%),
+but raise its overhead from 12.4 to 14.2%. So the origin uses them only while its census shows browsers.
+
+## Real Chromium
+
+REAL

@@ -64,7 +64,7 @@ TEST(Browsers, GetMoreAndSmallerPacketsThanAnAudienceWithout) {
     return static_cast<double>(mesh.stats(0).coded_received);
   };
 
-  EXPECT_NEAR(packets("browser") / packets("native"), 1.15, 0.1);
+  EXPECT_NEAR(packets("browser") / packets("native"), 1.0 * kMaxRowBytes / kSmallRowBytes, 0.1);
 }
 
 // With up to 20 viewers, nobody could have too many neighbors.

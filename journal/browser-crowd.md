@@ -1,0 +1,33 @@
+# A crowd of browsers at the trackers
+
+**The problem.** `browsers.toml` broke promise 3, and half of its joiners were told to retry. With [calls in the simulator](simulated-browsers.md) it was far worse.
+All figures are simulated. By cause:
+
+1. **The trackers' lines**, 2.5 Mbit/s each. With 400 viewers, a settled browser cost each tracker 2 kbit/s, and a joiner 7 kB more, most of it for 16 calls.
+   A joiner asked again every 300 ms until its first link opened, and repeated each call before a reply could have come.
+2. **Phones behind symmetric NATs** spent their dials on browsers, which they cannot reach, and were offered to them. Real browsers had the opposite fault, which
+   the simulator hides: with two trackers all took themselves for symmetric, since each channel has a port of its own. Now a browser judges by its calls.
+3. **A start of more than 3.6 s** is reported as `retry_later`. Joiners of a settled audience start in 1.7 s. Those of the opening crowd wait for calls, for the ones before them to
+   learn their uplinks, and for a keyframe.
+
+The first 32 s, without faults, with 1,000 viewers. The rows are not all of one build: from the fourth on they have the second [`RateRamp`](browser-uplink.md), and pushes that wait.
+
+| | Violations, by seed | Start, p50 ms | Told to retry |
+| --- | --- | --- | --- |
+| Before, but with the judging by calls | 195, 248 | 8,678 | 91% |
+| No introductions for browsers, and fewer repeats | 192, 223 | 8,196 | 90% |
+| and trackers' lines of 100 Mbit/s | 4, 10 | 4,219 | 64% |
+| Narrow lines again, and 2 s between asks | 128 | 5,900 | 79% |
+| and two candidates once a budget for calls is spent | 26, 48 | 5,003 | 80% |
+| and a third as many heartbeats | 2, 0 | 4,594 | 75% |
+| and later pings (chosen) | 1, 2 | 4,449 | 73% |
+| The same on lines of 100 Mbit/s | 0, 1 | 3,904 | 58% |
+| Those lines without the budget | 2 | 3,001 | 30% |
+
+Smaller batches alone were a wrong guess (166 and 200): joiners only asked more often. The budget costs a tracker with a wide line 0.9 s, since it is not told its line.
+
+The whole of `browsers.toml`:
+
+FULL
+
+**Left.** Each browser still holds a channel to every tracker. To spread them, the ledger's votes and the census must first be summed over trackers.
