@@ -28,6 +28,12 @@ Smaller batches alone were a wrong guess (166 and 200): joiners only asked more 
 
 The whole of `browsers.toml`:
 
-FULL
+| | Violations | `play_p50_ms` | `origin_share` | Told to retry |
+| --- | --- | --- | --- | --- |
+| 1,000 viewers, seeds 1 to 3 | 3, 1, 3 | 744 to 801 | 0.66% | 51 to 60% |
+| 20,000, seed 1 | 17,151 | 865 | 1.46% | 90% |
+
+Of those seven, two are joiners that did not play within 15 s, and five missed the first second after a fault of their own. With 20,000, a tracker has 1.25 kbit/s for each viewer,
+which is about what a settled browser needs, and nothing is left for joiners.
 
 **Left.** Each browser still holds a channel to every tracker. To spread them, the ledger's votes and the census must first be summed over trackers.

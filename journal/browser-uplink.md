@@ -63,4 +63,20 @@ but raise its overhead from 12.4 to 14.2%. So the origin uses them only while it
 
 ## Real Chromium
 
-REAL
+`tests/product/run build bench/browsers.mjs`, on a 32-core AMD EPYC VM that ran nothing else. One run a row. Every run kept promises 1 to 4, with the bytes checked, and
+everybody played. † The benchmark said that the machine was the limit: its host took 7 to 10% of the CPU.
+
+| | Decoded, p50 / p99 ms | Played, p50 ms | First picture, p50 ms | Browsers' share | A relaying tab's CPU |
+| --- | --- | --- | --- | --- | --- |
+| 40 viewers, 120 s † | 222 / 670 | 851 | 4,895 | 93% | 51% |
+| again | 174 / 477 | 667 | 4,161 | 93% | 46% |
+| again | 177 / 482 | 681 | 3,793 | 93% | 46% |
+| 24 viewers, 45 s, `LOSS=0.02` | 215 / 825 | 898 | 5,069 | 89% | 60% |
+| `ROUND_TRIP_MS=160` | 424 / 1,144 | 1,475 | 7,405 | 88% | 57% |
+| `PHONES=0.25` † | 189 / 788 | 903 | 5,083 | 88% | 56% |
+| `TOLD_KBPS=20000`, 40 s | 152 / 741 | 1,020 | 3,513 | 89% | 54% |
+
+In the runs of 24, rows were always small. The median viewer believed in 0.89 to 0.93 times its line. On 8 cores, which were the limit, 24 viewers at 160 ms broke promise 3 nine times.
+
+**Missed:** a first picture within 3 s, and 30% of a core, though that figure includes the benchmark's own logging and hashing. A joiner of the forty meets its first neighbor after 1.5 s,
+and then waits 2 s for its calls to open and for a keyframe. With a quarter of phones, 24 simulated viewers still broke promise 3 on two seeds of four.

@@ -13,4 +13,14 @@ It leaves out the CPU, the page's loading (0.9 s at 80 ms), the limits on strang
 
 **Against real Chromium.** `scenarios/browsers-bench.toml` is the event of `bench/browsers.mjs`. No number in the model was fitted to these runs.
 
-CAL
+Simulated figures are means over seeds 1 to 4. The real runs are [these](browser-uplink.md#real-chromium); those of 24 are shorter than the simulated ones.
+
+| Real, and simulated | `decode_p50_ms` | `decode_p99_ms` | `overhead` | `play_p50_ms` |
+| --- | --- | --- | --- | --- |
+| 40 viewers | 174 and 177; 179 | 477 and 482; 428 | 31%; 32% | 667 and 681; 618 |
+| the real run that was short of CPU | 222 | 670 | 32% | 851 |
+| 24, 2% loss | 215; 240 | 825; 805 | 46%; 39% | 898; 854 |
+| 24, 160 ms | 424; 438 | 1,144; 980 | 47%; 42% | 1,475; 1,262 |
+| 24, a quarter phones | 189; 218 | 788; 3,245 | 36%; 35% | 903; 940 |
+
+With phones, two of the four simulated audiences broke promise 3, and the one real audience did not. Their uplinks are drawn, and the benchmark's are spread evenly.

@@ -49,7 +49,7 @@ TEST(RateRamp, FindsAnyLineWithinSecondsAndStaysNearIt) {
 
 TEST(RateRamp, KeyframesShowTheLineThoughLittleOfItIsUsed) {
   for (const double share : {0.3, 0.7}) {
-    Browser browser{.line = Rate::kbps(6'000), .share = share, .keyframe = 400ms};
+    Browser browser{.line = Rate::kbps(6'000), .share = share, .keyframe = 200ms};
     browser.run_for(10s);
     double sum = 0;
     for (int second = 0; second < 100; ++second) {

@@ -1,3 +1,4 @@
+#include "mesh/segments/layout.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
