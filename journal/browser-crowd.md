@@ -32,8 +32,11 @@ The whole of `browsers.toml`:
 | --- | --- | --- | --- | --- |
 | 1,000 viewers, seeds 1 to 3 | 3, 1, 3 | 744 to 801 | 0.66% | 51 to 60% |
 | 20,000, seed 1 | 17,151 | 865 | 1.46% | 90% |
+| the same, with the trackers' lines eight times as wide | 171 | 808 | 0.38% | 52% |
 
 Of those seven, two are joiners that did not play within 15 s, and five missed the first second after a fault of their own. With 20,000, a tracker has 1.25 kbit/s for each viewer,
 which is about what a settled browser needs, and nothing is left for joiners.
 
-**Left.** Each browser still holds a channel to every tracker. To spread them, the ledger's votes and the census must first be summed over trackers.
+**Left.** After a cut a browser must open its channels again, and 14 of 864 that were cut off missed too much. We guessed that calls made during the cut had spent its
+allowance, but making none changed nothing. A few runs show 21 neighbors in one second, where 20 is the limit; the cause was not traced.
+Each browser still holds a channel to every tracker. To spread them, the ledger's votes and the census must first be summed over trackers.
