@@ -115,7 +115,6 @@ class TrackerClient {
   Presence presence_;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
-  std::optional<bool> reaches_browsers_;
 
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};
@@ -139,6 +138,7 @@ class TrackerClient {
   bool joined_ = false;  // We have had candidates.
   Instant patience_ends_;
   bool leaving_ = false;
+  std::optional<bool> reaches_browsers_;
 
   std::vector<TrackerNews> news_;
   std::vector<Address> knocks_;
