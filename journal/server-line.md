@@ -25,4 +25,4 @@ Simulated: 40 native viewers who join in the first 2 s, `origin.told`, `--delay-
 
 Told the truth, `finals.toml` gave the same figures as before, to the digit, on 8 seeds.
 
-**Left.** A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.
+**Left.** At 10 times, the mesh that forms during the overload stays slower, and `WrongUplink` misses its 250 ms (287). A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.
