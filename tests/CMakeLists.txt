@@ -17,7 +17,7 @@ foreach(area IN LISTS areas)
   file(GLOB sources CONFIGURE_DEPENDS ${area}/*.cpp)
   add_executable(${area}_tests EXCLUDE_FROM_ALL ${sources})
   set_target_properties(${area}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-  target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest mixcast_browser GTest::gmock_main)
+  target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest GTest::gmock_main)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${area}_tests TEST_PREFIX ${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
@@ -40,3 +40,5 @@ foreach(script IN LISTS scripts)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
   set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
+# Seven attackers, a browser and seven of our programs, whose viewers must still play on time.
+set_tests_properties(product.strangers PROPERTIES RUN_SERIAL ON)

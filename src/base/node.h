@@ -20,6 +20,7 @@ inline constexpr std::uint8_t kProtocolVersion = 2;
 //   0x00-0x03 STUN    0x08-0x0f handshakes of links    0x10-0x13 signals of browsers    0x14-0x3f DTLS
 //   0x40-0x7f links   0x80-0xff trackers
 constexpr bool is_tracker_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >= 0x80; }
+constexpr bool is_link_datagram(ByteView bytes) { return !bytes.empty() && bytes[0] >> 6 == 1; }
 
 struct Datagram {
   Address from;
@@ -46,6 +47,9 @@ class Node {
   virtual void handle_wakeup(Instant now) = 0;
   // Begins a clean stop. Keep driving it until finished(), which takes under a second.
   virtual void handle_stop(Instant now) = 0;
+  // Bytes that leave over this node's line beyond its own datagrams and their Address::header_bytes().
+  // Whatever stands between a node and its socket reports all that it adds, or the node overfills the line.
+  virtual void note_overhead(Instant /*now*/, std::size_t /*bytes*/) {}
 
   // `buffer` holds at least kMaxDatagram bytes.
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;

@@ -40,6 +40,7 @@ struct Dealing {
   bool resumes = false;  // The segments just before it were never pushed.
   Headroom headroom;
   bool spare = false;  // It gets one even if it is small.
+  bool small_rows = false;
 };
 
 // A cut that has its number.

@@ -30,6 +30,9 @@ struct Endpoint {
   // Reads what to_string() wrote.
   static std::optional<Endpoint> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
+  // Keeps the candidates that `ours` may dial, for a browser that its introducer sees at `seen`: one at that
+  // IP address, and its hidden local name if that address is ours too. Any other could be a third party's.
+  [[nodiscard]] Endpoint confined_to(const Address& seen, const Endpoint& ours) const;
 
   bool operator==(const Endpoint&) const = default;
 };
@@ -37,6 +40,5 @@ struct Endpoint {
 // Both browsers make offers, and each makes up the other's answer. So it does not matter who calls whom, or
 // whether both call at once. ICE settles which of them leads, and their user names who begins DTLS.
 [[nodiscard]] std::string answer_of_browser(const Endpoint& theirs, const Endpoint& ours);
-[[nodiscard]] std::string answer_of_native_host(const Address& address);
 
 }  // namespace mixcast::browser

@@ -9,6 +9,8 @@ namespace {
 // A large segment often loses a packet, so it always gets spares.
 constexpr int kBlocksPerSpare = 30;
 // Long enough to span keyframes, short enough to follow an encoder's swings.
+// Of the audience. For no more than these, all others would pay more for small rows than browsers save.
+constexpr double kFewBrowsers = 0.05;
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
 constexpr Duration kFairWindow = 2s;
@@ -20,7 +22,7 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .size = static_cast<std::uint16_t>(segment.size),
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
-                             .keyframe = segment.keyframe};
+                             .keyframe = segment.keyframe, .small_rows = dealing.small_rows};
   header.spares = std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0,
                                   wire::kMaxSpares);
   return header;
@@ -36,6 +38,7 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       exchange_(crypto, neighbors_, store_, policy_,
                 {.known_uplink = config.uplink, .relays = std::move(config.relays)}, seed),
       announcer_(now, crypto, std::move(config.event), neighbors_.self(), crypto.derive(seed, "announcer")),
+      known_uplink_(config.uplink),
       next_tick_(now) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.set_feed(lane, {.age = 0ms});
   exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
@@ -150,6 +153,14 @@ Instant Origin::next_wakeup() const {
   return stopping_ ? kNever : std::min({next_tick_, announcer_.next_wakeup(), exchange_.next_push()});
 }
 
+std::optional<std::string> Origin::poll_warning() {
+  if (exchange_.uplink().capacity() >= known_uplink_ * 0.8) return announcer_.poll_warning();
+  known_uplink_ = exchange_.uplink().capacity();
+  return fmt::format(
+      "the uplink carries less than --upload-kbps says, so the origin slows down to {:.0f} kbit/s",
+      known_uplink_.to_kbps());
+}
+
 OriginStats Origin::stats() const {
   return {.published = published_,
           .coded_sent = exchange_.counters().coded_sent,
@@ -167,11 +178,13 @@ SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *annou
 Dealing Origin::deal(Instant now, const Segment& segment) {
   const SegmentId expected =
       std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
+  const auto audience = announcer_.audience(now);
+  if (audience) small_rows_ = audience->browsers > audience->viewers * kFewBrowsers;
   burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
-                  stream_rate_ > Rate{} ? announcer_.audience(now) : std::nullopt);
-  Dealing dealing{static_cast<std::uint8_t>(next_lane_), stream_rate_, segment.id > expected,
-                  surplus_.headroom()};
+                  stream_rate_ > Rate{} ? audience : std::nullopt);
+  Dealing dealing{.first_lane = static_cast<std::uint8_t>(next_lane_), .stream_rate = stream_rate_, .resumes = segment.id > expected,
+                  .headroom = surplus_.headroom(), .small_rows = small_rows_};
   dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
   next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
   return dealing;

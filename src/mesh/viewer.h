@@ -21,6 +21,7 @@ class Viewer final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
+  void note_overhead(Instant now, std::size_t bytes) override { exchange_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }
@@ -28,6 +29,7 @@ class Viewer final : public Node {
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   // Replaces the `max_upload` of its config.
   void limit_upload(std::optional<Rate> most) { exchange_.limit_upload(most); }
+  void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Neighborhood& neighbors() const { return neighbors_; }

@@ -254,6 +254,7 @@ void layout(Io& io, Field<Io, AudienceSummary>& audience) {
   io.kbps(audience.upload_median);
   io.share(audience.playing_share);
   io.u32(audience.relays);
+  io.u32(audience.browsers);
 }
 
 template <typename Io>

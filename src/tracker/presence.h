@@ -43,6 +43,7 @@ struct AudienceSummary {
   Rate upload_median;        // Of one viewer's capacity.
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
+  int browsers = 0;  // Among the viewers.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };

@@ -77,6 +77,7 @@ bool Tracker::finished() const { return stopped_; }
 AudienceSummary Tracker::audience() const {
   AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
   summary.shed = roster_.shed();
+  summary.browsers = roster_.browsers();
   // Most of those are not listed, and so unknown to the census.
   if (summary.shed > 0)
     summary.playing_share *= 1 - static_cast<double>(summary.shed) / std::max(summary.viewers, summary.shed);
@@ -119,14 +120,14 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
     if (proven) desk_.release(from);
     return;
   }
-  if (proven && request.retelling) origin_.hear_retelling(now, *request.retelling);
+  if (proven && request.retelling) origin_.hear_retelling(now, from, *request.retelling);
 
   Reply reply{.token = request.token,
               .sent_us = request.sent_us,
               .cookie = cookies_.issue(now, from),
               .edition = edition_of(origin_.beacon()),
               .proven = proven,
-              .heartbeat = Load::heartbeat(roster_.size())};
+              .heartbeat = (from.browser ? Load::browser_heartbeat : Load::heartbeat)(roster_.size())};
   if (!origin_.on_air(now) && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
   } else if (proven) {
@@ -178,7 +179,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
-  reply.wait = load_.gap_between_asks(now);
+  reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   if (const Presence& report = request.presence; report.receiving && !report.waiting && !report.relay) {
     stats_.decode_ages.add(report.decode_age);
     stats_.play_ages.add(report.play_age);
@@ -187,7 +188,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
     const std::uint64_t sent_before = stats_.bytes_sent;
-    const std::size_t count = load_.batch_size(now, repeat);
+    const std::size_t count = from.browser ? load_.browser_batch_size(now) : load_.batch_size(now, repeat);
     reply.batch = introduced_batch(now, member.contact, request, count);
     if (repeat) load_.note_repeat(now, stats_.bytes_sent - sent_before + reply_bytes(count), roster_.size());
   }
@@ -212,7 +213,7 @@ void Tracker::refuse(Refusal refusal, Reply& reply) {
 // A viewer that has the stream is no burden on the mesh: it is only new to a tracker that has restarted.
 bool Tracker::admit(Instant now, const Address& from, const Request& request) {
   if (!has_room_for(from)) return false;
-  return request.presence.receiving || load_.take_join(now);
+  return request.presence.receiving || load_.take_join(now, from);
 }
 
 // Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
@@ -245,7 +246,10 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   }
   int introductions_left = load_.most_introductions();
   for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
-    if (member->reach != Reach::kOpen) {
+    if (caller.address.browser) {
+      // A browser cannot punch. Its call is its introduction.
+      load_.note_calls(now, member->address.browser, roster_.size());
+    } else if (member->reach != Reach::kOpen) {
       if (introductions_left-- <= 0) continue;
       introduce(now, member->address, member->token, caller);
     }
@@ -259,6 +263,13 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
                                              std::size_t count) {
   const Reach reach = reach_of(from, request);
   Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
+  if (is_secluded(from, request)) {
+    // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
+    std::vector<Member*> drawn = roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2);
+    asker.highest = Reach::kBrowser;
+    std::ranges::copy(roster_.draw(now, asker, 1), std::back_inserter(drawn));
+    return drawn;
+  }
   std::vector<Member*> drawn = roster_.draw(now, asker, count);
   // Some hosts are open and do not know it yet.
   if (asker.highest == Reach::kOpen && drawn.size() < count) {

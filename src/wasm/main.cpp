@@ -2,7 +2,6 @@
 
 #include "base/trace.h"
 #include "browser/switchboard.h"
-#include "link/datagrams.h"
 #include "mesh/viewer.h"
 #include "watch/showing.h"
 
@@ -10,7 +9,8 @@
 #define TO_WORKER(name) extern "C" __attribute__((export_name(#name)))
 
 FROM_WORKER(now) double worker_now_ms();
-FROM_WORKER(create) void worker_create(int connection, bool gather);
+FROM_WORKER(dial) void worker_dial(int connection, const char* host, std::size_t size);
+FROM_WORKER(create) void worker_create(int connection, const char* stun, std::size_t size);
 FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std::size_t size);
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
@@ -34,7 +34,14 @@ constexpr Duration kStatusInterval = 100ms;
 Instant read_clock() { return Instant{from_ms(worker_now_ms())}; }
 
 class WorkerConnections final : public browser::Connections {
-  void create(ConnectionId id, bool gather) override { worker_create(static_cast<int>(id), gather); }
+  void dial(ConnectionId id, const Address& host) override {
+    const std::string text = host.to_string();
+    worker_dial(static_cast<int>(id), text.data(), text.size());
+  }
+  void create(ConnectionId id, const Address& stun) override {
+    const std::string text = stun.to_string();
+    worker_create(static_cast<int>(id), text.data(), text.size());
+  }
   void connect(ConnectionId id, const std::string& answer) override {
     worker_connect(static_cast<int>(id), answer.data(), answer.size());
   }
@@ -113,10 +120,8 @@ class Peer {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
       if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;
-      // Only a dial is worth a new connection to a browser. One that dials us opens its own.
-      const bool knocks = buffer[0] == linking::kFirstHandshake;
-      switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size),
-                        knocks ? viewer_.introducers().of(transmit->to) : std::nullopt);
+      const ByteView datagram = ByteView{buffer}.first(transmit->size);
+      switchboard_.send(now, transmit->to, datagram, viewer_.introducers().of(transmit->to, datagram));
     }
   }
 
@@ -132,6 +137,7 @@ class Peer {
   void tend(Instant now) {
     next_tend_ = now + kTendInterval;
     switchboard_.tick(now);
+    viewer_.set_reaches_browsers(switchboard_.reaches_browsers());
     if (now >= next_stats_) {
       next_stats_ = now + 1s;
       const ViewerStats stats = viewer_.take_stats();

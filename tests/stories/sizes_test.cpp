@@ -1,3 +1,4 @@
+#include "mesh/segments/layout.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -44,6 +45,29 @@ TEST(Browsers, CarryTheStreamForEachOtherThroughSctpsWindows) {
 
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_LE(mesh.figure("origin_share"), 0.2);
+}
+
+// All calls go through the origin's own line.
+TEST(Browsers, ACrowdGetsInByWayOfTheOriginsOwnTracker) {
+  Mesh mesh({.viewers = 40,
+             .toml = R"(
+    origin = {own_tracker = true, trackers = 0}
+    network = {region_shares = [1.0], region_rtt_ms = [[80]]}
+    audience.class = [{client = "browser", nat = "port_restricted"}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("origin_share"), 0.2);
+}
+
+TEST(Browsers, GetMoreAndSmallerPacketsThanAnAudienceWithout) {
+  const auto packets = [](const char* client) {
+    Mesh mesh({.viewers = 1, .toml = fmt::format("audience.class = [{{client = '{}'}}]", client)});
+    mesh.run_for(20s);
+    return static_cast<double>(mesh.stats(0).coded_received);
+  };
+
+  EXPECT_NEAR(packets("browser") / packets("native"), 1.0 * kMaxRowBytes / kSmallRowBytes, 0.1);
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ inline constexpr std::size_t kTokenBytes = 16;  // Of a simulated segment's medi
 // For a row and its seal.
 inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
 inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
+// What one of Chromium's SCTP packets holds beside an acknowledgement. A longer datagram takes two packets,
+// and so twice the CPU, twice the loss and twice the acknowledgements. Small rows fit, unless they are
+// sealed.
+inline constexpr std::size_t kChannelDatagram = 1144;
+inline constexpr std::size_t kSmallRowBytes = kRoomForRow - (kMaxDatagram - kChannelDatagram);
+static_assert(coding::kMaxBlocks * (kSmallRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
 
 // Of the smallest tree of seals that has so many leaves.
 constexpr int first_leaf(int leaves) {

@@ -26,14 +26,17 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
 
 // No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
-  int places = (static_cast<int>(capacity.lanes * terms.bookable) + auction) / wire::kLanes;
-  // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the
-  // queue.
-  const double each = capacity.lanes * terms.bookable / wire::kLanes;
-  if (capacity.headroom.steps > 0)
-    places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * kRoundingUp);
-  const Room share{std::max(places, 1), INT_MAX};
-  return {share, share};
+  const auto share_of = [&](double lanes) {
+    int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;
+    // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the
+    // queue.
+    const double each = lanes * terms.bookable / wire::kLanes;
+    if (capacity.headroom.steps > 0)
+      places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * kRoundingUp);
+    return Room{std::max(places, 1), INT_MAX};
+  };
+  // A crowd of callers must not cost any root its place: its whole tree would join the crowd.
+  return {share_of(capacity.lanes), share_of(std::max(capacity.lanes, capacity.lanes_when_calm))};
 }
 
 int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane, const Feed& /*feed*/) const {

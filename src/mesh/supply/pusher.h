@@ -23,6 +23,8 @@ class Pusher {
 
   // The next to leave.
   [[nodiscard]] std::optional<Push> take(Instant now);
+  // Queues again what has waited for a browser's channel to run empty.
+  void unpark(Instant now);
   // `counter` is that of the datagram that it leaves in.
   void note_sent(const Neighbor& to, const Push& push, std::uint16_t counter);
 
@@ -52,6 +54,7 @@ class Pusher {
   PushQueue queue_;
   PerNeighbor<Allowance> allowances_;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
+  std::vector<Push> parked_;
   int waiting_packets_ = 0;
   Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
 };
