@@ -168,8 +168,7 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   const bool coded = transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker);
   if (coded) process_->note_coded(tick(desk), to.host);
   if (!sent.flight) return;
-  Parcel parcel{
-      .flight = *sent.flight, .size = static_cast<std::uint16_t>(transmit.size), .coded = coded};
+  Parcel parcel{.flight = *sent.flight, .size = static_cast<std::uint16_t>(transmit.size), .coded = coded};
   parcel.flight.arrives = std::max(parcel.flight.arrives, now_ + desk.least_flight);
   desk.post.send(desk.thread, parcel, ByteView{desk.buffer}.first(transmit.size));
 }

@@ -22,9 +22,10 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .size = static_cast<std::uint16_t>(segment.size),
                              .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
                              .first_lane = dealing.first_lane,
-                             .keyframe = segment.keyframe, .small_rows = dealing.small_rows};
-  header.spares = std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0,
-                                  wire::kMaxSpares);
+                             .keyframe = segment.keyframe,
+                             .small_rows = dealing.small_rows};
+  header.spares =
+      std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0, wire::kMaxSpares);
   return header;
 }
 
@@ -66,8 +67,7 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
     withheld_until_.reset();
     policy_.expect_roots(now);
   }
-  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed())
-    return std::nullopt;
+  if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
   const Dealing dealing = deal(now, segment);
   spread(now, segment, dealing);
   return dealing;
@@ -183,8 +183,11 @@ Dealing Origin::deal(Instant now, const Segment& segment) {
   burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
                   stream_rate_ > Rate{} ? audience : std::nullopt);
-  Dealing dealing{.first_lane = static_cast<std::uint8_t>(next_lane_), .stream_rate = stream_rate_, .resumes = segment.id > expected,
-                  .headroom = surplus_.headroom(), .small_rows = small_rows_};
+  Dealing dealing{.first_lane = static_cast<std::uint8_t>(next_lane_),
+                  .stream_rate = stream_rate_,
+                  .resumes = segment.id > expected,
+                  .headroom = surplus_.headroom(),
+                  .small_rows = small_rows_};
   dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
   next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
   return dealing;

@@ -52,7 +52,10 @@ Bytes encode(const Segment& segment) {
 Segment read_segment(Reader& in) {
   Segment segment{.id = in.u48(), .born = EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
   const int flags = in.u8();
-  const Dealing dealing{.first_lane = in.u8(), .stream_rate = Rate{in.u32()}, .resumes = (flags & kResumes) != 0, .small_rows = (flags & kSmallRows) != 0};
+  const Dealing dealing{.first_lane = in.u8(),
+                        .stream_rate = Rate{in.u32()},
+                        .resumes = (flags & kResumes) != 0,
+                        .small_rows = (flags & kSmallRows) != 0};
   if ((flags & kDealt) != 0) segment.dealing = dealing;
   segment.previous = in.u48();
   segment.keyframe = (flags & kKeyframe) != 0;

@@ -3,7 +3,8 @@
 namespace mixcast::lab {
 namespace {
 
-// The lanes leave three tenths of a stream free, so with them flowing, such a hiccup would take 5 s to make up.
+// The lanes leave three tenths of a stream free, so with them flowing, such a hiccup would take 5 s to make
+// up.
 TEST(NarrowDownlink, CatchesUpAfterALongHiccupByPausingLanes) {
   Mesh mesh({.viewers = 30,
              .duration = 60s,

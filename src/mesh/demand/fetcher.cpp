@@ -202,7 +202,8 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
 int Fetcher::window(Instant now, Instant clock) const {
   const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(kFullQueue),
                                    (neighbors_.inbound_loss() - kUsualLoss) / (kFullLoss - kUsualLoss));
-  int room = std::max(packets_in(std::max(from_ms(to_ms(kWindow) * (1 - fullness)), kLeastWindow)), kLeastPackets);
+  int room =
+      std::max(packets_in(std::max(from_ms(to_ms(kWindow) * (1 - fullness)), kLeastWindow)), kLeastPackets);
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
@@ -210,7 +211,8 @@ int Fetcher::window(Instant now, Instant clock) const {
 // Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
 int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
-  if (!situation.playing && id == situation.first_wanted) return packets_in(store_.interval()) * kKeyframeSize;
+  if (!situation.playing && id == situation.first_wanted)
+    return packets_in(store_.interval()) * kKeyframeSize;
   return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
 }
 
@@ -228,7 +230,8 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) {
   const Duration age = std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised);
   const Instant due = std::max(want.born + std::min(age, tuning::kStillLive), answered);
   const HeldSegment* segment = store_.find(want.id);
-  if (clock < timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
+  if (clock <
+      timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
     return true;
   if (segment != nullptr && timer_.stalled(clock, {due, lane_moved_[lane]})) stalled_ |= wire::only(lane);
   return false;
@@ -242,7 +245,8 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
                    .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit;
-    if (owed > 0) counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
+    if (owed > 0)
+      counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
   }
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
   return result;
@@ -298,7 +302,8 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock, bo
     // Its room gives the pace at which it has time to spare, on average. A few packets leave sooner.
     const Duration spacing = std::clamp<Duration>(wire::kRoomSpan / std::max<int>(offer.repair_room, 1),
                                                   2 * offer.packet_time, 4 * offer.packet_time);
-    rooms.push_back({std::max<int>(offer.repair_room, blocking ? kBatch : 0), std::max<Duration>(spacing, 4ms)});
+    rooms.push_back(
+        {std::max<int>(offer.repair_room, blocking ? kBatch : 0), std::max<Duration>(spacing, 4ms)});
   }
   if (blocking) return rooms;
   for (const Want& want : wants_) {
@@ -325,15 +330,18 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
   if (shortfall.mixes) {
     message.lanes = shortfall.late_lanes;
     // Orders that are still open may bring the same packets.
-    message.held = std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
+    message.held =
+        std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
   }
-  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message)) return;
+  if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message))
+    return;
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
 
   const Instant expires = now + wait - supplier.path.penalty() + kOrderMargin + timer_.margin();
   const auto earlier = std::ranges::find_if(want.orders, open);
-  Order& order = earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});
+  Order& order =
+      earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});
   order = {supplier.id, order.count + count, std::max(order.expires, expires)};
   want.repaired = true;
   if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);

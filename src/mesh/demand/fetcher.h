@@ -15,9 +15,9 @@ namespace mixcast {
 // exceeds that count by is ordered, with the time that is left, from the neighbors that min-cost flow picks.
 // A neighbor need not have decoded: whatever it has of the lanes that we lack is new to us.
 //
-// The oldest goes first, within a congestion window that arrivals clock, so a large hole cannot flood a narrow
-// downlink. Only the few wants that the picture waits for pass the window: head-of-line blocking costs more
-// than they do.
+// The oldest goes first, within a congestion window that arrivals clock, so a large hole cannot flood a
+// narrow downlink. Only the few wants that the picture waits for pass the window: head-of-line blocking costs
+// more than they do.
 class Fetcher {
  public:
   Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver solver, const Lanes& lanes,
@@ -25,7 +25,8 @@ class Fetcher {
 
   // Learns of segments of which no packet has come.
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
-  void note_packet(Instant now, NeighborId from, const wire::Coded& packet, const Assembler::Outcome& outcome);
+  void note_packet(Instant now, NeighborId from, const wire::Coded& packet,
+                   const Assembler::Outcome& outcome);
   void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
   void clear() { wants_.clear(); }
   // Whether it ran the solver.

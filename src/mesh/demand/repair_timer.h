@@ -16,7 +16,7 @@ namespace mixcast {
 class RepairTimer {
  public:
   struct Lane {
-    Instant due;      // When the packets would come, were the stream even.
+    Instant due;    // When the packets would come, were the stream even.
     Instant moved;  // When the lane last brought one of them, or an earlier one.
   };
 
@@ -29,8 +29,7 @@ class RepairTimer {
   }
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
-    const Instant stopped =
-        std::max(lane.due + (early_ ? kStill : kLate), lane.moved + kStill);
+    const Instant stopped = std::max(lane.due + (early_ ? kStill : kLate), lane.moved + kStill);
     return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
   }
   // Whether a lane that is overdue has stopped, rather than lost a packet.
@@ -39,7 +38,6 @@ class RepairTimer {
   }
   // For anything that crosses the network, as in TCP's retransmission timer.
   [[nodiscard]] Duration margin() const { return patience_ + 4 * jitter_; }
-
 
  private:
   static constexpr Duration kLate = 70ms;   // A loss is noticed within a frame, and replaced in a round trip.

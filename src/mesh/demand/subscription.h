@@ -65,8 +65,7 @@ class Subscription {
   [[nodiscard]] bool uses(NeighborId neighbor) const;
   // What was pushed before we withdrew an order may have lain in a queue since, and is still welcome.
   [[nodiscard]] bool expects(Instant now, NeighborId neighbor) const {
-    return uses(neighbor) ||
-           (neighbor == former_ && now - withdrawn_ < tuning::kLongestHiccup);
+    return uses(neighbor) || (neighbor == former_ && now - withdrawn_ < tuning::kLongestHiccup);
   }
   // The order that should bring this segment's packets, if any.
   [[nodiscard]] const Placed* covering(SegmentId id) const;

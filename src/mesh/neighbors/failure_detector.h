@@ -42,8 +42,8 @@ class FailureDetector {
   // By how much a datagram that queued this long exceeds the last one and the margin.
   [[nodiscard]] Duration spike(Duration queued) const { return queued - queued_ - margin(); }
   [[nodiscard]] bool suspect(Instant clock, Cadence cadence) const {
-    const Duration period =
-        cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick : tuning::kIdleStatusPeriod + tuning::kKeepalive;
+    const Duration period = cadence == Cadence::kKeepalive ? 2 * tuning::kKeepalive + tuning::kTick
+                                                           : tuning::kIdleStatusPeriod + tuning::kKeepalive;
     return silence(clock) > period + margin();
   }
 

@@ -42,7 +42,11 @@ class Auction {
   // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
   // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
   Auction(Neighborhood& neighbors, const Credits& credits, Cadence cadence, wire::Bid reserve)
-      : neighbors_(neighbors), credits_(credits), cadence_(cadence), reserve_(reserve), held_(neighbors.max_links()) {}
+      : neighbors_(neighbors),
+        credits_(credits),
+        cadence_(cadence),
+        reserve_(reserve),
+        held_(neighbors.max_links()) {}
 
   void set_room(const Rooms& rooms) { rooms_ = rooms; }
   void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap);

@@ -39,11 +39,11 @@ Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity
   return {share_of(capacity.lanes), share_of(std::max(capacity.lanes, capacity.lanes_when_calm))};
 }
 
-int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane, const Feed& /*feed*/) const {
+int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                           const Feed& /*feed*/) const {
   if (credit.appointed) return -wire::kHighestBid;
   // Whoever has failed its trial keeps a place only while nobody else calls, however near it is.
-  if (credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive &&
-      !wire::contains(credit.vouched, lane))
+  if (credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive && !wire::contains(credit.vouched, lane))
     return UINT8_MAX;
   // It has no tree to add its distance to, and nobody else to turn to.
   if (bidder.offer.captive && bidder.offer.isolated) return 0;

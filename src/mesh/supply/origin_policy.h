@@ -22,7 +22,8 @@ class OriginPolicy final : public Policy {
   [[nodiscard]] std::optional<PeerId> standby_of(const Neighbor& root) const { return roots_[root].standby; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
-  [[nodiscard]] int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane, const Feed& feed) const override;
+  [[nodiscard]] int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                             const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;
   [[nodiscard]] bool hurries(Instant now, const Neighbor& to, const wire::StandingOrder& order,

@@ -18,7 +18,7 @@ class Policy {
     Cadence cadence = Cadence::kStatus;
     wire::Bid reserve_price = 1;
     double bookable = tuning::kBookable;
-    Duration behind = 120ms;  // With live packets this late, it offers no repairs.
+    Duration behind = 120ms;       // With live packets this late, it offers no repairs.
     double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
   };
   // How many lanes the whole uplink could carry, with the fraction.
@@ -37,7 +37,8 @@ class Policy {
 
   [[nodiscard]] virtual Rooms rooms(Instant now, int auction, const Capacity& capacity) const = 0;
   // Taken off the neighbor's bid.
-  [[nodiscard]] virtual int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane, const Feed& feed) const = 0;
+  [[nodiscard]] virtual int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                     const Feed& feed) const = 0;
   // On a new order, before it goes to the auction.
   [[nodiscard]] virtual Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                        const Auction& auction) = 0;

@@ -27,14 +27,16 @@ constexpr Duration kSteadyAge = 300ms;
 // allows for those who give nothing.
 double supply_of(const AudienceSummary& audience, Rate lanes) {
   // If viewers wait for a place, the upload that was reported is not to be had.
-  if (audience.receiving < kLeastAudience || audience.shed * 50 > audience.viewers || lanes == Rate{}) return 0;
+  if (audience.receiving < kLeastAudience || audience.shed * 50 > audience.viewers || lanes == Rate{})
+    return 0;
   const double mean = audience.upload_capacity.to_kbps() / audience.receiving;
   return std::min(mean, audience.upload_median.to_kbps()) / lanes.to_kbps();
 }
 
 }  // namespace
 
-void Surplus::update(Instant now, const Burst& burst, Rate lanes, const std::optional<AudienceSummary>& audience) {
+void Surplus::update(Instant now, const Burst& burst, Rate lanes,
+                     const std::optional<AudienceSummary>& audience) {
   const Duration elapsed = std::min<Duration>(now - std::min(std::exchange(updated_, now), now), 1s);
   peak_burst_ = std::max(peak_burst_ - peak_burst_ * elapsed.count() / kBurstMemory.count(), burst.total());
 
@@ -49,7 +51,8 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes, const std::opt
   hedging_ = headroom().steps > 0 && peak_burst_ < kLongBurst / 2 &&
              audience->decode_age_p50 < (hedging_ ? kSteadyAge * 5 / 4 : kSteadyAge);
   if (headroom().steps != before)
-    MIXCAST_TRACE("headroom.changed", {"factor", headroom().factor()}, {"supply", supply}, {"burst_ms", peak_burst_});
+    MIXCAST_TRACE("headroom.changed", {"factor", headroom().factor()}, {"supply", supply},
+                  {"burst_ms", peak_burst_});
 }
 
 bool Surplus::take_spare(const Burst& burst, int blocks) {

@@ -19,7 +19,8 @@ Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity
           {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
 }
 
-int ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane, const Feed& feed) const {
+int ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane,
+                           const Feed& feed) const {
   // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
   if (bidder.offer.captive && feed.path.size() > 1) return -kCaptiveBonus;
   return at_home_in(lane) ? 0 : kOffLaneHandicap;
