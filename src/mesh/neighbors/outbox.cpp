@@ -1,24 +1,15 @@
 #include "mesh/neighbors/outbox.h"
 
 namespace mixcast {
-namespace {
-
-// With a status and a pass, as many as a parser takes.
-constexpr std::size_t kMaxNotes = wire::kMaxMessages - 2;
-static_assert(kLinkHeaderBytes + wire::kStampBytes + wire::kMaxStatusBytes + wire::kPassBytes +
-                  kMaxNotes * wire::kMaxNoteBytes + kLinkTagBytes <=
-              kMaxDatagram);
-
-}  // namespace
 
 bool Outbox::post(const Neighbor& to, const wire::Message& message) {
   Entry& entry = entries_[to];
-  if (entry.note_count == kMaxNotes) return false;
-  ++entry.note_count;
+  if (entry.note_sizes.size() == entry.note_sizes.capacity()) return false;
   std::array<std::uint8_t, wire::kMaxNoteBytes> buffer;
   Writer out{buffer};
   wire::write(out, message);
   entry.notes.insert(entry.notes.end(), buffer.data(), buffer.data() + out.size());
+  entry.note_sizes.push_back(static_cast<std::uint8_t>(out.size()));
   queue(to);
   return true;
 }
@@ -47,11 +38,17 @@ bool Outbox::status_due(Instant now, const Neighbor& to) const {
   return entries_[to].status_due <= now + tuning::kStatusPeriod / 3;
 }
 
-Bytes Outbox::take_notes(const Neighbor& to) {
+Bytes Outbox::take_notes(const Neighbor& to, std::size_t room) {
   Entry& entry = entries_[to];
-  entry.note_count = 0;
+  std::size_t bytes = 0;
+  auto left = entry.note_sizes.begin();
+  while (left != entry.note_sizes.end() && bytes + *left <= room) bytes += *left++;
+  entry.note_sizes.erase(entry.note_sizes.begin(), left);
+  Bytes taken = std::exchange(entry.notes, Bytes(entry.notes.begin() + bytes, entry.notes.end()));
+  taken.resize(bytes);
   entry.queued = false;
-  return std::exchange(entry.notes, {});
+  if (!entry.notes.empty()) queue(to);
+  return taken;
 }
 
 void Outbox::queue(const Neighbor& to) {

@@ -23,8 +23,8 @@ class Outbox {
   [[nodiscard]] std::optional<NeighborId> poll();
   // Whether it is so soon that the status should ride along with this datagram.
   [[nodiscard]] bool status_due(Instant now, const Neighbor& to) const;
-  // The posted messages, encoded. The neighbor may then be queued again.
-  [[nodiscard]] Bytes take_notes(const Neighbor& to);
+  // The oldest posted messages that fit in `room`, encoded. The neighbor is queued again for any others.
+  [[nodiscard]] Bytes take_notes(const Neighbor& to, std::size_t room);
   void note_status(const Neighbor& to, Instant next) { entries_[to].status_due = next; }
   void note_sent(Instant now, const Neighbor& to) { entries_[to].sent = now; }
 
@@ -33,7 +33,8 @@ class Outbox {
     Instant sent = kLongAgo;
     Instant status_due = kLongAgo;
     Bytes notes;
-    std::uint8_t note_count = 0;
+    // With a status and a pass, as many as a parser takes.
+    wire::Few<std::uint8_t, wire::kMaxMessages - 2> note_sizes;
     bool queued = false;
   };
 
