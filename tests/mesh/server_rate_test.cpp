@@ -13,6 +13,9 @@ struct Server {
   struct Peer {
     bool served = true;
     Duration lie{};  // Added to its delay.
+    int losing = 0;  // Of the ten datagrams between two echoes.
+    std::uint8_t lost = 0;
+    std::uint16_t counter = 0;
   };
 
   void run_for(Duration span) {
@@ -29,8 +32,9 @@ struct Server {
   }
   void echo(std::size_t peer) {
     const wire::Echo echo{.sent = wire::stamp_of(now),
-                          .received = wire::stamp_of(now + queue + peers[peer].lie)};
-    uplink.handle_feedback(now, {{static_cast<std::uint16_t>(peer)}, echo, now},
+                          .received = wire::stamp_of(now + queue + peers[peer].lie),
+ .lost = peers[peer].lost += peers[peer].losing};
+    uplink.handle_feedback(now, {{static_cast<std::uint16_t>(peer)}, echo, now, peers[peer].counter += 10},
                            static_cast<int>(peers.size()), peers[peer].served);
   }
 
@@ -72,6 +76,36 @@ TEST(ServerRate, NeitherStrangersNorHalfOfItsReceiversCanThrottleIt) {
     server.run_for(100ms);
     ASSERT_EQ(server.uplink.capacity(), kTold);
   }
+}
+
+TEST(ServerRate, TroubleBeyondItsLineLeavesItMostOfWhatTheLineHasCarried) {
+  for (const Server::Peer trouble : {Server::Peer{.lie = 100ms}, Server::Peer{.losing = 4}}) {
+    Server server;
+    server.run_for(5s);
+    for (Server::Peer& peer : server.peers) std::tie(peer.lie, peer.losing) = std::tie(trouble.lie, trouble.losing);
+    for (int second = 0; second < 30; ++second) {
+      server.run_for(1s);
+      ASSERT_GT(server.uplink.capacity(), kTold * 0.75);
+    }
+  }
+}
+
+TEST(ServerRate, OneReceiverOfThreeThatSeesNoLimitClearsTheLine) {
+  Server server;
+  server.peers.resize(3);
+  server.run_for(3s);
+  server.peers[0].losing = server.peers[1].losing = 4;
+  server.run_for(600s);
+  EXPECT_EQ(server.uplink.capacity(), kTold);
+}
+
+TEST(ServerRate, FollowsALineThatShrinksWithinMinutes) {
+  Server server;
+  server.run_for(5s);
+  server.line = kTold * 0.6;
+  server.peers.assign(12, {.losing = 4});
+  server.run_for(300s);
+  EXPECT_LT(server.uplink.capacity(), kTold * 0.65);
 }
 
 TEST(ServerRate, AHiccupCostsNothing) {

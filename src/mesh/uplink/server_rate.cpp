@@ -18,8 +18,11 @@ constexpr Duration kLongestSpan = 1s;
 constexpr int kFewestVoters = 3;
 constexpr Duration kLongestPause = 200ms;
 constexpr double kHeadroom = 0.95;
-// A full buffer drops unevenly, so that most votes are too high.
-constexpr double kMildestAfterOverflow = 0.6;
+// A path that has shown no queue and little loss for this long is a witness of what was sent meanwhile.
+constexpr Duration kCalm = 2s;
+constexpr double kLightLoss = 0.15;
+constexpr Duration kProofSpan = 500ms;
+constexpr double kProofFadesPerSecond = 0.002;
 constexpr Rate kLeast = Rate::kbps(300);
 // Cuts this close together have one cause.
 constexpr Duration kEpisode = 5s;
@@ -48,44 +51,51 @@ void ServerRate::note_echo(Instant now, const QueueGauge::Feedback& feedback, bo
   const bool full = std::min(queue, path.queue) >= kQueue || loss >= kHeavyLoss;
   path.vote.reset();
   if (full && path.sent > cut_ && span < kLongestSpan && busy > span / 2)
-    path.vote = Rate::of(history_.between(path.sent, feedback.sent), busy) * (1 - loss);
+    path.vote = Rate::of(history_.between(path.sent, feedback.sent), busy) * (1 - lately);
+  if (queue >= kQueue || lately >= kLightLoss || span >= kLongestSpan) path.calm_since = now;
   path.sent = feedback.sent;
   path.queue = queue;
 }
 
 std::optional<Duration> ServerRate::tick(Instant now) {
   if (now - counted_ < kShortestSpan) return std::nullopt;
-  counted_ = now;
+  proven_ = proven_ * std::exp(-kProofFadesPerSecond * to_seconds(now - std::exchange(counted_, now)));
   if (rate_ < told_)
     rate_ = std::min(cut_to_ * (1 + std::pow(to_seconds(now - cut_) / to_seconds(doubling_), 3)), told_);
 
   std::size_t voters = 0;
+  std::size_t witnesses = 0;
   std::vector<std::pair<Rate, Duration>> votes;
   for (const Path& path : paths_) {
     if (now - path.served > kLongestSpan) continue;
     ++voters;
+    witnesses += now - path.calm_since >= kCalm && now - path.sent < kLongestSpan;
     if (path.vote && *path.vote < rate_)
       votes.emplace_back(*path.vote,
                          path.loss >= kHeavyLoss ? kLongestPause : std::min(path.queue, kLongestPause));
   }
+  if (witnesses > 0 && 3 * witnesses >= voters) {
+    const Instant echoed = now - kLongestSpan;
+    proven_ = std::max(proven_, Rate::of(history_.between(echoed - kProofSpan, echoed), kProofSpan + kQueue));
+  }
   if (voters < kFewestVoters || 2 * votes.size() <= voters) return std::nullopt;
   // The median of all voters, those who see no limit included.
-  std::ranges::nth_element(votes, votes.begin() + static_cast<std::ptrdiff_t>(voters / 2));
-  const auto [line, pause] = votes[voters / 2];
-  cut(now, line, pause);
+  std::ranges::sort(votes);
+  const auto [median, pause] = votes[voters / 2];
+  if (median < proven_) return std::nullopt;
+  // A full buffer drops unevenly, so that most votes are too high.
+  cut(now, std::max({votes[voters / 6].first, median * 0.4, proven_}));
   MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"pause_ms", pause});
   return pause;
 }
 
-void ServerRate::cut(Instant now, Rate line, Duration pause) {
+void ServerRate::cut(Instant now, Rate line) {
   if (now - cut_ > kSlowestDoubling) {
     doubling_ = kFirstDoubling;
   } else if (now - cut_ > kEpisode) {
     doubling_ = std::min(2 * doubling_, kSlowestDoubling);
   }
-  rate_ = cut_to_ =
-      std::max(std::min(line * kHeadroom, pause == kLongestPause ? rate_ * kMildestAfterOverflow : rate_),
-               std::min(kLeast, told_));
+  rate_ = cut_to_ =std::max(line * kHeadroom, std::min(kLeast, told_));
   cut_ = now;
   for (Path& path : paths_) path.vote.reset();
 }

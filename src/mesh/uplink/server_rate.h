@@ -16,6 +16,10 @@ namespace mixcast {
 // it hears whoever speaks most often, so a few strangers could throttle a whole event. The cause may pass, so
 // the rate grows back along a cubic curve, as in CUBIC, and more slowly each time that this was a mistake.
 //
+// Delay and loss beyond the line look the same, but no cut mends them, so cuts would go on to the bottom.
+// Hence what a third of the receivers saw the line carry is *proven*, and lower votes count for nothing.
+// Proof halves in six minutes, for a line may shrink.
+//
 // A line that drops without queueing is noticed only when it drops a quarter.
 class ServerRate {
  public:
@@ -34,6 +38,7 @@ class ServerRate {
     NeighborId id;
     BaseDelay base;
     Instant served = kLongAgo;
+    Instant calm_since = kLongAgo;
     // Of the last echo that was used.
     Instant sent = kLongAgo;
     Duration queue{};
@@ -43,13 +48,14 @@ class ServerRate {
     std::optional<Rate> vote;
   };
 
-  void cut(Instant now, Rate line, Duration pause);
+  void cut(Instant now, Rate line);
 
   static constexpr Duration kFirstDoubling = 40s;
 
   Rate told_;
   Rate rate_;
   Rate cut_to_;
+  Rate proven_;
   Instant cut_ = kLongAgo;
   Duration doubling_ = kFirstDoubling;  // After a cut, the rate takes this long to double.
   Instant counted_ = kLongAgo;
