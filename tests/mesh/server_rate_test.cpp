@@ -33,7 +33,7 @@ struct Server {
   void echo(std::size_t peer) {
     const wire::Echo echo{.sent = wire::stamp_of(now),
                           .received = wire::stamp_of(now + queue + peers[peer].lie),
- .lost = peers[peer].lost += peers[peer].losing};
+                          .lost = peers[peer].lost += peers[peer].losing};
     uplink.handle_feedback(now, {{static_cast<std::uint16_t>(peer)}, echo, now, peers[peer].counter += 10},
                            static_cast<int>(peers.size()), peers[peer].served);
   }
@@ -82,7 +82,8 @@ TEST(ServerRate, TroubleBeyondItsLineLeavesItMostOfWhatTheLineHasCarried) {
   for (const Server::Peer trouble : {Server::Peer{.lie = 100ms}, Server::Peer{.losing = 4}}) {
     Server server;
     server.run_for(5s);
-    for (Server::Peer& peer : server.peers) std::tie(peer.lie, peer.losing) = std::tie(trouble.lie, trouble.losing);
+    for (Server::Peer& peer : server.peers)
+      std::tie(peer.lie, peer.losing) = std::tie(trouble.lie, trouble.losing);
     for (int second = 0; second < 30; ++second) {
       server.run_for(1s);
       ASSERT_GT(server.uplink.capacity(), kTold * 0.75);

@@ -24,6 +24,12 @@ TEST_P(WrongUplink, TheOriginFindsOutWhatItsLineCarries) {
 
 INSTANTIATE_TEST_SUITE_P(Told, WrongUplink, testing::Values(1.5, 10));
 
+TEST(RightUplink, TheOriginIsNotSlowedByItsViewersJitter) {
+  Mesh mesh({.viewers = 5, .toml = "audience.class = [{jitter_ms = 40}]", .own_delays = true});
+
+  EXPECT_THAT(mesh.report().at("warnings").dump(), testing::Not(testing::HasSubstr("--upload-kbps")));
+}
+
 // The origin has places for both, and their lines are fast.
 TEST(Idle, AViewerWithNobodyToServeSendsLittle) {
   Mesh mesh({.viewers = 2, .duration = 70s, .toml = R"(origin.min_upload_kbps = 100000

@@ -9,6 +9,8 @@ namespace {
 
 // Well above the pacer's own bursts, and the jitter of most paths.
 constexpr Duration kQueue = 40ms;
+// For each echo that is used.
+constexpr double kNoiseFades = 0.95;
 // A link that opens while the buffer is full takes that for its base delay, and shows only the loss.
 constexpr double kHeavyLoss = 0.25;
 // Between the two echoes of a vote. Over less, SendHistory's steps would blur it.
@@ -46,13 +48,17 @@ void ServerRate::note_echo(Instant now, const QueueGauge::Feedback& feedback, bo
   const double lately = std::clamp(lost / (datagrams + 1.0), 0.0, 0.9);
   // Loss must show twice, since a short outage is no limit.
   const double loss = std::min(lately, std::exchange(path.loss, lately));
+  // An overfilled line's queue does not fall, unless we pause. Jitter does, and a slow downlink's queue.
+  path.noise = from_ms(to_ms(path.noise) * kNoiseFades);
+  if (path.sent > cut_ + kLongestSpan) path.noise = std::max(path.noise, path.queue - queue);
+  const Duration long_queue = kQueue + path.noise;
   // After a hiccup they all leave at once, which says nothing.
   const Duration busy = span + queue - path.queue;
-  const bool full = std::min(queue, path.queue) >= kQueue || loss >= kHeavyLoss;
+  const bool full = std::min(queue, path.queue) >= long_queue || loss >= kHeavyLoss;
   path.vote.reset();
   if (full && path.sent > cut_ && span < kLongestSpan && busy > span / 2)
     path.vote = Rate::of(history_.between(path.sent, feedback.sent), busy) * (1 - lately);
-  if (queue >= kQueue || lately >= kLightLoss || span >= kLongestSpan) path.calm_since = now;
+  if (queue >= long_queue || lately >= kLightLoss || span >= kLongestSpan) path.calm_since = now;
   path.sent = feedback.sent;
   path.queue = queue;
 }
@@ -95,7 +101,7 @@ void ServerRate::cut(Instant now, Rate line) {
   } else if (now - cut_ > kEpisode) {
     doubling_ = std::min(2 * doubling_, kSlowestDoubling);
   }
-  rate_ = cut_to_ =std::max(line * kHeadroom, std::min(kLeast, told_));
+  rate_ = cut_to_ = std::max(line * kHeadroom, std::min(kLeast, told_));
   cut_ = now;
   for (Path& path : paths_) path.vote.reset();
 }

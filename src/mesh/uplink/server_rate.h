@@ -42,6 +42,7 @@ class ServerRate {
     // Of the last echo that was used.
     Instant sent = kLongAgo;
     Duration queue{};
+    Duration noise{};  // The most by which the queue has lately fallen.
     std::uint16_t counter = 0;
     std::uint8_t lost = 0;
     double loss = 0;  // Since the one before.
