@@ -40,3 +40,7 @@ which is about what a settled browser needs, and nothing is left for joiners.
 **Left.** After a cut a browser must open its channels again, and 14 of 864 that were cut off missed too much. We guessed that calls made during the cut had spent its
 allowance, but making none changed nothing. A few runs show 21 neighbors in one second, where 20 is the limit; the cause was not traced.
 Each browser still holds a channel to every tracker. To spread them, the ledger's votes and the census must first be summed over trackers.
+
+**A second reader** found the changed tests as strict as before. The fingerprint is now checked against the page itself, and the ratio of packets against the rows' sizes; it fails without small rows.
+`ACrowdGetsInByWayOfTheOriginsOwnTracker` sets no limit on the delay, whose median is 1.1 to 1.6 s: the goal of 1 s is missed. On 11 of 96 seeds it breaks a promise. In the four that were read,
+one of the first viewers, which loses the origin to the crowd, lost more than 3 s. A higher first guess of the uplink did not help (8 of 96 at 3 Mbit/s, 10 of 72 at 4).

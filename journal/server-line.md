@@ -13,16 +13,24 @@ event, and too little in a crowd. The pacer owes at most 200 ms for them, or a f
 | --- | --- |
 | The viewers' `QueueGauge` | Not tried. It hears whoever speaks most often, so a few strangers could throttle the origin. |
 | A majority of receivers, by queue alone | Fine at 1.5 times the line. At 10 times all 40 viewers broke promise 3: links that open behind a full buffer take it for their base delay. |
-| **And by heavy loss** | Chosen. Taking the votes at their word took nine cuts and 7 s, since a full buffer drops unevenly. So such a cut takes at least 40%. |
+| **And by heavy loss** | Chosen. |
 
-Simulated: 40 native viewers who join in the first 2 s, `origin.told`, `--delay-ms 1800`, seeds 1 to 3. Told the truth, seed 1 decodes at 153 / 301 ms.
+A full buffer drops unevenly, so most votes are too high. Simulated: 40 native viewers who join in the first 2 s, `origin.told = 10`, `--delay-ms 1800`, seeds 1 to 24.
 
-| Told | Violations | Decoded, p50 / p99 ms | Below its line after |
+| A majority has voted; cut to | Cuts | Runs that broke a promise | Decoded, p50 ms |
 | --- | --- | --- | --- |
-| 1.5 times | 0, 0, 0 | 162-166 / 515-654 | 2.3 to 3.2 s |
-| 3 times | 0, 0, 0 | 200-204 / 1,043-1,192 | 2.9 to 3.4 s |
-| 10 times | 0, 0, **3** | 196-316 / 1,086-1,339 | 2.0 to 5.3 s |
+| its median, and by 40% at least after an overflow | 2 to 7 | 10 | 144 to 304 |
+| 0.6 of its median, after loss | 2 to 4 | 1 | 147 to 236 |
+| the lowest vote | 1 to 3 | 1 | 147 to 200 |
+| **a low vote** (the first sextile), which one liar cannot set | 1 to 4 | 1 | 146 to 200 |
 
-Told the truth, `finals.toml` gave the same figures as before, to the digit, on 8 seeds.
+With the two rules below, on the fresh seeds 49 to 72: one run broke a promise, and the p50 was 148 to 210 ms. Told the truth it is 136 to 178 ms.
 
-**Left.** At 10 times, the mesh that forms during the overload stays slower, and `WrongUplink` misses its 250 ms (287). A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.
+**False cuts** are worse than none. A second reader found two kinds, each in an origin that was told the truth:
+
+- No cut mends loss beyond the line, so two lossy receivers of three took it to 300 kbit/s (a unit test). Now it keeps 95% of what its line was seen to carry.
+- Jitter passed for a queue. Five viewers with `jitter_ms = 40` drew 7 to 11 cuts a run, and 3 of 8 runs broke a promise. Now a queue must exceed
+  the most by which it lately fell: 2 cuts in 24 runs, and no promise broke.
+
+**Left.** At 10 times the line, the first viewers may miss too much before the second cut. An audience of four that all have downlinks of 3 to 5 Mbit/s drew false cuts in
+1 run of 12, before anything was proven. A line that shrinks is followed only over minutes. A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.
