@@ -24,7 +24,8 @@ A full buffer drops unevenly, so most votes are too high. Simulated: 40 native v
 | the lowest vote | 1 to 3 | 1 | 147 to 200 |
 | **a low vote** (the first sextile), which one liar cannot set | 1 to 4 | 1 | 146 to 200 |
 
-With the two rules below, on the fresh seeds 49 to 72: one run broke a promise, and the p50 was 148 to 210 ms. Told the truth it is 136 to 178 ms.
+With the two rules below, 4 of 48 fresh seeds still broke a promise. Their first cut came late, as a crowd's new links counted against it. Now those abstain, down to five voters
+(down to three, jitter drew more false cuts). On seeds 101 to 172, of which the last 24 were fresh, no run broke a promise, and the p50 was 138 to 235 ms. Told the truth it is 135 to 178 ms.
 
 **False cuts** are worse than none. A second reader found two kinds, each in an origin that was told the truth:
 
@@ -32,5 +33,5 @@ With the two rules below, on the fresh seeds 49 to 72: one run broke a promise, 
 - Jitter passed for a queue. Five viewers with `jitter_ms = 40` drew 7 to 11 cuts a run, and 3 of 8 runs broke a promise. Now a queue must exceed
   the most by which it lately fell: 2 cuts in 24 runs, and no promise broke.
 
-**Left.** At 10 times the line, the first viewers may miss too much before the second cut. An audience of four that all have downlinks of 3 to 5 Mbit/s drew false cuts in
-1 run of 12, before anything was proven. A line that shrinks is followed only over minutes. A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.
+**Left.** An audience of four that all have downlinks of 3 to 5 Mbit/s drew false cuts in
+2 runs of 12, before anything was proven. A line that shrinks is followed only over minutes. A line that drops without queueing is noticed only at 25% loss, and no line is with fewer than three receivers. HTTP on the same line is not counted.

@@ -18,6 +18,8 @@ constexpr Duration kShortestSpan = 150ms;
 constexpr Duration kLongestSpan = 1s;
 // Two receivers may well both have slow downlinks.
 constexpr int kFewestVoters = 3;
+// Abstentions leave at least so many.
+constexpr std::size_t kQuorum = 5;
 constexpr Duration kLongestPause = 200ms;
 constexpr double kHeadroom = 0.95;
 // A path that has shown no queue and little loss for this long is a witness of what was sent meanwhile.
@@ -35,7 +37,7 @@ constexpr Duration kSlowestDoubling = 10min;
 void ServerRate::note_echo(Instant now, const QueueGauge::Feedback& feedback, bool served) {
   paths_.resize(std::max<std::size_t>(paths_.size(), feedback.from.link + 1));
   Path& path = paths_[feedback.from.link];
-  if (path.id != feedback.from) path = {.id = feedback.from};
+  if (path.id != feedback.from) path = {.id = feedback.from, .opened = now};
   const Duration queue = path.base.excess(now, feedback.echo);
   if (served) path.served = now;
 
@@ -71,9 +73,11 @@ std::optional<Duration> ServerRate::tick(Instant now) {
 
   std::size_t voters = 0;
   std::size_t witnesses = 0;
+  std::size_t newcomers = 0;
   std::vector<std::pair<Rate, Duration>> votes;
   for (const Path& path : paths_) {
     if (now - path.served > kLongestSpan) continue;
+    newcomers += !path.vote && now - path.opened < kLongestSpan;
     ++voters;
     witnesses += now - path.calm_since >= kCalm && now - path.sent < kLongestSpan;
     if (path.vote && *path.vote < rate_)
@@ -84,6 +88,8 @@ std::optional<Duration> ServerRate::tick(Instant now) {
     const Instant echoed = now - kLongestSpan;
     proven_ = std::max(proven_, Rate::of(history_.between(echoed - kProofSpan, echoed), kProofSpan + kQueue));
   }
+  // A new path needs three echoes to show a limit. Until then it abstains, or a crowd would delay the cut.
+  voters = std::max(voters - newcomers, std::min(voters, kQuorum));
   if (voters < kFewestVoters || 2 * votes.size() <= voters) return std::nullopt;
   // The median of all voters, those who see no limit included.
   std::ranges::sort(votes);

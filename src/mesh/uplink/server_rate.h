@@ -36,6 +36,7 @@ class ServerRate {
  private:
   struct Path {
     NeighborId id;
+    Instant opened = kLongAgo;
     BaseDelay base;
     Instant served = kLongAgo;
     Instant calm_since = kLongAgo;
