@@ -99,8 +99,12 @@ void Editor::add(const Segment& segment) {
 EditList Editor::finish() const {
   Shots shots;
   int term = 0;
-  for (SegmentId last = 0; const Run& run : runs_) {
-    term += is_new_term(std::exchange(last, run.segments.back().segment), run.segments.front().segment);
+  for (Clip last; const Run& run : runs_) {
+    // An elected run that goes back in time is another origin's, even in numbers that were handed over.
+    const Clip& first = run.segments.front();
+    term += is_new_term(last.segment, first.segment) ||
+            (first.born < last.born && term_of(first.segment, first.born) != 0);
+    last = run.segments.back();
     shots.add_run(term, run.previous, run.segments, run.index);
   }
 

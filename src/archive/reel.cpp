@@ -163,9 +163,12 @@ class Overlay {
 
 bool Reel::lay(const Shot& shot) {
   const Part& first = shot.parts.front();
-  // What its origin had published itself, or knew to have been published, is before it for certain.
+  // What its origin had published itself, or has gone on from, is before it for certain. But a run that began
+  // at a keyframe may only have heard of the segment that it names, and not have seen which moments that
+  // holds.
+  const bool goes_on = first.position == 0 && !first.clip.keyframe;
   const auto settled = std::ranges::find_if(std::views::reverse(parts_), [&](const Part& part) {
-    return part.shot->term == shot.term || part.clip.segment == shot.previous ||
+    return part.shot->term == shot.term || (goes_on && part.clip.segment == shot.previous) ||
            born_of(part) < born_of(first) - 2 * kMostSkew;
   });
   Overlay overlay{shot, {settled.base(), parts_.end()}};

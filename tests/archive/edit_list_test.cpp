@@ -260,5 +260,21 @@ TEST_P(Takeover, WithTheVeryNextFrameLosesNone) {
 
 INSTANTIATE_TEST_SUITE_P(SkewInMs, Takeover, ::testing::Values(-200, -45, -3, 0, 3, 45, 200));
 
+TEST_F(Editing, ATermThatHasOnlyHeardOfTheSegmentThatItNamesMayOverlapIt) {
+  const SegmentId heard_of = publish(show, 1, 0, 200);
+  std::vector<Cut> cuts = show.cuts(show.starts[50], show.starts[60]);
+  std::ranges::copy(show.cuts(show.starts[160], show.starts[250]), std::back_inserter(cuts));
+  store(numbered(cuts, 2, heard_of));
+  EXPECT_TRUE(exports(show.frames(0, 250)));
+}
+
+TEST_F(Editing, ARunThatGoesBackInTimeIsAnotherVersionEvenInTheSameTerm) {
+  publish(show, 1, 0, 100);
+  std::vector<Segment> again = numbered(show.cuts(show.starts[50], show.starts[150]), 1);
+  for (Segment& segment : again) segment.id += 2000;
+  store(again);
+  EXPECT_TRUE(exports(show.frames(0, 150)));
+}
+
 }  // namespace
 }  // namespace mixcast::testing
