@@ -7,7 +7,7 @@ Options without figures were only reasoned.
 | --- | --- |
 | When an etcd lease runs out | It takes seconds, and the keyframe is still to wait for. |
 | Heartbeats written to etcd | An election inside etcd would look like the origin's death. |
-| **Heartbeats between the partners set off a compare-and-swap** | A wrong guess costs one takeover. The lease only stops two that cannot hear each other from taking turns. |
+| **Heartbeats between the partners set off a compare-and-swap** | A wrong guess costs one takeover. A lease (since replaced by [renewals](fit-servers.md)) only stopped two that cannot hear each other from taking turns. |
 
 | Numbers that a cut-off origin never shares | |
 | --- | --- |

@@ -17,7 +17,8 @@ ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
       news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void ArchiveThread::store(Segment segment) {
+void ArchiveThread::store(Segment segment, Term term) {
+  term_ = term;
   pending_bytes_ += segment.size;
   {
     const std::lock_guard lock{mutex_};
@@ -63,7 +64,9 @@ Result<> ArchiveThread::commit(std::vector<Segment> batch) {
   if (last_ && batch.front().id > *last_ + 1) archive_.end_chunk();
   last_ = batch.back().id;
   if (auto committed = archive_.commit(batch); !committed) return committed;
-  mark_.advance(archive_.high_water());
+  HighWater reached = archive_.high_water();
+  reached.add(HighWater{.term = term_});
+  mark_.advance(reached);
   for (Segment& segment : batch) {
     std::string sha256 = sha256_hex(segment.media);
     const std::lock_guard lock{mutex_};

@@ -23,7 +23,8 @@ class ArchiveThread {
 
   ArchiveThread(Archive archive, KeyMark mark);
 
-  void store(Segment segment);
+  // The key's mark keeps `term`, which after a handover cannot be told from the number.
+  void store(Segment segment, Term term = 0);
   // Those that have become durable, in order. After a failure no more come.
   [[nodiscard]] Result<std::vector<Stored>> take_stored();
 
@@ -45,6 +46,7 @@ class ArchiveThread {
   std::size_t pending_bytes_ = 0;
   // Shared.
   Fd news_;
+  std::atomic<Term> term_ = 0;
   std::mutex mutex_;
   std::condition_variable_any work_;
   std::vector<Segment> waiting_;

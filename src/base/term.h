@@ -5,7 +5,7 @@
 
 namespace mixcast {
 
-// Counts an event's elections of an origin. Zero is an event that has never had a standby.
+// Rises with each election of an event's origin. Zero is an event that has never had a standby.
 //
 // An origin that is cut off may go on numbering while another is elected. So each term's numbers run further
 // ahead of the event clock than the last one's: by more than that origin could use in a month.

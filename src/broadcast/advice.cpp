@@ -162,6 +162,7 @@ Finding about_relays(const Conditions& now) {
 Finding about_standby(const Conditions& now) {
   if (!now.standby) return std::nullopt;
   const standby::Status& status = *now.standby;
+  if (status.no_fit_server) return Advice{kNoFitServer, kFault, "No fit server", *status.no_fit_server};
   const std::string why = status.no_failover.value_or("it cannot be told why");
   if (!status.acting && !status.partner_acts)
     return Advice{kStandby, kFault, "No acting origin", fmt::format("No origin has been elected: {}.", why)};

@@ -69,7 +69,8 @@ struct Advice {
     kTrackers,
     kRelays,
     kDisk,
-    kStandby
+    kStandby,
+    kNoFitServer
   };
   enum class Severity {
     kWarning,  // Viewers get the show, or nearly all of it.

@@ -48,11 +48,8 @@ class Director {
     };
     origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
     origin.on_news = origin.on_warning;
-    origin.poll_wish = [&] {
-      return room_.end_requested()           ? Wish::kEnd
-             : room_.take_handover_request() ? Wish::kHandOver
-                                             : Wish::kNone;
-    };
+    origin.end_requested = [&] { return room_.end_requested(); };
+    origin.take_request = [&] { return room_.take_request(); };
     origin.on_standby = [&](const standby::Status& status) {
       stocktaker_.note(status);
       room_.update(status);

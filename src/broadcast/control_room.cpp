@@ -35,7 +35,7 @@ struct ControlRoom::Site {
   json status;
   PlayerFeed preview;
   std::atomic<bool> end_requested = false;
-  std::atomic<bool> handover_requested = false;
+  std::atomic<standby::Request> request_to_election = standby::Request::kNone;
 
   http::Response respond(const http::Request& request) {
     const std::string path = request.path + "/";
@@ -55,8 +55,8 @@ struct ControlRoom::Site {
       end_requested = true;
       return {};
     }
-    if (name == "handover" && request.method == "POST") {
-      handover_requested = true;
+    if ((name == "handover" || name == "force") && request.method == "POST") {
+      request_to_election = name == "force" ? standby::Request::kForce : standby::Request::kHandOver;
       return {};
     }
     return http::serve_asset(name.empty() ? "control.html" : name);
@@ -94,8 +94,10 @@ void ControlRoom::update(Verdict verdict, Sample sample) {
 }
 
 void ControlRoom::update(const standby::Status& status) {
-  json shown{
-      {"acting", status.acting}, {"term", status.term}, {"no_failover", status.no_failover.value_or("")}};
+  json shown{{"acting", status.acting},
+             {"term", status.term},
+             {"no_failover", status.no_failover.value_or("")},
+             {"no_fit_server", status.no_fit_server.has_value()}};
   for (const auto& partner : status.partners)
     shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
   server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
@@ -114,7 +116,9 @@ void ControlRoom::preview(Segment segment) {
 
 bool ControlRoom::end_requested() const { return site_->end_requested; }
 
-bool ControlRoom::take_handover_request() { return site_->handover_requested.exchange(false); }
+standby::Request ControlRoom::take_request() {
+  return site_->request_to_election.exchange(standby::Request::kNone);
+}
 
 std::string ControlRoom::url() const { return "http://" + server_.address().to_string() + site_->folder; }
 

@@ -54,7 +54,7 @@ class ControlRoom {
   void preview(Segment segment);
 
   [[nodiscard]] bool end_requested() const;
-  [[nodiscard]] bool take_handover_request();
+  [[nodiscard]] standby::Request take_request();
   [[nodiscard]] std::string url() const;
 
  private:

@@ -24,7 +24,7 @@ std::vector<Metric> metrics_of(const Conditions& now) {
       {"missing_relays", "Relays that were named with --relay, and are not there.",
        now.missing_relays.size()},
       {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !now.stands_by()},
-      {"origin_term", "How many elections this event has had.", now.standby ? now.standby->term : 0},
+      {"origin_term", "The latest term. It rises with every election.", now.standby ? now.standby->term : 0},
       {"failover_missing", "1 if there should be a standby, and none could take over.",
        now.standby && now.standby->no_failover}};
 }

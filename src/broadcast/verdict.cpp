@@ -12,7 +12,8 @@ using enum Advice::Severity;
 // Joiners count toward the need a few seconds before they play and count toward the supply, and servers take
 // a moment to find each other. The rest is certain at once.
 int seconds_to_confirm(Advice::Topic topic) {
-  return topic == Advice::Topic::kCodec || topic == Advice::Topic::kDoor ? 1 : 5;
+  using enum Advice::Topic;
+  return topic == kCodec || topic == kDoor || topic == kNoFitServer ? 1 : 5;
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include "archive/key_file.h"
 #include "cli/command.h"
 #include "roles/event_link.h"
-#include "standby/handover.h"
+#include "standby/host/handover.h"
 
 namespace mixcast {
 namespace {
@@ -11,6 +11,7 @@ namespace {
 struct HandoverFlags {
   Path key_file;
   std::string origin = "127.0.0.1:7700";
+  bool force = false;
 };
 
 void add_partners(CLI::App& command, std::vector<Address>& partners) {
@@ -32,8 +33,9 @@ void add_partners(CLI::App& command, std::vector<Address>& partners) {
 Result<> hand_over(const HandoverFlags& flags) {
   const auto key = read_key_file(flags.key_file.empty() ? default_data() / "event.key" : flags.key_file);
   if (!key) return fail("{}", key.error());
+  const auto request = flags.force ? standby::Request::kForce : standby::Request::kHandOver;
   return resolve(flags.origin)
-      .and_then([&](const Address& origin) { return standby::request_handover(*key, origin); })
+      .and_then([&](const Address& origin) { return standby::request_handover(*key, origin, request); })
       .map([](Term term) { inform(fmt::format("the standby has taken over (term {})", term)); });
 }
 
@@ -59,6 +61,8 @@ void add_standby_flags(CLI::App& command, standby::Config& config) {
       command, "--copy-kbps", [&](Rate rate) { config.copy_rate = rate; },
       "How fast a partner may catch up on the recording, beside --upload-kbps")
       ->default_str(fmt::format("{:.0f}", config.copy_rate.to_kbps()));
+  command.add_flag("--even-if-unfit", config.even_if_unfit,
+                   "When no fit server is left, go on air although this one lacks part of the recording");
 }
 
 Result<> check_standby(const standby::Config& config) {
@@ -79,6 +83,9 @@ void add_handover_command(CLI::App& app) {
       .add_option("--key", flags->key_file,
                   "The event's secret key; by default ~/.local/state/mixcast/event.key")
       ->type_name("FILE");
+  command.add_flag(
+      "--force", flags->force,
+      "Order that very server on, fit or not; if it lacks part of the recording, its archive is marked");
   set_action(command, [flags] { return hand_over(*flags); });
 }
 

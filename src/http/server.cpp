@@ -1,4 +1,4 @@
-// The only file that includes Asio and Beast, which are slow to compile.
+// Asio and Beast are slow to compile, so no header includes them.
 #include "http/server.h"
 
 #include <utility>  // Boost 1.81's awaitable.hpp forgets it.

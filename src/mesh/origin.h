@@ -45,6 +45,7 @@ class Origin final : public Node {
   void follow(Instant now, const Segment& segment);
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
+  void leap(Instant now) { announcer_.leap(now); }
   // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`,
   // nor, until `patience_ends`, before every lane has a root.
   void start_afresh(Instant birth, Instant patience_ends);
@@ -67,6 +68,7 @@ class Origin final : public Node {
 
   [[nodiscard]] std::optional<std::string> poll_warning() { return announcer_.poll_warning(); }
   [[nodiscard]] OriginStats stats() const;
+  [[nodiscard]] bool has_neighbors() const { return exchange_.neighbors.size() > 0; }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:

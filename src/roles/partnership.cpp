@@ -3,11 +3,14 @@
 namespace mixcast {
 namespace {
 
+using standby::Flaw;
 using standby::Role;
 using standby::State;
 using Splice = standby::Reserve::Splice;
 
 constexpr Duration kTick = 10ms;
+// Input that pauses for this long may have lost frames that a partner got.
+constexpr Duration kInputBreak = 1s;
 // For the copy of the predecessor's last segment.
 constexpr Duration kCopyWait = 300ms;
 // A predecessor may have pushed for this long after its last sign of life, or have dated its frames this much
@@ -18,14 +21,17 @@ constexpr Duration kLongestBacklog = 100ms;
 // Roots that have let go of their orders take this long to come back. A lane without one would leave the
 // first segments short for everybody.
 constexpr Duration kRootWait = 1500ms;
-// A deposed origin serves until its roots have moved.
+// A deposed origin serves until its roots have moved, unless its successor fails first.
 constexpr Duration kRetirement = 2500ms;
+// As far as two servers' readings of the event clock may be apart.
+constexpr Duration kClockDoubt = 2s;
+constexpr Duration kRequestLife = 3s;
 constexpr Duration kEndWait = 3s;
 
 }  // namespace
 
 void Partnership::handle_datagram(Instant now, const Datagram& datagram) {
-  standby::is_heartbeat(datagram.bytes) ? member_->partners().handle_datagram(now, datagram)
+  standby::is_heartbeat(datagram.bytes) ? member_.partners().handle_datagram(now, datagram)
                                         : inner_.handle_datagram(now, datagram);
 }
 
@@ -35,8 +41,17 @@ void Partnership::handle_wakeup(Instant now) {
 }
 
 std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer) {
-  if (const auto heartbeat = member_->partners().poll_transmit(now, buffer)) return heartbeat;
+  if (const auto heartbeat = member_.partners().poll_transmit(now, buffer)) return heartbeat;
   return inner_.poll_transmit(now, buffer);
+}
+
+void Partnership::add_cut(Instant now, Cut cut) {
+  const Instant before = std::exchange(last_birth_, cut.born);
+  if (before != kLongAgo && cut.born - before > kInputBreak) breaks_.push_back(cut.born);
+  health_.last_input = now;
+  reserve_.add(std::move(cut));
+  while (!breaks_.empty() && breaks_.front() < reserve_.oldest_birth()) breaks_.pop_front();
+  may_splice_ = true;
 }
 
 void Partnership::advance(Instant now, bool stored) {
@@ -44,35 +59,38 @@ void Partnership::advance(Instant now, bool stored) {
   // archive.
   if (now - std::exchange(advanced_, now) > 2 * standby::kSilence && spliced_)
     origin_.start_afresh(now, now + kRootWait);
-  bool news = gather(now);
-  fitness_.input_ended = ingest_.ended();
-  fitness_.can_begin = member_->state().role == Role::kStandby && origin_.announcer().can_begin(now);
-  fitness_.highest_term = origin_.announcer().highest_term();
-  member_->advance(now, fitness_);
+  take_copies(now);
+  examine(now);
+  member_.advance(now, health_);
 
-  if (auto takeover = member_->election().take_takeover()) {
+  if (auto takeover = member_.election().take_takeover()) {
     takeover_ = takeover;
     elected_ = now;
   }
-  if (acting() && !appointed_) {
-    begin_term(now);
-    news = true;
-  }
-  if (acting() && !spliced_ && origin_.ready() && (news || now - elected_ < standby::kSilence)) splice(now);
-  if (member_->state().role == Role::kDeposed && stored) step_down(now);
+  if (acting() && !appointed_) begin_term(now);
+  if (acting() && !spliced_ && origin_.ready() && std::exchange(may_splice_, false)) splice(now);
+  if (acting() && inherited_) leave_inherited_numbers(now);
+  if (member_.state().role == Role::kDeposed && stored) step_down(now);
   watch_for_end(now);
 }
 
-// Whether anything has come. An acting origin that cannot keep up leaves its input where it is bounded.
-bool Partnership::gather(Instant now) {
-  bool news = false;
-  for (; !has_cut() && ingest_.has_cut(); news = true) reserve_.add(*ingest_.poll_cut());
-  if (news || has_cut()) fitness_.last_input = now;
-  for (const Segment& copy : member_->library().take_arrivals()) {
+void Partnership::take_copies(Instant now) {
+  for (const Segment& copy : member_.copier().take_arrivals()) {
     if (reserve_.note_published(copy)) origin_.follow(now, copy);
-    news = true;
+    may_splice_ = true;
   }
-  return news;
+}
+
+void Partnership::examine(Instant now) {
+  const Announcer& announcer = origin_.announcer();
+  const std::optional<EventTime> clock = announcer.read_clock(now);
+  health_.has_clock = clock && renew_at_ == kNever;
+  health_.highest_term = announcer.highest_term();
+  note_viewer_reached(acting() && origin_.has_neighbors() ? now : announcer.tracker_reached(address_));
+  if (has_cut()) health_.last_input = now;
+  if (!clock || last_birth_ == kLongAgo) return;
+  const Instant unbroken_since = breaks_.empty() ? reserve_.oldest_birth() : breaks_.back();
+  health_.cover = {*clock - (now - unbroken_since), *clock - (now - last_birth_)};
 }
 
 // Numbers may go on without a gap only if the stream can too.
@@ -82,8 +100,11 @@ void Partnership::begin_term(Instant now) {
   if (takeover_->after && !complete && now - elected_ < kCopyWait) return;
   if (!complete) takeover_->after.reset();
   origin_.appoint(now, {takeover_->term, complete ? std::optional{last->id + 1} : std::nullopt});
-  appointed_ = true;
-  news_ = fmt::format("this server is now the acting origin (term {})", takeover_->term);
+  inherited_ = complete ? std::optional{term_of(last->id, last->born)} : std::nullopt;
+  appointed_ = may_splice_ = true;
+  news_.push_back(
+      fmt::format("this server is now the acting origin (term {}){}", takeover_->term,
+                  member_.incomplete() ? "; its archive is incomplete until a partner fills it" : ""));
 }
 
 void Partnership::splice(Instant now) {
@@ -92,8 +113,13 @@ void Partnership::splice(Instant now) {
   if (splice == Splice::kNotYet) return;
   spliced_ = true;
   if (reserve_.spliced_after() != 0) spliced_after_ = reserve_.spliced_after();
+  if (splice != Splice::kExact && !takeover_->first) member_.note_break();
+  // Naming a segment that we lack shows every archive the hole, for as long as there is one.
+  if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number)
+    spliced_after_ = member_.highest_published();
   if (splice == Splice::kOtherEncoder)
-    news_ = "this server's input is another encoder's, so the stream goes on at its next keyframe";
+    news_.emplace_back(
+        "this server's input is another encoder's, so the stream goes on at its next keyframe");
   const Segment* last = reserve_.last_published();
   earliest_birth_ = last != nullptr ? Instant{last->born.time_since_epoch() - offset + 1us} : kLongAgo;
   if (takeover_->after) return;
@@ -105,57 +131,88 @@ void Partnership::splice(Instant now) {
   origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog), now);
 }
 
+// After a handover our numbers are in another server's term. If that one loses its disk, and etcd forgets
+// too, it may begin the term again, at the clock's reading then. So we stay below the reading at which we
+// last heard it. Numbers rise some thirty times slower than the clock, so that is rarely reached.
+void Partnership::leave_inherited_numbers(Instant now) {
+  if (!origin_.ready()) return;
+  const Instant heard = member_.last_heard_owner(now, *inherited_);
+  if (heard == now ||
+      time_of(origin_.last_number(), *inherited_) + kClockDoubt < origin_.announcer().event_time(heard))
+    return;
+  origin_.leap(now);
+  inherited_.reset();
+}
+
 std::optional<Cut> Partnership::poll_cut() {
-  gather(host_now());
   if (!has_cut()) return std::nullopt;
   std::optional<Cut> cut = reserve_.poll_cut();
+  if (std::ranges::binary_search(breaks_, cut->born)) member_.note_break();
   cut->born = std::max(cut->born, earliest_birth_);
   return cut;
 }
 
 void Partnership::note_published(const Segment& segment) {
-  member_->library().note_published(segment);
+  member_.copier().note_published(segment);
   reserve_.note_published(segment);
 }
 
 void Partnership::step_down(Instant now) {
-  member_->election().step_down(origin_.last_number());
-  member_->advance(now, fitness_);
+  member_.election().step_down(origin_.last_number());
   origin_.retire(now);
-  appointed_ = spliced_ = false;
+  appointed_ = spliced_ = health_.has_clock = false;
   renew_at_ = now + kRetirement;
-  news_ = "another origin has been elected; this server is now the standby";
+  member_.advance(now, health_);
+  news_.emplace_back("another origin has been elected; this server is now the standby");
 }
 
 bool Partnership::take_renewal(Instant now) {
-  if (now < renew_at_) return false;
+  if (renew_at_ == kNever || (now < renew_at_ && !member_.election().misses_holder())) return false;
   renew_at_ = kNever;
   return true;
 }
 
+void Partnership::ask(Instant now, standby::Request request) {
+  member_.election().ask(request, now + kRequestLife);
+}
+
 bool Partnership::may_end(Instant now) const {
-  const bool relieved = member_->find(now, [](const State& each) { return each.ready; }) != nullptr;
-  return acting() && origin_.ready() && (!relieved || now - fitness_.last_input > kEndWait);
+  const auto relieves = [](const State& each) { return each.ready() || each.flaw == Flaw::kNoCopies; };
+  return acting() && origin_.ready() &&
+         (member_.find(now, relieves) == nullptr || now - health_.last_input > kEndWait);
 }
 
 void Partnership::end_event(Instant now) {
   const Segment* last = reserve_.last_published();
-  member_->election().end_event(last != nullptr ? last->id : 0);
-  member_->advance(now, fitness_);
+  member_.election().end_event(last != nullptr ? last->id : 0);
+  member_.advance(now, health_);
 }
 
+bool Partnership::ends_elsewhere(Instant now) const {
+  return member_.find(now, [](const State& each) { return each.wants_end; }) != nullptr ||
+         (member_.state().role == Role::kStandby &&
+          member_.find(now, [](const State& each) { return each.role == Role::kEnded; }) != nullptr);
+}
+
+// A standby stays for as long as either archive can still be completed.
 void Partnership::watch_for_end(Instant now) {
-  if (member_->find(now, [](const State& each) { return each.wants_end; }) != nullptr) ingest_.close(now);
-  if (member_->state().role != Role::kStandby) return;
-  if (const auto* ender = member_->find(now, [](const State& each) { return each.role == Role::kEnded; })) {
+  if (member_.state().role != Role::kStandby) return;
+  if (const auto* ender = member_.find(now, [](const State& each) { return each.role == Role::kEnded; })) {
     const SegmentId last = ender->state.last;
-    if (last == 0 || contains(member_->library().held(), last)) dismissal_ = last;
-    ingest_.close(now);
+    if (contains(member_.copier().shelf().held(), last)) last_of_event_ = last;
+    if (last == last_of_event_ && !member_.incomplete() && !ender->state.incomplete) dismissal_ = last;
   }
-  if (!ingest_.ended() ||
-      member_->find(now, [](const State& each) { return each.role != Role::kStandby; }) != nullptr)
+  if (!health_.input_ended ||
+      member_.find(now, [](const State& each) { return each.role != Role::kStandby; }) != nullptr)
     last_needed_ = now;
-  if (now - last_needed_ > kEndWait) dismissal_ = 0;
+  if (now - last_needed_ > kEndWait) dismissal_ = last_of_event_;
+}
+
+std::optional<std::string> Partnership::poll_news() {
+  if (news_.empty()) return std::nullopt;
+  std::string news = std::move(news_.front());
+  news_.pop_front();
+  return news;
 }
 
 }  // namespace mixcast

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "mesh/origin.h"
-#include "roles/ingest.h"
 #include "standby/member.h"
 #include "standby/reserve.h"
 
@@ -9,11 +8,12 @@ namespace mixcast {
 
 // Makes an origin one of several. It stands between the input and the origin, which gets cuts only while it
 // is elected, and between the socket and the origin, to take out the heartbeats. docs/standby.md has the
-// rules.
+// rules. It owns no socket, clock, thread or file: its driver also tends member().
 class Partnership final : public Node {
  public:
-  Partnership(std::unique_ptr<standby::Member> member, Node& inner, Origin& origin, Ingest& ingest)
-      : member_(std::move(member)), inner_(inner), origin_(origin), ingest_(ingest) {}
+  Partnership(Instant now, const standby::MemberConfig& config, standby::MemberId self, Node& inner,
+              Origin& origin)
+      : member_(now, config, self), address_(config.address), inner_(inner), origin_(origin) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
@@ -22,57 +22,73 @@ class Partnership final : public Node {
   [[nodiscard]] Instant next_wakeup() const override { return std::min(inner_.next_wakeup(), next_tick_); }
   [[nodiscard]] bool finished() const override { return inner_.finished(); }
 
+  // Only while !has_cut(): an acting origin that cannot keep up leaves its input where it is bounded.
+  void add_cut(Instant now, Cut cut);
+  void end_input() { health_.input_ended = true; }
+  // When a packet left this server's own tracker that a viewer has answered.
+  void note_viewer_reached(Instant sent) {
+    health_.reached_audience = std::max(health_.reached_audience, sent);
+  }
   // After every turn. `stored`: all cuts that were polled have been published.
   void advance(Instant now, bool stored);
-  [[nodiscard]] std::optional<Cut> poll_cut();
+
   [[nodiscard]] bool has_cut() const { return spliced_ && acting() && reserve_.next() != nullptr; }
+  [[nodiscard]] std::optional<Cut> poll_cut();
   // Once after each splice: the segment that the next cut follows, if that is known.
   [[nodiscard]] std::optional<SegmentId> take_spliced_after() { return std::exchange(spliced_after_, {}); }
   void note_published(const Segment& segment);
   // Whether the origin has served out its term, and should be replaced by a fresh one.
   [[nodiscard]] bool take_renewal(Instant now);
 
-  void hand_over(Instant now) { member_->election().hand_over(now); }
-  // The organizer ends the event, at this server or another.
-  void wish_end() { member_->wish_end(); }
+  // The organizer's button.
+  void ask(Instant now, standby::Request request);
   // For one whose input has ended: whether that ends the event. A standby that still has input takes over.
   [[nodiscard]] bool may_end(Instant now) const;
   void end_event(Instant now);
+  // Whether the event is ending at another server, so that our input should be closed.
+  [[nodiscard]] bool ends_elsewhere(Instant now) const;
   // For a standby: set when there is nothing left to stand by for. The event's last segment, or 0.
   [[nodiscard]] std::optional<SegmentId> dismissal() const { return dismissal_; }
 
-  [[nodiscard]] std::optional<std::string> poll_news() { return std::exchange(news_, std::nullopt); }
-  [[nodiscard]] standby::Status status(Instant now) const { return member_->status(now); }
+  [[nodiscard]] std::optional<std::string> poll_news();
+  [[nodiscard]] standby::Member& member() { return member_; }
 
  private:
-  [[nodiscard]] bool acting() const { return member_->state().role == standby::Role::kActing; }
-  bool gather(Instant now);
+  [[nodiscard]] bool acting() const { return member_.state().role == standby::Role::kActing; }
+  void take_copies(Instant now);
+  void examine(Instant now);
   void begin_term(Instant now);
   void splice(Instant now);
+  void leave_inherited_numbers(Instant now);
   void step_down(Instant now);
   void watch_for_end(Instant now);
 
-  std::unique_ptr<standby::Member> member_;
+  standby::Member member_;
+  Address address_;
   Node& inner_;
   Origin& origin_;
-  Ingest& ingest_;
   standby::Reserve reserve_;
-  standby::Fitness fitness_;
+  standby::Health health_;
   Instant next_tick_ = kLongAgo;
   Instant advanced_ = kLongAgo;
+  Instant last_birth_ = kLongAgo;  // Of our input.
+  std::deque<Instant> breaks_;     // The births with which it has gone on after a break.
 
   // From the election until the splice.
   std::optional<standby::Takeover> takeover_;
   Instant elected_;
   bool appointed_ = false;
+  bool may_splice_ = false;  // Something has come since the last try.
   bool spliced_ = false;
   std::optional<SegmentId> spliced_after_;
   Instant earliest_birth_ = kLongAgo;  // Just after the predecessor's last.
+  std::optional<Term> inherited_;      // The term whose numbers ours continue.
 
   Instant renew_at_ = kNever;
   Instant last_needed_ = kLongAgo;
+  SegmentId last_of_event_ = 0;  // Once it is on our disk.
   std::optional<SegmentId> dismissal_;
-  std::optional<std::string> news_;
+  std::deque<std::string> news_;
 };
 
 }  // namespace mixcast

@@ -2,6 +2,7 @@
 
 #include "archive/archive_thread.h"
 #include "archive/events.h"
+#include "archive/incomplete.h"
 #include "media/gatherer.h"
 #include "net/loop.h"
 #include "roles/event_log.h"
@@ -40,11 +41,24 @@ HighWater high_water(const Archive& archive, const KeyMark& mark) {
   return water;
 }
 
+standby::MemberConfig member_config(const OriginOptions& options, const OriginConfig& config,
+                                    const Archive& archive) {
+  const standby::Config& flags = options.standby;
+  return {.key = config.event.key,
+          .address =
+              options.own_tracker.value_or(standby::address_towards(flags.partners.front(), options.listen)),
+          .partners = flags.partners,
+          .copy_rate = flags.copy_rate,
+          .even_if_unfit = flags.even_if_unfit,
+          .stored{archive.high_water().number, archive.high_water().time.value_or(EventTime{})},
+          .marked_incomplete = why_incomplete(options.data).has_value()};
+}
+
 // A segment's way is input -> number -> disk -> `published` -> the mesh.
 class OriginHost {
  public:
   OriginHost(const OriginOptions& options, const OriginConfig& config, UdpSocket& socket, EventLog& events,
-             Archive archive, KeyMark mark, std::unique_ptr<standby::Member> member)
+             Archive archive, KeyMark mark, std::unique_ptr<standby::Driver> driver)
       : options_(options),
         events_(events),
         config_(config),
@@ -59,8 +73,11 @@ class OriginHost {
                    return shared_port_ && shared_port_->counts_in(now, browser);
                  }),
         ingest_(host_now(), options.input),
-        partnership_(member ? std::make_unique<Partnership>(std::move(member), gateway_, *origin_, ingest_)
-                            : nullptr),
+        driver_(std::move(driver)),
+        partnership_(driver_ ? std::make_unique<Partnership>(
+                                   host_now(), member_config(options, config, archive),
+                                   standby::MemberId{Reader{fresh_seed()}.u64() | 1}, gateway_, *origin_)
+                             : nullptr),
         loop_(socket, partnership_ ? static_cast<Node&>(*partnership_) : gateway_,
               {.send_threads = config.uplink > kOneCoreUplink ? 1 : 0}),
         last_numbered_(high_water(archive, mark).number),
@@ -72,6 +89,7 @@ class OriginHost {
       if (over_ || loop_.stopping()) {
         std::array others{events_.interest()};
         loop_.turn(ticker_.next(), others);
+        if (partnership_ && !loop_.stopping()) tend_member(host_now());
       } else {
         broadcast();
       }
@@ -100,20 +118,39 @@ class OriginHost {
   }
 
   void tend_partnership(Instant now) {
-    const Wish wish = options_.poll_wish ? options_.poll_wish() : Wish::kNone;
-    if (wish == Wish::kHandOver) partnership_->hand_over(now);
-    if (wish == Wish::kEnd) partnership_->wish_end();
-    partnership_->advance(now, gatherer_.next_wakeup() == kNever && archive_.pending_bytes() == 0);
-    loop_.transmit();
-    if (const auto news = partnership_->poll_news()) {
+    const auto request = options_.take_request ? options_.take_request() : standby::Request::kNone;
+    if (request != standby::Request::kNone) partnership_->ask(now, request);
+    if (options_.end_requested && options_.end_requested()) partnership_->member().wish_end();
+    if (partnership_->ends_elsewhere(now)) ingest_.close(now);
+    if (shared_port_) partnership_->note_viewer_reached(shared_port_->tracker().viewer_reached());
+    feed_partnership(now);
+    tend_member(now);
+    while (const auto news = partnership_->poll_news()) {
       inform(*news);
       if (options_.on_news) options_.on_news(*news);
     }
     if (partnership_->take_renewal(now)) renew_origin(now);
-    if (const auto last = partnership_->dismissal()) {
-      if (*last != 0) mark_event_end(options_.data, *last).or_else(warn);
-      loop_.stop();
-    }
+    if (const auto last = partnership_->dismissal()) dismiss(*last);
+  }
+
+  void feed_partnership(Instant now) {
+    while (!partnership_->has_cut() && ingest_.has_cut()) partnership_->add_cut(now, *ingest_.poll_cut());
+    if (ingest_.ended()) partnership_->end_input();
+  }
+
+  void tend_member(Instant now) {
+    driver_->deliver(now, partnership_->member());
+    partnership_->advance(now, gatherer_.next_wakeup() == kNever && archive_.pending_bytes() == 0);
+    driver_->dispatch(now, partnership_->member());
+    loop_.transmit();
+  }
+
+  void dismiss(SegmentId last) {
+    if (last != 0) mark_event_end(options_.data, last).or_else(warn);
+    if (outcome_ && partnership_->member().incomplete())
+      outcome_ =
+          fail("the event is over, and this server lacks part of its recording; export it from the partner");
+    loop_.stop();
   }
 
   void renew_origin(Instant now) {
@@ -129,15 +166,21 @@ class OriginHost {
       Segment segment = origin_->number(std::move(*cut));
       if (partnership_) last_numbered_ = partnership_->take_spliced_after().value_or(last_numbered_);
       segment.previous = std::exchange(last_numbered_, segment.id);
-      archive_.store(std::move(segment));
+      archive_.store(std::move(segment), origin_->announcer().term());
     }
   }
 
   std::optional<Cut> gather(Instant now) {
-    while (auto cut = partnership_ ? partnership_->poll_cut() : ingest_.poll_cut()) {
+    while (auto cut = poll_cut(now)) {
       if (auto gathered = gatherer_.add(now, std::move(*cut))) return gathered;
     }
     return gatherer_.poll(now);
+  }
+
+  std::optional<Cut> poll_cut(Instant now) {
+    if (!partnership_) return ingest_.poll_cut();
+    feed_partnership(now);
+    return partnership_->poll_cut();
   }
 
   [[nodiscard]] Instant next_segment_at() const {
@@ -168,6 +211,7 @@ class OriginHost {
     if (!partnership_) return;
     // Only now, so that no partner holds a segment that a kill has kept out of the events.
     for (const auto& each : *stored) partnership_->note_published(each.segment);
+    driver_->dispatch(host_now(), partnership_->member());
   }
 
   void end() {
@@ -198,12 +242,19 @@ class OriginHost {
 
   void report_stats() {
     const OriginStats stats = this->stats();
-    if (partnership_ && options_.on_standby) options_.on_standby(partnership_->status(host_now()));
+    if (partnership_) report(partnership_->member().status(host_now()));
     events_.add(stats);
     if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
     if (tunnels_) tunnels_->set_stream_rate(stats.stream_rate);
     if (tunnels_ && options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
     if (options_.on_stats) options_.on_stats(stats);
+  }
+
+  // Without a control room to judge it, the terminal is told what cannot wait.
+  void report(const standby::Status& status) {
+    if (options_.on_standby) return options_.on_standby(status);
+    if (std::exchange(no_fit_server_, status.no_fit_server) != status.no_fit_server && no_fit_server_)
+      warn(*no_fit_server_);
   }
 
   const OriginOptions& options_;
@@ -214,6 +265,7 @@ class OriginHost {
   std::unique_ptr<OriginTunnels> tunnels_;
   rtc::Gateway gateway_;
   Ingest ingest_;
+  std::unique_ptr<standby::Driver> driver_;
   std::unique_ptr<Partnership> partnership_;
   Loop loop_;
   Gatherer gatherer_;
@@ -224,6 +276,7 @@ class OriginHost {
 
   std::optional<SegmentId> last_published_;
   OriginStats earlier_;  // Of past terms.
+  std::optional<std::string> no_fit_server_;
   bool over_ = false;
   Result<> outcome_;
 };
@@ -248,12 +301,12 @@ Result<> run_origin(const OriginOptions& options, OriginConfig config) {
   config.event.wall_clock = wall_clock();
   if (options.own_tracker) config.relays.push_back(guest_address(0));
   config.event.elected = !options.standby.partners.empty();
-  auto member = config.event.elected ? standby::Member::open(options.standby, config.event.key,
+  auto driver = config.event.elected ? standby::Driver::open(options.standby, config.event.key,
                                                              options.listen, options.data, options.retention)
                                      : nullptr;
-  if (!member) return fail("{}", member.error());
+  if (!driver) return fail("{}", driver.error());
   return OriginHost{options,           config, *socket, *events, std::move(*archive), std::move(mark),
-                    std::move(*member)}
+                    std::move(*driver)}
       .run();
 }
 

@@ -5,14 +5,12 @@
 #include "archive/retention.h"
 #include "mesh/origin.h"
 #include "os/system.h"
-#include "standby/member.h"
+#include "standby/host/driver.h"
 #include "tracker/tracker.h"
 
 namespace mixcast {
 
 class TunnelMail;
-
-enum class Wish { kNone, kHandOver, kEnd };
 
 struct OriginOptions {
   Address listen;
@@ -30,7 +28,8 @@ struct OriginOptions {
   std::function<void(const Segment&)> on_published;
   std::function<void(const std::string&)> on_warning;      // It is logged in any case.
   std::function<void(const std::string&)> on_news;         // So is this.
-  std::function<Wish()> poll_wish;                         // The organizer's, for the partners.
+  std::function<bool()> end_requested;                     // By the organizer, for the partners.
+  std::function<standby::Request()> take_request;          // Likewise.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
   std::function<void(bool full)> on_tunnels;               // Just before on_stats.

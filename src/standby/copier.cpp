@@ -3,155 +3,127 @@
 namespace mixcast::standby {
 namespace {
 
-// A lender's messages. The borrower's only one is its intervals, each as two u48.
-enum Kind : std::uint8_t { kSegment, kCaughtUp, kStillThere };
-constexpr int kKeyframe = 1;
-constexpr int kDealt = 2;
-constexpr int kResumes = 4;
+// After that, a new connection is quicker than TCP's back-off.
+constexpr Duration kLinkSilence = 8 * kHoldingsPeriod;
+constexpr Duration kRedial = 100ms;
+constexpr Duration kRetryDisk = 1s;
+// A disk that keeps a copy waiting for this long would hold up the show.
+constexpr Duration kSlowDisk = 1s;
 
-constexpr std::size_t kMostLoans = 16;
-constexpr std::size_t kMostInCommit = 64;
-constexpr Duration kRedial = 200ms;
-
-Bytes encode(const Numbers& numbers) {
-  Bytes bytes(12 * numbers.iterative_size());
-  Writer out{bytes};
-  for (const auto& interval : numbers) {
-    out.u48(first(interval));
-    out.u48(last(interval));
-  }
-  return bytes;
-}
-
-Numbers decode_numbers(ByteView bytes) {
-  Numbers numbers;
-  for (Reader in{bytes}; in.remaining() >= 12;) {
-    const SegmentId first = in.u48();
-    numbers.add(Numbers::interval_type::closed(first, in.u48()));
-  }
-  return numbers;
-}
-
-Bytes encode(const Segment& segment) {
-  Bytes bytes(27 + segment.media.size());
-  Writer out{bytes};
-  out.u8(kSegment);
-  out.u48(segment.id);
-  out.u64(segment.born.time_since_epoch().count());
-  const Dealing dealing = segment.dealing.value_or(Dealing{});
-  out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
-         (dealing.resumes ? kResumes : 0));
-  out.u8(dealing.first_lane);
-  out.u32(dealing.stream_rate.bits_per_second);
-  out.u48(segment.previous);
-  out.bytes(segment.media);
-  return bytes;
-}
-
-Segment read_segment(Reader& in) {
-  Segment segment{.id = in.u48(), .born = EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
-  const int flags = in.u8();
-  const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0};
-  if ((flags & kDealt) != 0) segment.dealing = dealing;
-  segment.previous = in.u48();
-  segment.keyframe = (flags & kKeyframe) != 0;
-  segment.size = in.remaining();
-  segment.media.resize(segment.size);
-  in.copy_to(segment.media);
-  return segment;
-}
-
-Result<> say(Channel& channel, Kind kind) { return channel.send(Bytes{kind}); }
+bool is_dialed(LinkId link) { return static_cast<std::uint64_t>(link) % 2 == 1; }
 
 }  // namespace
 
-Lender::Lender(Fd listener, const Key& key, Library& library, Rate rate)
-    : listener_(std::move(listener)),
-      key_(key),
-      library_(library),
-      rate_(rate),
-      thread_([this](const std::stop_token& stop) { accept(stop); }) {}
+Copier::Copier(const std::vector<Address>& partners, Progress stored) : shelf_(stored) {
+  for (const Address& partner : partners) sources_.push_back({partner});
+}
 
-void Lender::accept(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    Fd socket = Channel::accept(listener_);
-    loans_.remove_if([](const Loan& loan) { return loan.over.load(); });
-    if (!socket || loans_.size() == kMostLoans) continue;
-    Loan& loan = loans_.emplace_back();
-    loan.thread = std::jthread{[this, &loan, stop, socket = std::move(socket)]() mutable {
-      std::ignore = Channel::answer(std::move(socket), key_, stop).and_then([&](Channel channel) {
-        return lend(channel, stop);
-      });
-      loan.over = true;
-    }};
+void Copier::handle(Instant now, const LinkMessage& message) {
+  auto decoded = decode_copy_message(message.bytes);
+  if (!decoded) return close(now, message.link, "it runs another version");
+  if (Source* source = source_on(message.link)) return borrow(now, *source, std::move(*decoded));
+  const Numbers* theirs = std::get_if<Numbers>(&*decoded);
+  if (theirs != nullptr && !is_dialed(message.link))
+    lenders_.try_emplace(message.link, message.link).first->second.handle_holdings(now, *theirs);
+}
+
+void Copier::handle(Instant now, const HangUp& hang_up) {
+  lenders_.erase(hang_up.link);
+  Source* source = source_on(hang_up.link);
+  if (source == nullptr) return;
+  source->link.reset();
+  source->answered = false;
+  source->next_word = now + (disk_fails_ ? kRetryDisk : kRedial);
+  source->trouble = hang_up.why;
+}
+
+void Copier::handle(Instant /*now*/, WasRead read) {
+  Numbers missing{from_to(read.read.first, read.read.last)};
+  for (const Segment& segment : read.segments) missing.subtract(segment.id);
+  shelf_.withdraw(missing);
+  if (const auto lender = lenders_.find(read.read.link); lender != lenders_.end())
+    lender->second.handle_read(std::move(read.segments));
+}
+
+// After a failure, new links bring again what was not stored.
+void Copier::handle(Instant now, const WasWritten& written) {
+  disk_fails_ = !written.outcome;
+  shelf_.handle_written(now, !disk_fails_);
+  for (const Source& source : sources_) {
+    if (disk_fails_ && source.link) close(now, *source.link, written.outcome.error());
   }
 }
 
-Result<> Lender::lend(Channel& channel, const std::stop_token& stop) {
-  auto theirs = channel.receive().map(decode_numbers);
-  Result<> outcome = theirs.map([](const Numbers&) {});
-  for (; outcome && !library_.open(); std::this_thread::sleep_for(kRedial))
-    outcome = say(channel, kStillThere);
-  for (bool caught_up = false; outcome;) {
-    const Numbers lacking = caught_up ? library_.await_published(*theirs, stop) : library_.held() - *theirs;
-    outcome = send(channel, lacking, !caught_up);
-    *theirs += lacking;
-    caught_up = caught_up || cardinality(lacking) < kMostInCommit;
-    if (outcome) outcome = say(channel, caught_up ? kCaughtUp : kStillThere);
-  }
-  return outcome;
+void Copier::handle(Instant /*now*/, Stock stock) {
+  shelf_.take_stock(stock.held);
+  std::ranges::move(stock.last, std::back_inserter(arrivals_));
 }
 
-Result<> Lender::send(Channel& channel, const Numbers& numbers, bool paced) {
-  Instant due = host_now();
-  const auto send_one = [&](const Segment& segment) {
-    if (paced) std::this_thread::sleep_for(due - host_now());
-    due = std::max(due, host_now() - 100ms) + rate_.time_for(std::ssize(segment.media));
-    return channel.send(encode(segment));
-  };
-  for (const auto& interval : numbers) {
-    if (auto sent = library_.read({first(interval), last(interval)}, send_one); !sent) return sent;
-  }
-  return {};
+void Copier::handle(Instant /*now*/, const Room& room) {
+  if (!std::exchange(has_room_, room.enough) && room.enough) disk_fails_ = false;
 }
 
-Borrower::Borrower(const Address& lender, const Key& key, Library& library)
-    : lender_(lender),
-      key_(key),
-      library_(library),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
-
-std::string Borrower::trouble() const {
-  const std::lock_guard lock{mutex_};
-  return trouble_;
+std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
+  shelf_.advance(now);
+  if (auto write = shelf_.poll_write()) return std::move(*write);
+  for (auto& [link, lender] : lenders_) {
+    if (now - lender.heard() > kLinkSilence) {
+      close(now, link, "no answer");
+      break;
+    }
+    if (auto output = shelf_.stocked() ? lender.poll(now, shelf_, lending) : std::nullopt) return output;
+  }
+  for (Source& source : sources_) {
+    if (auto output = shelf_.stocked() ? poll_source(now, source) : std::nullopt) return output;
+  }
+  if (hang_ups_.empty()) return std::nullopt;
+  const HangUp hang_up = std::move(hang_ups_.front());
+  hang_ups_.pop_front();
+  return hang_up;
 }
 
-void Borrower::run(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(kRedial / 2)) {
-    if (!library_.open()) continue;
-    const Result<> outcome =
-        Channel::dial(lender_, key_, stop).and_then([&](Channel channel) { return borrow(channel); });
-    const std::lock_guard lock{mutex_};
-    trouble_ = fmt::format("TCP {}: {}", lender_.to_string(), outcome.error());
-    progress_ = Progress::kFailing;
+bool Copier::is_level_with(Instant now, std::size_t partner) const {
+  const Source& source = sources_[partner];
+  return source.answered && now - source.heard < 3 * kHoldingsPeriod &&
+         contains(shelf_.taken(), source.offered) && shelf_.waiting_since() > now - kSlowDisk;
+}
+
+bool Copier::lacks_any() const {
+  return std::ranges::any_of(sources_,
+                             [&](const Source& each) { return !contains(shelf_.taken(), each.offered); });
+}
+
+Copier::Source* Copier::source_on(LinkId link) {
+  const auto found = std::ranges::find(sources_, std::optional{link}, &Source::link);
+  return found == sources_.end() ? nullptr : &*found;
+}
+
+void Copier::borrow(Instant now, Source& source, CopyMessage message) {
+  source.heard = now;
+  source.answered = true;
+  source.trouble.clear();
+  if (auto* offered = std::get_if<Numbers>(&message)) {
+    source.offered = std::move(*offered);
+  } else if (Copy& copy = std::get<Copy>(message); shelf_.add_copy(now, copy.segment)) {
+    arrivals_.push_back(std::move(copy.segment));
+    if (copy.from_incomplete) copied_from_incomplete_ = now;
   }
 }
 
-// It ends only by failing.
-Result<> Borrower::borrow(Channel& channel) {
-  Result<> outcome = channel.send(encode(library_.held()));
-  for (std::vector<Segment> batch; outcome;) {
-    const auto message = channel.receive();
-    Reader in{message ? ByteView{*message} : ByteView{}};
-    const auto kind = message ? Kind{in.u8()} : kStillThere;
-    if (kind == kSegment) batch.push_back(read_segment(in));
-    if (kind != kSegment || batch.size() == kMostInCommit || !channel.has_more())
-      outcome = library_.store_copies(std::exchange(batch, {}));
-    if (!message) return fail("{}", message.error());
-    if (outcome && progress_ != Progress::kCaughtUp)
-      progress_ = kind == kCaughtUp ? Progress::kCaughtUp : Progress::kCatchingUp;
+std::optional<Output> Copier::poll_source(Instant now, Source& source) {
+  if (source.link && now - source.heard > kLinkSilence) close(now, *source.link, "no answer");
+  if (now < source.next_word) return std::nullopt;
+  if (!source.link) {
+    source.link = LinkId{2 * dialed_++ + 1};
+    source.heard = now;
+    return Dial{*source.link, source.partner};
   }
-  return outcome;
+  source.next_word = now + kHoldingsPeriod;
+  return LinkMessage{*source.link, encode(shelf_.held())};
+}
+
+void Copier::close(Instant now, LinkId link, std::string why) {
+  handle(now, hang_ups_.emplace_back(HangUp{link, std::move(why)}));
 }
 
 }  // namespace mixcast::standby

@@ -1,61 +1,67 @@
 #pragma once
 
-#include <list>
+#include <map>
 
-#include "standby/channel.h"
-#include "standby/library.h"
+#include "standby/lender.h"
 
-// Partners copy each other's segments. A borrower says which numbers it holds. The lender sends all else that
-// it has, says that the borrower has caught up, and from then on sends each segment as it publishes it. So
-// one that returns with an old or empty disk needs no procedure of its own.
 namespace mixcast::standby {
 
-// Serves every partner that calls, each on a thread.
-class Lender {
+// Partners copy each other's segments. Each dials the others and says which numbers it holds. The one that
+// answers sends all else that it has, and from then on each segment as it publishes it. So one that returns
+// with an old or empty disk needs no procedure of its own.
+class Copier {
  public:
-  // `rate` limits catching up, which shares the uplink with the show.
-  Lender(Fd listener, const Key& key, Library& library, Rate rate);
+  Copier(const std::vector<Address>& partners, Progress stored);
+
+  void handle(Instant now, const LinkMessage& message);
+  void handle(Instant now, const HangUp& hang_up);
+  void handle(Instant now, WasRead read);
+  void handle(Instant now, const WasWritten& written);
+  void handle(Instant now, Stock stock);
+  void handle(Instant now, const Room& room);
+  void note_published(const Segment& segment) { shelf_.add_published(segment); }
+  [[nodiscard]] std::optional<Output> poll(Instant now, const Lending& lending);
+  // The last of the stock, and then copies as they come, before they are on disk.
+  [[nodiscard]] std::vector<Segment> take_arrivals() { return std::exchange(arrivals_, {}); }
+
+  // Partners are counted as they were given to the constructor.
+  // Whether all that it has reaches our disk as it gets it.
+  [[nodiscard]] bool is_level_with(Instant now, std::size_t partner) const;
+  // Whether a partner, when last heard, had segments that have not come.
+  [[nodiscard]] bool lacks_any() const;
+  // When the latest copy came from a partner whose own archive is incomplete.
+  [[nodiscard]] Instant copied_from_incomplete() const { return copied_from_incomplete_; }
+  // Why nothing comes from it, or empty.
+  [[nodiscard]] const std::string& trouble(std::size_t partner) const { return sources_[partner].trouble; }
+  [[nodiscard]] bool can_store() const { return has_room_ && !disk_fails_; }
+  [[nodiscard]] const Shelf& shelf() const { return shelf_; }
 
  private:
-  struct Loan {
-    std::atomic<bool> over = false;
-    std::jthread thread;
+  // The dialing end of a link.
+  struct Source {
+    Address partner;
+    std::optional<LinkId> link;
+    bool answered = false;  // On this link.
+    Instant heard;
+    Instant next_word = kLongAgo;  // To dial, or to say what we hold.
+    Numbers offered;
+    std::string trouble;
   };
 
-  void accept(const std::stop_token& stop);
-  Result<> lend(Channel& channel, const std::stop_token& stop);
-  Result<> send(Channel& channel, const Numbers& numbers, bool paced);
+  [[nodiscard]] Source* source_on(LinkId link);
+  void borrow(Instant now, Source& source, CopyMessage message);
+  [[nodiscard]] std::optional<Output> poll_source(Instant now, Source& source);
+  void close(Instant now, LinkId link, std::string why);
 
-  Fd listener_;
-  Key key_;
-  Library& library_;
-  Rate rate_;
-  std::list<Loan> loans_;
-  std::jthread thread_;
-};
-
-// Copies from one partner, on a thread, and calls again whenever the connection breaks.
-class Borrower {
- public:
-  enum class Progress { kCalling, kCatchingUp, kCaughtUp, kFailing };
-
-  Borrower(const Address& lender, const Key& key, Library& library);
-
-  [[nodiscard]] Progress progress() const { return progress_; }
-  // Why it is failing.
-  [[nodiscard]] std::string trouble() const;
-
- private:
-  void run(const std::stop_token& stop);
-  Result<> borrow(Channel& channel);
-
-  Address lender_;
-  Key key_;
-  Library& library_;
-  std::atomic<Progress> progress_ = Progress::kCalling;
-  mutable std::mutex mutex_;
-  std::string trouble_;
-  std::jthread thread_;
+  Shelf shelf_;
+  std::vector<Source> sources_;
+  std::map<LinkId, Lender> lenders_;
+  std::uint64_t dialed_ = 0;
+  std::deque<HangUp> hang_ups_;
+  std::vector<Segment> arrivals_;
+  Instant copied_from_incomplete_ = kLongAgo;
+  bool has_room_ = false;
+  bool disk_fails_ = false;  // The latest write did, and no room has been made since.
 };
 
 }  // namespace mixcast::standby

@@ -5,45 +5,49 @@ namespace {
 
 // An encoder is lost to one member if the other has had input for this long, and it has had none.
 constexpr Duration kEncoderSilence = 600ms;
-// Where nobody acts, a member that has input gets this head start.
 constexpr Duration kHeadStart = 1s;
 // After an outage that may have been our own, heartbeats get time to come back too.
 constexpr Duration kSettle = 4 * kHeartbeatPeriod;
-constexpr Duration kHandOverPatience = 3s;
+// Longer than a small audience's time between two calls to a tracker.
+constexpr Duration kAudienceSilence = 3s;
 
-bool is_in_office(const Partner& partner) {
-  return partner.state.role != Role::kStandby && partner.state.role != Role::kDeposed;
-}
+bool is_fit(const Fitness& fitness) { return fitness.has_room && fitness.caught_up; }
 
-const Partner* find(std::span<const Partner> partners, auto&& wanted) {
-  const auto found = std::ranges::find_if(partners, wanted);
-  return found == partners.end() ? nullptr : &*found;
-}
+bool is_in_office(const State& state) { return state.acts() || state.role == Role::kEnded; }
 
 }  // namespace
 
-void Election::advance(Instant now, const Registry& registry, std::span<const Partner> partners,
+Election::Election(Instant now, MemberId self, Rank rank, bool even_if_unfit)
+    : self_(self),
+      rank_(rank),
+      even_if_unfit_(even_if_unfit),
+      state_{.rank = rank.index},
+      advanced_(now),
+      watching_since_(now) {}
+
+void Election::advance(Instant now, const Registrar& registrar, std::span<const Partner> partners,
                        const Fitness& fitness) {
-  observe(now, registry, partners, fitness);
+  const View view{now, registrar, partners, fitness};
+  observe(view);
   proposal_.reset();
   state_.successor = {};
-  if (state_.role == Role::kStandby) {
-    const Partner* holder = find(partners, [&](const Partner& each) {
-      const bool holds = is_in_office(each) ? each.state.term >= seen_.term
-                                            : each.id == seen_.holder && each.state.term < seen_.term;
-      return holds && each.alive(now);
-    });
-    stand_by(now, registry, holder, fitness);
-  }
-  if (state_.role == Role::kElected) await_predecessor(now, partners);
-  if (state_.role == Role::kActing) act(now, registry, partners);
+  if (state_.role == Role::kStandby) stand_by(view);
+  if (state_.role == Role::kElected) await_predecessor(view);
+  if (state_.role == Role::kActing) act(view);
+  state_.flaw = find_flaw(view);
+  state_.wants_office = state_.role == Role::kStandby && asked(now, Request::kHandOver);
 }
 
-void Election::hand_over(Instant now) { hand_over_until_ = now + kHandOverPatience; }
+void Election::ask(Request request, Instant until) {
+  request_ = request;
+  asked_until_ = until;
+}
 
 void Election::step_down(SegmentId last) {
   state_.role = Role::kStandby;
+  state_.flaw = Flaw::kNoClock;  // Until it has a fresh origin.
   state_.last = last;
+  state_.heir = state_.highest_term;
 }
 
 void Election::end_event(SegmentId last) {
@@ -51,90 +55,161 @@ void Election::end_event(SegmentId last) {
   state_.last = last;
 }
 
-void Election::observe(Instant now, const Registry& registry, std::span<const Partner> partners,
-                       const Fitness& fitness) {
+void Election::observe(const View& view) {
+  const auto& [now, registrar, partners, fitness] = view;
   if (now - std::exchange(advanced_, now) > kSilence / 2) watching_since_ = now;  // We were frozen ourselves.
-  if (registry.record.holder != seen_.holder) heard_holder_ = false;
-  seen_ = registry.record;
 
-  const Term before = state_.highest_term;
-  state_.highest_term = std::max({before, seen_.term, fitness.highest_term});
-  for (const Partner& each : partners)
-    state_.highest_term = std::max(state_.highest_term, each.state.highest_term);
-  if (state_.highest_term != before) {
+  Term highest = std::max({state_.highest_term, registrar.record().term, fitness.highest_term});
+  for (const Partner& each : partners) highest = std::max(highest, each.state.highest_term);
+  if (std::exchange(state_.highest_term, highest) != highest) {
     watching_since_ = now;
-    hand_over_until_ = kLongAgo;
+    knows_holder_ = now - named_successor_ < kSilence;
+    request_ = Request::kNone;
   }
 
+  state_.stored = fitness.stored;
+  state_.input_span = fitness.input_span;
   state_.input_silence = now - fitness.last_input;
-  input_since_ =
-      fitness.input_ended || state_.input_silence > kEncoderSilence ? kNever : std::min(input_since_, now);
-  state_.catching_up = fitness.catching_up;
-  state_.ready = state_.role == Role::kStandby && input_since_ != kNever && fitness.can_begin &&
-                 !fitness.catching_up && registry.up_since != kNever;
+  const bool has_input = !fitness.input_ended && state_.input_silence <= kEncoderSilence;
+  input_since_ = has_input ? std::min(input_since_, now) : kNever;
+  audience_since_ =
+      now - fitness.reached_audience < kAudienceSilence ? std::min(audience_since_, now) : kNever;
 }
 
-void Election::stand_by(Instant now, const Registry& registry, const Partner* holder,
-                        const Fitness& fitness) {
-  if (seen_.holder == self_ && seen_.term > state_.term && seen_.term == state_.highest_term) {
-    state_ = {.role = Role::kElected,
-              .term = seen_.term,
-              .highest_term = seen_.term,
-              .input_silence = state_.input_silence};
-    elected_at_ = now;
+Flaw Election::find_flaw(const View& view) const {
+  if (state_.role != Role::kStandby) return audience_since_ == kNever ? Flaw::kOutOfReach : Flaw::kNone;
+  if (view.registrar.up_since(view.now) == kNever) return Flaw::kNoEtcd;
+  if (!view.fitness.has_room) return Flaw::kNoRoom;
+  if (!view.fitness.caught_up) return Flaw::kBehind;
+  if (!view.fitness.has_clock) return Flaw::kNoClock;
+  if (audience_since_ == kNever) return Flaw::kOutOfReach;
+  if (input_since_ == kNever) return Flaw::kNoInput;
+  return view.fitness.gets_copies ? Flaw::kNone : Flaw::kNoCopies;
+}
+
+void Election::stand_by(const View& view) {
+  const Record& record = view.registrar.record();
+  if (record.holder == self_ && record.term > state_.term && record.term == state_.highest_term) {
+    // etcd may have taken so long that we are no longer fit. Then the record lapses, and another can stand.
+    if (is_fit(view.fitness) || ordered_ || even_if_unfit_) state_.role = Role::kElected;
+    state_.term = record.term;
+    state_.last = state_.heir = 0;
+    elected_at_ = view.now;
     return;
   }
-  if (holder != nullptr) {
-    acting_heard_ = holder->answered;
-    heard_holder_ = heard_holder_ || holder->id == seen_.holder;
-  }
+  // One that has won may not know it yet.
+  const Partner* holder = find_alive(view.now, view.partners, [&](const Partner& each) {
+    return is_in_office(each.state) ? each.state.term >= record.term
+                                    : each.id == record.holder && each.state.term < record.term;
+  });
+  watch_holder(view, holder);
+
   // One whose input has ended would end the event.
-  const bool eligible =
-      fitness.can_begin && !fitness.catching_up && !fitness.input_ended && registry.up_since <= now - kSettle;
-  if (!eligible || !(holder != nullptr ? should_replace(now, *holder) : is_vacant(now, registry))) return;
-  proposal_ = {state_.highest_term + 1, self_, seen_.revision};
+  if (!view.fitness.has_clock || view.fitness.input_ended ||
+      view.registrar.up_since(view.now) > view.now - kSettle)
+    return;
+  const bool stands = asked(view.now, Request::kForce) ||
+                      (holder != nullptr ? should_replace(view, *holder) : should_fill_vacancy(view));
+  if (!stands) return;
+  propose(view, rank_.first_after(state_.highest_term));
+  replaced_ = state_.highest_term;
   filling_vacancy_ = holder == nullptr;
+  ordered_ = asked(view.now, Request::kForce);
 }
 
-bool Election::should_replace(Instant now, const Partner& holder) const {
-  if (!state_.ready || holder.state.role != Role::kActing) return false;
+void Election::watch_holder(const View& view, const Partner* holder) {
+  if (holder != nullptr) {
+    holder_heard_ = holder->answered;
+    knows_holder_ = knows_holder_ || holder->answered >= watching_since_;
+  }
+  const Instant quiet_from = std::max(holder_heard_, watching_since_) + kSilence / 2;
+  if (witnessed_ < quiet_from)
+    witnessed_ = view.fitness.reached_audience >= quiet_from ? view.fitness.reached_audience : kLongAgo;
+  misses_holder_ = view.now > quiet_from && (knows_holder_ || view.registrar.lapsed());
+}
+
+bool Election::should_replace(const View& view, const Partner& holder) const {
+  if (holder.state.role != Role::kActing) return false;
+  const Flaw flaw = find_flaw(view);
+  if (holder.state.successor == self_ && flaw == Flaw::kNone) return true;
+  if (flaw != Flaw::kNone && flaw != Flaw::kNoCopies) return false;
   const bool lost_encoder =
-      std::min(holder.state.input_silence, now - input_since_) > kEncoderSilence + state_.input_silence;
-  return lost_encoder || holder.state.successor == self_ || now < hand_over_until_;
+      std::min(holder.state.input_silence, view.now - input_since_) > kEncoderSilence + state_.input_silence;
+  return lost_encoder || (holder.state.flaw == Flaw::kOutOfReach && has_audience(view.now));
 }
 
-// Two members that reach etcd but not each other must not depose each other by turns. So a holder that we
-// have never heard is believed to live for as long as its lease does.
-bool Election::is_vacant(Instant now, const Registry& registry) const {
-  const Duration silence = now - std::max(acting_heard_, watching_since_);
-  const bool presumed_alive = !heard_holder_ && seen_.holder != self_ && registry.holder_has_lease;
-  return !presumed_alive && silence >= kSilence + (input_since_ == kNever ? kHeadStart : 0ms);
+bool Election::should_fill_vacancy(const View& view) const {
+  return (is_fit(view.fitness) || even_if_unfit_) && holder_is_gone(view) &&
+         view.now - std::max(holder_heard_, watching_since_) >= kSilence + head_start_of_others(view);
 }
 
-void Election::await_predecessor(Instant now, std::span<const Partner> partners) {
-  const Partner* predecessor = find(partners, [&](const Partner& each) {
-    return each.alive(now) && each.state.term != 0 && each.state.term + 1 == state_.term;
+// Where nobody acts, those go first who can save more of the show.
+Duration Election::head_start_of_others(const View& view) const {
+  const auto any = [&](const auto& wanted) { return find_alive(view.now, view.partners, wanted) != nullptr; };
+  if (!is_fit(view.fitness) && any([](const Partner&) { return true; })) return 4 * kHeadStart;
+  // Input that came while we were down is lost, unless its holder catches up from us and takes over.
+  const auto has_more_input = [&](const Partner& each) {
+    return each.state.flaw != Flaw::kNoRoom && each.state.input_span > state_.input_span + kHeadStart;
+  };
+  if (!view.fitness.input_is_seamless && any(has_more_input)) return 3 * kHeadStart;
+  return input_since_ == kNever ? kHeadStart : 0ms;
+}
+
+// Silence may be our own line's fault. It counts against the holder only if the audience has answered us
+// meanwhile, and two members that reach etcd but not each other must not depose each other by turns. In all
+// other cases the holder lives for as long as it renews the record.
+bool Election::holder_is_gone(const View& view) const {
+  const Record& record = view.registrar.record();
+  const bool current = record.term == state_.highest_term;
+  if (view.registrar.lapsed() || (current && (record.term == 0 || rank_.owns(record.term)))) return true;
+  if (current && !record.reaches_audience && has_audience(view.now) && is_fit(view.fitness)) return true;
+  const bool witnessed = witnessed_ != kLongAgo && view.now - witnessed_ >= 2 * kHeartbeatPeriod;
+  return knows_holder_ && witnessed && audience_since_ != kNever;
+}
+
+// For long enough that the holder would have said so, if it had the audience too.
+bool Election::has_audience(Instant now) const { return audience_since_ <= now - 3 * kRenewalPeriod; }
+
+void Election::await_predecessor(const View& view) {
+  const Partner* predecessor = find_alive(view.now, view.partners, [&](const Partner& each) {
+    return replaced_ != 0 && each.state.term == replaced_;
   });
   const bool stopped = predecessor != nullptr && predecessor->state.last != 0;
-  if (predecessor != nullptr && !stopped && now - elected_at_ < kSilence) return;
+  if (predecessor != nullptr && !stopped && view.now - elected_at_ < kSilence) return;
   // One that has come back from a silence has left a gap, which viewers must not wait for.
-  const bool seamless = stopped && !filling_vacancy_;
+  const bool seamless = stopped && predecessor->state.heir == state_.term && !filling_vacancy_;
   takeover_ = {state_.term, seamless ? std::optional{predecessor->state.last} : std::nullopt,
-               predecessor != nullptr ? now : acting_heard_};
+               predecessor != nullptr ? view.now : holder_heard_, replaced_ == 0};
   state_.role = Role::kActing;
 }
 
-void Election::act(Instant now, const Registry& registry, std::span<const Partner> partners) {
-  if (state_.highest_term > state_.term) {
+void Election::act(const View& view) {
+  const Record& record = view.registrar.record();
+  // Two hold one term only if they disagree on their ranks. Then etcd decides, or else their ids.
+  const auto outranks = [&](const Partner& each) {
+    return each.state.acts() && each.state.term == state_.term && each.id > self_;
+  };
+  if (state_.highest_term > state_.term || (record.term == state_.term && record.holder != self_) ||
+      find_alive(view.now, view.partners, outranks) != nullptr) {
     state_.role = Role::kDeposed;
     return;
   }
-  // etcd has come back with an old or empty disk.
-  if (seen_.term < state_.term && registry.up_since != kNever)
-    proposal_ = {state_.term, self_, seen_.revision};
-  const Partner* ready =
-      find(partners, [&](const Partner& each) { return each.alive(now) && each.state.ready; });
-  if (ready != nullptr && now < hand_over_until_) state_.successor = ready->id;
+  // A lower term is an etcd that has come back with an old or empty disk.
+  if (record.term < state_.term || view.now - view.registrar.unchanged_since() >= kRenewalPeriod)
+    propose(view, state_.term);
+
+  const Partner* successor = find_alive(view.now, view.partners, [&](const Partner& each) {
+    return each.state.ready() && (each.state.wants_office || asked(view.now, Request::kHandOver));
+  });
+  if (successor == nullptr) return;
+  state_.successor = successor->id;
+  named_successor_ = view.now;
+}
+
+void Election::propose(const View& view, Term term) {
+  const Record& record = view.registrar.record();
+  proposal_ = {term, self_, record.published, audience_since_ != kNever, record.revision};
+  proposal_->published.add(state_.stored);
 }
 
 }  // namespace mixcast::standby

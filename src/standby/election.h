@@ -1,18 +1,23 @@
 #pragma once
 
-#include <span>
-
 #include "standby/partners.h"
+#include "standby/registrar.h"
 
 namespace mixcast::standby {
 
-// What a member knows of its own fitness to publish.
+// What a member knows of its own fitness to publish. Flaw explains the parts.
 struct Fitness {
+  bool has_room = false;
+  bool caught_up = false;
+  bool has_clock = false;
+  bool gets_copies = false;
+  Instant reached_audience = kLongAgo;  // When a packet last left that a viewer or a tracker answered.
   Instant last_input = kLongAgo;
   bool input_ended = false;
-  bool can_begin = false;    // It has the event clock.
-  bool catching_up = false;  // It is still copying what a partner has.
-  Term highest_term = 0;     // That its disk or the trackers know of.
+  Duration input_span{};
+  bool input_is_seamless = false;  // It reaches back to the newest segment on disk.
+  Term highest_term = 0;           // That its disk or the trackers know of.
+  Progress stored;
 };
 
 struct Takeover {
@@ -20,26 +25,26 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
+  bool first = false;  // No earlier term is known.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
 //
-// etcd alone says who has won: a term goes to the one whose compare-and-swap succeeds. Heartbeats only say
-// when to try, since etcd's leases take seconds to run out. So a wrong guess costs a takeover, never two
-// winners. The acting member needs nobody's consent to go on. It stops when it hears of a later term.
+// etcd alone says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
+// wrong guess costs a takeover, never two winners. The acting member needs nobody's consent to go on. It
+// stops when it hears of a later term.
 //
 //   standby -> elected -> acting -> deposed -> standby
-//
-// It owns no socket, clock or thread.
 class Election {
  public:
-  Election(Instant now, MemberId self) : self_(self), advanced_(now), watching_since_(now) {}
+  // `even_if_unfit`: the organizer has ordered this member on, for whenever no other acts.
+  Election(Instant now, MemberId self, Rank rank, bool even_if_unfit);
 
   // Every few milliseconds.
-  void advance(Instant now, const Registry& registry, std::span<const Partner> partners,
+  void advance(Instant now, const Registrar& registrar, std::span<const Partner> partners,
                const Fitness& fitness);
-  // For an upgrade: the acting member asks a standby to take over, and a standby does so.
-  void hand_over(Instant now);
+  // It is void after `until`, and once a new term has begun.
+  void ask(Request request, Instant until);
   // When deposed, once all that it has numbered is stored.
   void step_down(SegmentId last);
   void end_event(SegmentId last);
@@ -48,29 +53,60 @@ class Election {
   [[nodiscard]] const std::optional<Record>& proposal() const { return proposal_; }
   [[nodiscard]] std::optional<Takeover> take_takeover() { return std::exchange(takeover_, std::nullopt); }
   [[nodiscard]] const State& state() const { return state_; }
+  // Whether it may soon have to stand, since the acting origin has gone quiet.
+  [[nodiscard]] bool misses_holder() const { return misses_holder_; }
 
  private:
-  void observe(Instant now, const Registry& registry, std::span<const Partner> partners,
-               const Fitness& fitness);
-  void stand_by(Instant now, const Registry& registry, const Partner* holder, const Fitness& fitness);
-  [[nodiscard]] bool should_replace(Instant now, const Partner& holder) const;
-  [[nodiscard]] bool is_vacant(Instant now, const Registry& registry) const;
-  void await_predecessor(Instant now, std::span<const Partner> partners);
-  void act(Instant now, const Registry& registry, std::span<const Partner> partners);
+  // One call's arguments.
+  struct View {
+    Instant now;
+    const Registrar& registrar;
+    std::span<const Partner> partners;
+    const Fitness& fitness;
+  };
+
+  void observe(const View& view);
+  [[nodiscard]] Flaw find_flaw(const View& view) const;
+  void stand_by(const View& view);
+  void watch_holder(const View& view, const Partner* holder);
+  [[nodiscard]] bool should_replace(const View& view, const Partner& holder) const;
+  [[nodiscard]] bool should_fill_vacancy(const View& view) const;
+  [[nodiscard]] Duration head_start_of_others(const View& view) const;
+  [[nodiscard]] bool holder_is_gone(const View& view) const;
+  [[nodiscard]] bool has_audience(Instant now) const;
+  void await_predecessor(const View& view);
+  void act(const View& view);
+  void propose(const View& view, Term term);
+  [[nodiscard]] bool asked(Instant now, Request request) const {
+    return request_ == request && now < asked_until_;
+  }
 
   MemberId self_;
+  Rank rank_;
+  bool even_if_unfit_;
   State state_;
   std::optional<Record> proposal_;
   std::optional<Takeover> takeover_;
-  Record seen_;
-  bool heard_holder_ = false;  // Since it was elected.
+  Request request_ = Request::kNone;
+  Instant asked_until_ = kLongAgo;
+
   Instant advanced_;
-  Instant watching_since_;  // Silence before this says nothing of the holder.
-  Instant acting_heard_ = kLongAgo;
   Instant input_since_ = kNever;
-  bool filling_vacancy_ = false;  // Our latest proposal was to replace a silent holder.
+  Instant audience_since_ = kNever;
+
+  // Of the holder of the highest term.
+  Instant watching_since_;  // Silence before this says nothing of it.
+  Instant holder_heard_ = kLongAgo;
+  bool knows_holder_ = false;     // It has answered us in that term, so its silence means something.
+  Instant witnessed_ = kLongAgo;  // When we first reached the audience during that silence.
+  bool misses_holder_ = false;
+
+  // Of our latest candidacy and term.
+  Term replaced_ = 0;
+  bool filling_vacancy_ = false;
+  bool ordered_ = false;
   Instant elected_at_;
-  Instant hand_over_until_ = kLongAgo;
+  Instant named_successor_ = kLongAgo;
 };
 
 }  // namespace mixcast::standby

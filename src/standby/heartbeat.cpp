@@ -6,29 +6,42 @@
 namespace mixcast::standby {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 
 void write_state(Writer& out, const State& state) {
   out.u8(static_cast<std::uint8_t>(state.role));
+  out.u8(static_cast<std::uint8_t>(state.flaw));
   out.u32(state.term);
   out.u48(state.last);
+  out.u32(state.heir);
   out.u32(state.highest_term);
+  out.u8(state.rank);
+  out.u48(state.stored.number);
+  out.u48(state.stored.born.time_since_epoch() / 1ms);
   out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
-  out.u8(int{state.ready} | int{state.catching_up} << 1 | int{state.wants_end} << 2);
+  out.u32(state.input_span / 1ms);
+  out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2);
   out.u64(static_cast<std::uint64_t>(state.successor));
 }
 
 State read_state(Reader& in) {
   State state{.role = Role{in.u8()},
+              .flaw = Flaw{in.u8()},
               .term = in.u32(),
               .last = in.u48(),
+              .heir = in.u32(),
               .highest_term = in.u32(),
-              .input_silence = in.u16() * 1ms};
+              .rank = in.u8(),
+              .stored{in.u48(), EventTime{in.u48() * 1ms}},
+              .input_silence = in.u16() * 1ms,
+              .input_span = in.u32() * 1ms};
   const int flags = in.u8();
-  state.ready = (flags & 1) != 0;
-  state.catching_up = (flags & 2) != 0;
-  state.wants_end = (flags & 4) != 0;
-  state.successor = static_cast<MemberId>(in.u64());
+  state.incomplete = (flags & 1) != 0;
+  state.wants_end = (flags & 2) != 0;
+  state.wants_office = (flags & 4) != 0;
+  state.successor = MemberId{in.u64()};
+  if (state.role > Role::kEnded || state.flaw > Flaw::kNoCopies || state.highest_term >= kLastTerm)
+    in.reject();
   return state;
 }
 
@@ -48,7 +61,7 @@ std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer) 
   out.u64(heartbeat.stamp);
   out.u64(static_cast<std::uint64_t>(heartbeat.sender));
   out.u64(heartbeat.serial);
-  out.u32(heartbeat.end_term);
+  out.u8(static_cast<std::uint8_t>(heartbeat.request));
   write_state(out, heartbeat.state);
   out.bytes(real_crypto().mac(key, out.written()));
   return out.size();
@@ -66,7 +79,7 @@ std::optional<Heartbeat> decode(const Key& key, ByteView datagram) {
                             .stamp = in.u64(),
                             .sender = static_cast<MemberId>(in.u64()),
                             .serial = in.u64(),
-                            .end_term = in.u32(),
+                            .request = Request{in.u8()},
                             .state = read_state(in)};
   return in.ok() ? std::optional{heartbeat} : std::nullopt;
 }

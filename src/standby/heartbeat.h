@@ -15,19 +15,46 @@ enum class Role : std::uint8_t {
   kEnded,    // It has ended the event.
 };
 
+// The gravest thing that keeps a member from serving the event.
+enum class Flaw : std::uint8_t {
+  kNone,
+  kNoEtcd,
+  kNoRoom,      // On its disk.
+  kBehind,      // It lacks some of the recording, and could not make that good from its own input.
+  kNoClock,     // No tracker has told it the event's.
+  kOutOfReach,  // Neither a viewer nor a tracker on another host has answered it lately.
+  kNoInput,
+  kNoCopies,  // The acting origin's segments do not reach its disk as they are published.
+};
+
 // What a member says of itself.
 struct State {
   Role role = Role::kStandby;
+  Flaw flaw = Flaw::kNoEtcd;
   Term term = 0;          // Its latest.
   SegmentId last = 0;     // That term's last number, once it will use no more.
+  Term heir = 0;          // The one term that may go on from that number.
   Term highest_term = 0;  // Of all that it knows of.
+  Term rank = 0;
+  Progress stored;  // On its disk.
   Duration input_silence{};
-  bool ready = false;  // It could take over now, with video.
-  bool catching_up = false;
-  bool wants_end = false;  // The organizer has ended the event here.
-  MemberId successor{};    // It asks this one to take over.
+  Duration input_span{};      // How far back its reserve reaches without a break.
+  bool incomplete = false;    // Its archive is marked so.
+  bool wants_end = false;     // The organizer has ended the event here.
+  bool wants_office = false;  // The organizer has asked for a handover here.
+  MemberId successor{};       // It asks this one to take over.
 
+  // Whether it could take over now, and lose no frame.
+  [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }
+  [[nodiscard]] bool acts() const { return role == Role::kActing || role == Role::kElected; }
   bool operator==(const State&) const = default;
+};
+
+// What the organizer can ask of the election.
+enum class Request : std::uint8_t {
+  kNone,
+  kHandOver,  // To a standby that is ready.
+  kForce,     // This server is to act, fit or not.
 };
 
 // Members question each other on the mesh's own UDP port. Question and answer are alike, and as long.
@@ -36,7 +63,8 @@ struct Heartbeat {
   std::uint64_t stamp = 0;  // An answer echoes it, and so proves that it is fresh.
   MemberId sender{};
   std::uint64_t serial = 0;
-  Term end_term = 0;  // From `mixcast handover`: this term should end.
+  // From `mixcast handover`. It holds only while `state.highest_term` is the highest, so a replay is void.
+  Request request = Request::kNone;
   State state;
 };
 

@@ -3,103 +3,92 @@
 namespace mixcast::standby {
 namespace {
 
-MemberId fresh_id() { return static_cast<MemberId>(Reader{fresh_seed()}.u64() >> 1 | 1); }
+// `mixcast handover` repeats its request, so that it is void soon after the command has given up.
+constexpr Duration kRequestLife = 4 * kHeartbeatPeriod;
+constexpr const char* kWhyIncomplete = "this server has not copied all that its partner published";
 
-Address copy_address(Address mesh) {
-  ++mesh.port;
-  return mesh;
-}
-
-bool acts(const State& state) { return state.role == Role::kActing || state.role == Role::kElected; }
-bool has_input(const State& state) { return state.input_silence < 2 * kSilence; }
-
-std::string describe(const State& state) {
-  if (acts(state)) return "acting";
-  if (state.ready) return "ready";
-  if (state.catching_up) return "catching up";
-  return has_input(state) ? "not ready" : "no input";
-}
-
-std::string why_not_ready(const std::string& who, const State& state) {
-  if (state.catching_up) return who + " is still copying the recording";
-  if (!has_input(state)) return who + " has no input; have the encoder send to both servers";
-  return who + " cannot reach etcd or a tracker";
+Rank rank_of(const MemberConfig& config) {
+  const auto before =
+      std::ranges::count_if(config.partners, [&](const Address& each) { return each < config.address; });
+  return {static_cast<Term>(before), static_cast<Term>(config.partners.size() + 1)};
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Member>> Member::open(const Config& config, const EventKey& key, const Address& listen,
-                                             const Path& data, const Retention& retention) {
-  auto etcd = Etcd::open(config.etcd);
-  if (!etcd) return fail("--etcd: {}", etcd.error());
-  return Channel::listen(copy_address(listen)).map([&](Fd listener) {
-    return std::make_unique<Member>(config, key, std::move(*etcd), std::move(listener), data, retention);
-  });
+Member::Member(Instant now, const MemberConfig& config, MemberId self)
+    : partners_(config.key, self, config.partners),
+      election_(now, self, rank_of(config), config.even_if_unfit),
+      copier_(config.partners, config.stored),
+      completeness_(config.marked_incomplete),
+      copy_rate_(config.copy_rate),
+      marked_incomplete_(config.marked_incomplete) {}
+
+void Member::handle(Instant now, Input input) {
+  const auto dispatch = [&]<typename Kind>(Kind& each) {
+    if constexpr (std::is_same_v<Kind, EtcdAnswer>) {
+      registrar_.handle_answer(now, each.record);
+    } else {
+      copier_.handle(now, std::move(each));
+    }
+  };
+  std::visit(dispatch, input);
 }
 
-Member::Member(const Config& config, const EventKey& key, Etcd etcd, Fd listener, const Path& data,
-               const Retention& retention)
-    : self_(fresh_id()),
-      partners_(key, self_, config.partners),
-      election_(host_now(), self_),
-      registrar_(std::move(etcd), key.channel, self_),
-      library_(data, retention),
-      lender_(std::move(listener), partner_key(key, "copies"), library_, config.copy_rate) {
-  for (const Address& partner : config.partners)
-    borrowers_.emplace_back(copy_address(partner), partner_key(key, "copies"), library_);
-}
-
-void Member::advance(Instant now, Fitness fitness) {
-  fitness.catching_up = catching_up(now);
-  if (partners_.take_request() == state().highest_term) election_.hand_over(now);
-  election_.advance(now, registrar_.registry(), partners_.all(), fitness);
-  registrar_.propose(election_.proposal());
+void Member::advance(Instant now, const Health& health) {
+  if (const Request request = partners_.take_request(); request != Request::kNone)
+    election_.ask(request, now + kRequestLife);
+  completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover);
+  election_.advance(now, registrar_, partners_.all(),
+                    {.has_room = copier_.can_store(),
+                     .caught_up = completeness_.caught_up(),
+                     .has_clock = health.has_clock,
+                     .gets_copies = gets_copies(now),
+                     .reached_audience = health.reached_audience,
+                     .last_input = health.last_input,
+                     .input_ended = health.input_ended,
+                     .input_span = health.cover.to - health.cover.from,
+                     .input_is_seamless = health.cover.from <= copier_.shelf().stored().born,
+                     .highest_term = health.highest_term,
+                     .stored = copier_.shelf().stored()});
   State told = state();
+  told.incomplete = completeness_.incomplete();
   told.wants_end = wants_end_;
   partners_.set_state(told);
 }
 
+std::optional<Output> Member::poll(Instant now) {
+  if (const bool wanted = completeness_.incomplete(); std::exchange(marked_incomplete_, wanted) != wanted)
+    return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
+  if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
+  // Off the air, the uplink is free.
+  const bool on_air = state().acts() || find(now, [](const State& each) { return each.acts(); }) != nullptr;
+  return copier_.poll(now, {on_air ? std::optional{copy_rate_} : std::nullopt, incomplete()});
+}
+
 const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
-  const auto found = std::ranges::find_if(
-      partners_.all(), [&](const Partner& each) { return each.alive(now) && wanted(each.state); });
-  return found == partners_.all().end() ? nullptr : &*found;
+  return find_alive(now, partners_.all(), [&](const Partner& each) { return wanted(each.state); });
+}
+
+Instant Member::last_heard_owner(Instant now, Term term) const {
+  const auto owns = [&](const State& each) {
+    return Rank{each.rank, static_cast<Term>(partners_.all().size() + 1)}.owns(term);
+  };
+  Instant heard = owns(state()) ? now : kLongAgo;
+  for (const Partner& each : partners_.all()) {
+    if (owns(each.state)) heard = std::max(heard, each.alive(now) ? now : each.answered);
+  }
+  return heard;
 }
 
 Status Member::status(Instant now) const {
-  Status status{.acting = acts(state()),
-                .term = state().highest_term,
-                .partner_acts = find(now, acts) != nullptr,
-                .no_failover = hindrance(now)};
-  for (std::size_t i = 0; const Partner& partner : partners_.all()) {
-    const Borrower& borrower = borrowers_[i++];
-    status.partners.push_back({partner.address, partner.alive(now) ? describe(partner.state) : "gone"});
-    if (partner.alive(now) && borrower.progress() == Borrower::Progress::kFailing)
-      status.no_copies = borrower.trouble();
-  }
-  return status;
+  return describe(now, state(), partners_.all(), registrar_, copier_);
 }
 
-// What a partner that has gone holds cannot be waited for. The show does not need it: numbers come from etcd.
-bool Member::catching_up(Instant now) const {
+bool Member::gets_copies(Instant now) const {
   for (std::size_t i = 0; const Partner& partner : partners_.all()) {
-    const Borrower::Progress progress = borrowers_[i++].progress();
-    if (partner.alive(now) &&
-        (progress == Borrower::Progress::kCalling || progress == Borrower::Progress::kCatchingUp))
-      return true;
+    if (!copier_.is_level_with(now, i++) && partner.alive(now) && partner.state.acts()) return false;
   }
-  return false;
-}
-
-std::optional<std::string> Member::hindrance(Instant now) const {
-  if (const Registry registry = registrar_.registry(); registry.up_since == kNever)
-    return fmt::format("etcd does not answer ({})", registry.trouble);
-  if (state().ready || find(now, [](const State& each) { return each.ready; }) != nullptr)
-    return std::nullopt;
-  if (!acts(state())) return why_not_ready("this standby", state());
-  if (const Partner* standby = find(now, [](const State&) { return true; }))
-    return why_not_ready("the standby at " + standby->address.to_string(), standby->state);
-  return fmt::format("the standby at {} does not answer; start it",
-                     partners_.all().front().address.to_string());
+  return true;
 }
 
 }  // namespace mixcast::standby

@@ -1,51 +1,67 @@
 #pragma once
 
-#include "standby/copier.h"
+#include "standby/completeness.h"
 #include "standby/election.h"
-#include "standby/registrar.h"
 #include "standby/status.h"
 
 namespace mixcast::standby {
 
-struct Config {
-  std::vector<Address> partners;  // Their UDP ports. Copies go over TCP, one port higher.
-  EtcdConfig etcd;
-  Rate copy_rate = Rate::kbps(20'000);
+struct MemberConfig {
+  EventKey key;
+  Address address;                // As its partners name it.
+  std::vector<Address> partners;  // Their UDP ports.
+  Rate copy_rate;
+  bool even_if_unfit = false;  // See Election.
+  // What its disk says.
+  Progress stored;
+  bool marked_incomplete = false;
 };
 
-// One of an event's origins, in its dealings with the others and with etcd. It only connects the parts.
+// What a member is told of the origin that it belongs to. Fitness explains the fields.
+struct Health {
+  bool has_clock = false;
+  Instant reached_audience = kLongAgo;
+  Instant last_input = kLongAgo;
+  bool input_ended = false;
+  Term highest_term = 0;
+  Cover cover;
+};
+
+// One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
+// the parts. After handle(), call advance(), and then poll() until it is empty.
 class Member {
  public:
-  static Result<std::unique_ptr<Member>> open(const Config& config, const EventKey& key,
-                                              const Address& listen, const Path& data,
-                                              const Retention& retention);
-  Member(const Config& config, const EventKey& key, Etcd etcd, Fd listener, const Path& data,
-         const Retention& retention);
+  Member(Instant now, const MemberConfig& config, MemberId self);
 
-  // It fills in `catching_up`.
-  void advance(Instant now, Fitness fitness);
+  void handle(Instant now, Input input);
+  void advance(Instant now, const Health& health);
+  [[nodiscard]] std::optional<Output> poll(Instant now);
+  void note_break() { completeness_.note_hole(); }
   // Tells the partners that the organizer has ended the event.
   void wish_end() { wants_end_ = true; }
 
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
+  // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
+  [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
+  [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
+  [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
   [[nodiscard]] Status status(Instant now) const;
 
   [[nodiscard]] Partners& partners() { return partners_; }
   [[nodiscard]] Election& election() { return election_; }
   [[nodiscard]] const State& state() const { return election_.state(); }
-  [[nodiscard]] Library& library() { return library_; }
+  [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
-  [[nodiscard]] bool catching_up(Instant now) const;
-  [[nodiscard]] std::optional<std::string> hindrance(Instant now) const;
+  [[nodiscard]] bool gets_copies(Instant now) const;
 
-  MemberId self_;
   Partners partners_;
-  Election election_;
   Registrar registrar_;
-  Library library_;
-  Lender lender_;
-  std::deque<Borrower> borrowers_;  // One for each partner.
+  Election election_;
+  Copier copier_;
+  Completeness completeness_;
+  Rate copy_rate_;
+  bool marked_incomplete_;
   bool wants_end_ = false;
 };
 

@@ -13,7 +13,9 @@ Partners::Partners(const EventKey& event, MemberId self, const std::vector<Addre
 }
 
 void Partners::set_state(const State& state) {
-  if (state.role != state_.role || state.successor != state_.successor) next_round_ = kLongAgo;
+  if (state.role != state_.role || state.successor != state_.successor ||
+      state.wants_office != state_.wants_office)
+    next_round_ = kLongAgo;
   state_ = state;
 }
 
@@ -22,7 +24,10 @@ void Partners::handle_datagram(Instant now, const Datagram& datagram) {
   if (!heartbeat || heartbeat->sender == self_) return;
   if (!heartbeat->answer && outbox_.size() < kMostQueued)
     outbox_.push_back({datagram.from, {.answer = true, .stamp = heartbeat->stamp}});
-  if (heartbeat->end_term != 0) request_ = heartbeat->end_term;
+  // One that waited in the socket while we were frozen has been reported as refused.
+  if (heartbeat->request != Request::kNone && heartbeat->state.highest_term == state_.highest_term &&
+      now - datagram.arrived < kSilence)
+    request_ = heartbeat->request;
 
   const bool fresh = heartbeat->answer && stamp_of(now) - heartbeat->stamp < std::uint64_t{kSilence.count()};
   for (Partner& partner : partners_) {

@@ -21,6 +21,13 @@ struct Partner {
   [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
 };
 
+// The first that is alive and as wanted, or null.
+const Partner* find_alive(Instant now, std::span<const Partner> partners, const auto& wanted) {
+  const auto found =
+      std::ranges::find_if(partners, [&](const Partner& each) { return each.alive(now) && wanted(each); });
+  return found == partners.end() ? nullptr : &*found;
+}
+
 // The other members, as their heartbeats show them. Only a timely answer is a sign of life, so a replayed or
 // long delayed datagram is none. It owns no socket or clock.
 class Partners {
@@ -31,8 +38,8 @@ class Partners {
   void set_state(const State& state);
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  // The term that `mixcast handover` has asked to end.
-  [[nodiscard]] std::optional<Term> take_request() { return std::exchange(request_, std::nullopt); }
+  // From `mixcast handover`, which repeats it for as long as it waits.
+  [[nodiscard]] Request take_request() { return std::exchange(request_, Request::kNone); }
 
   [[nodiscard]] const std::vector<Partner>& all() const { return partners_; }
 
@@ -46,7 +53,7 @@ class Partners {
   std::uint64_t serial_ = 0;
   Instant next_round_ = kLongAgo;
   std::deque<std::pair<Address, Heartbeat>> outbox_;
-  std::optional<Term> request_;
+  Request request_ = Request::kNone;
 };
 
 }  // namespace mixcast::standby

@@ -1,29 +1,53 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
 #include <string>
+#include <string_view>
 
+#include "base/result.h"
 #include "base/term.h"
 
 namespace mixcast::standby {
 
-// New for each process, so that one that restarts has to be elected again. Positive: it names its lease too.
-enum class MemberId : std::int64_t {};
+// New for each process, so that one that restarts has to be elected again.
+enum class MemberId : std::uint64_t {};
 
-// All that etcd holds of an event: who was elected last. It changes only by compare-and-swap, so no term is
-// won twice.
+// A server's place among an event's servers, in the order of their addresses. It deals the terms out in turn,
+// as Paxos does ballot numbers, so two servers never hold one term, whatever etcd or a disk has forgotten.
+struct Rank {
+  Term index = 0;
+  Term count = 1;
+
+  [[nodiscard]] constexpr bool owns(Term term) const { return term != 0 && (term - 1) % count == index; }
+  [[nodiscard]] constexpr Term first_after(Term term) const {
+    return term + 1 + (index + count - term % count) % count;
+  }
+};
+static_assert(Rank{0, 2}.first_after(0) == 1 && Rank{0, 2}.first_after(1) == 3 &&
+              Rank{1, 3}.first_after(3) == 5);
+
+// How far a recording has come.
+struct Progress {
+  SegmentId number = 0;  // The highest.
+  EventTime born;        // The latest birth.
+
+  void add(const Progress& other) { *this = {std::max(number, other.number), std::max(born, other.born)}; }
+  bool operator==(const Progress&) const = default;
+};
+
+// All that etcd holds of an event. It changes only by compare-and-swap. The holder renews it while it acts.
 struct Record {
   Term term = 0;
   MemberId holder{};
-  std::int64_t revision = 0;  // In a proposal: that of the record which it replaces.
+  Progress published;  // By this a server with an old disk can tell that it is behind.
+  bool reaches_audience = false;
+  std::int64_t revision = 0;  // Zero if there is none. In a proposal: that of the record which it replaces.
+
+  bool operator==(const Record&) const = default;
 };
 
-// What this member knows of etcd.
-struct Registry {
-  Record record;
-  bool holder_has_lease = false;  // It has reached etcd in the last few seconds.
-  Instant up_since = kNever;      // kNever while etcd does not answer.
-  std::string trouble = "no answer yet";
-};
+// The value in etcd, which lacks the revision.
+[[nodiscard]] std::string to_text(const Record& record);
+[[nodiscard]] Result<Record> parse_record(std::string_view text);
 
 }  // namespace mixcast::standby

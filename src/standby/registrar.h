@@ -1,43 +1,44 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-#include <thread>
+#include <optional>
 
-#include "standby/etcd.h"
 #include "standby/record.h"
 
 namespace mixcast::standby {
 
-// Keeps etcd off the network's thread: it follows the event's record, proposes another when asked to, and
-// renews this member's lease.
+inline constexpr Duration kRenewalPeriod = 500ms;
+
+// Writes `swap` if the record is still at its revision. With or without, the answer is the record afterward.
+struct EtcdCall {
+  std::optional<Record> swap;
+};
+
+// Follows the event's record in etcd, one call at a time, and tells whether its holder still renews it.
 class Registrar {
  public:
-  Registrar(Etcd etcd, const ChannelId& channel, MemberId self);
+  // `proposal` is what should be written now. Its outcome shows only in the record.
+  [[nodiscard]] std::optional<EtcdCall> poll_call(Instant now, const std::optional<Record>& proposal);
+  // Once for each call.
+  void handle_answer(Instant now, const Result<Record>& answer);
 
-  // It stands until it is replaced or withdrawn. Its outcome shows only in the record.
-  void propose(const std::optional<Record>& proposal);
-  [[nodiscard]] Registry registry() const;
+  [[nodiscard]] const Record& record() const { return record_; }
+  // When we first saw the record as it is, or again after an outage.
+  [[nodiscard]] Instant unchanged_since() const { return unchanged_since_; }
+  // Whether nobody has renewed the record for some seconds in which etcd answered us.
+  [[nodiscard]] bool lapsed() const;
+  // kNever while etcd does not answer.
+  [[nodiscard]] Instant up_since(Instant now) const;
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:
-  void run(const std::stop_token& stop);
-  Result<Record> exchange(const std::optional<Record>& proposal);
-  Result<bool> tend_leases(const Record& record);
-  void note_record(const Record& record);
-
-  // The thread's own.
-  Etcd etcd_;
-  std::string key_;
-  MemberId self_;
-  Instant renewed_ = kLongAgo;
-  // Shared.
-  mutable std::mutex mutex_;
-  std::condition_variable_any proposed_;
-  std::optional<Record> proposal_;
-  Registry registry_;
-  Instant answered_ = kLongAgo;
-
-  std::jthread thread_;
+  Record record_;
+  std::optional<Instant> calling_since_;
+  Instant next_read_ = kLongAgo;
+  bool failing_ = true;
+  Instant asked_ = kLongAgo;  // Of the latest call that was answered.
+  Instant unchanged_since_ = kLongAgo;
+  Instant up_since_ = kNever;
+  std::string trouble_ = "no answer yet";
 };
 
 }  // namespace mixcast::standby

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "base/term.h"
+#include "standby/partners.h"
 
 namespace mixcast::standby {
+
+class Copier;
+class Registrar;
 
 // What the organizer is told of the standby.
 struct Status {
@@ -18,10 +22,15 @@ struct Status {
   bool acting = false;
   Term term = 0;
   std::vector<Partner> partners;
-  bool partner_acts = false;
+  bool partner_acts = false;  // By its heartbeats, or by the record in etcd.
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;
   std::optional<std::string> no_copies;
+  // Set if nobody acts, and nobody will unless the organizer orders it: why, and how to.
+  std::optional<std::string> no_fit_server;
 };
+
+[[nodiscard]] Status describe(Instant now, const State& own, std::span<const Partner> partners,
+                              const Registrar& registrar, const Copier& copier);
 
 }  // namespace mixcast::standby

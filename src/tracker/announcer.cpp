@@ -54,6 +54,11 @@ void Announcer::appoint(Instant now, const Appointment& appointment) {
   reschedule();
 }
 
+void Announcer::leap(Instant now) {
+  begin_run(now, event_time(now), number_at(event_time(now), term()));
+  reschedule();
+}
+
 void Announcer::retire() {
   retired_ = true;
   sessions_.clear();
@@ -141,8 +146,18 @@ std::optional<SegmentId> Announcer::first_segment() const {
   return beacon_->beacon.first_segment;
 }
 
-bool Announcer::can_begin(Instant now) const {
-  return !beacon_ && choose_run_start(now, recent_testimonies(), own_knowledge(now)).has_value();
+std::optional<EventTime> Announcer::read_clock(Instant now) const {
+  if (beacon_) return event_time(now);
+  const Result<EventTime> start = choose_run_start(now, recent_testimonies(), own_knowledge(now));
+  return start ? std::optional{*start} : std::nullopt;
+}
+
+Instant Announcer::tracker_reached(const Address& own) const {
+  Instant reached = kLongAgo;
+  for (const Session& session : sessions_) {
+    if (session.address != own) reached = std::max(reached, session.asked);
+  }
+  return reached;
 }
 
 std::optional<ticket::PublicKeys> Announcer::ticket_keys() const {
@@ -195,6 +210,7 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
 
   session.cookie = status.cookie;
   session.heard = arrived;
+  session.asked = *sent;
   session.audience = status.audience;
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
   session.key = status.key;

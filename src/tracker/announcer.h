@@ -44,6 +44,8 @@ class Announcer {
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
   void appoint(Instant now, const Appointment& appointment);
+  // For one that went on with its predecessor's numbers: begins a run with its own term's.
+  void leap(Instant now);
   // Another origin has been elected. This one announces no more, and can send its neighbors to ask about it.
   void retire();
   void send_to_trackers(const Address& neighbor) { knocks_.push_back(neighbor); }
@@ -67,8 +69,10 @@ class Announcer {
 
   // Known once it is safe to publish.
   [[nodiscard]] std::optional<SegmentId> first_segment() const;
-  // Whether it would know one, if it were appointed now.
-  [[nodiscard]] bool can_begin(Instant now) const;
+  // The event clock, or before the run what it would begin with if it were appointed now.
+  [[nodiscard]] std::optional<EventTime> read_clock(Instant now) const;
+  // When the latest announcement left that a tracker answered, other than the one at `own`.
+  [[nodiscard]] Instant tracker_reached(const Address& own) const;
   // Of all that it has heard of.
   [[nodiscard]] Term highest_term() const { return highest_term_; }
   [[nodiscard]] Term term() const { return beacon_ ? beacon_->beacon.term : 0; }
@@ -91,6 +95,7 @@ class Announcer {
     Instant due;
     tracking::Cookie cookie;
     Instant heard = kLongAgo;
+    Instant asked = kLongAgo;  // For that answer.
     bool echoing = false;
     int version = kProtocolVersion;
     std::optional<tracking::Testimony> testimony;

@@ -108,7 +108,9 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
 
 void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
   ++stats_.requests;
-  const bool proven = cookies_.check(now, from, request.cookie).has_value();
+  const std::optional<Instant> issued = cookies_.check(now, from, request.cookie);
+  const bool proven = issued.has_value();
+  if (proven) viewer_reached_ = std::max(viewer_reached_, *issued);
   if (proven && !is_inside(from))
     stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1), from.browser};
   if (request.leaving) {

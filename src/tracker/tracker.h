@@ -68,6 +68,8 @@ class Tracker final : public Node {
     return roster_.find(host) != nullptr || !origin_.on_air(now);
   }
   [[nodiscard]] TrackerStats stats() const;
+  // When the latest reply left whose cookie a viewer has echoed.
+  [[nodiscard]] Instant viewer_reached() const { return viewer_reached_; }
 
  private:
   using Request = tracking::Request;
@@ -104,6 +106,7 @@ class Tracker final : public Node {
   tracking::Load load_;
   std::optional<Address> newest_member_;
   TrackerStats stats_;
+  Instant viewer_reached_ = kLongAgo;
   Instant next_sweep_;
   bool stopped_ = false;
 };

@@ -182,3 +182,32 @@ test("an encoder that reconnects to the other server takes the show with it", ()
     await pair.plays();
     await until("the control room says why there is no failover", async () => /has no input/.test((await second.room()).standby.no_failover));
   }));
+
+test("an empty standby whose partner is gone says so, and goes on air only when it is ordered to", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [first, second] = await pair.settled();
+    await pair.plays();
+    await first.stop("SIGKILL");
+
+    const byCommand = () => succeeds(show.mixcast("handover", "--force", "--key", "key", `${pair.hosts[second.index]}:7700`));
+    const byButton = (server) => fetch(`${server.control}force`, { method: "POST" });
+    for (const order of [byCommand, byButton, "--even-if-unfit"]) {
+      await pair.servers[second.index].stop("SIGKILL");
+      rmSync(join(show.folder, `data${second.index}`), { recursive: true });
+      const server = await pair.start(second.index, ...(typeof order === "string" ? [order] : []));
+      if (typeof order !== "string") {
+        await server.says(/No fit server/);
+        await until("the badge says so", async () => (await server.room()).badge === "No fit server");
+        await order(server);
+      }
+      await server.says(/now the acting origin.*incomplete/);
+      await pair.plays();
+      const exported = show.mixcast("archive", "export", "--data", `data${second.index}`, "--out", "show.ts");
+      assert.equal(await exported.exited, 1);
+      assert.match(exported.err, /has not copied all/);
+      rmSync(join(show.folder, "show.ts"), { force: true });
+    }
+  }));

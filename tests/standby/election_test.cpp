@@ -13,7 +13,7 @@ class Electing : public ::testing::Test {
         : id(id),
           address(Address::v4(1, port)),
           partners(key, id, {Address::v4(1, 3 - port)}),
-          election(now, id) {}
+          election(now, id, {static_cast<Term>(port - 1), 2}, false) {}
 
     [[nodiscard]] bool acts() const { return election.state().role == Role::kActing; }
 
@@ -21,13 +21,13 @@ class Electing : public ::testing::Test {
     Address address;
     Partners partners;
     Election election;
-    Fitness fitness{.can_begin = true};
-    Registry registry;
+    Fitness fitness{.has_room = true, .caught_up = true, .has_clock = true, .gets_copies = true};
+    Registrar registrar;
     std::optional<Takeover> takeover;
-    Instant lease_until = kLongAgo;
     bool running = true;
     bool has_input = true;
     bool reaches_etcd = true;
+    bool mute = false;
   };
 
   Electing() {
@@ -48,27 +48,27 @@ class Electing : public ::testing::Test {
   void turn(Server& self, Server& other) {
     if (!self.running) return;
     if (self.has_input) self.fitness.last_input = now;
-    consult_etcd(self, other);
-    self.election.advance(now, self.registry, self.partners.all(), self.fitness);
+    self.fitness.reached_audience = now;
+    consult_etcd(self);
+    self.election.advance(now, self.registrar, self.partners.all(), self.fitness);
     if (const auto takeover = self.election.take_takeover()) self.takeover = takeover;
     if (self.election.state().role == Role::kDeposed) self.election.step_down(kLast);
     self.partners.set_state(self.election.state());
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto sent = self.partners.poll_transmit(now, buffer)) {
-      if (connected && other.running)
-        other.partners.handle_datagram(now, {self.address, ByteSpan{buffer}.first(sent->size)});
+      if (connected && other.running && !self.mute)
+        other.partners.handle_datagram(now, {self.address, ByteSpan{buffer}.first(sent->size), now});
     }
   }
 
-  void consult_etcd(Server& self, const Server& other) {
-    self.registry.up_since = self.reaches_etcd ? std::min(self.registry.up_since, now) : kNever;
-    if (!self.reaches_etcd) return;
-    const auto& proposal = self.election.proposal();
-    if (proposal && proposal->revision == record.revision)
-      record = {proposal->term, proposal->holder, ++revision};
-    self.lease_until = now + 3s;
-    self.registry.record = record;
-    self.registry.holder_has_lease = record.holder == other.id && now < other.lease_until;
+  void consult_etcd(Server& self) {
+    const auto call = self.registrar.poll_call(now, self.election.proposal());
+    if (!call) return;
+    if (self.reaches_etcd && call->swap && call->swap->revision == record.revision) {
+      record = *call->swap;
+      record.revision = ++revision;
+    }
+    self.registrar.handle_answer(now, self.reaches_etcd ? Result<Record>{record} : fail("no answer"));
   }
 
   static constexpr SegmentId kLast = 777;
@@ -90,7 +90,7 @@ TEST_F(Electing, TheStandbyReplacesASilentOriginWhichThenStandsBy) {
 
   a.running = true;
   run_for(10s);
-  EXPECT_TRUE(a.election.state().ready);
+  EXPECT_TRUE(a.election.state().ready());
   EXPECT_EQ(record.term, 2);
 }
 
@@ -101,7 +101,8 @@ TEST_F(Electing, AnOriginThatThawsAsItIsReplacedIsNotContinued) {
   b.reaches_etcd = false;
   a.running = true;
   run_for(200ms);
-  record = {in_flight.term, in_flight.holder, ++revision};
+  record = in_flight;
+  record.revision = ++revision;
   b.reaches_etcd = true;
   run_for(1s);
   ASSERT_TRUE(b.acts() && !a.acts());
@@ -123,7 +124,7 @@ TEST_F(Electing, WithoutEtcdTheOriginGoesOnAndNobodyIsReady) {
   a.reaches_etcd = b.reaches_etcd = false;
   run_for(1min);
   EXPECT_TRUE(a.acts());
-  EXPECT_FALSE(b.election.state().ready);
+  EXPECT_FALSE(b.election.state().ready());
 }
 
 TEST_F(Electing, AnEtcdThatComesBackEmptyIsToldTheTermAgain) {
@@ -161,6 +162,35 @@ TEST_F(Electing, TwoThatReachOnlyEtcdDoNotDeposeEachOtherByTurns) {
   EXPECT_TRUE(a.acts());
 }
 
+TEST_F(Electing, ALinkThatFailsOneWayCostsOneTakeoverWhoeverWasHeardLast) {
+  for (int round = 0; round < 25; ++round) {
+    Server& acting = a.acts() ? a : b;
+    (a.acts() ? b : a).running = false;
+    run_for(kHeartbeatPeriod + round / 5 * 10ms);
+    a.running = b.running = true;
+    run_for(1s + round % 5 * 10ms);
+    const Term before = record.term;
+    acting.mute = true;
+    run_for(5s);
+    EXPECT_EQ(record.term, before + 1);
+    acting.mute = false;
+    run_for(1s);
+  }
+}
+
+TEST_F(Electing, OneThatHasBecomeUnfitWhileEtcdWasSlowDeclinesItsTerm) {
+  a.running = false;
+  while (!b.election.proposal()) run_for(10ms);
+  record = *b.election.proposal();
+  record.revision = ++revision;
+  b.fitness.has_room = false;
+  run_for(5s);
+  EXPECT_FALSE(b.acts());
+  a.running = true;
+  run_for(5s);
+  EXPECT_TRUE(a.acts());
+}
+
 TEST_F(Electing, TheOneThatHasTheEncoderActs) {
   a.has_input = b.has_input = false;
   run_for(5s);
@@ -175,19 +205,19 @@ TEST_F(Electing, TheOneThatHasTheEncoderActs) {
 }
 
 TEST_F(Electing, AHandoverGoesOnFromTheLastNumberAtEitherServersWish) {
-  a.election.hand_over(now);
+  a.election.ask(Request::kHandOver, now + 3s);
   run_for(2s);
   EXPECT_EQ(b.takeover.value().after, kLast);
-  a.election.hand_over(now);
+  a.election.ask(Request::kHandOver, now + 3s);
   run_for(5s);
   EXPECT_TRUE(a.acts());
   EXPECT_EQ(record.term, 3);
 }
 
 TEST_F(Electing, AStandbyThatIsStillCatchingUpDoesNotStand) {
-  b.fitness.catching_up = true;
+  b.fitness.caught_up = false;
   a.has_input = false;
-  a.election.hand_over(now);
+  a.election.ask(Request::kHandOver, now + 3s);
   run_for(5s);
   EXPECT_EQ(record.term, 1);
 }

@@ -79,10 +79,16 @@ std::vector<Line> lines_of_src() {
   return lines;
 }
 
+bool is_protocol(const Line& line) {
+  if (line.layer == "standby") return !line.place.starts_with("standby/host/");
+  return line.place.starts_with("roles/partnership") ||
+         (kProtocol.contains(line.layer) && !line.place.starts_with("base/check.h"));
+}
+
 void expect_none_in_protocol(const char* pattern) {
   const std::regex banned{pattern};
   for (const Line& line : lines_of_src()) {
-    if (!kProtocol.contains(line.layer) || line.place.starts_with("base/check.h")) continue;
+    if (!is_protocol(line)) continue;
     EXPECT_FALSE(std::regex_search(line.code, banned)) << line.place << ": " << line.code;
   }
 }
@@ -108,7 +114,7 @@ TEST(Tidy, TheProtocolOwnsNoSocketThreadOrFile) {
 
 TEST(Tidy, TheProtocolReadsNoClock) {
   expect_none_in_protocol(
-      R"(<ctime>|<time\.h>|(system|steady|resolution)_clock|clock_gettime|gettimeofday|rdtsc)");
+      R"(<ctime>|<time\.h>|(system|steady|resolution)_clock|clock_gettime|gettimeofday|rdtsc|host_now)");
 }
 
 TEST(Tidy, TheProtocolsOnlyRandomnessIsItsSeed) {

@@ -1,4 +1,4 @@
-#include "standby/etcd.h"
+#include "standby/host/etcd.h"
 
 #include <sodium.h>
 
@@ -73,19 +73,6 @@ Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& 
                          {"failure", Json::array({read, read})}};
   return call("kv/txn", transaction).map([](const Json& answer) {
     return entry_at(answer, "/responses/1/response_range");
-  });
-}
-
-Result<> Etcd::keep_lease(std::int64_t id, Duration life) {
-  return call("lease/keepalive", {{"ID", std::to_string(id)}}).and_then([&](const Json& answer) -> Result<> {
-    if (number_at(answer, "/result/TTL") > 0) return {};
-    return call("lease/grant", {{"ID", std::to_string(id)}, {"TTL", life / 1s}}).map([](const Json&) {});
-  });
-}
-
-Result<bool> Etcd::has_lease(std::int64_t id) {
-  return call("lease/timetolive", {{"ID", std::to_string(id)}}).map([](const Json& answer) {
-    return number_at(answer, "/TTL") >= 0;
   });
 }
 

@@ -30,9 +30,6 @@ class Etcd {
   // Writes `next.value` if the key is still at `next.revision`. Either way it returns what is there
   // afterward.
   Result<Entry> compare_and_swap(const std::string& key, const Entry& next);
-  // Grants the lease if it has run out.
-  Result<> keep_lease(std::int64_t id, Duration life);
-  Result<bool> has_lease(std::int64_t id);
 
  private:
   using Json = nlohmann::json;

@@ -1,0 +1,68 @@
+#include "standby/completeness.h"
+
+namespace mixcast::standby {
+namespace {
+
+// A standby that is level still lacks what is on its way to it. Every takeover leaves that much for later.
+constexpr Duration kInFlight = 1s;
+
+// By then a partner has offered all that it had, and that has been stored.
+constexpr Duration kAllOffered = kFresh + 2 * kHoldingsPeriod;
+
+Duration uncovered(EventTime from, EventTime to, Cover cover) {
+  return to - from - std::max(std::min(to, cover.to) - std::max(from, cover.from), Duration{});
+}
+
+// How we stand with all partners together.
+struct Survey {
+  Progress theirs;
+  bool all_alive = true;
+  bool level_with_all = true;
+  bool level_with_complete_origin = false;
+  bool lacks_a_tail = false;  // Of an earlier term, whose numbers may be below ours.
+};
+
+Survey survey(Instant now, std::span<const Partner> partners, const Copier& copier) {
+  Survey all;
+  for (std::size_t i = 0; const Partner& partner : partners) {
+    const State& state = partner.state;
+    const bool level = copier.is_level_with(now, i++) && partner.alive(now);
+    const bool have_last = state.stored.number == 0 || contains(copier.shelf().taken(), state.stored.number);
+    all.theirs.add(state.stored);
+    all.all_alive &= partner.alive(now);
+    all.level_with_all &= level;
+    all.level_with_complete_origin |= level && state.role != Role::kStandby && !state.incomplete;
+    all.lacks_a_tail |= !level && !state.acts() && !have_last;
+  }
+  return all;
+}
+
+}  // namespace
+
+void Completeness::advance(Instant now, const Record& record, std::span<const Partner> partners,
+                           const Copier& copier, Cover cover) {
+  const Survey all = survey(now, partners, copier);
+  const Progress ours = copier.shelf().stored();
+  // What no server has any more cannot be waited for.
+  const EventTime newest = all.all_alive ? all.theirs.born : std::max(all.theirs.born, record.published.born);
+  caught_up_ = uncovered(ours.born, newest, cover) <= kInFlight;
+
+  highest_published_ = std::max({highest_published_, all.theirs.number, record.published.number});
+  if (ours.number >= awaited_) {
+    awaited_ = highest_published_;
+    awaited_since_ = now;
+  }
+  lags_ = all.lacks_a_tail || now - awaited_since_ > kInFlight || newest - ours.born > kInFlight;
+
+  const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight && !all.level_with_all;
+  if (!caught_up_ || copier.lacks_any() || inherits_doubt) note_hole();
+  level_since_ = all.level_with_all || all.level_with_complete_origin ? std::min(level_since_, now) : kNever;
+  if (level_since_ <= now - kAllOffered) has_hole_ = false;
+}
+
+void Completeness::note_hole() {
+  has_hole_ = true;
+  level_since_ = kNever;
+}
+
+}  // namespace mixcast::standby

@@ -1,0 +1,75 @@
+#include "standby/copy_messages.h"
+
+namespace mixcast::standby {
+namespace {
+
+enum Kind : std::uint8_t { kNumbers, kSegment };
+enum Flag : std::uint8_t { kKeyframe = 1, kDealt = 2, kResumes = 4, kFromIncomplete = 8 };
+
+constexpr std::size_t kIntervalBytes = 12;
+constexpr std::size_t kSegmentHeaderBytes = 27;
+
+Numbers read_numbers(Reader& in) {
+  Numbers numbers;
+  while (in.remaining() > 0) {
+    const SegmentId first = in.u48();
+    numbers.add(from_to(first, in.u48()));
+  }
+  return numbers;
+}
+
+Copy read_copy(Reader& in) {
+  Segment segment{.id = in.u48()};
+  segment.previous = in.u48();
+  const std::uint64_t born_us = in.u64();
+  segment.born = EventTime{Duration{static_cast<std::int64_t>(born_us)}};
+  const int flags = in.u8();
+  const Dealing dealing{in.u8(), Rate{in.u32()}, (flags & kResumes) != 0};
+  if ((flags & kDealt) != 0) segment.dealing = dealing;
+  segment.keyframe = (flags & kKeyframe) != 0;
+  segment.size = in.remaining();
+  if (segment.size > kMaxSegmentBytes || born_us >> 56 != 0) in.reject();
+  const ByteView media = in.bytes(segment.size);
+  segment.media.assign(media.begin(), media.end());
+  return {std::move(segment), (flags & kFromIncomplete) != 0};
+}
+
+}  // namespace
+
+Bytes encode(const Numbers& numbers) {
+  Bytes bytes(1 + kIntervalBytes * numbers.iterative_size());
+  Writer out{bytes};
+  out.u8(kNumbers);
+  for (const auto& interval : numbers) {
+    out.u48(first(interval));
+    out.u48(last(interval));
+  }
+  return bytes;
+}
+
+Bytes encode(const Copy& copy) {
+  const Segment& segment = copy.segment;
+  Bytes bytes(kSegmentHeaderBytes + segment.media.size());
+  Writer out{bytes};
+  out.u8(kSegment);
+  out.u48(segment.id);
+  out.u48(segment.previous);
+  out.u64(segment.born.time_since_epoch().count());
+  const Dealing dealing = segment.dealing.value_or(Dealing{});
+  out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
+         (dealing.resumes ? kResumes : 0) | (copy.from_incomplete ? kFromIncomplete : 0));
+  out.u8(dealing.first_lane);
+  out.u32(dealing.stream_rate.bits_per_second);
+  out.bytes(segment.media);
+  return bytes;
+}
+
+std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
+  Reader in{bytes};
+  const int kind = in.u8();
+  if (kind > kSegment) return std::nullopt;
+  CopyMessage message = kind == kNumbers ? CopyMessage{read_numbers(in)} : CopyMessage{read_copy(in)};
+  return in.ok() ? std::optional{std::move(message)} : std::nullopt;
+}
+
+}  // namespace mixcast::standby

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <variant>
+
+#include "base/segment.h"
+
+namespace mixcast::standby {
+
+// Numbers are consecutive within a run, so this is a few intervals however long the event.
+using Numbers = boost::icl::interval_set<SegmentId>;
+
+inline Numbers::interval_type from_to(SegmentId first, SegmentId last) {
+  return Numbers::interval_type::closed(first, last);
+}
+
+struct Copy {
+  Segment segment;
+  bool from_incomplete = false;  // The sender's archive is marked so. What it lacks, the receiver may too.
+};
+
+// What partners say on a link for copies: the numbers that the sender holds, or a segment.
+using CopyMessage = std::variant<Numbers, Copy>;
+
+inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
+
+[[nodiscard]] Bytes encode(const Numbers& numbers);
+[[nodiscard]] Bytes encode(const Copy& copy);
+// Nothing if it is malformed.
+[[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
+
+}  // namespace mixcast::standby

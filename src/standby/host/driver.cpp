@@ -1,0 +1,78 @@
+#include "standby/host/driver.h"
+
+#include "crypto/hex.h"
+#include "net/socket_address.h"
+
+namespace mixcast::standby {
+namespace {
+
+constexpr Duration kInspectionPeriod = 250ms;
+
+Result<Record> record_in(const Etcd::Entry& entry) {
+  if (entry.revision == 0) return Record{};
+  return parse_record(entry.value).map([&](Record record) {
+    record.revision = entry.revision;
+    return record;
+  });
+}
+
+}  // namespace
+
+Address address_towards(const Address& partner, const Address& listen) {
+  const Fd probe{::socket(partner.is_v4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  SocketAddress at = to_socket_address(partner, partner.is_v4());
+  socklen_t size = sizeof at;
+  if (!listen.is_wildcard() || ::connect(probe.get(), &at.any, size) != 0 ||
+      getsockname(probe.get(), &at.any, &size) != 0)
+    return listen;
+  return {to_address(at).ip, listen.port};
+}
+
+Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKey& key, const Address& listen,
+                                             const Path& data, const Retention& retention) {
+  auto etcd = Etcd::open(config.etcd);
+  if (!etcd) return fail("--etcd: {}", etcd.error());
+  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention}};
+  return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
+    driver->links_.emplace(std::move(links));
+    return std::move(driver);
+  });
+}
+
+Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention)
+    : etcd_(std::move(etcd)), etcd_key_("/mixcast/" + to_hex(channel)), library_(data, retention, mailbox_) {}
+
+void Driver::deliver(Instant now, Member& member) {
+  for (Input& input : mailbox_.take()) {
+    if (std::holds_alternative<Room>(input)) next_inspection_ = now + kInspectionPeriod;
+    member.handle(now, std::move(input));
+  }
+}
+
+void Driver::dispatch(Instant now, Member& member) {
+  if (now >= next_inspection_) {
+    next_inspection_ = kNever;
+    library_.inspect();
+  }
+  const auto route = [&]<typename Kind>(Kind& output) {
+    if constexpr (std::is_same_v<Kind, EtcdCall>) {
+      carry_out(output);
+    } else if constexpr (requires { library_.carry_out(output); }) {
+      library_.carry_out(std::move(output));
+    } else {
+      links_->carry_out(std::move(output));
+    }
+  };
+  while (auto output = member.poll(now)) std::visit(route, *output);
+}
+
+void Driver::carry_out(const EtcdCall& call) {
+  etcd_worker_.post([this, swap = call.swap](const std::stop_token& stop) {
+    if (stop.stop_requested()) return;
+    const auto entry =
+        swap ? etcd_.compare_and_swap(etcd_key_, {to_text(*swap), swap->revision}) : etcd_.get(etcd_key_);
+    mailbox_.put(EtcdAnswer{entry.and_then(record_in)});
+  });
+}
+
+}  // namespace mixcast::standby

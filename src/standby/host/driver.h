@@ -1,0 +1,46 @@
+#pragma once
+
+#include "standby/host/etcd.h"
+#include "standby/host/library.h"
+#include "standby/host/links.h"
+#include "standby/member.h"
+
+namespace mixcast::standby {
+
+// The organizer's flags.
+struct Config {
+  std::vector<Address> partners;  // Their UDP ports. Copies go over TCP, one port higher.
+  EtcdConfig etcd;
+  Rate copy_rate = Rate::kbps(20'000);
+  bool even_if_unfit = false;
+};
+
+// What partners call a server that listens at `listen`, as far as this host can tell.
+[[nodiscard]] Address address_towards(const Address& partner, const Address& listen);
+
+// Carries out a Member's outputs with a real etcd, real sockets and a real disk, each on another thread.
+class Driver {
+ public:
+  static Result<std::unique_ptr<Driver>> open(const Config& config, const EventKey& key,
+                                              const Address& listen, const Path& data,
+                                              const Retention& retention);
+
+  // Before Member::advance(), and after it. Neither blocks.
+  void deliver(Instant now, Member& member);
+  void dispatch(Instant now, Member& member);
+
+ private:
+  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention);
+
+  void carry_out(const EtcdCall& call);
+
+  Mailbox mailbox_;
+  Etcd etcd_;
+  std::string etcd_key_;
+  Worker etcd_worker_;
+  Library library_;
+  std::optional<Links> links_;
+  Instant next_inspection_ = kLongAgo;
+};
+
+}  // namespace mixcast::standby

@@ -1,0 +1,53 @@
+#include "standby/host/handover.h"
+
+#include <thread>
+
+#include "net/udp_socket.h"
+#include "standby/partners.h"
+
+namespace mixcast::standby {
+namespace {
+
+// A standby that has just stepped down is ready again within this time.
+constexpr Duration kPatience = 4s;
+// After that, for an election that is under way. So a handover that is reported as refused does not happen.
+constexpr Duration kAftermath = 1500ms;
+
+// Sends a question, and returns the answer if one comes within a heartbeat.
+std::optional<State> ask(UdpSocket& socket, const Key& key, const Address& address,
+                         const Heartbeat& question) {
+  socket.queue(address, encode(key, question, socket.send_buffer()));
+  socket.flush();
+  std::this_thread::sleep_for(kHeartbeatPeriod);
+  for (const Datagram& datagram : socket.receive()) {
+    const auto answer = decode(key, datagram.bytes);
+    if (answer && answer->stamp == question.stamp) return answer->state;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Term> request_handover(const EventKey& key, const Address& address, Request request) {
+  auto socket = UdpSocket::bind(address.is_v4() ? Address::v4(0, 0) : Address{});
+  if (!socket) return fail("{}", socket.error());
+  Heartbeat question{.stamp = Reader{fresh_seed()}.u64()};
+  std::optional<Term> old_term;
+  for (const Instant deadline = host_now() + kPatience; host_now() < deadline + kAftermath;) {
+    question.request = old_term && host_now() < deadline ? request : Request::kNone;
+    const auto state = ask(*socket, partner_key(key, "heartbeats"), address, question);
+    if (!state) continue;
+    if (!old_term) old_term = question.state.highest_term = state->highest_term;
+    const bool acts = state->role == Role::kActing;
+    if (request == Request::kForce
+            ? acts
+            : (acts || state->role == Role::kStandby) && state->highest_term > old_term)
+      return state->highest_term;
+  }
+  if (!old_term) return fail("no origin with this key and a partner answers at {}", address.to_string());
+  if (request == Request::kForce)
+    return fail("it needs etcd and a tracker even so; the control room says more");
+  return fail("no standby is ready to take over; the control room says why");
+}
+
+}  // namespace mixcast::standby

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "archive/archive.h"
+#include "standby/host/mailbox.h"
+#include "standby/host/worker.h"
+
+namespace mixcast::standby {
+
+// Does a member's work on the archive's folder. Reading has a thread of its own, since it may take long.
+class Library {
+ public:
+  Library(Path data, Retention retention, Mailbox& mailbox);
+
+  void carry_out(const Read& read);
+  void carry_out(Write write);
+  void carry_out(const Mark& mark);
+  // Reports a Room, and tries again to set a mark that could not be.
+  void inspect();
+
+ private:
+  void take_stock(const std::stop_token& stop);
+  Result<> store(std::span<const Segment> copies);
+  Result<> apply_mark();
+
+  const Path data_;
+  const Retention retention_;
+  Mailbox& mailbox_;
+  // The writer's own.
+  Disk disk_;
+  std::optional<Archive> copies_;
+  SegmentId last_copy_ = 0;
+  std::optional<Mark> mark_;  // Not yet on disk.
+
+  Worker reader_;
+  Worker writer_;
+};
+
+}  // namespace mixcast::standby

@@ -1,0 +1,83 @@
+#include "standby/status.h"
+
+#include "standby/copier.h"
+
+namespace mixcast::standby {
+namespace {
+
+std::string in_a_word(const State& state) {
+  if (state.acts()) return "acting";
+  if (state.ready()) return "ready";
+  if (state.flaw == Flaw::kBehind) return "catching up";
+  return state.flaw == Flaw::kNoInput ? "no input" : "not ready";
+}
+
+std::string explain(const std::string& who, Flaw flaw) {
+  switch (flaw) {
+    case Flaw::kNoEtcd:
+      return who + " cannot reach etcd";
+    case Flaw::kNoRoom:
+      return who + " has no room on its disk";
+    case Flaw::kBehind:
+      return who + " lacks part of the recording";
+    case Flaw::kNoClock:
+      return who + " has not got the event's clock from a tracker";
+    case Flaw::kOutOfReach:
+      return who + " reaches no viewer or tracker; check its UDP port";
+    case Flaw::kNoInput:
+      return who + " has no input; have the encoder send to both servers";
+    case Flaw::kNoCopies:
+      return who + " is not level with the recording";
+    case Flaw::kNone:
+      break;
+  }
+  return who + " is changing roles";
+}
+
+bool is_unfit(const State& state) {
+  return state.role == Role::kStandby && (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind);
+}
+
+std::optional<std::string> why_no_failover(Instant now, const State& own, std::span<const Partner> partners,
+                                           const Registrar& registrar) {
+  const auto find = [&](const auto& wanted) { return find_alive(now, partners, wanted); };
+  if (registrar.up_since(now) == kNever) return fmt::format("etcd does not answer ({})", registrar.trouble());
+  if (find([&](const Partner& each) { return each.state.rank == own.rank; }) != nullptr)
+    return "the servers disagree on their addresses; give each the one that --partner calls it by";
+  if (own.ready() || find([](const Partner& each) { return each.state.ready(); }) != nullptr)
+    return std::nullopt;
+  if (!own.acts()) return explain("this standby", own.flaw);
+  if (const Partner* standby = find([](const Partner&) { return true; }))
+    return explain("the standby at " + standby->address.to_string(), standby->state.flaw);
+  return fmt::format("the standby at {} does not answer; start it", partners.front().address.to_string());
+}
+
+}  // namespace
+
+Status describe(Instant now, const State& own, std::span<const Partner> partners, const Registrar& registrar,
+                const Copier& copier) {
+  Status status{.acting = own.acts(),
+                .term = own.highest_term,
+                .no_failover = why_no_failover(now, own, partners, registrar)};
+  bool others_unfit = true;
+  for (std::size_t i = 0; const Partner& partner : partners) {
+    const std::string& trouble = copier.trouble(i++);
+    status.partners.push_back({partner.address, partner.alive(now) ? in_a_word(partner.state) : "gone"});
+    if (!partner.alive(now)) continue;
+    status.partner_acts = status.partner_acts || partner.state.acts();
+    others_unfit = others_unfit && is_unfit(partner.state);
+    if (!trouble.empty()) status.no_copies = fmt::format("from {}: {}", partner.address.to_string(), trouble);
+  }
+  const bool renewed =
+      registrar.up_since(now) != kNever && registrar.record().term != 0 && !registrar.lapsed();
+  status.partner_acts = status.partner_acts || (!own.acts() && renewed);
+  if (is_unfit(own) && others_unfit && !status.partner_acts) {
+    status.no_fit_server = fmt::format(
+        "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
+        "`mixcast handover --force`, which marks its archive as incomplete.",
+        explain("this one", own.flaw));
+  }
+  return status;
+}
+
+}  // namespace mixcast::standby
