@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "lab/failover/schedule.h"
 #include "lab/machines/machines.h"
 #include "lab/report/conclude.h"
 #include "lab/run/peer.h"
@@ -104,6 +105,17 @@ CLI::App& add_draw(CLI::App& app, SweepOptions& options) {
   return draw;
 }
 
+CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
+  CLI::App& command =
+      *app.add_subcommand("failover", "Simulates an origin and its standbys under random faults");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--seed", options.seed, "Of the first schedule; the others count up from it");
+  command.add_option("--count", options.count, "How many; a single one is told in full")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
+  return command;
+}
+
 // Hidden: only `run` starts it.
 CLI::App& add_peer(CLI::App& app, PeerOptions& options) {
   CLI::App& peer = *app.add_subcommand("peer")->group("");
@@ -162,6 +174,8 @@ Result<int> run(int argc, char** argv) {
   const CLI::App& judge = add_judge(app, arguments, records);
   const CLI::App& sweep = add_sweep(app, sweep_options);
   const CLI::App& draw = add_draw(app, sweep_options);
+  failover::CampaignOptions campaign_options{.jobs = available_cores()};
+  const CLI::App& campaign = add_failover(app, campaign_options);
   PeerOptions peer_options;
   const CLI::App& peer = add_peer(app, peer_options);
   try {
@@ -173,6 +187,7 @@ Result<int> run(int argc, char** argv) {
   }
   if (peer.parsed()) return run_peer(peer_options, argv).map([] { return 0; });
   if (sweep.parsed()) return make_folder(sweep_options.out).map([&] { return run_sweep(sweep_options); });
+  if (campaign.parsed()) return failover::run_campaign(campaign_options);
   if (draw.parsed()) {
     fmt::print("{}", random_scenario(sweep_options.seed, sweep_options.max_viewers));
     return 0;

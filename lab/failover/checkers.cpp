@@ -1,0 +1,124 @@
+#include "lab/failover/checkers.h"
+
+#include "archive/edit_list.h"
+
+namespace mixcast::lab::failover {
+
+const char* name_of(Promise promise) {
+  constexpr std::array kNames{"nothing lost", "number once",   "term once", "moment once",
+                              "export whole", "only fit acts", "recovers"};
+  return kNames[static_cast<std::size_t>(promise)];
+}
+
+// A server may repeat a term of its own only if it has lost every trace of it.
+void Checkers::note_term(Host host, Term term, const Disk& disk) {
+  const Host holder = holders_.emplace(term, host).first->second;
+  if (holder != host)
+    violate(Promise::kTermOnce, fmt::format("servers {} and {} held term {}", holder, host, term));
+  if (term <= disk.key_mark.term)
+    violate(Promise::kTermOnce,
+            fmt::format("server {} began term {} after {}", host, term, disk.key_mark.term));
+}
+
+void Checkers::note_published(Host host, const Segment& segment) {
+  const auto [entry, is_new] =
+      published_.emplace(segment.id, Published{segment.media, footage_.frames_in(segment.media)});
+  if (!is_new) return violate(Promise::kNumberOnce, fmt::format("server {} used {} again", host, segment.id));
+  relate(entry->second);
+  note_stored(host, segment);
+}
+
+void Checkers::relate(Published& published) const {
+  for (Host host = 0; host < kMostServers; ++host) published.relations[host] = {furthest_[host]};
+}
+
+bool Checkers::was_told(Host host, const Published& published) const {
+  for (Host other = 0; other < kMostServers; ++other) {
+    if (published.relations[other].held_since <= told_[host][other]) return true;
+  }
+  return published.relations[host].told;
+}
+
+void Checkers::note_pushed(const Segment& segment) {
+  const std::vector<int> frames = footage_.frames_in(segment.media);
+  if (segment.id <= last_played_ || viewer_skips(segment, frames.front())) return;
+  if (!played_.empty() && frames.front() <= played_.back())
+    violate(Promise::kMomentOnce,
+            fmt::format("a viewer played frame {} after {}", frames.front(), played_.back()));
+  played_.insert(played_.end(), frames.begin(), frames.end());
+  last_played_ = segment.id;
+  last_played_born_ = segment.born;
+}
+
+// The rule of docs/standby.md, which holds only where the numbers show a new term.
+bool Checkers::viewer_skips(const Segment& segment, int first_frame) const {
+  if (played_.empty() || viewer_takes_all_ || !is_new_term(last_played_, segment.id)) return false;
+  const Duration behind = (played_.back() - first_frame) * kFrameTime;
+  return behind <= 3s ? behind >= 0s : segment.born < last_played_born_ + 100ms;
+}
+
+void Checkers::note_stored(Host host, const Segment& segment) {
+  furthest_[host] = std::max(furthest_[host], footage_.frames_in(segment.media).back());
+  if (const auto entry = published_.find(segment.id); entry != published_.end())
+    entry->second.relations[host].held_since = agenda_.now();
+}
+
+void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
+                         std::span<const Disk* const> others) {
+  for (auto& [id, published] : published_) {
+    for (Host each = 0; each < kMostServers; ++each)
+      published.relations[each].told = was_told(each, published);
+    // A backup may bring back what was gone. To the others, that is news.
+    if (after.segments.contains(id) && destroyed_.erase(id) > 0) relate(published);
+    published.relations[host] = {};
+  }
+  told_[host] = {};
+  furthest_[host] = 0;
+  for (const auto& entry : after.segments) note_stored(host, entry.second);
+  for (const auto& entry : before.segments) {
+    const auto holds = [&](const Disk* disk) { return disk->segments.contains(entry.first); };
+    if (!holds(&after) && std::ranges::none_of(others, holds)) destroyed_.insert(entry.first);
+  }
+}
+
+void Checkers::check_export(Host host, const Disk& disk, bool whole_past) {
+  Editor editor;
+  for (const auto& [id, segment] : disk.segments) editor.add(segment);
+  const EditList list = editor.finish();
+  Bytes stream;
+  for (const Clip& clip : list.clips) {
+    const ByteView media = ByteView{disk.segments.at(clip.segment).media}.subspan(clip.offset, clip.size);
+    stream.insert(stream.end(), media.begin(), media.end());
+  }
+  const std::vector<int> frames = footage_.frames_in(stream);
+  if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
+    return violate(Promise::kMomentOnce,
+                   fmt::format("server {} exports frame {} after {}", host, back[1], back[0]));
+  if (frames.empty() || disk.incomplete || !list.holes.empty()) return;
+
+  const int from = whole_past ? 0 : frames.front();
+  for (const auto& [id, published] : published_) {
+    for (const int frame : published.frames) {
+      const bool owed =
+          was_told(host, published) || (published.relations[host].furthest <= frame && frame < frames.back());
+      if (owed && from <= frame && !destroyed_.contains(id) && !std::ranges::binary_search(frames, frame))
+        return violate(Promise::kExportWhole,
+                       fmt::format("server {} exports frames {} to {} without {}, and succeeds", host,
+                                   frames.front(), frames.back(), frame));
+    }
+  }
+}
+
+void Checkers::check_holds_all(Host host, const Disk& disk) {
+  for (const auto& [id, published] : published_) {
+    const auto held = disk.segments.find(id);
+    if (!destroyed_.contains(id) && (held == disk.segments.end() || held->second.media != published.media))
+      return violate(Promise::kNothingLost, fmt::format("server {} lacks segment {}", host, id));
+  }
+}
+
+void Checkers::violate(Promise promise, const std::string& how) {
+  violations_.emplace(promise, fmt::format("at {:.2f} s {}", to_seconds(agenda_.now() - kStart), how));
+}
+
+}  // namespace mixcast::lab::failover

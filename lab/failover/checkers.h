@@ -1,0 +1,81 @@
+#pragma once
+
+#include <string>
+
+#include "lab/failover/footage.h"
+
+namespace mixcast::lab::failover {
+
+enum class Promise {
+  kNothingLost,
+  kNumberOnce,
+  kTermOnce,
+  kMomentOnce,
+  kExportWhole,
+  kOnlyFitActs,
+  kRecovers
+};
+
+const char* name_of(Promise promise);
+
+// Watches what the servers do, and keeps the first violation of each promise. It knows none of their rules.
+class Checkers {
+ public:
+  Checkers(const Footage& footage, const Agenda& agenda, bool viewer_takes_all)
+      : footage_(footage), agenda_(agenda), viewer_takes_all_(viewer_takes_all) {}
+
+  void note_term(Host host, Term term, const Disk& disk);
+  void note_published(Host host, const Segment& segment);
+  // It has reached the audience.
+  void note_pushed(const Segment& segment);
+  // It has been in touch with `other` for long enough to know what was on that one's disk at `time`.
+  void note_told(Host host, Host other, Instant time) { told_[host][other] = time; }
+  void note_stored(Host host, const Segment& segment);
+  // Before a disk is swapped. What it alone holds is gone, and no longer owed.
+  void note_swap(Host host, const Disk& before, const Disk& after, std::span<const Disk* const> others);
+
+  // An export never repeats. Unless it fails, it has every published frame that its server has been told of,
+  // or has gone past since. Without `whole_past`, it may begin anywhere.
+  void check_export(Host host, const Disk& disk, bool whole_past);
+  // Once all faults are over.
+  void check_holds_all(Host host, const Disk& disk);
+  void violate(Promise promise, const std::string& how);
+
+  [[nodiscard]] const std::map<Promise, std::string>& violations() const { return violations_; }
+  [[nodiscard]] const std::map<Term, Host>& terms() const { return holders_; }
+  [[nodiscard]] const std::vector<int>& played() const { return played_; }
+  [[nodiscard]] std::size_t published() const { return published_.size(); }
+  [[nodiscard]] std::size_t destroyed() const { return destroyed_.size(); }
+
+ private:
+  // What one server has to do with a published segment.
+  struct Relation {
+    int furthest = 0;  // The highest frame on its disk when the segment was published.
+    Instant held_since = kNever;
+    bool told = false;  // By a partner whose disk has been swapped since.
+  };
+  struct Published {
+    Bytes media;
+    std::vector<int> frames;
+    std::array<Relation, kMostServers> relations;
+  };
+
+  void relate(Published& published) const;
+  [[nodiscard]] bool was_told(Host host, const Published& published) const;
+  [[nodiscard]] bool viewer_skips(const Segment& segment, int first_frame) const;
+
+  const Footage& footage_;
+  const Agenda& agenda_;
+  bool viewer_takes_all_;
+  std::map<Promise, std::string> violations_;
+  std::map<Term, Host> holders_;
+  std::map<SegmentId, Published> published_;
+  std::set<SegmentId> destroyed_;
+  std::array<std::array<Instant, kMostServers>, kMostServers> told_{};
+  std::array<int, kMostServers> furthest_{};
+  std::vector<int> played_;
+  SegmentId last_played_ = 0;
+  EventTime last_played_born_;
+};
+
+}  // namespace mixcast::lab::failover

@@ -1,0 +1,48 @@
+#include "lab/failover/footage.h"
+
+#include "lab/source/transport_stream.h"
+#include "media/ts_packet.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+constexpr int kKeyframeEvery = 1s / kFrameTime;
+constexpr std::size_t kPictureBytes = 2 * kTsPacketBytes;
+constexpr std::size_t kTableBytes = 2 * kTsPacketBytes;
+
+}  // namespace
+
+Footage::Footage(Duration length) {
+  for (std::size_t offset = 0; size() * kFrameTime < length; offset += frames_.back().size) {
+    const bool keyframe = size() % kKeyframeEvery == 0;
+    frames_.push_back({size() * kFrameTime, offset, kPictureBytes + (keyframe ? kTableBytes : 0), keyframe});
+  }
+  stream_ = render_stream(frames_, 1);
+}
+
+std::vector<int> Footage::frames_in(ByteView media) const {
+  std::vector<int> frames;
+  while (!media.empty()) {
+    const std::size_t tables = TsPacket{media.first(kTsPacketBytes)}.pid() == kPatPid ? kTableBytes : 0;
+    const auto stamp =
+        media.size() > tables ? TsPacket{media.subspan(tables, kTsPacketBytes)}.dts() : std::nullopt;
+    const int frame = static_cast<int>(stamp.value_or(0) * 1000 / kTsTicksPerSecond / (kFrameTime / 1ms));
+    const ByteView expected = bytes_of(std::min(frame, size() - 1));
+    const bool whole =
+        media.size() >= expected.size() && std::ranges::equal(media.first(expected.size()), expected);
+    frames.push_back(whole ? frame : -1);
+    media = media.subspan(whole ? expected.size() : kTsPacketBytes);
+  }
+  return frames;
+}
+
+Cut Footage::cut(int frame, Instant born) const {
+  const ByteView media = bytes_of(frame);
+  return {born, frames_[frame].keyframe, media.size(), {media.begin(), media.end()}};
+}
+
+ByteView Footage::bytes_of(int frame) const {
+  return ByteView{stream_}.subspan(frames_[frame].offset, frames_[frame].size);
+}
+
+}  // namespace mixcast::lab::failover

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "lab/failover/stage.h"
+
+namespace mixcast::lab::failover {
+
+// Draws a setup and 40 s of overlapping faults from the seed, runs them, and concludes.
+[[nodiscard]] std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage = Sabotage::kNone);
+
+struct CampaignOptions {
+  std::uint64_t seed = 1;  // Of the first; the others count up from it.
+  int count = 100;
+  int jobs = 1;
+};
+
+// Prints each violation and a summary, and of a single schedule its diary too. Returns the exit code.
+int run_campaign(const CampaignOptions& options);
+
+}  // namespace mixcast::lab::failover

@@ -1,0 +1,121 @@
+#include "lab/failover/server.h"
+
+#include "lab/stand_in_crypto.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+HighWater high_water(const Disk& disk, HighWater water = {}) {
+  for (const auto& [id, segment] : disk.segments) water.add(segment);
+  return water;
+}
+
+OriginConfig origin_config(Instant now, const Setup& setup, const Disk& disk) {
+  const HighWater water = high_water(disk, disk.key_mark);
+  return {.event{.key = event_key(),
+                 .trackers = setup.trackers(),
+                 .wall_clock = wall_clock_at(now),
+                 .last_stored = water.time,
+                 .last_term = water.term,
+                 .elected = true},
+          .uplink = Rate::kbps(10'000)};
+}
+
+standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, const Disk& disk) {
+  const HighWater water = high_water(disk);
+  standby::MemberConfig config{
+      .key = event_key(),
+      .address = setup.sabotage == Sabotage::kSameRank ? Address{} : address_of(host),
+      .copy_rate = setup.copy_rate,
+      .even_if_unfit = setup.even_if_unfit,
+      .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now)
+                                                                      : water.time.value_or(EventTime{})},
+      .marked_incomplete = disk.incomplete};
+  for (Host other = 0; other < setup.servers; ++other) {
+    if (other != host) config.partners.push_back(address_of(other));
+  }
+  return config;
+}
+
+}  // namespace
+
+const EventKey& event_key() {
+  static const EventKey key = stand_in_crypto().event_key({});
+  return key;
+}
+
+Server::Server(Instant now, const Setup& setup, Host host, const Disk& disk, std::uint64_t luck)
+    : random_(luck),
+      config_(origin_config(now, setup, disk)),
+      origin_(std::in_place, now, stand_in_crypto(), config_, next_seed()),
+      shared_port_(setup.own_trackers ? share_port(now, host) : nullptr),
+      partnership_(now, member_config(now, setup, host, disk), standby::MemberId{random_.next() | 1},
+                   shared_port_ ? static_cast<Node&>(*shared_port_) : *origin_, *origin_),
+      last_numbered_(high_water(disk, disk.key_mark).number) {}
+
+Server::Outbox Server::turn(Instant now) {
+  Outbox outbox;
+  for (auto& [from, bytes, arrived] : std::exchange(inbox.packets, {}))
+    partnership_.handle_datagram(now, {from, bytes, arrived});
+  if (now >= partnership_.next_wakeup()) partnership_.handle_wakeup(now);
+  publish(now, outbox);
+
+  if (shared_port_) partnership_.note_viewer_reached(shared_port_->tracker().viewer_reached());
+  if (inbox.reaches_viewers && state().acts()) partnership_.note_viewer_reached(now);  // As its neighbors.
+  feed(now);
+  for (standby::Input& input : std::exchange(inbox.inputs, {}))
+    partnership_.member().handle(now, std::move(input));
+  partnership_.advance(now, gatherer_.next_wakeup() == kNever && storing_ == 0);
+  while (auto output = partnership_.member().poll(now)) outbox.outputs.push_back(std::move(*output));
+  while (auto news = partnership_.poll_news()) outbox.news.push_back(std::move(*news));
+  if (partnership_.take_renewal(now)) {
+    config_.event.wall_clock = wall_clock_at(now);
+    origin_.emplace(now, stand_in_crypto(), config_, next_seed());
+  }
+
+  for (std::optional<Cut> cut; now >= origin_->next_number_at() && (cut = gather(now)); ++storing_) {
+    Segment& segment = outbox.to_store.emplace_back(origin_->number(std::move(*cut)));
+    segment.previous = partnership_.take_spliced_after().value_or(last_numbered_);
+    last_numbered_ = segment.id;
+  }
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  while (const auto sent = partnership_.poll_transmit(now, buffer))
+    outbox.packets.emplace_back(sent->to, Bytes{buffer.data(), buffer.data() + sent->size});
+  return outbox;
+}
+
+Seed Server::next_seed() {
+  Seed seed{};
+  Writer{seed}.u64(random_.next());
+  return seed;
+}
+
+std::unique_ptr<SharedPort> Server::share_port(Instant now, Host host) {
+  const TrackerConfig config{
+      .channel = event_key().channel, .wall_clock = wall_clock_at(now), .public_address = address_of(host)};
+  return std::make_unique<SharedPort>(*origin_, Tracker{now, stand_in_crypto(), config, next_seed()},
+                                      address_of(host), config_.event.trackers);
+}
+
+void Server::publish(Instant now, Outbox& outbox) {
+  outbox.published = std::exchange(inbox.stored, {});
+  for (Segment& segment : outbox.published) {
+    --storing_;
+    segment.dealing = origin_->publish(now, segment);
+    partnership_.note_published(segment);
+  }
+}
+
+void Server::feed(Instant now) {
+  for (; !partnership_.has_cut() && !inbox.cuts.empty(); inbox.cuts.pop_front())
+    partnership_.add_cut(now, std::move(inbox.cuts.front()));
+}
+
+std::optional<Cut> Server::gather(Instant now) {
+  for (feed(now); partnership_.has_cut(); feed(now)) {
+    if (auto gathered = gatherer_.add(now, *partnership_.poll_cut())) return gathered;
+  }
+  return gatherer_.poll(now);
+}
+
+}  // namespace mixcast::lab::failover

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "lab/failover/world.h"
+#include "media/gatherer.h"
+#include "roles/partnership.h"
+#include "roles/shared_port.h"
+
+namespace mixcast::lab::failover {
+
+// One life of an origin's process, put together as run_origin() does it.
+class Server {
+ public:
+  // What has come since its last turn.
+  struct Inbox {
+    struct Packet {
+      Address from;
+      Bytes bytes;
+      Instant arrived;
+    };
+    std::vector<Packet> packets;
+    std::vector<standby::Input> inputs;
+    std::deque<Cut> cuts;
+    std::vector<Segment> stored;
+    bool reaches_viewers = false;
+  };
+  // What a turn has done.
+  struct Outbox {
+    std::vector<std::pair<Address, Bytes>> packets;
+    std::vector<standby::Output> outputs;
+    std::vector<Segment> to_store;
+    std::vector<Segment> published;  // With a dealing, if it was pushed to viewers too.
+    std::vector<std::string> news;
+  };
+
+  Server(Instant now, const Setup& setup, Host host, const Disk& disk, std::uint64_t luck);
+
+  [[nodiscard]] Outbox turn(Instant now);
+
+  Inbox inbox;
+  [[nodiscard]] Partnership& partnership() { return partnership_; }
+  [[nodiscard]] const standby::State& state() { return partnership_.member().state(); }
+
+ private:
+  [[nodiscard]] Seed next_seed();
+  [[nodiscard]] std::unique_ptr<SharedPort> share_port(Instant now, Host host);
+  void publish(Instant now, Outbox& outbox);
+  void feed(Instant now);
+  [[nodiscard]] std::optional<Cut> gather(Instant now);
+
+  Random random_;
+  OriginConfig config_;
+  std::optional<Origin> origin_;
+  std::unique_ptr<SharedPort> shared_port_;
+  Partnership partnership_;
+  Gatherer gatherer_;
+  SegmentId last_numbered_;
+  int storing_ = 0;
+};
+
+// The key that all of a simulation's servers have.
+const EventKey& event_key();
+
+}  // namespace mixcast::lab::failover

@@ -1,0 +1,235 @@
+#include "lab/failover/stage.h"
+
+#include "lab/stand_in_crypto.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+constexpr Duration kInspectionPeriod = 250ms;
+constexpr Duration kEtcdPatience = 600ms;
+constexpr double kDatagramLoss = 0.01;
+constexpr Duration kRootsPatience = 400ms;
+const Address kViewer{address_of(kAudience).ip, 1};
+
+}  // namespace
+
+Stage::Stage(const Setup& setup)
+    : setup(setup),
+      footage(setup.length),
+      checkers(footage, agenda, setup.sabotage == Sabotage::kViewerTakesAll),
+      random_(setup.seed),
+      machines_(setup.servers),
+      pasts_(setup.servers),
+      streams_(agenda, paths, setup.latency),
+      tracker_(kStart, stand_in_crypto(),
+               {.channel = event_key().channel, .wall_clock = wall_clock_at(kStart)}, {}),
+      viewer_(kStart, stand_in_crypto(), event_key().channel, setup.trackers(), PeerId{1}, {}) {}
+
+void Stage::run_for(Duration span) {
+  for (const Instant until = agenda.now() + span; agenda.now() < until;) step();
+}
+
+void Stage::start(Host host) {
+  Machine& machine = machines_[host];
+  log(fmt::format("server {} starts", host));
+  machine.server = std::make_unique<Server>(agenda.now(), setup, host, machine.disk, random_.next());
+  machine.gave_up = false;
+  Past& past = pasts_[host];
+  past.started = agenda.now();
+  past.awaits_keyframe = true;
+  past.term = 0;
+  standby::Stock stock;
+  for (const auto& entry : machine.disk.segments) stock.add(entry.second);
+  answer(host, 10 * setup.disk_time, std::move(stock));
+}
+
+void Stage::kill(Host host) {
+  log(fmt::format("server {} ends", host));
+  machines_[host].server.reset();
+  ++pasts_[host].life;
+  streams_.close_all(host);
+}
+
+void Stage::swap_disk(Host host, Disk disk) {
+  std::vector<const Disk*> others;
+  for (const Machine& each : machines_) {
+    if (&each != &machines_[host]) others.push_back(&each.disk);
+  }
+  checkers.note_swap(host, machines_[host].disk, disk, others);
+  machines_[host].disk = std::move(disk);
+}
+
+void Stage::restore_etcd(const standby::Record& record) {
+  etcd.record = record;
+  etcd_forgot_ = true;
+}
+
+void Stage::ask(Host host, standby::Request request) {
+  if (!machines_[host].server || machines_[host].frozen > 0) return;
+  machines_[host].server->partnership().ask(agenda.now(), request);
+  if (request == standby::Request::kForce) pasts_[host].ordered = agenda.now();
+}
+
+bool Stage::acts(Host host) const {
+  return machines_[host].server && machines_[host].server->state().role == standby::Role::kActing;
+}
+
+standby::Status Stage::status(Host host) const {
+  return machines_[host].server->partnership().member().status(agenda.now());
+}
+
+void Stage::log(const std::string& line) {
+  diary_.push_back(fmt::format("{:7.2f} {}", to_seconds(agenda.now() - kStart), line));
+}
+
+void Stage::step() {
+  agenda.step();
+  streams_.deliver([&](Host host) { return machines_[host].server.get(); });
+  turn_audience();
+  for (Host host = 0; host < setup.servers; ++host) {
+    encode(host);
+    if (machines_[host].server && machines_[host].frozen == 0) turn(host);
+    watch(host);
+  }
+  check_exports();
+}
+
+// What is due while a server is down is dropped, and a frozen one finds it waiting.
+void Stage::encode(Host host) {
+  Past& past = pasts_[host];
+  const Instant due = kStart + past.next_frame * kFrameTime + setup.input_lag[host];
+  if (agenda.now() < due || past.next_frame == footage.size() || !encoding_) return;
+  Cut cut = footage.cut(past.next_frame++, due);
+  if (!machines_[host].server || machines_[host].unfed > 0 || (past.awaits_keyframe && !cut.keyframe)) return;
+  past.awaits_keyframe = false;
+  machines_[host].server->inbox.cuts.push_back(std::move(cut));
+}
+
+void Stage::turn(Host host) {
+  Server& server = *machines_[host].server;
+  server.inbox.reaches_viewers = paths.udp_both_ways(host, kAudience);
+  if ((agenda.now() - kStart) % kInspectionPeriod == 0s)
+    server.inbox.inputs.emplace_back(standby::Room{machines_[host].full == 0});
+
+  Server::Outbox outbox = server.turn(agenda.now());
+  for (const std::string& news : outbox.news) log(fmt::format("server {}: {}", host, news));
+  for (auto& [to, bytes] : outbox.packets) send(address_of(host), to, std::move(bytes));
+  for (const Segment& segment : outbox.published) {
+    checkers.note_published(host, segment);
+    // A root orders from a new origin only once a tracker has named it.
+    const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
+    if (!segment.dealing || unknown || !paths.udp(host, kAudience)) continue;
+    checkers.note_pushed(segment);
+    viewer_fed_ = agenda.now();
+  }
+  const auto route = [&](auto& output) {
+    if constexpr (requires { streams_.carry_out(host, output); }) {
+      streams_.carry_out(host, std::move(output));
+    } else {
+      carry_out(host, std::move(output));
+    }
+  };
+  for (standby::Output& output : outbox.outputs) std::visit(route, output);
+  for (Segment& segment : outbox.to_store) store(host, std::move(segment));
+}
+
+void Stage::send(const Address& from, const Address& to, Bytes bytes) {
+  if (!paths.udp(host_at(from), host_at(to)) || random_.chance(kDatagramLoss)) return;
+  agenda.after(random_.between(setup.latency, 2 * setup.latency),
+               [=, this, bytes = std::move(bytes)]() mutable {
+                 const Instant now = agenda.now();
+                 if (to == kViewer) return viewer_.handle_datagram(now, {from, bytes, now});
+                 if (host_at(to) == kAudience) return tracker_.handle_datagram(now, {from, bytes, now});
+                 if (const auto& server = machines_[host_at(to)].server)
+                   server->inbox.packets.push_back({from, std::move(bytes), now});
+               });
+}
+
+void Stage::turn_audience() {
+  const Instant now = agenda.now();
+  const auto turn = [&](auto& node, const Address& address) {
+    if (now >= node.next_wakeup()) node.handle_wakeup(now);
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    while (const auto sent = node.poll_transmit(now, buffer))
+      send(address, sent->to, {buffer.data(), buffer.data() + sent->size});
+  };
+  if (now - viewer_fed_ > kRootsPatience) viewer_.check_origin(now);
+  turn(viewer_, kViewer);
+  turn(tracker_, address_of(kAudience));
+  while (viewer_.poll_news()) continue;
+}
+
+void Stage::store(Host host, Segment segment) {
+  const Term term = machines_[host].server->state().term;
+  for_process(host, setup.disk_time, [=, this, segment = std::move(segment)](Machine& machine) {
+    if (machine.full > 0) {
+      machine.gave_up = true;
+      return kill(host);
+    }
+    checkers.note_stored(host, segment);
+    machine.disk.segments.emplace(segment.id, segment);
+    machine.disk.key_mark.add(segment);
+    machine.disk.key_mark.add(HighWater{.term = term});
+    machine.server->inbox.stored.push_back(segment);
+  });
+}
+
+// A call may take effect although its answer is lost, and even after its caller has given up or died.
+void Stage::carry_out(Host host, const standby::EtcdCall& call) {
+  const standby::EtcdAnswer failure{fail("no answer")};
+  if (etcd.down > 0 || !paths.tcp(host, kEtcd)) return answer(host, kEtcdPatience, failure);
+  if (etcd.electing > 0) {
+    if (random_.chance(0.5)) agenda.after(random_.between(0s, 2s), [=, this] { etcd.serve(call); });
+    return answer(host, kEtcdPatience, failure);
+  }
+  agenda.after(setup.latency, [=, this, life = pasts_[host].life] {
+    const standby::Record record = etcd.serve(call);
+    if (pasts_[host].life != life) return;
+    paths.tcp(host, kEtcd) ? answer(host, setup.latency, standby::EtcdAnswer{record})
+                           : answer(host, kEtcdPatience, failure);
+  });
+}
+
+void Stage::carry_out(Host host, const standby::Read& read) {
+  standby::WasRead outcome{read};
+  const auto& segments = machines_[host].disk.segments;
+  for (auto each = segments.lower_bound(read.first); each != segments.upper_bound(read.last); ++each)
+    outcome.segments.push_back(each->second);
+  answer(host, setup.disk_time, std::move(outcome));
+}
+
+void Stage::carry_out(Host host, standby::Write write) {
+  for_process(host, setup.disk_time, [=, this, write = std::move(write)](Machine& machine) mutable {
+    for (Segment& copy : write.copies) {
+      copy.dealing.reset();
+      const bool dropped = setup.sabotage == Sabotage::kDiskDropsCopies && random_.chance(0.01);
+      if (machine.full > 0 || dropped) continue;
+      checkers.note_stored(host, copy);
+      machine.disk.segments.emplace(copy.id, std::move(copy));
+    }
+    machine.server->inbox.inputs.emplace_back(
+        standby::WasWritten{machine.full > 0 ? fail("disk full") : Result<>{}});
+  });
+}
+
+void Stage::carry_out(Host host, const standby::Mark& mark) {
+  for_process(
+      host, setup.disk_time, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
+        log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));
+        machine.disk.incomplete = incomplete && setup.sabotage != Sabotage::kDiskDropsMarks;
+      });
+}
+
+void Stage::for_process(Host host, Duration delay, std::function<void(Machine&)> action) {
+  agenda.after(delay, [=, this, life = pasts_[host].life, action = std::move(action)] {
+    if (pasts_[host].life == life) action(machines_[host]);
+  });
+}
+
+void Stage::answer(Host host, Duration delay, standby::Input input) {
+  for_process(host, delay, [input = std::move(input)](Machine& machine) mutable {
+    machine.server->inbox.inputs.push_back(std::move(input));
+  });
+}
+
+}  // namespace mixcast::lab::failover

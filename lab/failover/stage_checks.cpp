@@ -1,0 +1,89 @@
+// What the checkers are shown of the stage, and when.
+
+#include "lab/failover/stage.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+constexpr int kExportsInShow = 60;
+// For news of a full disk, or of a partner's segments, to take effect.
+constexpr Duration kNotice = 2s;
+constexpr Duration kRecovery = 15s;
+// From the organizer's order to acting, if etcd is slow and the candidate is frozen in between.
+constexpr Duration kOrderLife = 30s;
+
+EventTime newest_on(const Disk& disk) {
+  return disk.segments.empty() ? EventTime{} : disk.segments.rbegin()->second.born;
+}
+
+}  // namespace
+
+void Stage::watch(Host host) {
+  const Machine& machine = machines_[host];
+  Past& past = pasts_[host];
+  const auto is_awake = [&](Host each) { return machines_[each].server && machines_[each].frozen == 0; };
+  if (machine.full == 0 || !is_awake(host)) past.had_room = agenda.now();
+  for (Host other = 0; other < setup.servers; ++other) {
+    if (other == host || !is_awake(host) || !is_awake(other) || !paths.udp_both_ways(host, other)) {
+      past.in_touch_since[other] = agenda.now();
+    } else if (agenda.now() - past.in_touch_since[other] > kNotice) {
+      checkers.note_told(host, other, agenda.now() - kNotice);
+    }
+  }
+  if (!acts(host) || past.term == machine.server->state().term) return;
+  past.term = machine.server->state().term;
+  checkers.note_term(host, past.term, machine.disk);
+  if (!setup.even_if_unfit && agenda.now() - past.ordered > kOrderLife) check_fit(host);
+}
+
+// Of what was published before it started, it can have nothing but copies.
+void Stage::check_fit(Host host) {
+  const Past& past = pasts_[host];
+  if (agenda.now() - past.had_room > 2 * kNotice)
+    checkers.violate(Promise::kOnlyFitActs, fmt::format("server {} took over with a full disk", host));
+  EventTime ours = wall_clock_at(kStart);
+  for (const auto& [id, segment] : machines_[host].disk.segments) ours = std::max(ours, segment.born);
+  for (const Machine& other : machines_) {
+    const EventTime known =
+        std::min({newest_on(other.disk), etcd.record.published.born, wall_clock_at(past.started)});
+    if (known - ours > kNotice && checkers.destroyed() == 0)
+      checkers.violate(Promise::kOnlyFitActs,
+                       fmt::format("server {} took over before it had caught up", host));
+  }
+}
+
+// Once etcd has forgotten, a server with an empty disk cannot know that the event began before it.
+void Stage::check_exports() {
+  if ((agenda.now() - kStart) % (setup.length / kExportsInShow) != 0s) return;
+  for (Host host = 0; host < setup.servers; ++host)
+    checkers.check_export(host, machines_[host].disk, !etcd_forgot_);
+}
+
+void Stage::conclude() {
+  run_for(kRecovery);
+  const std::size_t played = checkers.played().size();
+  run_for(1s);
+  int acting = 0;
+  int ready = 0;
+  for (Host host = 0; host < setup.servers; ++host) {
+    acting += acts(host) ? 1 : 0;
+    ready += machines_[host].server && machines_[host].server->state().ready() ? 1 : 0;
+  }
+  if (acting != 1 || ready != setup.servers - 1 || checkers.played().size() == played) {
+    checkers.violate(Promise::kRecovers,
+                     fmt::format("{} act, {} are ready, and a viewer plays {} frames a second", acting, ready,
+                                 checkers.played().size() - played));
+  }
+
+  encoding_ = false;
+  run_for(2 * kNotice);
+  for (Host host = 0; host < setup.servers; ++host) {
+    checkers.check_holds_all(host, machines_[host].disk);
+    checkers.check_export(host, machines_[host].disk, true);
+    if (machines_[host].disk.incomplete)
+      checkers.violate(Promise::kRecovers,
+                       fmt::format("server {}'s archive is still marked incomplete", host));
+  }
+}
+
+}  // namespace mixcast::lab::failover

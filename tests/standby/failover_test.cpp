@@ -1,0 +1,341 @@
+// Whole servers on the simulator's stage: first one story for each rule, then random schedules.
+
+#include <gmock/gmock.h>
+
+#include "archive/edit_list.h"
+#include "lab/failover/schedule.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+using standby::Request;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Key;
+
+constexpr Host kA = 0;
+constexpr Host kB = 1;
+
+struct Show : Stage {
+  explicit Show(const failover::Setup& setup = {}) : Stage(setup) {}
+
+  // A acts, and B stands by.
+  void open() {
+    start(kA);
+    run_for(2s);
+    start(kB);
+    run_for(10s);
+    EXPECT_TRUE(acts(kA) && ready(kB));
+  }
+  void cut(Host one, std::initializer_list<Host> others, Paths::Protocols protocols = Paths::kBoth) {
+    for (const Host other : others) {
+      paths.cut(one, other, protocols, 1);
+      paths.cut(other, one, protocols, 1);
+    }
+  }
+  void restart(Host host, Disk disk) {
+    kill(host);
+    swap_disk(host, std::move(disk));
+    start(host);
+  }
+  bool ready(Host host) { return machine(host).server->state().ready(); }
+  // How much of that time a viewer has no picture.
+  Duration pause_in(Duration span) {
+    const std::size_t before = checkers.played().size();
+    run_for(span);
+    return span - static_cast<int>(checkers.played().size() - before) * kFrameTime;
+  }
+  void heal_and_check() {
+    paths = {};
+    for (const Host host : {kA, kB}) {
+      if (!machine(host).server) start(host);
+    }
+    conclude();
+    EXPECT_THAT(checkers.violations(), IsEmpty());
+  }
+};
+
+TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
+  for (const bool own_trackers : {false, true}) {
+    Show show{{.own_trackers = own_trackers}};
+    show.open();
+    show.kill(kA);
+    EXPECT_LT(show.pause_in(5s), 2s);
+    EXPECT_FALSE(show.machine(kB).disk.incomplete);
+    show.heal_and_check();
+  }
+}
+
+TEST(Failover, AStandbyThatGetsNoCopiesIsNotReadyAndIsGrantedNoHandover) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(3s);
+  show.ask(kA, Request::kHandOver);
+  show.run_for(4s);
+  EXPECT_TRUE(show.acts(kA) && !show.ready(kB));
+  EXPECT_THAT(show.status(kA).no_failover.value(), HasSubstr("not level"));
+  EXPECT_TRUE(show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+TEST(Failover, AStandbyWithAFullDiskIsGrantedNoHandoverAndFillsNoVacancy) {
+  Show show;
+  show.open();
+  show.machine(kB).full = 1;
+  show.run_for(1s);
+  show.ask(kB, Request::kHandOver);
+  show.run_for(4s);
+  show.kill(kA);
+  show.run_for(3s);
+  EXPECT_THAT(show.status(kB).no_fit_server.value(), HasSubstr("no room"));
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+
+  show.machine(kB).full = 0;
+  show.run_for(1s);
+  EXPECT_TRUE(show.acts(kB)) << "its own input makes good what it could not copy";
+  show.heal_and_check();
+}
+
+TEST(Failover, AnOldOrEmptyDiskWaitsAlthoughItsPartnerDiedBeforeItCame) {
+  for (const bool empty : {false, true}) {
+    Show show;
+    show.open();
+    const Disk old = show.machine(kB).disk;
+    show.run_for(5s);
+    show.kill(kA);
+    show.restart(kB, empty ? Disk{} : old);
+    show.run_for(20s);
+    EXPECT_FALSE(show.acts(kB));
+    EXPECT_TRUE(show.machine(kB).disk.incomplete);
+    EXPECT_THAT(show.status(kB).no_fit_server.value(), HasSubstr("--force"));
+    show.heal_and_check();
+  }
+}
+
+TEST(Failover, AnUnfitServerCanBeOrderedOnAndStaysMarkedUntilItsPartnerIsBack) {
+  for (const bool beforehand : {false, true}) {
+    Show show{{.even_if_unfit = beforehand}};
+    show.open();
+    show.kill(kA);
+    show.restart(kB, {});
+    show.run_for(4s);
+    EXPECT_EQ(show.acts(kB), beforehand);
+    if (!beforehand) show.ask(kB, Request::kForce);
+    EXPECT_LT(show.pause_in(5s), 2s);
+    show.restart(kB, show.machine(kB).disk);
+    show.run_for(5s);
+    EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+    show.heal_and_check();
+  }
+}
+
+TEST(Failover, InputThatOnlyAnUnfitStandbyHasIsPublishedWhenItsPartnerReturns) {
+  Show show{{.disk_time = 150ms, .copy_rate = Rate::kbps(100)}};
+  show.open();
+  show.run_for(60s);
+  show.restart(kB, {});
+  show.run_for(3s);
+  show.kill(kA);
+  show.run_for(8s);
+  show.heal_and_check();
+  std::set<int> frames;
+  for (const auto& [id, segment] : show.machine(kA).disk.segments)
+    std::ranges::copy(show.footage.frames_in(segment.media), std::inserter(frames, frames.end()));
+  EXPECT_EQ(std::ssize(frames), *frames.rbegin() + 1);
+}
+
+TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
+  Show show;
+  show.open();
+  const Disk old = show.machine(kB).disk;
+  show.run_for(5s);
+  show.restart(kA, {});
+  show.restart(kB, old);
+  show.heal_and_check();
+  for (const Host host : {kA, kB}) {
+    Editor editor;
+    for (const auto& [id, segment] : show.machine(host).disk.segments) editor.add(segment);
+    EXPECT_EQ(editor.finish().holes.size(), 1);
+  }
+}
+
+TEST(Failover, AStandbyThatReachesOnlyEtcdOrCannotSendDeposesNobody) {
+  for (const bool own_trackers : {false, true}) {
+    for (const bool hears : {false, true}) {
+      Show show{{.own_trackers = own_trackers}};
+      show.open();
+      for (const Host other : {kA, kAudience}) {
+        show.paths.cut(kB, other, Paths::kUdp, 1);
+        if (!hears) show.paths.cut(other, kB, Paths::kUdp, 1);
+      }
+      EXPECT_LT(show.pause_in(25s), 200ms);
+      EXPECT_FALSE(show.ready(kB));
+      show.heal_and_check();
+      EXPECT_EQ(show.checkers.terms().size(), 1);
+    }
+  }
+}
+
+TEST(Failover, AnOriginThatReachesNobodyYieldsToOneThatDoes) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.cut(kA, {kAudience});
+  EXPECT_LT(show.pause_in(10s), 5s);
+  EXPECT_TRUE(show.acts(kB));
+  show.heal_and_check();
+}
+
+TEST(Failover, ADeposedOriginTakesBackAtOnceFromASuccessorThatDies) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.ask(kA, Request::kHandOver);
+  while (!show.acts(kB)) show.run_for(kStep);
+  show.kill(kB);
+  show.run_for(1s);
+  EXPECT_TRUE(show.acts(kA));
+  show.heal_and_check();
+}
+
+TEST(Failover, AStandbyThatHasSleptGoesOnFromItsOwnInput) {
+  Show show;
+  show.open();
+  show.machine(kB).frozen = 1;
+  show.run_for(30s);
+  show.kill(kA);
+  show.machine(kB).frozen = 0;
+  EXPECT_LT(show.pause_in(5s), 3s);
+  show.heal_and_check();
+}
+
+TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
+  for (const Host lacking : {kA, kB}) {
+    Show show{{.copy_rate = Rate::kbps(10)}};
+    show.open();
+    if (lacking == kB) show.restart(kB, {});
+    if (lacking == kA) show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.run_for(2s);
+    show.machine(kA).unfed = show.machine(kB).unfed = 0;
+    show.run_for(200ms);
+    ASSERT_TRUE(show.machine(lacking).disk.incomplete);
+
+    show.machine(kA).server->partnership().end_event(show.agenda.now());
+    for (int i = 0; i < 600 && !show.machine(kB).server->partnership().dismissal(); ++i) show.run_for(kStep);
+    show.run_for(kStep);
+    EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());
+    show.kill(kB);
+    show.run_for(2s);
+    EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
+  }
+}
+
+TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(200ms);
+  show.ask(kB, Request::kForce);
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, ABreakInTheStreamIsMarkedEverywhereUntilEveryPartnerHasBeenHeard) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(10s);
+  EXPECT_TRUE(show.machine(kA).disk.incomplete && show.machine(kB).disk.incomplete);
+  show.start(kC);
+  show.heal_and_check();
+}
+
+// A is cut off with its viewers, and B knows nothing of the event.
+void split_and_forget(Show& show) {
+  show.cut(kA, {kB, kEtcd});
+  show.cut(kB, {kAudience});
+  show.restore_etcd({});
+  show.restart(kB, {});
+}
+
+TEST(Failover, TwoServersNeverShareATermAlthoughEtcdAndADiskAreWiped) {
+  Show show;
+  show.open();
+  split_and_forget(show);
+  show.run_for(10s);
+  EXPECT_TRUE(show.acts(kA) && show.acts(kB));
+  show.heal_and_check();
+}
+
+TEST(Failover, NumbersThatWereHandedOverAreLeftBeforeTheirOwnerCanComeToThemAgain) {
+  Show show{{.copy_rate = Rate::kbps(20'000), .length = 12min}};
+  show.start(kB);
+  show.run_for(1s);
+  show.start(kA);
+  show.run_for(3s);
+  show.ask(kB, Request::kHandOver);
+  show.run_for(1s);
+  ASSERT_TRUE(show.acts(kA));
+  split_and_forget(show);
+  show.run_for(10min);
+  show.heal_and_check();
+}
+
+TEST(Failover, ServersThatWronglyShareARankAreCaughtOutAndSettleOnOne) {
+  Show show{{.length = 12min, .sabotage = Sabotage::kSameRank}};
+  show.start(kA);
+  show.start(kB);
+  show.cut(kA, {kB});
+  show.run_for(1s);
+  const Host first = show.acts(kA) ? kA : kB;
+  show.cut(first, {kEtcd});
+  show.cut(1 - first, {kAudience});
+  show.restore_etcd({});
+  show.restart(1 - first, {});
+  show.run_for(5min);
+  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kTermOnce)));
+  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kNumberOnce)));
+
+  show.paths = {};
+  show.run_for(5s);
+  EXPECT_NE(show.acts(kA), show.acts(kB));
+  EXPECT_THAT(show.status(kA).no_failover.value(), HasSubstr("disagree"));
+}
+
+TEST(Failover, TheCheckersNoticeEachSabotage) {
+  for (const auto& [sabotage, promise] : {std::pair{Sabotage::kDiskDropsCopies, Promise::kNothingLost},
+                                          {Sabotage::kDiskDropsMarks, Promise::kExportWhole},
+                                          {Sabotage::kDiskHidesAge, Promise::kOnlyFitActs},
+                                          {Sabotage::kViewerTakesAll, Promise::kMomentOnce}}) {
+    std::uint64_t seed = 1;
+    while (seed < 100 && !run_schedule(seed, sabotage)->checkers.violations().contains(promise)) ++seed;
+    EXPECT_LT(seed, 100) << name_of(promise);
+  }
+}
+
+TEST(Failover, TheCheckersNoticeAnEventThatDoesNotRecover) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.conclude();
+  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kRecovers)));
+}
+
+class RandomFaults : public ::testing::TestWithParam<int> {};
+
+TEST_P(RandomFaults, BreakNoPromise) {
+  constexpr int kEach = 25;
+  for (int seed = GetParam() * kEach; seed < (GetParam() + 1) * kEach; ++seed)
+    EXPECT_THAT(run_schedule(seed)->checkers.violations(), IsEmpty())
+        << "mixcast-lab failover --count 1 --seed " << seed;
+}
+
+INSTANTIATE_TEST_SUITE_P(Failover, RandomFaults, ::testing::Range(0, 12));
+
+}  // namespace
+}  // namespace mixcast::lab::failover
