@@ -110,7 +110,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   ++stats_.requests;
   const std::optional<Instant> issued = cookies_.check(now, from, request.cookie);
   const bool proven = issued.has_value();
-  if (proven) viewer_reached_ = std::max(viewer_reached_, *issued);
+  if (proven && (!is_inside(from) || config_.public_address->is_loopback()))
+    viewer_reached_ = std::max(viewer_reached_, *issued);
   if (proven && !is_inside(from))
     stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1), from.browser};
   if (request.leaving) {

@@ -68,7 +68,8 @@ class Tracker final : public Node {
     return roster_.find(host) != nullptr || !origin_.on_air(now);
   }
   [[nodiscard]] TrackerStats stats() const;
-  // When the latest reply left whose cookie a viewer has echoed.
+  // When the latest reply left whose cookie a viewer has echoed. One inside our own network proves nothing,
+  // unless the whole event is on this machine.
   [[nodiscard]] Instant viewer_reached() const { return viewer_reached_; }
 
  private:
