@@ -171,6 +171,7 @@ bool Election::holder_is_gone(const View& view) const {
 bool Election::has_audience(Instant now) const { return audience_since_ <= now - 3 * kRenewalPeriod; }
 
 void Election::await_predecessor(const View& view) {
+  if (view.registrar.up_since(view.now) == kNever) return;  // We were frozen, and our win may be long past.
   const Partner* predecessor = find_alive(view.now, view.partners, [&](const Partner& each) {
     return replaced_ != 0 && each.state.term == replaced_;
   });

@@ -226,7 +226,10 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
 }
 
 void Announcer::take_testimony(Instant now, Instant sent, Session& session, const Status& status) {
-  // The tracker read its clocks after `sent`, so dating them then can only err forward.
+  // The tracker read its clocks after `sent`, so dating them then can only err forward. But one that was
+  // frozen answers so late that it would step the event clock, and so is heard only for want of a better
+  // answer.
+  if (now - sent > kTrackerSilence && !recent_testimonies().empty()) return;
   session.testimony = {.at = sent,
                        .wall_clock = status.wall_clock,
                        .running_clock = status.running_clock,

@@ -242,6 +242,35 @@ TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
   show.heal_and_check();
 }
 
+TEST(Failover, ALateAnswerOfAThawedTrackerDoesNotStepTheClock) {
+  Show show;
+  show.open();
+  show.machine(kB).full = show.machine(kA).frozen = 1;
+  show.run_for(2s);
+  show.paths.cut(kB, kA, Paths::kUdp, 1);
+  show.run_for(8s);
+  show.machine(kA).frozen = 0;
+  show.run_for(100ms);
+  show.kill(kA);
+  show.machine(kB).full = 0;
+  show.run_for(5s);
+  ASSERT_TRUE(show.acts(kB));
+  EXPECT_LT(show.machine(kB).disk.segments.rbegin()->second.born, wall_clock_at(show.agenda.now()) + 1s);
+  show.heal_and_check();
+}
+
+TEST(Failover, AWinnerThatWasFrozenAsksEtcdAgainBeforeItActs) {
+  Show show;
+  show.start(kA);
+  while (show.etcd.record.term == 0) show.run_for(kStep);
+  show.machine(kA).frozen = 1;
+  show.start(kB);
+  show.run_for(10s);
+  show.machine(kA).frozen = 0;
+  show.heal_and_check();
+  EXPECT_FALSE(show.checkers.terms().contains(1));
+}
+
 TEST(Failover, ABreakInTheStreamIsMarkedEverywhereUntilEveryPartnerHasBeenHeard) {
   constexpr Host kC = 2;
   Show show{{.servers = 3}};
