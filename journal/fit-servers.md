@@ -1,0 +1,49 @@
+# Fit servers, and terms with one holder
+
+**Problem.** An outside audit ran 88 stories against [the standby](standby-origin.md). A server that held none of 1,150 segments was "ready" and got a
+handover. One that reached only etcd deposed a healthy origin, and nobody had a picture for 25 s. After etcd was wiped, two servers held one term and used
+about 1,000 numbers twice. The project's own tests saw none of it, since this logic owned its threads and sockets, and met only the faults that somebody
+had scripted. [docs/standby.md](../docs/standby.md) has the rules that follow. Options without figures were only reasoned.
+
+| What "caught up" means | |
+| --- | --- |
+| The link for copies is level | A standby that was frozen or cut off for some seconds could not take over, though its own input has every frame. This is now what a *handover* needs. |
+| It has been level once since it started | It says nothing to a server that starts after its partner has died. |
+| **Its disk and its input together reach the newest segment that anyone is known to have published** | The holder writes that to etcd, which outlasts it. |
+
+Since the holder now writes twice a second, its writes are also its sign of life, and the lease went.
+
+| Whose fault a silence is | |
+| --- | --- |
+| Always wait for the record to lapse | 2 s more at every takeover. |
+| Ask for a tracker on another host | With `broadcast`, the only other tracker dies with the origin. |
+| Count any datagram from outside | A standby that hears but cannot send would pass. |
+| **A round trip to a viewer or a tracker that began during the silence** | The roots ask after 400 ms anyway, and echo the cookie 80 ms later. |
+
+| One holder for a term, when etcd and a disk both forget | |
+| --- | --- |
+| Wait for a partner or the organizer | A first start looks just the same. |
+| Draw the term at random, or from the clock | Only unlikely to collide, and 48-bit numbers have room for a million terms. |
+| **Deal the terms out by rank, as Paxos does ballots** | The servers must agree on their addresses. They notice when they do not, and one yields. |
+
+## What the simulator found
+
+`mixcast-lab failover`, all simulated. In the order of discovery:
+
+| Schedules | Broke | Causes in the system |
+| --- | --- | --- |
+| 1,000 | 30 | The mark was cleared on an offer that was up to a second old. A break right after an exact splice went unnoticed. So did an earlier term of which etcd had no segment yet. |
+| 1,500 | 38 | Our own mending: an unfit server names a segment that it lacks, to show the hole, and the export took that segment to lie before it. A short tail was missed by births; it now goes by numbers too. |
+| 12,000 | 10 | A third server copied a break without its mark. The export trusted the named segment again after a gap in the input. |
+| 24,000 | 3 | A slow etcd elected a server whose disk had filled since. A deposed origin's tail has lower numbers than ours, and was overlooked. |
+| 36,000 | 2 | A thawed tracker answered a question 8.5 s old, and so stepped the event clock. A thawed winner acted on a win long past. |
+| 15,000 fresh (`--seed 100000 --count 15000`) | 0 | They had 91,000 terms and 9.2 million segments. |
+
+The rest of those failures were the simulator's own, and were mended there; the faults that a seed draws were never changed. Its viewer neither retold its
+beacon to the trackers nor needed one before it played. The export's checker demanded frames that a server could not know of: those published into its past
+while it was cut off, and those that their publisher had lost. The checker of fitness took an empty disk to be behind a show that had not begun.
+
+Disks are swapped so often that 9% of all segments go with their only disk. Those are not owed, and a hole there is named only if etcd or a partner knew of it.
+
+**Wrong guess.** We took a returning server with a whole disk to be the best to go on. But the input of the seconds in which nobody acted was only on the
+unfit standby, and was lost. Now the one with more input gets 3 s to catch up, unpaced, and goes first.
