@@ -5,7 +5,7 @@
 namespace mixcast::lab::failover {
 namespace {
 
-constexpr int kExportsInShow = 60;
+constexpr Duration kExportPeriod = 2s;
 // For news of a full disk, or of a partner's segments, to take effect.
 constexpr Duration kNotice = 2s;
 constexpr Duration kRecovery = 15s;
@@ -41,7 +41,7 @@ void Stage::check_fit(Host host) {
   const Past& past = pasts_[host];
   if (agenda.now() - past.had_room > 2 * kNotice)
     checkers.violate(Promise::kOnlyFitActs, fmt::format("server {} took over with a full disk", host));
-  EventTime ours = wall_clock_at(kStart);
+  EventTime ours;
   for (const auto& [id, segment] : machines_[host].disk.segments) ours = std::max(ours, segment.born);
   for (const Machine& other : machines_) {
     const EventTime known =
@@ -54,7 +54,7 @@ void Stage::check_fit(Host host) {
 
 // Once etcd has forgotten, a server with an empty disk cannot know that the event began before it.
 void Stage::check_exports() {
-  if ((agenda.now() - kStart) % (setup.length / kExportsInShow) != 0s) return;
+  if ((agenda.now() - kStart) % kExportPeriod != 0s) return;
   for (Host host = 0; host < setup.servers; ++host)
     checkers.check_export(host, machines_[host].disk, !etcd_forgot_);
 }

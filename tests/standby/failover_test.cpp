@@ -40,6 +40,12 @@ struct Show : Stage {
     start(host);
   }
   bool ready(Host host) { return machine(host).server->state().ready(); }
+  bool holds_every_frame(Host host) {
+    std::set<int> frames;
+    for (const auto& [id, segment] : machine(host).disk.segments)
+      std::ranges::copy(footage.frames_in(segment.media), std::inserter(frames, frames.end()));
+    return std::ssize(frames) == *frames.rbegin() + 1;
+  }
   // How much of that time a viewer has no picture.
   Duration pause_in(Duration span) {
     const std::size_t before = checkers.played().size();
@@ -141,10 +147,7 @@ TEST(Failover, InputThatOnlyAnUnfitStandbyHasIsPublishedWhenItsPartnerReturns) {
   show.kill(kA);
   show.run_for(8s);
   show.heal_and_check();
-  std::set<int> frames;
-  for (const auto& [id, segment] : show.machine(kA).disk.segments)
-    std::ranges::copy(show.footage.frames_in(segment.media), std::inserter(frames, frames.end()));
-  EXPECT_EQ(std::ssize(frames), *frames.rbegin() + 1);
+  EXPECT_TRUE(show.holds_every_frame(kA));
 }
 
 TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
@@ -160,6 +163,19 @@ TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
     for (const auto& [id, segment] : show.machine(host).disk.segments) editor.add(segment);
     EXPECT_EQ(editor.finish().holes.size(), 1);
   }
+}
+
+TEST(Failover, ASegmentThatGoesWithItsOnlyDiskIsPublishedAgainFromTheStandbysInput) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(200ms);
+  show.kill(kA);
+  show.swap_disk(kA, {});
+  ASSERT_GT(show.checkers.destroyed(), 0);
+  show.run_for(3s);
+  show.heal_and_check();
+  for (const Host host : {kA, kB}) EXPECT_TRUE(show.holds_every_frame(host));
 }
 
 TEST(Failover, AStandbyThatReachesOnlyEtcdOrCannotSendDeposesNobody) {
