@@ -5,8 +5,11 @@
 namespace mixcast::lab::failover {
 namespace {
 
-HighWater high_water(const Disk& disk, HighWater water = {}) {
+// In run_origin's order: a segment that is added later would replace the mark's term.
+HighWater high_water(const Disk& disk, const HighWater& mark = {}) {
+  HighWater water;
   for (const auto& [id, segment] : disk.segments) water.add(segment);
+  water.add(mark);
   return water;
 }
 
