@@ -41,9 +41,27 @@ Since the holder now writes twice a second, its writes are also its sign of life
 
 The rest of those failures were the simulator's own, and were mended there; the faults that a seed draws were never changed. Its viewer neither retold its
 beacon to the trackers nor needed one before it played. The export's checker demanded frames that a server could not know of: those published into its past
-while it was cut off, and those that their publisher had lost. The checker of fitness took an empty disk to be behind a show that had not begun.
+while it was cut off, and those that their publisher had lost.
 
 Disks are swapped so often that 9% of all segments go with their only disk. Those are not owed, and a hole there is named only if etcd or a partner knew of it.
 
 **Wrong guess.** We took a returning server with a whole disk to be the best to go on. But the input of the seconds in which nobody acted was only on the
 unfit standby, and was lost. Now the one with more input gets 3 s to catch up, unpaced, and goes first.
+
+## A second reader
+
+Each checker that had been changed after a failure was run again in its old form (simulated).
+
+| Old form | Outcome | Ruling |
+| --- | --- | --- |
+| An export owes every frame before its last | Broke 6 of 10,000. Five came just after an old backup was restored, which can bring back what every disk had lost. In one, a partner published into a break while cut off. | Wrong: only an export that always fails could pass. |
+| The viewer plays without a beacon | Broke 1 of 1,000. | Wrong: no real one can. |
+| An empty disk is behind from the first segment on | Held in 10,000. | Put back. |
+| Long shows are exported every 2 s | Held. It was only slow. | Put back. |
+| Ten minutes of stream are copied at 2,000 kbit/s in 15 s | They take 24 s. | Wrong. The new form fails if the handed-over numbers are not left. |
+
+Seed 213688 began a term twice. The simulated server let a copy overwrite its key mark's term, which the real one does not; it now reads both in the same order.
+
+Two of the audit's stories ask for too much. A viewer of `0e5c83c` has three fixed reasons and shows no text from the network, so nothing can tell it to upgrade.
+And a segment whose only disk is destroyed before its copy leaves cannot stay listed. With that forced at six kills of real processes, 23 of 2,258 numbers were
+lost, and both exports still had every frame once.
