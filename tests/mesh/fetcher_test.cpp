@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <map>
-
 #include "tests/mesh/stranger.h"
 
 namespace mixcast {
@@ -16,8 +14,8 @@ class Fetching : public testing::Test {
 
   Fetching() { store_.hear_pace(Rate::kbps(2500), 16ms); }
 
-  void hear_advert(int room = 200) {
-    const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = 1ms};
+  void hear_advert(int room = 200, Duration packet_time = 1ms) {
+    const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = packet_time};
     neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest, ~std::uint64_t{0}, 0, {{300, 64}}}},
                                  offer);
     fetcher_.note_holdings(now_, other_, situation_);
@@ -68,6 +66,12 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   fetcher_.clear();
   hear_advert();
   EXPECT_NE(plan().at(0).slack, std::nullopt);
+}
+
+TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {
+  situation_ = {.deadline = 1800ms, .playout = 1800ms, .first_wanted = kNewest - 200, .live_edge = kNewest};
+  hear_advert();
+  EXPECT_EQ(plan().at(0).segment, kNewest - 200);
 }
 
 TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {

@@ -33,6 +33,11 @@ constexpr Duration kUntried = 30ms;
 // A plan costs more the more is missing, so a host that is short of CPU rests this long for each shortfall.
 constexpr Duration kRestPerShortfall = 1ms;
 
+// A joiner hurries through its backlog, so that may be older than the event's delay.
+Duration useful_for(SegmentId id, const Situation& situation) {
+  return id < situation.live_edge ? kMaxDelay : situation.deadline;
+}
+
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
   if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
@@ -63,8 +68,8 @@ void Fetcher::note_holdings(Instant now, const Neighbor& from, const Situation& 
   if (newest - store_.holdings().newest > store_.segments_in(1s) && store_.flowing(now)) return;
 
   const Duration age = from.path.one_way() + from.offer.decode_age;
-  SegmentId id = std::max(situation.first_wanted,
-                          newest - store_.segments_in(situation.deadline - tuning::kTwoTries - age));
+  const Duration reach = useful_for(situation.first_wanted, situation) - tuning::kTwoTries - age;
+  SegmentId id = std::max(situation.first_wanted, newest - store_.segments_in(reach));
   if (const HeldSegment* last = store_.last_in_row(id)) id = last->header().id + 1;
   for (; id <= newest && wants_.size() < kMaxWants / 2; ++id) {
     if (from.holdings.has(id) && store_.find(id) == nullptr && find(id) == nullptr)
@@ -108,8 +113,10 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
   timer_.advance(now, neighbors_.jitter(), store_.headroom().hedging && is_on(Rule::kEarlyRepair));
-  const Duration oldest = situation.deadline + tuning::kOverdue;
-  std::erase_if(wants_, [&](const Want& want) { return now - want.born > oldest; });
+  const auto time_left = [&](const Want& want) {
+    return want.born + useful_for(want.id, situation) + tuning::kOverdue - now;
+  };
+  std::erase_if(wants_, [&](const Want& want) { return time_left(want) < 0ms; });
   // A join or a fault opens ten times as many as are usual.
   if (wants_.capacity() > 4 * wants_.size() + 16) wants_.shrink_to_fit();
 
@@ -136,7 +143,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     }
     shortfalls.push_back(shortfall);
     const int most = blocking ? std::max(room, kLeastPackets) : room;
-    snapshot.deficits.push_back({std::min(shortfall.packets, most), want.born + oldest - now});
+    snapshot.deficits.push_back({std::min(shortfall.packets, most), time_left(want)});
     if (snapshot.options.size() == options) continue;
     room -= shortfall.packets;
     blocked = blocked || blocking;
