@@ -74,6 +74,14 @@ TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {
   EXPECT_EQ(plan().at(0).segment, kNewest - 200);
 }
 
+// A supplier refuses an order for more.
+TEST_F(Fetching, GuessesNoSegmentLargerThanAnyCanBe) {
+  store_.hear_pace(Rate::kbps(8000), 33ms);
+  situation_ = {.deadline = 4800ms, .first_wanted = kNewest, .live_edge = kNewest + 1};
+  hear_advert();
+  EXPECT_EQ(plan().at(0).count, coding::kMaxBlocks);
+}
+
 TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
   hear_advert(10);
   int packets = 0;

@@ -218,9 +218,9 @@ int Fetcher::window(Instant now, Instant clock) const {
 // Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
 int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
-  if (!situation.playing && id == situation.first_wanted)
-    return packets_in(store_.interval()) * kKeyframeSize;
-  return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
+  const bool keyframe = !situation.playing && id == situation.first_wanted;
+  if (!keyframe && store_.find(id + 1) != nullptr) return 2;
+  return std::min(packets_in(store_.interval()) * (keyframe ? kKeyframeSize : 1), coding::kMaxBlocks);
 }
 
 int Fetcher::packets_in(Duration span) const {
