@@ -21,6 +21,7 @@ class Fetching : public testing::Test {
     fetcher_.note_holdings(now_, other_, situation_);
   }
   std::vector<wire::RepairOrder> plan() {
+    stranger_.send_keepalive(now_);
     fetcher_.plan(now_, situation_);
     Bytes plaintext(wire::kStampBytes);
     std::ranges::copy(neighbors_.take_notes(other_), std::back_inserter(plaintext));
@@ -36,7 +37,8 @@ class Fetching : public testing::Test {
   const Channel channel_{lab::stand_in_crypto(), {}, true};
   Random random_{1};
   Neighborhood neighbors_{channel_.crypto, {.max_links = 8}, kViewerSeats, {}};
-  const Neighbor& other_ = meet_stranger(now_, neighbors_);
+  Stranger stranger_{now_, neighbors_};
+  const Neighbor& other_ = stranger_.neighbor();
   Store store_;
   ViewerPolicy policy_{false};
   Exchange exchange_{channel_.crypto, neighbors_, store_, policy_, {}, {}};
@@ -66,6 +68,19 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   fetcher_.clear();
   hear_advert();
   EXPECT_NE(plan().at(0).slack, std::nullopt);
+}
+
+TEST_F(Fetching, ALiveSegmentIsDueAtTheLiveAgeThoughItPlaysLater) {
+  situation_.first_wanted = kNewest - 25;
+  hear_advert();
+  EXPECT_NEAR(to_ms(plan().at(0).slack.value()), to_ms(tuning::kLiveAge - 25 * 16ms), 16);
+}
+
+TEST_F(Fetching, AsksANeighborWithoutRoomOnlyForWhatThePictureWaitsFor) {
+  hear_advert(0);
+  EXPECT_TRUE(plan().empty());
+  now_ += 200ms;
+  EXPECT_FALSE(plan().empty());
 }
 
 TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {

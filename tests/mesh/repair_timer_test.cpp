@@ -43,6 +43,17 @@ TEST(RepairTimer, GivesUpOnALaneThatStopsInTheMiddleOfAKeyframe) {
   EXPECT_LT(RepairTimer{}.overdue_at({kDue, kDue + 200ms}, keyframe()), kDue + 300ms);
 }
 
+TEST(RepairTimer, WithUploadToSpareOrdersSoonerAndWaitsForNoLaneThatHasStopped) {
+  RepairTimer timer;
+  const RepairTimer::Lane stopped{kDue, kDue - 30ms};
+  const Instant usual = timer.overdue_at(stopped, Burst{});
+  EXPECT_FALSE(timer.stalled(usual, stopped));
+  timer.advance(kDue, 0ms, true);
+  EXPECT_LT(timer.overdue_at(stopped, Burst{}), usual);
+  EXPECT_TRUE(timer.stalled(usual, stopped));
+  EXPECT_FALSE(timer.stalled(usual + 1s, {kDue, kDue + 10ms}));
+}
+
 TEST(RepairTimer, NeedlessRepairsAddPatienceThatFades) {
   RepairTimer timer;
   timer.advance(kDue, 0ms);

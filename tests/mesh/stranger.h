@@ -5,25 +5,44 @@
 
 namespace mixcast {
 
-// Opens a link from `ours` to a new host that then says nothing. Returns it as our neighbor.
-inline const Neighbor& meet_stranger(Instant now, Neighborhood& ours, const ChannelId& channel = {}) {
-  const auto number = static_cast<std::uint8_t>(ours.size() + 1);
-  Neighborhood theirs{lab::stand_in_crypto(), {channel, 4}, 4, {number, 1}};
-  const Address there = Address::v4(0x0a000100 + number, 7000);
-  std::array<std::uint8_t, kMaxDatagram> buffer;
-  wire::Packet packet;
-  const auto carry = [&](Neighborhood& from, const Address& address, Neighborhood& to) {
-    while (const auto sent = from.poll_transmit(now, buffer))
-      std::ignore = to.receive(now, {address, ByteSpan{buffer}.first(sent->size), now}, packet);
-  };
-  ours.dial(now, {there, theirs.self()});
-  for (int flight = 0; flight < 3; ++flight) {
-    carry(ours, Address::v4(0x0a000001, 7000), theirs);
-    carry(theirs, there, ours);
+// A new host that has a link to `ours`, and says nothing by itself.
+class Stranger {
+ public:
+  Stranger(Instant now, Neighborhood& ours, const ChannelId& channel = {})
+      : ours_(ours),
+        there_(Address::v4(0x0a000101 + ours.size(), 7000)),
+        theirs_(lab::stand_in_crypto(), {channel, 4}, 4, {static_cast<std::uint8_t>(ours.size() + 1), 1}) {
+    ours.dial(now, {there_, theirs_.self()});
+    for (int flight = 0; flight < 3; ++flight) {
+      while (const auto sent = ours.poll_transmit(now, buffer_))
+        deliver(now, *sent, Address::v4(0x0a000001, 7000), theirs_);
+      while (const auto sent = theirs_.poll_transmit(now, buffer_)) deliver(now, *sent, there_, ours);
+    }
+    MIXCAST_CHECK(ours.find(theirs_.self()) != nullptr);
   }
-  const Neighbor* stranger = ours.find(theirs.self());
-  MIXCAST_CHECK(stranger != nullptr);
-  return *stranger;
+
+  // As `ours` knows it.
+  [[nodiscard]] const Neighbor& neighbor() const { return *ours_.find(theirs_.self()); }
+  // Moves our receive clock on.
+  void send_keepalive(Instant now) {
+    const Writer empty = Neighborhood::begin(now, buffer_);
+    deliver(now, theirs_.finish(now, *theirs_.all().at(0), buffer_, empty), there_, ours_);
+  }
+
+ private:
+  void deliver(Instant now, const Transmit& sent, const Address& from, Neighborhood& to) {
+    wire::Packet packet;
+    std::ignore = to.receive(now, {from, ByteSpan{buffer_}.first(sent.size), now}, packet);
+  }
+
+  Neighborhood& ours_;
+  Address there_;
+  Neighborhood theirs_;
+  std::array<std::uint8_t, kMaxDatagram> buffer_;
+};
+
+inline const Neighbor& meet_stranger(Instant now, Neighborhood& ours, const ChannelId& channel = {}) {
+  return Stranger{now, ours, channel}.neighbor();
 }
 
 }  // namespace mixcast
