@@ -117,5 +117,13 @@ TEST_F(Fetching, OrdersAgainWhatWasRefusedButNotAtOnce) {
   EXPECT_EQ(plan().size(), 1U);
 }
 
+TEST_F(Fetching, AnOrderRunsOutHoweverSlowItsSupplierClaimsToBe) {
+  situation_.first_wanted = kNewest - 3;
+  hear_advert(255, 60ms);
+  ASSERT_EQ(plan().size(), 4U);
+  now_ += 1500ms;
+  EXPECT_EQ(plan().size(), 4U);
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -158,8 +158,9 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     });
     auto& supplier = snapshot.neighbors[share.supplier];
     supplier.queued += share.units;
-    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units,
-          option->wait + supplier.packet_time * supplier.queued);
+    // A supplier drops a push that has waited longer, whatever pace it claims.
+    const Duration queue = std::min(supplier.packet_time * supplier.queued, tuning::kLiveAge);
+    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units, option->wait + queue);
   }
   return true;
 }
