@@ -125,5 +125,12 @@ TEST_F(Fetching, AnOrderRunsOutHoweverSlowItsSupplierClaimsToBe) {
   EXPECT_EQ(plan().size(), 4U);
 }
 
+// Such an order would be granted, owe nothing, and so never be moved.
+TEST_F(Fetching, NoLaneBeginsAtAMadeUpNumber) {
+  hear_advert();
+  store_.add(now_, channel_, {.id = 5 * kNewest, .size = 9000}, now_);
+  EXPECT_LE(start_point(now_, neighbors_, store_, other_, 0, lanes_[0], situation_), kNewest + 1);
+}
+
 }  // namespace
 }  // namespace mixcast
