@@ -12,7 +12,7 @@
 // Says what was decided and why, so that a failure in the field can be explained. docs/trace.md lists them
 // all.
 //
-//   MIXCAST_TRACE("order.placed", {"lane", lane}, {"supplier", neighbor.peer}, {"promised_ms", age});
+//   MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", neighbor.peer}, {"promised_ms", age});
 //
 // The protocol only formats. The time and the file belong to the Tracer that its driver has put in scope.
 // Without one, this costs a comparison, and the fields are not evaluated.

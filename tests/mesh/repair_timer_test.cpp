@@ -56,11 +56,11 @@ TEST(RepairTimer, WithUploadToSpareOrdersSoonerAndWaitsForNoLaneThatHasStopped) 
 
 TEST(RepairTimer, NeedlessRepairsAddPatienceThatFades) {
   RepairTimer timer;
-  timer.advance(kDue, 0ms);
+  timer.advance(kDue, 0ms, false);
   for (int i = 0; i < 20; ++i) timer.note_needless();
-  timer.advance(kDue + 1s, 0ms);
+  timer.advance(kDue + 1s, 0ms, false);
   EXPECT_EQ(timer.margin(), 50ms);
-  timer.advance(kDue + 10s, 5ms);
+  timer.advance(kDue + 10s, 5ms, false);
   EXPECT_EQ(timer.margin(), 20ms);
 }
 

@@ -6,8 +6,8 @@ namespace mixcast {
 namespace {
 
 constexpr double kGuessedLanes = 5;  // What a viewer bids before it has measured its uplink.
-// Of a viewer behind a symmetric NAT, which can reach only open hosts. It displaces any leaf there, since a
-// leaf has the whole audience to turn to.
+// Of a viewer that can reach only open hosts. It displaces any leaf there, since a leaf has the whole
+// audience to turn to.
 constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
 
 // Those who play come first. A joiner that is kept waiting catches up with them, and sooner if it would give
@@ -52,7 +52,7 @@ void Bidder::set_bids(const Situation& situation) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use = std::max({worth, 10.0 * receivers_[lane], giving});
-    const double bid = std::max(seniority + use, situation.symmetric ? kCaptiveBid + giving / 2 : 0);
+    const double bid = std::max(seniority + use, situation.captive ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }

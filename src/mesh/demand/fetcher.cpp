@@ -130,7 +130,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   bool blocked = false;
   for (Want& want : wants_) {
     if (want.id < situation.first_wanted) continue;
-    // Those that block are planned by themselves, as if nothing else were on order.
+    // Those that block are planned by themselves, as if nothing were on order for other wants.
     const bool blocking = may_block-- > 0 && now - want.born > blocking_age;
     if (!blocking && (blocked || room < kBatch)) break;
     Shortfall shortfall = this->shortfall(clock, want, situation);
@@ -253,8 +253,11 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
                    .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit;
-    if (owed > 0)
-      counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
+    if (owed == 0) continue;
+    if (counts_on(clock, want, lane))
+      result.packets -= owed;
+    else
+      result.late_lanes |= wire::only(lane);
   }
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
   return result;

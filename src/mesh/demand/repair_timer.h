@@ -22,7 +22,7 @@ class RepairTimer {
 
   void note_needless() { patience_ = std::min(patience_ + kPatienceStep, kMostPatience); }
   // `early`: there is upload to spare, so nothing waits for a replacement.
-  void advance(Instant now, Duration jitter, bool early = false) {
+  void advance(Instant now, Duration jitter, bool early) {
     patience_ -= std::min(patience_, (now - std::exchange(advanced_, now)) / kPatienceFade);
     jitter_ = jitter;
     early_ = early;

@@ -13,10 +13,10 @@ struct Situation {
   bool playing = false;
   Duration waited{};  // For its first picture, for lack of upload.
   bool wary = false;
-  SegmentId first_wanted = 0;
+  SegmentId first_wanted = 0;      // Nothing before it will be played.
   SegmentId live_edge = 0;         // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
-  bool symmetric = false;          // Its NAT lets it reach only open hosts.
+  bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
