@@ -1,5 +1,7 @@
 #include "mesh/demand/fetcher.h"
 
+#include "mesh/playback/playback.h"
+
 namespace mixcast {
 namespace {
 
@@ -35,7 +37,7 @@ constexpr Duration kRestPerShortfall = 1ms;
 
 // A joiner hurries through its backlog, so that may be older than the event's delay.
 Duration useful_for(SegmentId id, const Situation& situation) {
-  return id < situation.live_edge ? kMaxDelay : situation.deadline;
+  return std::max(situation.deadline, id < situation.live_edge ? Playback::kLongestWait : 0ms);
 }
 
 // A joiner's backlog has no deadline, since it plays only once that has come.
