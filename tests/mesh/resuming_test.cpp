@@ -49,15 +49,15 @@ TEST(Joiner, AfterALongHiccupSkipsNothingThoughAnAdvertComesFirst) {
 }
 
 // The last of 99 segments has been played, and nothing is heard for so long. Then all that it has missed
-// comes.
-std::size_t played_after_silence(Duration silence, bool held_up) {
+// comes. A datagram that was held up was sent `after` the silence began.
+std::size_t played_after_silence(Duration silence, bool held_up, Duration after = {}) {
   Screen screen;
   screen.deliver(25, 100);
   screen.run_until(4200ms);
   screen.trackers_answer = false;
   screen.run_until(4200ms + silence);
   screen.trackers_answer = true;
-  if (held_up) screen.joiner.note_held_up(screen.now() - silence);
+  if (held_up) screen.joiner.note_held_up(screen.now() - silence + after);
   screen.run_until(screen.time + 800ms);
   screen.deliver(100, 400);
   screen.run_until(22s);
@@ -72,6 +72,8 @@ TEST(Joiner, TellsAHiccupFromACutByADatagramThatWasHeldUp) {
 
 TEST(Joiner, DoesNotTakeALongCutForAHiccupBecauseOneEndedIt) {
   EXPECT_EQ(played_after_silence(3500ms, true), played_after_silence(3500ms, false));
+  EXPECT_EQ(played_after_silence(3500ms, true, 2500ms), played_after_silence(3500ms, false));
+  EXPECT_EQ(played_after_silence(2500ms, true, 1500ms), played_after_silence(2500ms, false));
 }
 
 TEST(Joiner, TakesNoWordOfThoseWhoAreCutOffWithItForTheEndOfTheCut) {
