@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <map>
-
 #include "tests/mesh/stranger.h"
 
 namespace mixcast {
@@ -16,13 +14,14 @@ class Fetching : public testing::Test {
 
   Fetching() { store_.hear_pace(Rate::kbps(2500), 16ms); }
 
-  void hear_advert(int room = 200) {
-    const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = 1ms};
+  void hear_advert(int room = 200, Duration packet_time = 1ms) {
+    const wire::Offer offer{.repair_room = static_cast<std::uint8_t>(room), .packet_time = packet_time};
     neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest, ~std::uint64_t{0}, 0, {{300, 64}}}},
                                  offer);
     fetcher_.note_holdings(now_, other_, situation_);
   }
   std::vector<wire::RepairOrder> plan() {
+    stranger_.send_keepalive(now_);
     fetcher_.plan(now_, situation_);
     Bytes plaintext(wire::kStampBytes);
     std::ranges::copy(neighbors_.take_notes(other_), std::back_inserter(plaintext));
@@ -38,7 +37,8 @@ class Fetching : public testing::Test {
   const Channel channel_{lab::stand_in_crypto(), {}, true};
   Random random_{1};
   Neighborhood neighbors_{channel_.crypto, {.max_links = 8}, kViewerSeats, {}};
-  const Neighbor& other_ = meet_stranger(now_, neighbors_);
+  Stranger stranger_{now_, neighbors_};
+  const Neighbor& other_ = stranger_.neighbor();
   Store store_;
   ViewerPolicy policy_{false};
   Exchange exchange_{channel_.crypto, neighbors_, store_, policy_, {}, {}};
@@ -70,6 +70,33 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   EXPECT_NE(plan().at(0).slack, std::nullopt);
 }
 
+TEST_F(Fetching, ALiveSegmentIsDueAtTheLiveAgeThoughItPlaysLater) {
+  situation_.first_wanted = kNewest - 25;
+  hear_advert();
+  EXPECT_NEAR(to_ms(plan().at(0).slack.value()), to_ms(tuning::kLiveAge - 25 * 16ms), 16);
+}
+
+TEST_F(Fetching, AsksANeighborWithoutRoomOnlyForWhatThePictureWaitsFor) {
+  hear_advert(0);
+  EXPECT_TRUE(plan().empty());
+  now_ += 200ms;
+  EXPECT_FALSE(plan().empty());
+}
+
+TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {
+  situation_ = {.deadline = 1800ms, .playout = 1800ms, .first_wanted = kNewest - 200, .live_edge = kNewest};
+  hear_advert();
+  EXPECT_EQ(plan().at(0).segment, kNewest - 200);
+}
+
+// A supplier refuses an order for more.
+TEST_F(Fetching, GuessesNoSegmentLargerThanAnyCanBe) {
+  store_.hear_pace(Rate::kbps(8000), 33ms);
+  situation_ = {.deadline = 4800ms, .first_wanted = kNewest, .live_edge = kNewest + 1};
+  hear_advert();
+  EXPECT_EQ(plan().at(0).count, coding::kMaxBlocks);
+}
+
 TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
   hear_advert(10);
   int packets = 0;
@@ -88,6 +115,21 @@ TEST_F(Fetching, OrdersAgainWhatWasRefusedButNotAtOnce) {
   EXPECT_TRUE(plan().empty());
   now_ += 400ms;
   EXPECT_EQ(plan().size(), 1U);
+}
+
+TEST_F(Fetching, AnOrderRunsOutHoweverSlowItsSupplierClaimsToBe) {
+  situation_.first_wanted = kNewest - 3;
+  hear_advert(255, 60ms);
+  ASSERT_EQ(plan().size(), 4U);
+  now_ += 1500ms;
+  EXPECT_EQ(plan().size(), 4U);
+}
+
+// Such an order would be granted, owe nothing, and so never be moved.
+TEST_F(Fetching, NoLaneBeginsAtAMadeUpNumber) {
+  hear_advert();
+  store_.add(now_, channel_, {.id = 5 * kNewest, .size = 9000}, now_);
+  EXPECT_LE(start_point(now_, neighbors_, store_, other_, 0, lanes_[0], situation_), kNewest + 1);
 }
 
 }  // namespace

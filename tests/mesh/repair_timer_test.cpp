@@ -43,13 +43,24 @@ TEST(RepairTimer, GivesUpOnALaneThatStopsInTheMiddleOfAKeyframe) {
   EXPECT_LT(RepairTimer{}.overdue_at({kDue, kDue + 200ms}, keyframe()), kDue + 300ms);
 }
 
+TEST(RepairTimer, WithUploadToSpareOrdersSoonerAndWaitsForNoLaneThatHasStopped) {
+  RepairTimer timer;
+  const RepairTimer::Lane stopped{kDue, kDue - 30ms};
+  const Instant usual = timer.overdue_at(stopped, Burst{});
+  EXPECT_FALSE(timer.stalled(usual, stopped));
+  timer.advance(kDue, 0ms, true);
+  EXPECT_LT(timer.overdue_at(stopped, Burst{}), usual);
+  EXPECT_TRUE(timer.stalled(usual, stopped));
+  EXPECT_FALSE(timer.stalled(usual + 1s, {kDue, kDue + 10ms}));
+}
+
 TEST(RepairTimer, NeedlessRepairsAddPatienceThatFades) {
   RepairTimer timer;
-  timer.advance(kDue, 0ms);
+  timer.advance(kDue, 0ms, false);
   for (int i = 0; i < 20; ++i) timer.note_needless();
-  timer.advance(kDue + 1s, 0ms);
+  timer.advance(kDue + 1s, 0ms, false);
   EXPECT_EQ(timer.margin(), 50ms);
-  timer.advance(kDue + 10s, 5ms);
+  timer.advance(kDue + 10s, 5ms, false);
   EXPECT_EQ(timer.margin(), 20ms);
 }
 

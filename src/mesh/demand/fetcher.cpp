@@ -1,5 +1,7 @@
 #include "mesh/demand/fetcher.h"
 
+#include "mesh/playback/playback.h"
+
 namespace mixcast {
 namespace {
 
@@ -33,6 +35,11 @@ constexpr Duration kUntried = 30ms;
 // A plan costs more the more is missing, so a host that is short of CPU rests this long for each shortfall.
 constexpr Duration kRestPerShortfall = 1ms;
 
+// A joiner hurries through its backlog, so that may be older than the event's delay.
+Duration useful_for(SegmentId id, const Situation& situation) {
+  return std::max(situation.deadline, id < situation.live_edge ? Playback::kLongestWait : 0ms);
+}
+
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
   if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
@@ -63,8 +70,8 @@ void Fetcher::note_holdings(Instant now, const Neighbor& from, const Situation& 
   if (newest - store_.holdings().newest > store_.segments_in(1s) && store_.flowing(now)) return;
 
   const Duration age = from.path.one_way() + from.offer.decode_age;
-  SegmentId id = std::max(situation.first_wanted,
-                          newest - store_.segments_in(situation.deadline - tuning::kTwoTries - age));
+  const Duration reach = useful_for(situation.first_wanted, situation) - tuning::kTwoTries - age;
+  SegmentId id = std::max(situation.first_wanted, newest - store_.segments_in(reach));
   if (const HeldSegment* last = store_.last_in_row(id)) id = last->header().id + 1;
   for (; id <= newest && wants_.size() < kMaxWants / 2; ++id) {
     if (from.holdings.has(id) && store_.find(id) == nullptr && find(id) == nullptr)
@@ -108,8 +115,10 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
 bool Fetcher::plan(Instant now, const Situation& situation) {
   if (now < next_plan_) return false;
   timer_.advance(now, neighbors_.jitter(), store_.headroom().hedging && is_on(Rule::kEarlyRepair));
-  const Duration oldest = situation.deadline + tuning::kOverdue;
-  std::erase_if(wants_, [&](const Want& want) { return now - want.born > oldest; });
+  const auto time_left = [&](const Want& want) {
+    return want.born + useful_for(want.id, situation) + tuning::kOverdue - now;
+  };
+  std::erase_if(wants_, [&](const Want& want) { return time_left(want) < 0ms; });
   // A join or a fault opens ten times as many as are usual.
   if (wants_.capacity() > 4 * wants_.size() + 16) wants_.shrink_to_fit();
 
@@ -123,7 +132,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   bool blocked = false;
   for (Want& want : wants_) {
     if (want.id < situation.first_wanted) continue;
-    // Those that block are planned by themselves, as if nothing else were on order.
+    // Those that block are planned by themselves, as if nothing were on order for other wants.
     const bool blocking = may_block-- > 0 && now - want.born > blocking_age;
     if (!blocking && (blocked || room < kBatch)) break;
     Shortfall shortfall = this->shortfall(clock, want, situation);
@@ -136,7 +145,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     }
     shortfalls.push_back(shortfall);
     const int most = blocking ? std::max(room, kLeastPackets) : room;
-    snapshot.deficits.push_back({std::min(shortfall.packets, most), want.born + oldest - now});
+    snapshot.deficits.push_back({std::min(shortfall.packets, most), time_left(want)});
     if (snapshot.options.size() == options) continue;
     room -= shortfall.packets;
     blocked = blocked || blocking;
@@ -151,8 +160,9 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     });
     auto& supplier = snapshot.neighbors[share.supplier];
     supplier.queued += share.units;
-    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units,
-          option->wait + supplier.packet_time * supplier.queued);
+    // A supplier drops a push that has waited longer, whatever pace it claims.
+    const Duration queue = std::min(supplier.packet_time * supplier.queued, tuning::kLiveAge);
+    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units, option->wait + queue);
   }
   return true;
 }
@@ -211,9 +221,9 @@ int Fetcher::window(Instant now, Instant clock) const {
 // Until a packet tells its size, it is a guess: a segment that has passed all lanes by alone is a small one.
 int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
-  if (!situation.playing && id == situation.first_wanted)
-    return packets_in(store_.interval()) * kKeyframeSize;
-  return store_.find(id + 1) != nullptr ? 2 : packets_in(store_.interval());
+  const bool keyframe = !situation.playing && id == situation.first_wanted;
+  if (!keyframe && store_.find(id + 1) != nullptr) return 2;
+  return std::min(packets_in(store_.interval()) * (keyframe ? kKeyframeSize : 1), coding::kMaxBlocks);
 }
 
 int Fetcher::packets_in(Duration span) const {
@@ -245,8 +255,11 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
                    .slack = slack_of(clock - want.born, want.id >= situation.live_edge, situation)};
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const int owed = segment != nullptr ? segment->owed(lane) : deficit;
-    if (owed > 0)
-      counts_on(clock, want, lane) ? result.packets -= owed : result.late_lanes |= wire::only(lane);
+    if (owed == 0) continue;
+    if (counts_on(clock, want, lane))
+      result.packets -= owed;
+    else
+      result.late_lanes |= wire::only(lane);
   }
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
   return result;
