@@ -8,9 +8,9 @@ namespace {
 
 // A large segment often loses a packet, so it always gets spares.
 constexpr int kBlocksPerSpare = 30;
-// Long enough to span keyframes, short enough to follow an encoder's swings.
 // Of the audience. For no more than these, all others would pay more for small rows than browsers save.
 constexpr double kFewBrowsers = 0.05;
+// Long enough to span keyframes, short enough to follow an encoder's swings.
 constexpr Duration kRateWindow = 4s;
 // A shorter window reads up to a third too high, for the keyframe at its start.
 constexpr Duration kFairWindow = 2s;

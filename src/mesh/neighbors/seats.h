@@ -36,6 +36,7 @@ class Seats {
   // The only way to get one.
   [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);
   // For a neighbor whose packets have come, or may come. It does nothing for one that has never had a seat.
+  // One whose seat has lapsed gets it back even if none is free, since its packets count whatever we do.
   void extend(NeighborId neighbor, Instant until);
   // The link is gone. Its seat stays taken for as long as it would have.
   void vacate(Instant now, NeighborId neighbor);

@@ -24,7 +24,8 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
       neighbors_(neighbors),
       roots_(neighbors.max_links()) {}
 
-// No urgent room: whoever got it would stay for good, and every keyframe would drain more slowly for all.
+// No room is kept for urgent orders: whoever got it would stay for good, and every keyframe would drain more
+// slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
   const auto share_of = [&](double lanes) {
     int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;

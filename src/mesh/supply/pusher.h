@@ -7,7 +7,7 @@
 namespace mixcast {
 
 // Turns open gates, repair orders and losses into pushes, and gives each its turn. Live lane packets come
-// first. The rest gets the time that they leave spare.
+// first, but for a few repairs that are nearly due. The rest gets the time that they leave spare.
 class Pusher {
  public:
   Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, Policy& policy);
@@ -45,7 +45,7 @@ class Pusher {
   [[nodiscard]] bool allow_extras(Instant now, const Neighbor& to, int packets);
   // Pushes as much of the waiting orders for this segment as is sure to be new to their receivers.
   void serve_waiting(Instant now, const HeldSegment& segment);
-  void push_repair(Instant now, const Waiting& waiting, int count);
+  void push_repair(Instant now, const Waiting& waiting, Instant born, int count);
 
   Neighborhood& neighbors_;
   const Store& store_;

@@ -53,8 +53,8 @@ class Supplier {
   Policy& policy_;
   std::vector<Auction> auctions_;
   std::array<Feed, wire::kLanes> feeds_;
-  PerNeighbor<std::array<std::optional<std::uint8_t>, wire::kLanes>>
-      refusals_;  // Serials, until they are sent.
+  // The serials of refused orders, until they are sent.
+  PerNeighbor<std::array<std::optional<std::uint8_t>, wire::kLanes>> refusals_;
   Rate capacity_;
   Rate control_;
   Instant next_news_ = kLongAgo;
