@@ -118,6 +118,7 @@ int take_all(Seats& seats, Instant now, SeatUse use, std::uint16_t first_link = 
 
 TEST(Seats, LesserUsesLeaveSeatsForGreater) {
   Seats seats{kViewerSeats, 64};
+  EXPECT_EQ(take_all(seats, kStart, SeatUse::kBacklog), 11);
   EXPECT_EQ(take_all(seats, kStart, SeatUse::kRepair), 16);
   EXPECT_EQ(take_all(seats, kStart, SeatUse::kLane), 18);
   EXPECT_EQ(take_all(seats, kStart, SeatUse::kBrokenLane), 19);

@@ -44,5 +44,11 @@ TEST(PollOfTwenty, ItTakesMoreThanHalfToRaiseTheAlarm) {
   EXPECT_EQ(polled_alarm(all), 1min);
 }
 
+TEST_F(Poll, StrangersHaveNoVote) {
+  for (int i = 0; i < 4; ++i) neighbors_[i] = {};
+  neighbors_[4].offer.stream_rate = neighbors_[5].offer.stream_rate = Rate::kbps(2500);
+  EXPECT_EQ(polled_rate(all_), Rate::kbps(2500));
+}
+
 }  // namespace
 }  // namespace mixcast

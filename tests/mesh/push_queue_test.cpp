@@ -56,5 +56,14 @@ TEST(Allowance, ExtrasTakeAThirdOfTheUplinkInTheLongRun) {
   EXPECT_NEAR(to_seconds(taken), 11, 0.1);
 }
 
+TEST(PushQueue, ARepairWhoseTurnHasComeMayGoFirst) {
+  PushQueue queue{1000};
+  queue.add({.turn = kNow + 10ms, .queued = kNow, .segment = 1, .send_class = SendClass::kRepair});
+  add(queue, SendClass::kLive, 2);
+  add(queue, SendClass::kLive, 2);
+  EXPECT_EQ(queue.take(kNow, true)->segment, 2);
+  EXPECT_EQ(queue.take(kNow + 10ms, true)->segment, 1);
+}
+
 }  // namespace
 }  // namespace mixcast

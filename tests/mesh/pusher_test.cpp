@@ -75,6 +75,19 @@ TEST(Pusher, AHostThatIsBehindTakesNoRepairs) {
   EXPECT_EQ(repairs_at(false, 250ms), std::pair(0, 0));
 }
 
+TEST(Pusher, AHostThatIsBehindStillRescuesAFewPacketsOfAStalledPicture) {
+  const auto taken = [](Duration age, Duration slack, std::uint8_t count) {
+    Sender host;
+    host.pusher.release(kNow + age - 250ms, host.verify(kLive, 9000));
+    host.pusher.handle_repair(kNow + age, host.asker, {.segment = kOld, .count = count, .slack = slack});
+    return std::ranges::count(host.drain(kNow + age), kOld);
+  };
+  EXPECT_EQ(taken(1s, 0ms, 3), 3);
+  EXPECT_EQ(taken(1s, 0ms, 20), 0);
+  EXPECT_EQ(taken(1s, 100ms, 3), 0);
+  EXPECT_EQ(taken(500ms, 0ms, 3), 0);
+}
+
 TEST(Pusher, ARepairPassesLivePacketsOnlyOnceItIsNearlyDue) {
   const auto order_with = [](std::optional<Duration> slack) {
     Sender host;

@@ -2,15 +2,56 @@
 
 #include "lab/stand_in_crypto.h"
 #include "mesh/supply/exchange.h"
+#include "mesh/supply/origin_policy.h"
 #include "mesh/supply/viewer_policy.h"
+#include "tests/mesh/stranger.h"
 
 namespace mixcast {
 namespace {
 
+constexpr Instant kNow{1h};
+
+// An origin whose uplink could carry about 43 lanes, and that gives five places in each.
+class OriginSupplier : public testing::Test {
+ protected:
+  OriginSupplier() {
+    store_.hear_pace(Rate::kbps(2500), 33ms);
+    supplier_.set_feed(0, {.age = 0ms});
+    tick(ControlLoad::kCalm);
+  }
+
+  void tick(Rate control) { supplier_.tick(now_, Rate::kbps(20'000), control); }
+  void call_with(const wire::StandingOrder& order) {
+    const Neighbor& caller = meet_stranger(now_, neighbors_);
+    neighbors_.note_status_heard(now_, caller, {}, {});
+    std::ignore = supplier_.handle_orders(now_, caller, {order});
+  }
+
+  Instant now_ = kNow;
+  Neighborhood neighbors_{lab::stand_in_crypto(), {.max_links = 64}, INT_MAX, {}};
+  Store store_;
+  OriginPolicy policy_{neighbors_};
+  const Credits credits_{64};
+  Supplier supplier_{neighbors_, store_, credits_, policy_};
+};
+
+TEST_F(OriginSupplier, ABurstOfControlTrafficEvictsNoRoot) {
+  const int room = supplier_.auction(0).free_places();
+  for (int i = 0; i < room; ++i) call_with({.lane = 0, .bid = 100});
+  tick(Rate::kbps(10'000));
+  EXPECT_EQ(supplier_.auction(0).places().back().standing, wire::Standing::kCrowded);
+  EXPECT_EQ(supplier_.receivers(0), room);
+}
+
+TEST_F(OriginSupplier, KeepsNoRoomForUrgentOrders) {
+  const int room = supplier_.auction(0).free_places();
+  for (int i = 0; i <= room; ++i) call_with({.lane = 0, .bid = 100, .urgent = true});
+  EXPECT_EQ(supplier_.booked(), room);
+}
+
 // After an origin's restart, viewers on slow lines evicted their receivers for the statuses that it caused.
 TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
   const auto offer_beside = [](Rate control) {
-    constexpr Instant kNow{1h};
     Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, kViewerSeats, {}};
     Store store;
     ViewerPolicy policy{false};
