@@ -4,6 +4,7 @@
 #include "lab/stand_in_crypto.h"
 #include "mesh/neighbors/neighborhood.h"
 #include "mesh/supply/push_queue.h"
+#include "tests/mesh/stranger.h"
 
 namespace mixcast {
 namespace {
@@ -26,6 +27,16 @@ TEST(Bounds, OnlyTheLatestPushesAreRememberedForReplacement) {
   const std::vector<Push> lost = queue.take_lost({}, {.first = 0, .count = 200});
   EXPECT_EQ(lost.size(), 10);
   for (const Push& push : lost) EXPECT_GE(push.segment, 190);
+}
+
+// Or a newcomer would inherit what other parts remember of an old neighbor, such as a place that is gone.
+TEST(Bounds, ANeighborsIdDoesNotComeRoundAgain) {
+  Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 1}, kViewerSeats, {}};
+  const NeighborId first = meet_stranger(kNow, neighbors).id;
+  for (int i = 1; i <= UINT16_MAX + 1; ++i) {
+    neighbors.close(*neighbors.all().front());
+    ASSERT_FALSE(meet_stranger(kNow + i * 1s, neighbors).id == first) << i;
+  }
 }
 
 TEST(Bounds, NotesForOneNeighborFitInADatagramThatParses) {
