@@ -49,6 +49,11 @@ TEST_F(OriginSupplier, KeepsNoRoomForUrgentOrders) {
   EXPECT_EQ(supplier_.booked(), room);
 }
 
+TEST_F(OriginSupplier, OrdersThatNameADistantEndDoNotOverbookTheUplink) {
+  for (int i = 0; i < 60; ++i, now_ += 10ms) call_with({.lane = 0, .bid = 1, .until = 1'000'000});
+  EXPECT_LE(supplier_.booked(), supplier_.lanes() + 1);
+}
+
 // After an origin's restart, viewers on slow lines evicted their receivers for the statuses that it caused.
 TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
   const auto offer_beside = [](Rate control) {

@@ -72,7 +72,7 @@ void Auction::settle(Instant now) {
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
   for (Place& place : places_) {
     place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
-    if (place.standing == Standing::kEvicted || place.order.until != wire::kNoEnd) continue;
+    if (place.standing == Standing::kEvicted || place.ends()) continue;
 
     const bool new_host = hosts.size() < hosts.capacity() && std::ranges::count(hosts, place.neighbor) == 0;
     const Room needed{taken_.places + 1, taken_.hosts + (new_host ? 1 : 0)};
@@ -111,9 +111,11 @@ void Auction::note_contest(Instant now) {
 }
 
 void Auction::end_grace(Instant now) {
-  const auto oldest = std::ranges::find(places_, Standing::kEvicted, &Place::standing);
-  if (oldest == places_.end()) return;
-  oldest->since = kLongAgo;
+  auto going = std::ranges::find(places_, Standing::kEvicted, &Place::standing);
+  if (going == places_.end()) going = std::ranges::find_if(places_, &Place::ends);
+  if (going == places_.end()) return;
+  going->standing = Standing::kEvicted;
+  going->since = kLongAgo;
   drop_lapsed(now);
 }
 

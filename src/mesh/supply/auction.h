@@ -33,6 +33,8 @@ class Auction {
     double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
     bool silent = false;
 
+    // It is being handed over, and so takes no room.
+    [[nodiscard]] bool ends() const { return order.until != wire::kNoEnd; }
     [[nodiscard]] bool stays_in(wire::Lane lane) const {
       return order.lane == lane && standing != wire::Standing::kEvicted;
     }
@@ -57,7 +59,7 @@ class Auction {
   void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
   // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
   void settle(Instant now);
-  // Drops one evicted place at once.
+  // Drops one evicted place at once, or else one that ends: its end may be as far off as its holder likes.
   void end_grace(Instant now);
 
   [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
