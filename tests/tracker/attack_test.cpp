@@ -167,6 +167,13 @@ TEST(Attack, AMemberCannotTurnTheTrackerIntoAFloodOfIntroductions) {
   EXPECT_LE(world.tracker(0).tracker->stats().introductions - before, kMaxCandidates);
 }
 
+TEST(Attack, AMinorityOfBoastersDoesNotMoveTheMedianUpload) {
+  Census census;
+  for (int i = 0; i < 51; ++i) census.add({.receiving = true, .upload_capacity = Rate::kbps(3020)});
+  for (int i = 0; i < 49; ++i) census.add({.receiving = true, .upload_capacity = Rate::kbps(UINT32_MAX)});
+  EXPECT_EQ(census.summary(100, 0).upload_median, Rate::kbps(3000));
+}
+
 TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
   World world(1);
   world.start_event();
