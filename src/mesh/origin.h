@@ -71,7 +71,7 @@ class Origin final : public Node {
 
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] OriginStats stats() const;
-  [[nodiscard]] bool has_neighbors() const { return exchange_.neighbors.size() > 0; }
+  [[nodiscard]] bool has_neighbors() const { return neighbors_.size() > 0; }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:
