@@ -59,6 +59,17 @@ TEST(Bounds, NotesForOneNeighborFitInADatagramThatParses) {
   }
 }
 
+TEST(Bounds, NotesThatDoNotFitGoWithTheNextDatagram) {
+  Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 4}, 4, {}};
+  const Neighbor neighbor;
+  neighbors.post(neighbor, wire::Lead{});
+  const std::size_t each = neighbors.take_notes(neighbor).size();
+  for (int i = 0; i < 3; ++i) neighbors.post(neighbor, wire::Lead{});
+
+  EXPECT_EQ(neighbors.take_notes(neighbor, 3 * each - 1).size(), 2 * each);
+  EXPECT_EQ(neighbors.take_notes(neighbor).size(), each);
+}
+
 TEST(Avoiding, SparesTheOrigin) {
   const Contact origin{*Address::parse("10.0.0.1:7700"), PeerId{1}};
   const auto dials = [&](PeerId spared) {
