@@ -97,6 +97,16 @@ TEST_F(Fetching, GuessesNoSegmentLargerThanAnyCanBe) {
   EXPECT_EQ(plan().at(0).count, coding::kMaxBlocks);
 }
 
+// Otherwise all who lack a lane in a shortage press for it, and the shortage is shared instead of shed.
+TEST_F(Fetching, InStepNobodyIsAskedForARescue) {
+  situation_.deadline = situation_.playout = 1800ms;
+  situation_.first_wanted = kNewest - 80;
+  hear_advert(0);
+  EXPECT_THAT(plan(), testing::IsEmpty());
+  hear_advert();
+  EXPECT_GT(plan().at(0).slack, 0ms);
+}
+
 TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
   hear_advert(10);
   int packets = 0;

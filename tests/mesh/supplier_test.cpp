@@ -56,14 +56,15 @@ TEST_F(OriginSupplier, OrdersThatNameADistantEndDoNotOverbookTheUplink) {
 
 // After an origin's restart, viewers on slow lines evicted their receivers for the statuses that it caused.
 TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
-  const auto offer_beside = [](Rate control) {
+  const auto offer_beside = [](Rate control, Duration lasting = 0s) {
     Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, kViewerSeats, {}};
     Store store;
     ViewerPolicy policy{false};
     const Credits credits{8};
     Supplier supplier{neighbors, store, credits, policy};
     store.hear_pace(Rate::kbps(500), 33ms);
-    supplier.tick(kNow, Rate::kbps(700), control);
+    for (Instant now = kNow - lasting; now <= kNow; now += tuning::kTick)
+      supplier.tick(now, Rate::kbps(700), control);
     wire::Status status;
     supplier.describe(kNow, Neighbor{}, status);
     return status.offer;
@@ -73,6 +74,7 @@ TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
 
   EXPECT_LT(busy.room, calm.room);
   EXPECT_EQ(busy.urgent_room, calm.urgent_room);
+  EXPECT_LT(offer_beside(Rate::kbps(350), 20s).urgent_room, calm.urgent_room);
 }
 
 }  // namespace

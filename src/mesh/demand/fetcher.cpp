@@ -18,7 +18,8 @@ constexpr Duration kLeastWindow = 100ms;
 constexpr int kLeastPackets = 16;
 // Packets for which the window must have room, and which any neighbor is asked for if the picture waits.
 constexpr int kBatch = 4;
-constexpr int kMostBlocking = 4;  // Wants.
+constexpr Duration kLeastSlack = 16ms;  // One step on the wire.
+constexpr int kMostBlocking = 4;        // Wants.
 
 // An order that is this late is placed elsewhere, and its neighbor is not asked again for a while.
 constexpr Duration kOrderMargin = 50ms;
@@ -40,10 +41,18 @@ Duration useful_for(SegmentId id, const Situation& situation) {
   return std::max(situation.deadline, id < situation.live_edge ? Playback::kLongestWait : 0ms);
 }
 
+// In step, the picture waits for nothing: what is late is skipped. Pressing for it would only deepen a
+// shortage.
+bool picture_waits(const Situation& situation) {
+  return situation.playing && situation.playout < situation.deadline;
+}
+
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
   if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
-  return (live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout) - age;
+  const Duration due = live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout;
+  // No slack at all asks for a rescue.
+  return std::max<Duration>(due - age, picture_waits(situation) ? 0ms : kLeastSlack);
 }
 
 }  // namespace
@@ -125,7 +134,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   const Neighbors& neighbors = neighbors_.all();
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
   const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, tuning::kLiveAge);
-  int may_block = situation.playing && is_on(Rule::kRescue) ? kMostBlocking : 0;
+  int may_block = picture_waits(situation) && is_on(Rule::kRescue) ? kMostBlocking : 0;
   int room = window(now, clock);
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;

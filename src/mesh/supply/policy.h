@@ -24,7 +24,7 @@ class Policy {
   // How many lanes the whole uplink could carry, with the fraction.
   struct Capacity {
     double lanes = 0;
-    double lanes_when_calm = 0;  // Beside no more control traffic than is usual.
+    double lanes_when_calm = 0;  // As if there were no burst of control traffic.
     Headroom headroom;
   };
   struct Ruling {

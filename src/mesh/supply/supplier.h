@@ -2,6 +2,7 @@
 
 #include "mesh/segments/store.h"
 #include "mesh/supply/policy.h"
+#include "mesh/uplink/control_load.h"
 
 namespace mixcast {
 
@@ -57,6 +58,8 @@ class Supplier {
   PerNeighbor<std::array<std::optional<std::uint8_t>, wire::kLanes>> refusals_;
   Rate capacity_;
   Rate control_;
+  Rate lasting_control_ = ControlLoad::kCalm;
+  Instant ticked_ = kLongAgo;
   Instant next_news_ = kLongAgo;
   bool sealing_ = false;
   bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
