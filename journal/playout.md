@@ -73,6 +73,9 @@ A joiner that plays in step is at most 1.5 s ahead. Where that means a long wait
 | | Jitter | 0 → 0 | 21 → 20% | 2,221 → 5,926 | 92 → 5% |
 | | Corners | 2 → 2 (66 → 75) | 52 → 54% | 3,911 → 16,020 | 96 → 21% |
 
+**Holding the picture lost** for that reason: at 5,500 nearly every joiner on a poor line saw a glitch. Such a joiner now plays on from its first picture, ahead of
+the others, and falls into step over some tens of seconds. The price is that it may see a goal up to 3 s before they do.
+
 A second reader ruled on the changed tests. A start within 1.5 s at the longest delay contradicts that wait, so it is now checked at 1,800 ms, and the longest
 must cost no retry. The flapping test had lost its first demand, to play three quarters of what is decoded. That was right, and is back: a viewer that was far behind
 jumped over all that it held (59% played at worst, now 86%). Its limit of 6 s for a stop was wrong, since a wait of 4.8 s and a cut of 1.5 s exceed it. Stops reach 7 s.
