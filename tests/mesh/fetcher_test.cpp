@@ -99,6 +99,7 @@ TEST_F(Fetching, GuessesNoSegmentLargerThanAnyCanBe) {
 
 // Otherwise all who lack a lane in a shortage press for it, and the shortage is shared instead of shed.
 TEST_F(Fetching, InStepNobodyIsAskedForARescue) {
+  situation_.in_step = true;
   situation_.deadline = situation_.playout = 1800ms;
   situation_.first_wanted = kNewest - 80;
   hear_advert(0);
