@@ -43,9 +43,7 @@ Duration useful_for(SegmentId id, const Situation& situation) {
 
 // In step, the picture waits for nothing: what is late is skipped. Pressing for it would only deepen a
 // shortage.
-bool picture_waits(const Situation& situation) {
-  return situation.playing && !situation.in_step;
-}
+bool picture_waits(const Situation& situation) { return situation.playing && !situation.in_step; }
 
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {

@@ -12,7 +12,7 @@ struct Situation {
   Duration playout{};   // The age at which it is due to be played. The picture stands still from then on.
   bool playing = false;
   bool in_step = false;  // With all others, at the event's delay.
-  Duration waited{};  // For its first picture, for lack of upload.
+  Duration waited{};     // For its first picture, for lack of upload.
   bool wary = false;
   SegmentId first_wanted = 0;      // Nothing before it will be played.
   SegmentId live_edge = 0;         // Where the lanes begin.
