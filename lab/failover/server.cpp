@@ -61,6 +61,7 @@ Server::Outbox Server::turn(Instant now) {
   for (auto& [from, bytes, arrived] : std::exchange(inbox.packets, {}))
     partnership_.handle_datagram(now, {from, bytes, arrived});
   if (now >= partnership_.next_wakeup()) partnership_.handle_wakeup(now);
+  transmit(now, outbox);  // As the real loop does, before the member has had its turn.
   publish(now, outbox);
 
   if (shared_port_) partnership_.note_viewer_reached(shared_port_->tracker().viewer_reached());
@@ -81,10 +82,14 @@ Server::Outbox Server::turn(Instant now) {
     segment.previous = partnership_.take_spliced_after().value_or(last_numbered_);
     last_numbered_ = segment.id;
   }
+  transmit(now, outbox);
+  return outbox;
+}
+
+void Server::transmit(Instant now, Outbox& outbox) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   while (const auto sent = partnership_.poll_transmit(now, buffer))
     outbox.packets.emplace_back(sent->to, Bytes{buffer.data(), buffer.data() + sent->size});
-  return outbox;
 }
 
 Seed Server::next_seed() {

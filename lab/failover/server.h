@@ -43,6 +43,7 @@ class Server {
  private:
   [[nodiscard]] Seed next_seed();
   [[nodiscard]] std::unique_ptr<SharedPort> share_port(Instant now, Host host);
+  void transmit(Instant now, Outbox& outbox);
   void publish(Instant now, Outbox& outbox);
   void feed(Instant now);
   [[nodiscard]] std::optional<Cut> gather(Instant now);

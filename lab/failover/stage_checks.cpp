@@ -46,7 +46,7 @@ void Stage::check_fit(Host host) {
   for (const Machine& other : machines_) {
     const EventTime known =
         std::min({newest_on(other.disk), etcd.record.published.born, wall_clock_at(past.started)});
-    if (known - ours > kNotice && checkers.destroyed() == 0)
+    if (known - ours > kNotice)
       checkers.violate(Promise::kOnlyFitActs,
                        fmt::format("server {} took over before it had caught up", host));
   }

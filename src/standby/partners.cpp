@@ -13,19 +13,19 @@ Partners::Partners(const EventKey& event, MemberId self, const std::vector<Addre
 }
 
 void Partners::set_state(const State& state) {
-  if (state.role != state_.role || state.successor != state_.successor ||
-      state.wants_office != state_.wants_office)
+  if (!state_ || state.role != state_->role || state.successor != state_->successor ||
+      state.wants_office != state_->wants_office)
     next_round_ = kLongAgo;
   state_ = state;
 }
 
 void Partners::handle_datagram(Instant now, const Datagram& datagram) {
   const auto heartbeat = decode(key_, datagram.bytes);
-  if (!heartbeat || heartbeat->sender == self_) return;
+  if (!state_ || !heartbeat || heartbeat->sender == self_) return;
   if (!heartbeat->answer && outbox_.size() < kMostQueued)
     outbox_.push_back({datagram.from, {.answer = true, .stamp = heartbeat->stamp}});
   // One that waited in the socket while we were frozen has been reported as refused.
-  if (heartbeat->request != Request::kNone && heartbeat->state.highest_term == state_.highest_term &&
+  if (heartbeat->request != Request::kNone && heartbeat->state.highest_term == state_->highest_term &&
       now - datagram.arrived < kSilence)
     request_ = heartbeat->request;
 
@@ -42,7 +42,7 @@ void Partners::handle_datagram(Instant now, const Datagram& datagram) {
 }
 
 std::optional<Transmit> Partners::poll_transmit(Instant now, ByteSpan buffer) {
-  if (now >= next_round_) {
+  if (state_ && now >= next_round_) {
     next_round_ = now + kHeartbeatPeriod;
     for (const Partner& partner : partners_) outbox_.push_back({partner.address, {.stamp = stamp_of(now)}});
   }
@@ -51,7 +51,7 @@ std::optional<Transmit> Partners::poll_transmit(Instant now, ByteSpan buffer) {
   outbox_.pop_front();
   heartbeat.sender = self_;
   heartbeat.serial = ++serial_;
-  heartbeat.state = state_;
+  heartbeat.state = *state_;
   return Transmit{.to = to, .size = encode(key_, heartbeat, buffer)};
 }
 

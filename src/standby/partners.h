@@ -34,7 +34,8 @@ class Partners {
  public:
   Partners(const EventKey& event, MemberId self, const std::vector<Address>& addresses);
 
-  // Partners hear of a change of role at once.
+  // Partners hear of a change of role at once. Before the first call they hear nothing, since they would take
+  // a blank state for an empty disk.
   void set_state(const State& state);
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
@@ -49,7 +50,7 @@ class Partners {
   Key key_;
   MemberId self_;
   std::vector<Partner> partners_;
-  State state_;
+  std::optional<State> state_;
   std::uint64_t serial_ = 0;
   Instant next_round_ = kLongAgo;
   std::deque<std::pair<Address, Heartbeat>> outbox_;

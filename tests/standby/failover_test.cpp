@@ -121,6 +121,25 @@ TEST(Failover, AnOldOrEmptyDiskWaitsAlthoughItsPartnerDiedBeforeItCame) {
   }
 }
 
+TEST(Failover, AnEmptyDiskDoesNotTakeAPartnerThatIsStartingForEmptyToo) {
+  for (const Duration setting_up : {60ms, 80ms, 100ms}) {
+    Show show;
+    show.open();
+    show.kill(kA);
+    show.restart(kB, {});
+    show.run_for(5s);
+    // Heartbeats wait in its socket meanwhile, and copies come later still.
+    show.cut(kA, {kB}, Paths::kTcp);
+    show.start(kA);
+    show.machine(kA).frozen = 1;
+    show.run_for(setting_up);
+    show.machine(kA).frozen = 0;
+    show.run_for(1s);
+    EXPECT_FALSE(show.acts(kB));
+    show.heal_and_check();
+  }
+}
+
 TEST(Failover, AnUnfitServerCanBeOrderedOnAndStaysMarkedUntilItsPartnerIsBack) {
   for (const bool beforehand : {false, true}) {
     Show show{{.even_if_unfit = beforehand}};
