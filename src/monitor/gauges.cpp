@@ -131,6 +131,11 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
 }
 
 std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& stats) const {
+  if (standby_ && !standby_->acting) {
+    if (standby_->no_fit_server) return standby_->no_fit_server;
+    if (standby_->no_failover) return "there is no failover: " + *standby_->no_failover;
+    return unless(standby_->partner_acts, "no origin has been elected");
+  }
   if (!input_.live(now)) return "nothing is being published";
   if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
   return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,

@@ -51,6 +51,7 @@ class OriginGauge {
         disk_(options.data, options.retention) {}
 
   void note(Instant now, const Segment& published) { input_.add(now, published); }
+  void note(const standby::Status& status) { standby_ = status; }
   // Once a second.
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats);
   [[nodiscard]] const InputMeter& input() const { return input_; }
@@ -67,6 +68,7 @@ class OriginGauge {
   Duration delay_;
   InputMeter input_;
   DiskWatch disk_;
+  std::optional<standby::Status> standby_;
 };
 
 }  // namespace mixcast

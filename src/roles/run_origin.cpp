@@ -242,19 +242,12 @@ class OriginHost {
 
   void report_stats() {
     const OriginStats stats = this->stats();
-    if (partnership_) report(partnership_->member().status(host_now()));
+    if (partnership_ && options_.on_standby) options_.on_standby(partnership_->member().status(host_now()));
     events_.add(stats);
     if (shared_port_ && options_.on_own_tracker) options_.on_own_tracker(shared_port_->tracker());
     if (tunnels_) tunnels_->set_stream_rate(stats.stream_rate);
     if (tunnels_ && options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
     if (options_.on_stats) options_.on_stats(stats);
-  }
-
-  // Without a control room to judge it, the terminal is told what cannot wait.
-  void report(const standby::Status& status) {
-    if (options_.on_standby) return options_.on_standby(status);
-    if (std::exchange(no_fit_server_, status.no_fit_server) != status.no_fit_server && no_fit_server_)
-      warn(*no_fit_server_);
   }
 
   const OriginOptions& options_;
@@ -276,7 +269,6 @@ class OriginHost {
 
   std::optional<SegmentId> last_published_;
   OriginStats earlier_;  // Of past terms.
-  std::optional<std::string> no_fit_server_;
   bool over_ = false;
   Result<> outcome_;
 };

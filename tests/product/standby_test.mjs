@@ -22,7 +22,7 @@ class Pair {
     this.hosts = [show.newHost(), show.newHost()];
     this.etcdHost = show.newHost();
     this.etcdUrl = `${scheme}://${this.etcdHost}:2379`;
-    this.keyMade = show.mixcast("keygen", "--out", "key").exited;
+    this.keygen = show.mixcast("keygen", "--out", "key");
   }
 
   startEtcd(...flags) {
@@ -34,7 +34,7 @@ class Pair {
 
   async start(index, ...flags) {
     const { show, hosts } = this;
-    await this.keyMade;
+    await this.keygen.exited;
     [show.origin, show.data] = [hosts[index], `data${index}`];
     const own = ["--key", "key", "--input", `udp://${hosts[index]}:5000`, "--delay-ms", 3000];
     const program = await show.broadcast(...own, "--partner", `${hosts[1 - index]}:7700`, "--etcd", this.etcdUrl, ...flags);
@@ -210,4 +210,29 @@ test("an empty standby whose partner is gone says so, and goes on air only when 
       assert.match(exported.err, /has not copied all/);
       rmSync(join(show.folder, "show.ts"), { force: true });
     }
+  }));
+
+test("`mixcast origin` is healthy as a standby for as long as it could take over", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await show.makeClip("clip.ts", 90);
+    const channel = (await succeeds(pair.keygen)).trim();
+    const tracker = `${show.newHost()}:7000`;
+    show.mixcast("tracker", "--channel", channel, "--listen", tracker);
+
+    const health = async (host) => {
+      const response = await fetch(`http://${host}:9700/healthz`);
+      return `${response.status} ${await response.text()}`;
+    };
+    for (const [index, host] of pair.hosts.entries()) {
+      const own = ["--key", "key", "--data", `data${index}`, "--listen", `${host}:7700`, "--metrics", `${host}:9700`, "--input", "-"];
+      const others = ["--tracker", tracker, "--partner", `${pair.hosts[1 - index]}:7700`, "--etcd", pair.etcdUrl];
+      const origin = show.mixcast("origin", ...own, ...others, "--upload-kbps", 10000);
+      show.ffmpeg("-re -i clip.ts -c copy -f mpegts -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
+      await until(`server ${index} is healthy`, async () => (await health(host)).startsWith("200"));
+    }
+    await pair.etcd.stop("SIGKILL");
+    await until("the standby says why it is not", async () => /^503 .*etcd does not answer/.test(await health(pair.hosts[1])));
+    assert.match(await health(pair.hosts[0]), /^200/);
   }));
