@@ -65,3 +65,15 @@ Seed 213688 began a term twice. The simulated server let a copy overwrite its ke
 Two of the audit's stories ask for too much. A viewer of `0e5c83c` has three fixed reasons and shows no text from the network, so nothing can tell it to upgrade.
 And a segment whose only disk is destroyed before its copy leaves cannot stay listed. With that forced at six kills of real processes, 23 of 2,258 numbers were
 lost, and both exports still had every frame once.
+
+## What a second audit found
+
+**An empty standby went on air as its whole partner restarted.** A starting server answered heartbeats before its member's first turn, with a blank state, which
+read as "no server has it any more". It now says nothing until then. With the copy port blocked, real processes showed it at the second restart, and now in none of 120.
+The simulator missed it because it sent only after that turn. In the real order 2 of 300 schedules broke, and 3 once fitness was also judged after a segment had gone with
+its only disk. Our first form of that check blamed seed 301695 for lacking a past that no disk had; it now counts only what a disk holds.
+
+**The 1 s that is allowed for copies in flight** also covered segments from before a server's own input, so it went on air 0.5 s short beside a whole partner. It now waits for
+those while a running partner has them. Dropping the allowance altogether would end the show whenever an origin dies with a copy under way and the standby has just started.
+
+**`mixcast origin` as a ready standby answered `/healthz` with 503,** since only `broadcast` looked at the standby's status. Now both do.

@@ -12,8 +12,12 @@ constexpr Duration kRecovery = 15s;
 // From the organizer's order to acting, if etcd is slow and the candidate is frozen in between.
 constexpr Duration kOrderLife = 30s;
 
-EventTime newest_on(const Disk& disk) {
-  return disk.segments.empty() ? EventTime{} : disk.segments.rbegin()->second.born;
+EventTime newest_on(const Disk& disk, EventTime until = EventTime::max()) {
+  EventTime newest;
+  for (const auto& [id, segment] : disk.segments) {
+    if (segment.born <= until) newest = std::max(newest, segment.born);
+  }
+  return newest;
 }
 
 }  // namespace
@@ -41,12 +45,12 @@ void Stage::check_fit(Host host) {
   const Past& past = pasts_[host];
   if (agenda.now() - past.had_room > 2 * kNotice)
     checkers.violate(Promise::kOnlyFitActs, fmt::format("server {} took over with a full disk", host));
-  EventTime ours;
-  for (const auto& [id, segment] : machines_[host].disk.segments) ours = std::max(ours, segment.born);
+  const EventTime started = wall_clock_at(past.started);
+  // Once segments have gone with their only disk, a newer one no longer shows that older ones exist.
+  const EventTime until = checkers.destroyed() == 0 ? EventTime::max() : started;
   for (const Machine& other : machines_) {
-    const EventTime known =
-        std::min({newest_on(other.disk), etcd.record.published.born, wall_clock_at(past.started)});
-    if (known - ours > kNotice)
+    const EventTime known = std::min({newest_on(other.disk, until), etcd.record.published.born, started});
+    if (known - newest_on(machines_[host].disk) > kNotice)
       checkers.violate(Promise::kOnlyFitActs,
                        fmt::format("server {} took over before it had caught up", host));
   }

@@ -16,6 +16,7 @@ Duration uncovered(EventTime from, EventTime to, Cover cover) {
 // How we stand with all partners together.
 struct Survey {
   Progress theirs;
+  SegmentId highest_within_reach = 0;
   bool all_alive = true;
   bool level_with_all = true;
   bool level_with_complete_origin = false;
@@ -29,6 +30,8 @@ Survey survey(Instant now, std::span<const Partner> partners, const Copier& copi
     const bool level = copier.is_level_with(now, i++) && partner.alive(now);
     const bool have_last = state.stored.number == 0 || contains(copier.shelf().taken(), state.stored.number);
     all.theirs.add(state.stored);
+    if (partner.alive(now))
+      all.highest_within_reach = std::max(all.highest_within_reach, state.stored.number);
     all.all_alive &= partner.alive(now);
     all.level_with_all &= level;
     all.level_with_complete_origin |= level && state.role != Role::kStandby && !state.incomplete;
@@ -45,7 +48,9 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   const Progress ours = copier.shelf().stored();
   // What no server has any more cannot be waited for.
   const EventTime newest = all.all_alive ? all.theirs.born : std::max(all.theirs.born, record.published.born);
-  caught_up_ = uncovered(ours.born, newest, cover) <= kInFlight;
+  const bool reaches_newest = uncovered(ours.born, newest, cover) <= kInFlight;
+  // What came before our input is not in flight. While a partner can send it, we wait for all of it.
+  caught_up_ = reaches_newest && (ours.born >= cover.from || ours.number >= all.highest_within_reach);
 
   highest_published_ = std::max({highest_published_, all.theirs.number, record.published.number});
   if (ours.number >= awaited_) {
@@ -55,7 +60,7 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   lags_ = all.lacks_a_tail || now - awaited_since_ > kInFlight || newest - ours.born > kInFlight;
 
   const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight && !all.level_with_all;
-  if (!caught_up_ || copier.lacks_any() || inherits_doubt) note_hole();
+  if (!reaches_newest || copier.lacks_any() || inherits_doubt) note_hole();
   level_since_ = all.level_with_all || all.level_with_complete_origin ? std::min(level_since_, now) : kNever;
   if (level_since_ <= now - kAllOffered) has_hole_ = false;
 }

@@ -140,6 +140,24 @@ TEST(Failover, AnEmptyDiskDoesNotTakeAPartnerThatIsStartingForEmptyToo) {
   }
 }
 
+TEST(Failover, EvenAMomentFromBeforeItsInputIsWaitedForWhileAPartnerHasIt) {
+  Show show;
+  show.open();
+  const Disk old = show.machine(kB).disk;
+  show.run_for(400ms);
+  show.machine(kA).unfed = show.machine(kA).full = 1;
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.restart(kA, show.machine(kA).disk);
+  show.restart(kB, old);
+  show.run_for(5s);
+  EXPECT_FALSE(show.acts(kB));
+  show.paths = {};
+  show.run_for(2s);
+  EXPECT_TRUE(show.acts(kB));
+  show.machine(kA).unfed = show.machine(kA).full = 0;
+  show.heal_and_check();
+}
+
 TEST(Failover, AnUnfitServerCanBeOrderedOnAndStaysMarkedUntilItsPartnerIsBack) {
   for (const bool beforehand : {false, true}) {
     Show show{{.even_if_unfit = beforehand}};
