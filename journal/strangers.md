@@ -45,3 +45,6 @@ A second reader found the last two, and ruled on the changed tests. `SignalsGoOn
 Simulated, `tools/scoreboard --seed 565476729 --play homes:8@300 finals:8@300` against c499c25. No run broke a promise. `decode_p99_ms` moved by
 -0.1 ±0.7% in finals and +0.2 ±0.3% in homes, `start_p50_ms` by -0.2 ±1.1% and 0.0 ±1.2%. In homes `retry_later_share` rose from 3.4 to 3.9% (±0.2),
 and `play_p99_ms` by 2.4 ±1.1%, which eight seeds cannot tell from chance.
+
+**An HLS folder that refused every other address for 15 s** also refused a phone that had changed networks, for longer than its playlist lasts. Letting any address in would share
+a seat freely. So the folder follows to a new address at once, and then stays for 15 s: of two players, one is refused at any time.

@@ -22,7 +22,17 @@ http::Response unavailable(std::string_view why) { return {.status = 503, .body 
 }  // namespace
 
 bool HlsSite::Session::is_open_to(EventTime now, const Address& from) const {
-  return site == site_of({from.ip}) || now - used >= kIdle;
+  return site == site_of({from.ip}) || opener == site_of({from.ip}) || now - used >= kIdle;
+}
+
+// A phone that changes networks goes on at once. Two players would have to take it from each other all the
+// time.
+bool HlsSite::Session::follow(EventTime now, const Address& from) {
+  if (site == site_of({from.ip})) return true;
+  if (now < next_move) return false;
+  site = site_of({from.ip});
+  next_move = now + kIdle;
+  return true;
 }
 
 void HlsSite::show(const ViewerEvent& event) {
@@ -50,8 +60,7 @@ http::Response HlsSite::route(Instant host_time, EventTime now, const http::Requ
   const auto session = sessions_.find(path.substr(0, slash));
   if (session == sessions_.end() || slash == std::string_view::npos) return refusal(Flaw::kMissing);
   if (now >= session->second.expires) return refusal(Flaw::kExpired);
-  if (!session->second.is_open_to(now, request.from)) return refusal(Flaw::kInUse);
-  session->second.site = site_of({request.from.ip});
+  if (!session->second.follow(now, request.from)) return refusal(Flaw::kInUse);
   session->second.used = now;
   return serve(path.substr(slash + 1));
 }
@@ -74,7 +83,9 @@ http::Response HlsSite::open_session(EventTime now, const http::Request& request
 
   const std::string folder = to_hex(real_crypto().mac(seed_, bytes_of("folder")));
   seed_ = real_crypto().derive(seed_, "next");
-  sessions_[folder] = {ticket->seat, site_of({request.from.ip}), now, ticket->expires};
+  const Address site = site_of({request.from.ip});
+  sessions_[folder] = {
+      .seat = ticket->seat, .opener = site, .site = site, .used = now, .expires = ticket->expires};
   return {.status = 302, .location = fmt::format("{}/{}", folder, kPlaylist)};
 }
 

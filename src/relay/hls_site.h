@@ -24,11 +24,14 @@ class HlsSite {
  private:
   struct Session {
     std::string seat;
+    Address opener;
     Address site;
+    EventTime next_move;
     EventTime used;
     EventTime expires;
 
     [[nodiscard]] bool is_open_to(EventTime now, const Address& from) const;
+    [[nodiscard]] bool follow(EventTime now, const Address& from);
   };
 
   [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);

@@ -66,12 +66,16 @@ TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   const std::string first = get(0s, 1, "live.m3u8").location;
   EXPECT_EQ(get(10s, 1, first).status, 200);
   EXPECT_EQ(get(10s, 1, first).cache, "no-store");
-  EXPECT_THAT(get(10s, 2, first).body, HasSubstr("in use"));
-  EXPECT_THAT(get(20s, 2, "live.m3u8").body, HasSubstr("in use"));
+  EXPECT_EQ(get(10s, 3, first).status, 200) << "a phone has changed networks";
+  for (const std::uint32_t ip : {1, 2}) EXPECT_THAT(get(24s, ip, first).body, HasSubstr("in use"));
+  EXPECT_THAT(get(24s, 2, "live.m3u8").body, HasSubstr("in use"));
   const std::string second = get(30s, 2, "live.m3u8").location;
   EXPECT_EQ(get(30s, 1, first).status, 403);
-  EXPECT_EQ(get(99s, 2, second).status, 200);
-  EXPECT_THAT(get(100s, 2, second).body, HasSubstr("expired"));
+  EXPECT_EQ(get(40s, 3, second).status, 200);
+  const std::string third = get(40s, 2, "live.m3u8").location;
+  EXPECT_EQ(get(40s, 3, second).status, 403) << "whoever opened it can end it";
+  EXPECT_EQ(get(99s, 2, third).status, 200);
+  EXPECT_THAT(get(100s, 2, third).body, HasSubstr("expired"));
 }
 
 TEST(HlsSite, FloodsOfTicketsAreCheckedOnlySoOftenAndKeepNobodyOut) {
