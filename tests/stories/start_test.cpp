@@ -27,6 +27,18 @@ TEST(Start, WaitingForTheLongestDelayBreaksNoPromiseAndCostsNoRetry) {
   EXPECT_LE(mesh.figure("retry_later_share"), Mesh(joiners_at(1800ms)).figure("retry_later_share"));
 }
 
+// They cannot reach each other, and each host takes only eight links from their address.
+TEST(Start, TheLastOfManyBehindOneAddressStillFindsNeighbors) {
+  Mesh mesh({.viewers = 24,
+             .seed = 2,
+             .toml = R"(audience.class = [{name = 'open', share = 0.5, upload_kbps = [12000, 16000]},
+                      {name = 'dorm', share = 0.5, upload_kbps = [6000, 9000], nat = 'port_restricted', per_address = 50}]
+    event = [{at_s = 8, over_s = 2, action = 'join', share = 0.1, pick = 'class:dorm'}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
 // A single tracker cannot tell them that their NAT is symmetric. The others outbid them for the origin's
 // places, though those had each other to turn to.
 TEST(Start, ViewersThatCanReachOnlyTheOriginFindThatOut) {
