@@ -77,3 +77,6 @@ its only disk. Our first form of that check blamed seed 301695 for lacking a pas
 those while a running partner has them. Dropping the allowance altogether would end the show whenever an origin dies with a copy under way and the standby has just started.
 
 **`mixcast origin` as a ready standby answered `/healthz` with 503,** since only `broadcast` looked at the standby's status. Now both do.
+
+**Seed 7311046 cleared a mark 2 s early.** A successor whose input was 2 s late took its own births for proof that it had passed a dead origin's uncopied tail. The mark now stays
+until its births are 8 s beyond that tail, which is as far as spliced inputs can be apart. Measuring the lag at the splice would clear it sooner, and is more to get wrong.

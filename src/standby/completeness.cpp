@@ -1,5 +1,7 @@
 #include "standby/completeness.h"
 
+#include "media/alignment.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -35,7 +37,9 @@ Survey survey(Instant now, std::span<const Partner> partners, const Copier& copi
     all.all_alive &= partner.alive(now);
     all.level_with_all &= level;
     all.level_with_complete_origin |= level && state.role != Role::kStandby && !state.incomplete;
-    all.lacks_a_tail |= !level && !state.acts() && !have_last;
+    // Our own input makes good a dead origin's tail, but it may be later than that one's was.
+    const bool made_good = copier.shelf().stored().born > state.stored.born + kMostSkew;
+    all.lacks_a_tail |= !level && !have_last && (!state.acts() || (!partner.alive(now) && !made_good));
   }
   return all;
 }

@@ -295,6 +295,19 @@ TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
   show.heal_and_check();
 }
 
+TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSent) {
+  Show show{{.input_lag{0s, 2s}}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(3s);
+  show.kill(kA);
+  show.run_for(1500ms);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.run_for(8s);
+  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
 TEST(Failover, ALateAnswerOfAThawedTrackerDoesNotStepTheClock) {
   Show show;
   show.open();
