@@ -35,7 +35,6 @@ void Admission::enter(State state) {
   MIXCAST_TRACE("admission.changed", {"to", kNames[static_cast<std::size_t>(state)]},
                 {"after_ms", pressure_});
   state_ = state;
-  was_shed_ = true;
   pressure_ = 0ms;
   luck_ = random_.below(1000) / 1000.0;
 }

@@ -42,7 +42,6 @@ class Admission {
   }
 
   [[nodiscard]] State state() const { return state_; }
-  [[nodiscard]] bool was_shed() const { return was_shed_; }
   [[nodiscard]] bool waits() const { return state_ != State::kWatching; }
 
  private:
@@ -52,7 +51,6 @@ class Admission {
   Random& random_;
   State state_ = State::kWatching;
   Duration pressure_{};  // Time in this state. While it watches: time in want, less time without.
-  bool was_shed_ = false;
   double luck_ = 0.5;
   Instant updated_ = kLongAgo;
 };

@@ -20,7 +20,8 @@ bool is_senior(const Situation& situation, double bookable) {
 
 // In a shortage, a joiner with little to give would otherwise be shed before its first picture, every time.
 bool displaces_leaves(const Situation& situation) {
-  return situation.captive || (!situation.was_shed && situation.overdue() > 0ms);
+  return situation.captive ||
+         (situation.admission == Admission::State::kWatching && situation.overdue() > 0ms);
 }
 
 }  // namespace

@@ -19,7 +19,6 @@ struct Situation {
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;
-  bool was_shed = false;  // At any time.
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
 };
