@@ -18,12 +18,6 @@ bool is_senior(const Situation& situation, double bookable) {
          (situation.admission == Admission::State::kWatching && situation.waited > patience);
 }
 
-// In a shortage, a joiner with little to give would otherwise be shed before its first picture, every time.
-bool displaces_leaves(const Situation& situation) {
-  return situation.captive ||
-         (situation.admission == Admission::State::kWatching && situation.overdue() > 0ms);
-}
-
 }  // namespace
 
 Bidder::Bidder(const Exchange& exchange, ViewerPolicy& policy, Random& random)
@@ -54,11 +48,14 @@ void Bidder::set_bids(const Situation& situation) {
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
 
   const int seniority = is_senior(situation, bookable) ? tuning::kPlayingBid : 0;
-  const double giving = leaf_bid(static_cast<int>(bookable)) - tuning::kPlayingBid;
+  // A joiner that is kept waiting bids as an ordinary viewer, or a shortage would shed a weak one unserved.
+  const bool overdue = situation.admission == Admission::State::kWatching && situation.overdue() > 0ms;
+  const double giving =
+      leaf_bid(static_cast<int>(std::max(bookable, overdue ? kGuessedLanes : 0))) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use = std::max({worth, 10.0 * receivers_[lane], giving});
-    const double bid = std::max(seniority + use, displaces_leaves(situation) ? kCaptiveBid + giving / 2 : 0);
+    const double bid = std::max(seniority + use, situation.captive ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
