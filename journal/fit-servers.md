@@ -83,3 +83,6 @@ until its births are 8 s beyond that tail, which is as far as spliced inputs can
 
 **Open: seed 303486,** the one of 3,000 from 303000 that breaks the stricter fitness check. Every disk was empty. One server began to publish its old input, and the other
 took over 0.14 s later without it. Nothing was lost. It probably could not have known yet, but that was not traced.
+
+**A restarted origin passed over a partner that was still copying,** and 22 frames that only the partner had were never published. The head start was a fixed 3 s, needed a full second more input, and was not given by a server without any.
+It now lasts until 3 s after the catch-up, at most the reserve's two minutes, and needs 0.2 s more. Simulated, 2,000 schedules from seed 310000 break no promise, before or after. The price is a longer pause.

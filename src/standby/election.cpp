@@ -1,11 +1,15 @@
 #include "standby/election.h"
 
+#include "standby/reserve.h"
+
 namespace mixcast::standby {
 namespace {
 
 // An encoder is lost to one member if the other has had input for this long, and it has had none.
 constexpr Duration kEncoderSilence = 600ms;
 constexpr Duration kHeadStart = 1s;
+// Two inputs that began at the same keyframe differ by less.
+constexpr Duration kSameSpan = 200ms;
 // After an outage that may have been our own, heartbeats get time to come back too.
 constexpr Duration kSettle = 4 * kHeartbeatPeriod;
 // Longer than a small audience's time between two calls to a tracker.
@@ -66,6 +70,9 @@ void Election::observe(const View& view) {
     knows_holder_ = now - named_successor_ < kSilence;
     request_ = Request::kNone;
   }
+
+  const auto is_behind = [](const Partner& each) { return each.state.flaw == Flaw::kBehind; };
+  if (find_alive(now, partners, is_behind) != nullptr) partner_behind_ = now;
 
   state_.stored = fitness.stored;
   state_.input_span = fitness.input_span;
@@ -149,9 +156,11 @@ Duration Election::head_start_of_others(const View& view) const {
   if (!is_fit(view.fitness) && any([](const Partner&) { return true; })) return 4 * kHeadStart;
   // Input that came while we were down is lost, unless its holder catches up from us and takes over.
   const auto has_more_input = [&](const Partner& each) {
-    return each.state.flaw != Flaw::kNoRoom && each.state.input_span > state_.input_span + kHeadStart;
+    return each.state.flaw != Flaw::kNoRoom && each.state.input_span > state_.input_span + kSameSpan;
   };
-  if (!view.fitness.input_is_seamless && any(has_more_input)) return 3 * kHeadStart;
+  // Catching up takes longer as the archive grows, so the head start runs from its end.
+  if (!view.fitness.input_is_seamless && any(has_more_input))
+    return view.now - partner_behind_ < 3 * kHeadStart ? Reserve::kLongestKept : 3 * kHeadStart;
   return input_since_ == kNever ? kHeadStart : 0ms;
 }
 

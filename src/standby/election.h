@@ -93,6 +93,7 @@ class Election {
   Instant advanced_;
   Instant input_since_ = kNever;
   Instant audience_since_ = kNever;
+  Instant partner_behind_ = kLongAgo;  // When one was last seen catching up.
 
   // Of the holder of the highest term.
   Instant watching_since_;  // Silence before this says nothing of it.

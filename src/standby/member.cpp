@@ -38,6 +38,7 @@ void Member::advance(Instant now, const Health& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover);
+  const Duration span = health.cover.to - health.cover.from;
   election_.advance(now, registrar_, partners_.all(),
                     {.has_room = copier_.can_store(),
                      .caught_up = completeness_.caught_up(),
@@ -46,8 +47,8 @@ void Member::advance(Instant now, const Health& health) {
                      .reached_audience = health.reached_audience,
                      .last_input = health.last_input,
                      .input_ended = health.input_ended,
-                     .input_span = health.cover.to - health.cover.from,
-                     .input_is_seamless = health.cover.from <= copier_.shelf().stored().born,
+                     .input_span = span,
+                     .input_is_seamless = span > 0s && health.cover.from <= copier_.shelf().stored().born,
                      .highest_term = health.highest_term,
                      .stored = copier_.shelf().stored()});
   State told = state();

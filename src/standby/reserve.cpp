@@ -10,8 +10,6 @@ namespace {
 
 // Enough for the two inputs to overlap, whichever is ahead.
 constexpr Duration kOverlap = kMostSkew + 2s;
-// Input that nobody has published waits this long for an election.
-constexpr Duration kLongestKept = 2min;
 constexpr std::int64_t kMostBytes = 128 << 20;
 constexpr std::size_t kMostPublished = 4096;
 

@@ -19,6 +19,9 @@ namespace mixcast::standby {
 // It owns no socket, clock or thread.
 class Reserve {
  public:
+  // Input that nobody has published waits this long for an election.
+  static constexpr Duration kLongestKept = 2min;
+
   enum class Splice {
     kNotYet,  // Our input is behind, or has no such keyframe yet.
     kExact,

@@ -40,11 +40,12 @@ struct Show : Stage {
     start(host);
   }
   bool ready(Host host) { return machine(host).server->state().ready(); }
-  bool holds_every_frame(Host host) {
+  bool holds_every_frame(Host host, int from = 0) {
     std::set<int> frames;
     for (const auto& [id, segment] : machine(host).disk.segments)
       std::ranges::copy(footage.frames_in(segment.media), std::inserter(frames, frames.end()));
-    return std::ssize(frames) == *frames.rbegin() + 1;
+    const int count = *frames.rbegin() + 1 - from;
+    return count > 0 && std::distance(frames.lower_bound(from), frames.end()) == count;
   }
   // How much of that time a viewer has no picture.
   Duration pause_in(Duration span) {
@@ -185,6 +186,45 @@ TEST(Failover, InputThatOnlyAnUnfitStandbyHasIsPublishedWhenItsPartnerReturns) {
   show.run_for(8s);
   show.heal_and_check();
   EXPECT_TRUE(show.holds_every_frame(kA));
+}
+
+TEST(Failover, ARestartedOriginWaitsForAsLongAsAPartnerWithMoreInputIsCatchingUp) {
+  // With keyframes at whole seconds, A's new input begins one, two or four seconds after B's.
+  for (const auto& [down, unfed] : {std::pair{700ms, 0ms}, {1200ms, 0ms}, {700ms, 2500ms}}) {
+    SCOPED_TRACE(fmt::format("down for {} ms, then unfed for {} ms", down.count(), unfed.count()));
+    Show show{{.disk_time = 300ms, .copy_rate = Rate::kbps(100)}};
+    show.open();
+    show.run_for(64'400ms);
+    show.restart(kB, {});
+    show.run_for(700ms);
+    show.kill(kA);
+    show.run_for(down);
+    show.start(kA);
+    show.machine(kA).unfed = 1;
+    show.run_for(unfed);
+    show.machine(kA).unfed = 0;
+    show.run_for(5s - unfed);
+    EXPECT_EQ(show.machine(kB).server->state().flaw, standby::Flaw::kBehind);
+    show.run_for(unfed);
+    show.heal_and_check();
+    // From B's first keyframe. The few before it were still on their way to A's slow disk, and nobody has
+    // them.
+    for (const Host host : {kA, kB}) EXPECT_TRUE(show.holds_every_frame(host, 77s / kFrameTime));
+  }
+}
+
+TEST(Failover, APartnerThatCannotCatchUpIsWaitedForOnlyWhileItKeepsItsInput) {
+  Show show{{.length = 4min}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.restart(kB, {});
+  show.run_for(3s);
+  show.machine(kA).unfed = 1;
+  show.restart(kA, show.machine(kA).disk);
+  show.run_for(110s);
+  EXPECT_FALSE(show.acts(kA));
+  show.run_for(15s);
+  EXPECT_TRUE(show.acts(kA));
 }
 
 TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
