@@ -41,11 +41,16 @@ Switchboard::Switchboard(Connections& connections, std::vector<Address> trackers
 void Switchboard::send(Instant now, const Address& to, ByteView datagram,
                        const std::optional<Address>& introducer) {
   Channel* channel = find(to);
-  const Channel* by_way_of = introducer ? find(*introducer) : nullptr;
-  const bool reachable = !to.browser || (by_way_of != nullptr && by_way_of->open);
+  Channel* by_way_of = introducer ? find(*introducer) : nullptr;
+  // A browser is sent checks only after its reply, which handle_call() charges for.
+  const std::size_t price = introducer && !to.browser && !is_tracker(*introducer) ? kCreditPerCall : 0;
+  const bool reachable = to.browser ? by_way_of != nullptr && by_way_of->open
+                                    : price == 0 || (by_way_of != nullptr && by_way_of->credit >= price);
   if (channel == nullptr && reachable &&
-      (is_tracker(to) || dials_.take(now, 1, kConnectionsPerSecond, kConnectionBurst)))
+      (is_tracker(to) || dials_.take(now, 1, kConnectionsPerSecond, kConnectionBurst))) {
+    if (price > 0) by_way_of->credit -= price;
     channel = add(now, to, introducer.value_or(Address{}), to);
+  }
   if (channel == nullptr) return;
   channel->used = now;
   if (!channel->open) return channel->waiting.assign(datagram.begin(), datagram.end());

@@ -37,7 +37,8 @@ class Switchboard {
  public:
   Switchboard(Connections& connections, std::vector<Address> trackers);
 
-  // Without an introducer, a datagram for a browser goes only over a channel that is there already.
+  // Without an introducer, a datagram for a browser goes only over a channel that is there already. A native
+  // host's introducer is whoever named it, and pays for a new channel.
   void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
   // The sender, if the message is a datagram for the viewer.
   [[nodiscard]] std::optional<Address> handle_message(Instant now, ConnectionId id, ByteView message);

@@ -29,13 +29,13 @@ void Dialer::end_if(Predicate is_over) {
   if (dials_.empty()) dials_.shrink_to_fit();
 }
 
-void Dialer::dial(Instant now, const Contact& peer) {
+void Dialer::dial(Instant now, const Contact& peer, const Adviser& adviser) {
   if (table_.is_linked(peer.id) || std::ranges::count(dials_, peer, &Dial::peer) > 0) return;
   const auto sibling = std::ranges::find(dials_, peer.id, [](const Dial& dial) { return dial.peer.id; });
   const int tried = sibling == dials_.end() ? 0 : sibling->addresses_tried;
   const auto route = tried < kMaxAddressesPerPeer ? table_.reserve(peer) : std::nullopt;
   if (!route) return;
-  dials_.push_back({.peer = peer, .route = *route, .token = next_token()});
+  dials_.push_back({.peer = peer, .adviser = adviser, .route = *route, .token = next_token()});
   for (Dial& dial : dials_) {
     if (dial.peer.id == peer.id) dial.addresses_tried = tried + 1;
   }
@@ -48,6 +48,12 @@ void Dialer::cancel(int slot) {
 
 bool Dialer::is_dialing(PeerId peer) const {
   return std::ranges::any_of(dials_, [&](const Dial& dial) { return dial.peer.id == peer; });
+}
+
+Adviser Dialer::adviser_of(const Address& address) const {
+  const auto dial = std::ranges::find_if(
+      dials_, [&](const Dial& each) { return each.adviser && each.peer.address == address; });
+  return dial == dials_.end() ? Adviser{} : dial->adviser;
 }
 
 bool Dialer::expects(const Address& from, Token token) const {
@@ -86,7 +92,7 @@ void Dialer::handle_punch(Instant now, const Address& from, const Punch& punch) 
   });
   if (knocking == dials_.end()) return;
   if (knocking->peer.address != from) {
-    dial(now, {.address = from, .id = punch.sender});
+    dial(now, {.address = from, .id = punch.sender}, Adviser{knocking->adviser});
   } else if (!std::exchange(knocking->punched, true)) {
     send(now, *knocking);
   }
@@ -115,7 +121,8 @@ void Dialer::send(Instant now, Dial& dial) {
   dial.resend_at = now + kResendInterval;
   switch (dial.step) {
     case Step::kKnock:
-      return outbox_.send(dial.peer.address, Knock{dial.token, dial.peer.id});
+      if (table_.charge(dial.adviser)) outbox_.send(dial.peer.address, Knock{dial.token, dial.peer.id});
+      return;
     case Step::kHello:
       return outbox_.send(dial.peer.address, Hello{dial.token, dial.cookie, dial.offer.greeting});
     case Step::kProbe:

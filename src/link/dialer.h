@@ -22,9 +22,10 @@ class Dialer {
   Dialer(const Crypto& crypto, const Seed& seed, Noise& noise, Table& table, Outbox& outbox);
 
   // Each address of a peer gets a dial of its own, so that a false one cannot spoil the true one.
-  void dial(Instant now, const Contact& peer);
+  void dial(Instant now, const Contact& peer, const Adviser& adviser = {});
   void cancel(int slot);
   [[nodiscard]] bool is_dialing(PeerId peer) const;
+  [[nodiscard]] Adviser adviser_of(const Address& address) const;
 
   // Whether a challenge or a welcome belongs to one of our dials. Only then may it be handled.
   [[nodiscard]] bool expects(const Address& from, Token token) const;
@@ -41,6 +42,7 @@ class Dialer {
 
   struct Dial {
     Contact peer;
+    Adviser adviser;
     Route route;
     Token token{};
     Step step{};

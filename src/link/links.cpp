@@ -18,18 +18,30 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
       gate_(crypto, seed, config.max_links),
       dialer_(crypto, seed, noise_, table_, outbox_),
       answerer_(noise_, gate_, table_, outbox_),
-      puncher_(noise_.self(), outbox_) {}
+      puncher_(noise_.self(), table_, outbox_) {}
 
-void Links::dial(Instant now, const Contact& peer) {
+void Links::dial(Instant now, const Contact& peer, std::optional<LinkId> adviser) {
   if (peer.id == self() || dialer_.is_dialing(peer.id)) return;
   if (table_.is_full()) answerer_.make_room(now);
-  dialer_.dial(now, peer);
+  dialer_.dial(now, peer, adviser_for(peer, adviser));
   update_next_wakeup();
 }
 
-void Links::punch(Instant now, const Contact& peer) {
-  puncher_.punch(now, peer.address);
+void Links::punch(Instant now, const Contact& peer, std::optional<LinkId> adviser) {
+  puncher_.punch(now, peer.address, adviser_for(peer, adviser));
   update_next_wakeup();
+}
+
+std::optional<Address> Links::adviser_of(const Address& address) const {
+  linking::Adviser adviser = dialer_.adviser_of(address);
+  if (!adviser) adviser = puncher_.adviser_of(address);
+  return adviser ? std::optional{table_[adviser->slot].peer.address} : std::nullopt;
+}
+
+// A datagram for a browser goes only over a channel that the browser has agreed to.
+linking::Adviser Links::adviser_for(const Contact& peer, std::optional<LinkId> link) const {
+  if (!link || peer.address.browser) return std::nullopt;
+  return linking::Route{static_cast<std::uint16_t>(*link), table_[*link].generation};
 }
 
 void Links::close(LinkId link) {
@@ -67,6 +79,7 @@ std::optional<LinkMessage> Links::handle_datagram(Instant now, const Datagram& d
   }
   const LinkId link = header->route.slot;
   Slot& slot = table_[link];
+  linking::Table::note_received(slot, datagram.bytes.size());
   if (slot.awaits_peer) end_dials(link);
   if (header->content == linking::Content::kProbe) {
     if (!handle_probe(now, datagram.from, slot, unsealed->plaintext)) ++dropped_;

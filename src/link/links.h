@@ -54,9 +54,13 @@ class Links {
 
   // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer,
   // or if the table is full. A handshake holds a slot while it lasts.
-  void dial(Instant now, const Contact& peer);
+  // If the peer of a link has named the address, that `adviser` pays for what we send there unasked.
+  void dial(Instant now, const Contact& peer, std::optional<LinkId> adviser = {});
   // After an introduction: opens our NAT toward a peer that is dialing us, and shows it the port that we use.
-  void punch(Instant now, const Contact& peer);
+  void punch(Instant now, const Contact& peer, std::optional<LinkId> adviser = {});
+  // The address of the adviser of a dial or a punch that is under way, for a host whose first datagram to an
+  // address costs more than its size.
+  [[nodiscard]] std::optional<Address> adviser_of(const Address& address) const;
   void close(LinkId link);
 
   // A message, if the datagram holds an authentic and fresh one. Handshakes and junk yield nothing.
@@ -101,6 +105,7 @@ class Links {
   std::optional<linking::Unsealed> unseal(Instant now, const linking::Header& header, ByteSpan datagram);
   std::optional<linking::Unsealed> unseal_first(Instant now, const linking::Header& header,
                                                 ByteSpan datagram);
+  [[nodiscard]] linking::Adviser adviser_for(const Contact& peer, std::optional<LinkId> link) const;
   void probe_new_address(Instant now, const Address& address, Slot& slot);
   void end_dials(LinkId link);
   void update_next_wakeup();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "link/outbox.h"
+#include "link/table.h"
 
 namespace mixcast::linking {
 
@@ -10,20 +11,23 @@ namespace mixcast::linking {
 // caller that must learn our port from them.
 class Puncher {
  public:
-  Puncher(PeerId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+  Puncher(PeerId self, Table& table, Outbox& outbox) : self_(self), table_(table), outbox_(outbox) {}
 
-  void punch(Instant now, const Address& caller);
+  void punch(Instant now, const Address& caller, const Adviser& adviser);
+  [[nodiscard]] Adviser adviser_of(const Address& caller) const;
   void handle_wakeup(Instant now);
   [[nodiscard]] Instant next_wakeup() const;
 
  private:
   struct Series {
     Address to;
+    Adviser adviser;
     int left = 0;
     Instant due;
   };
 
   PeerId self_;
+  Table& table_;
   Outbox& outbox_;
   std::vector<Series> series_;
 };

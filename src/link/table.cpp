@@ -6,6 +6,13 @@
 namespace mixcast::linking {
 namespace {
 
+constexpr int kAmplification = 3;
+// The least that a datagram which we get has had in IP and UDP headers, and the most that a knock takes with
+// them.
+constexpr int kLeastHeaders = 28;
+constexpr int kLongestKnock = 18 + 48;
+constexpr int kMostCredit = 1000 * kLongestKnock;
+
 constexpr std::uint32_t bit(int generation) { return std::uint32_t{1} << generation; }
 
 // They are taken in turn, so that datagrams of a link just gone are dropped without being deciphered.
@@ -41,6 +48,7 @@ Table::Slot& Table::open(Route route, const Contact& peer, const Session& sessio
   Slot& slot = slots_[route.slot];
   slot.generation = route.generation;
   slot.open = true;
+  slot.credit = 0;
   slot.peer = peer;
   slot.session = session;
   return slot;
@@ -52,6 +60,20 @@ void Table::close(int index) {
   slot.generations &= ~bit(slot.generation);
   slot.open = slot.awaits_peer = false;
   slot.session = {};
+}
+
+void Table::note_received(Slot& slot, std::size_t bytes) {
+  slot.credit =
+      std::min(slot.credit + kAmplification * (static_cast<int>(bytes) + kLeastHeaders), kMostCredit);
+}
+
+// Credit outlasts its link until the slot has another, since a supplier names its standby and then leaves.
+bool Table::charge(const Adviser& adviser) {
+  if (!adviser) return true;
+  Slot& slot = slots_[adviser->slot];
+  if (slot.generation != adviser->generation || slot.credit < kLongestKnock) return false;
+  slot.credit -= kLongestKnock;
+  return true;
 }
 
 bool Table::is_full() const { return std::ranges::find(slots_, 0u, &Slot::generations) == slots_.end(); }

@@ -7,6 +7,9 @@
 
 namespace mixcast::linking {
 
+// The link whose peer named an address to us, unless a tracker did. That address may be a third party's.
+using Adviser = std::optional<Route>;
+
 // One slot for each peer that we have a link or a handshake with.
 // Only handshakes search it; a sealed datagram names its slot.
 class Table {
@@ -17,6 +20,7 @@ class Table {
     std::uint8_t last_reserved = 0;
     bool open = false;
     bool awaits_peer = false;  // We dialed, and nothing has shown yet that the peer has the link too.
+    std::int32_t credit = 0;   // Bytes that we may yet send to addresses that the peer names.
     Contact peer;
     Session session;
     Instant next_probe = kLongAgo;
@@ -30,6 +34,11 @@ class Table {
   // Turns a reservation into the slot's link, in place of any other.
   Slot& open(Route route, const Contact& peer, const Session& session);
   void close(int index);
+
+  // A peer can make us send elsewhere three times what it has sent us, as in RFC 9000, section 8.
+  static void note_received(Slot& slot, std::size_t bytes);
+  // For a knock or a punch. False if the adviser cannot pay.
+  [[nodiscard]] bool charge(const Adviser& adviser);
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_reserved(Route route) const;

@@ -115,8 +115,10 @@ class Peer {
       if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;
       // Only a dial is worth a new connection to a browser. One that dials us opens its own.
       const bool knocks = buffer[0] == linking::kFirstHandshake;
-      switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size),
-                        knocks ? viewer_.introducers().of(transmit->to) : std::nullopt);
+      const auto introducer = !transmit->to.browser ? viewer_.exchange().neighbors.adviser_of(transmit->to)
+                              : knocks              ? viewer_.introducers().of(transmit->to)
+                                                    : std::nullopt;
+      switchboard_.send(now, transmit->to, ByteView{buffer}.first(transmit->size), introducer);
     }
   }
 

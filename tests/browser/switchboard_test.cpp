@@ -190,6 +190,21 @@ TEST(Switchboard, ANeighborThatPassesOnACallHasSentAThirdOfWhatItCosts) {
   EXPECT_EQ(tab.take_call(browser_at(5), "0.0.0.5 1", neighbor), 0);
 }
 
+TEST(Switchboard, SoHasOneThatNamesANativeHost) {
+  Tab tab{2};
+  const int neighbor = tab.take_call(browser_at(3), "0.0.0.3 1");
+  const auto dials = [&](std::uint32_t ip) {
+    const std::size_t before = tab.made.size();
+    tab.board.send(tab.now, Address::v4(ip, 53), kDatagram, browser_at(3));
+    return tab.made.size() > before;
+  };
+  EXPECT_FALSE(dials(4));
+  for (int i = 0; i < 2; ++i)
+    std::ignore = tab.board.handle_message(tab.now, ConnectionId{neighbor}, Bytes(1000, 0x40));
+  EXPECT_TRUE(dials(4));
+  EXPECT_FALSE(dials(5));
+}
+
 TEST(Switchboard, SitesThatKeepCallingKeepNobodyElseOut) {
   for (const std::uint32_t sites : {1, 16}) {
     Tab tab{2};

@@ -126,6 +126,40 @@ TEST_F(Attacks, AFloodOfKnocksTakesLittleUplink) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+// Ann names the victim in messages of the least size, six to a datagram, and forges punches from its other
+// ports.
+TEST_F(Attacks, FalseLeadsAndIntroductionsDrawAtMostThreeTimesTheirSize) {
+  constexpr std::size_t kHeaders = 28, kLeadBytes = 16;
+  net.sent.clear();
+  std::size_t spent = 0;
+  const auto attack = [&](const Packet& packet) {
+    spent += kHeaders + packet.bytes.size();
+    net.deliver(packet);
+  };
+  for (std::uint16_t port = 100; port < 160; ++port) {
+    if (port % 6 == 4) attack(net.seal(ann, std::string(6 * kLeadBytes, 'x')));
+    const Contact named{{victim.ip, port}, PeerId{port}};
+    port % 2 == 0 ? bob.links.dial(net.now, named, bob.last_link())
+                  : bob.links.punch(net.now, named, bob.last_link());
+    if (port % 6 == 4) attack(packet_of({victim.ip, 1}, bob.address, Punch{named.id}));
+    if (port % 6 == 3) net.run_for(1500ms);
+  }
+  std::size_t drawn = 0;
+  for (const Packet& packet : net.sent)
+    drawn += packet.to.ip == victim.ip ? kHeaders + packet.bytes.size() : 0;
+  EXPECT_GT(drawn, 0);
+  EXPECT_LE(drawn, 3 * spent);
+}
+
+TEST_F(Attacks, ButATrueLeadPaysForItself) {
+  Host& cat = net.add(at("192.0.2.3:7000"));
+  net.deliver(net.seal(ann, "a lead"));
+  bob.links.dial(net.now, cat.contact(), bob.last_link());
+  EXPECT_EQ(bob.links.adviser_of(cat.address), ann.address);
+  net.run_for(100ms);
+  EXPECT_TRUE(net.can_talk(bob, cat));
+}
+
 TEST_F(Attacks, AFloodOfKnocksFromSixteenSitesKeepsNobodyElseOut) {
   for (std::uint32_t caller = 100; caller < 110; ++caller) {
     Host& cat = net.add(Address::v4(caller, 1));

@@ -29,7 +29,7 @@ void Succession::handle_standby(Instant now, Neighbor& from, const wire::Standby
   lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving});
   if (neighbors.find(fallback.id) != nullptr || !from.grant_favor(now)) return;
   if (!chosen) neighbors.post(from, wire::Introduce{fallback.id});
-  neighbors.dial(now, fallback);
+  neighbors.dial(now, fallback, from.id.link);
 }
 
 void Succession::tick(Instant now) {
