@@ -4,14 +4,15 @@
 
 namespace mixcast {
 
-bool FairRate::take(Instant now, const Address& from) {
+bool FairRate::take(Instant now, const Address& from, double amount) {
   if (now >= next_sweep_) forget_modest_sites(now);
   const Address site = site_of(from);
   const auto use = uses_.find(site);
   const double taken = use == uses_.end() ? 0 : faded(now, use->second);
   const double threshold = std::min(level(now) * per_second_, per_site_) * to_seconds(memory());
-  if ((taken > 0 && taken + 1 > threshold) || !bucket_.take(now, 1, per_second_, burst_)) return false;
-  uses_[site] = {taken + 1, now};
+  if ((taken > 0 && taken + amount > threshold) || !bucket_.take(now, amount, per_second_, burst_))
+    return false;
+  uses_[site] = {taken + amount, now};
   return true;
 }
 

@@ -113,7 +113,7 @@ class FairRate {
   explicit FairRate(double per_second, Duration burst = 1s, std::optional<double> per_site = {})
       : per_second_(per_second), burst_(burst), per_site_(per_site.value_or(per_second)) {}
 
-  [[nodiscard]] bool take(Instant now, const Address& from);
+  [[nodiscard]] bool take(Instant now, const Address& from, double amount = 1);
   // The share of a full bucket that is left.
   [[nodiscard]] double level(Instant now) const;
   // Only what is granted is remembered, for about two memory()s.

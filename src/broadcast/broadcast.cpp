@@ -161,7 +161,7 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   options.origin.own_tracker = identity->address;
   add_partners_trackers(options, *identity);
 
-  auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
+  auto page = WatchPage::open(options.page, options.origin.listen, identity->link, options.config.uplink);
   if (!page) return fail("the watch page: {}", page.error());
   if (page->link().starts_with("http:")) warn(kPlainPageWarning);
   std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);

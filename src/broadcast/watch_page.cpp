@@ -14,6 +14,8 @@ namespace {
 
 using nlohmann::json;
 
+// What the page's files may take. Streams book up to three quarters, and repairs need room too.
+constexpr double kShareOfUplink = 0.15;
 // Everyone who comes early fetches it, over the origin's uplink.
 constexpr std::size_t kMaxPosterBytes = 300'000;
 
@@ -100,7 +102,7 @@ struct WatchPage::Site {
 };
 
 Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address& mesh_port,
-                                  const EventLink& event) {
+                                  const EventLink& event, Rate uplink) {
   const auto fragment = fragment_for(event, options);
   if (!fragment) return fail("{}", fragment.error());
   auto poster = read_poster(options.poster);
@@ -111,8 +113,9 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
                                                       {"starts_at", options.starts_at},
                                                       {"poster", options.poster.empty() ? "" : "poster"}}}};
   site->note({});
-  return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
-                             {.is_public = true, .certificate = options.web.certificate})
+  return http::Server::start(
+             options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
+             {.is_public = true, .certificate = options.web.certificate, .uplink = uplink * kShareOfUplink})
       .map([&](http::Server server) {
         std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" + *fragment;
         return WatchPage{site, std::move(server), std::move(link)};

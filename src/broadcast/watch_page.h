@@ -29,7 +29,7 @@ class WatchPage {
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
   static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
-                                const EventLink& event);
+                                const EventLink& event, Rate uplink);
 
   // For the origin's loop, which must end before this object moves or goes.
   [[nodiscard]] TunnelMail& connect_mail();

@@ -36,6 +36,8 @@ constexpr int kMaxConnections = 64;
 constexpr int kMaxPublicConnections = 512;
 // Each takes up to a millisecond.
 constexpr double kTlsHandshakesPerSecond = 500;
+// With a chain of certificates.
+constexpr std::size_t kTlsHandshakeBytes = 5000;
 constexpr auto kRequestLimit = 5s;
 constexpr auto kResponseLimit = 20s;
 // Together they bound how old the video is that a stalled player finds when it wakes.
@@ -175,6 +177,39 @@ Instant steady_now() {
   return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
+// Shares a rate of sending between sites. The slices are so small that, with dozens of greedy sites, the
+// bucket still has one for a modest site.
+class Pacer {
+ public:
+  explicit Pacer(const std::optional<Rate>& uplink) {
+    if (!uplink) return;
+    shares_.emplace(uplink->to_kbps() * 1000 / 8, kBurst);
+    slice_ = std::clamp<std::size_t>(uplink->to_kbps() * 1000 / 8 * to_seconds(kBurst) / 64, 256, 16'384);
+  }
+
+  [[nodiscard]] std::size_t slice() const { return slice_; }
+  // Until the site has paid for so many bytes, or the connection has given way.
+  Task pay(Place& place, std::size_t bytes) {
+    asio::steady_timer rest{co_await asio::this_coro::executor};
+    while (shares_ && bytes > 0 && place.is_held()) {
+      const std::size_t part = std::min(bytes, slice_);
+      if (shares_->take(steady_now(), place.from, static_cast<double>(part + kPacketHeaders))) {
+        bytes -= part;
+        continue;
+      }
+      rest.expires_after(kBurst / 4);
+      co_await rest.async_wait(use_awaitable);
+    }
+  }
+
+ private:
+  static constexpr Duration kBurst = 200ms;
+  static constexpr std::size_t kPacketHeaders = 72;  // Of IPv6 and TCP.
+
+  std::optional<FairRate> shares_;
+  std::size_t slice_ = SIZE_MAX;
+};
+
 // Until the socket fails, closes or gives way: one that has been shut down still yields what it had received.
 // A site that has had its share of `messages` is left waiting, so that its flood stays off our thread.
 Task read_messages(auto& socket, Receiver& receiver, const ChunkQueue& answers, FairRate& messages,
@@ -263,13 +298,15 @@ std::optional<asio::ssl::context> tls_with(const std::optional<Certificate>& cer
 class Server::Worker {
  public:
   // Throws if it cannot listen.
-  Worker(const Address& wanted, Handler handler, bool is_public, std::optional<asio::ssl::context> tls)
-      : places(is_public ? kMaxPublicConnections : kMaxConnections),
+  Worker(const Address& wanted, Handler handler, const ServerOptions& options,
+         std::optional<asio::ssl::context> tls)
+      : places(options.is_public ? kMaxPublicConnections : kMaxConnections),
         address(wanted),
         handler_(std::move(handler)),
-        is_public_(is_public),
+        is_public_(options.is_public),
         tls_(std::move(tls)),
-        acceptor_(context, to_endpoint(wanted)) {
+        acceptor_(context, to_endpoint(wanted)),
+        pacer_(options.uplink) {
     address.port = acceptor_.local_endpoint().port();
     asio::co_spawn(context, accept(), asio::detached);
     thread_ = std::jthread{[this] { run(); }};
@@ -323,6 +360,7 @@ class Server::Worker {
     setsockopt(connection.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kSendBufferBytes,
                sizeof kSendBufferBytes);
     if (!tls_) co_return co_await converse(connection, place);
+    co_await pacer_.pay(place, kTlsHandshakeBytes);
     connection.expires_after(kRequestLimit);
     // Not Beast's ssl_stream, whose teardown clang finds ambiguous in Boost 1.81.
     asio::ssl::stream<beast::tcp_stream> secured{std::move(connection), *tls_};
@@ -342,13 +380,29 @@ class Server::Worker {
       place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
-      beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
-      co_await beast::http::async_write(connection, message, use_awaitable);
+      co_await write(connection, place, message);
       more = message.keep_alive();
       if (!response.stream) continue;
       const auto queue = std::make_shared<ChunkQueue>(context.get_executor());
       response.stream(queue);
       co_await queue->write_to(connection);
+    }
+  }
+
+  // Each slice is paid for before it is written. The client's time limit does not run while it waits for
+  // that.
+  Task write(auto& connection, Place& place, const BeastResponse& message) {
+    beast::http::response_serializer<BeastResponse::body_type> slices{message};
+    slices.limit(pacer_.slice());
+    for (Duration left = is_public_ ? kResponseLimit : kRequestLimit; !slices.is_done();) {
+      std::size_t size = 0;
+      beast::error_code error;
+      slices.next(error, [&](beast::error_code&, const auto& buffers) { size = asio::buffer_size(buffers); });
+      co_await pacer_.pay(place, size);
+      const Instant began = steady_now();
+      beast::get_lowest_layer(connection).expires_after(left);
+      co_await beast::http::async_write_some(connection, slices, use_awaitable);
+      left -= steady_now() - began;
     }
   }
 
@@ -368,6 +422,7 @@ class Server::Worker {
   bool is_public_;
   std::optional<asio::ssl::context> tls_;
   tcp::acceptor acceptor_;
+  Pacer pacer_;
   FairRate tls_handshakes_{kTlsHandshakesPerSecond};
   FairRate messages_{kSocketMessagesPerSecond, 100ms};
   std::jthread thread_;
@@ -382,7 +437,7 @@ Result<Server> Server::start(const Address& address, Handler handler, const Serv
                 options.certificate->key, error.code().message());
   }
   try {
-    return Server{std::make_unique<Worker>(address, std::move(handler), options.is_public, std::move(tls))};
+    return Server{std::make_unique<Worker>(address, std::move(handler), options, std::move(tls))};
   } catch (const boost::system::system_error& error) {
     return fail("cannot serve HTTP on {}: {}", address.to_string(), error.code().message());
   }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/address.h"
+#include "base/units.h"
 #include "http/message.h"
 
 namespace mixcast::http {
@@ -25,6 +26,8 @@ struct ServerOptions {
   // It holds nothing private: any site may fetch it or frame it. Otherwise other sites are refused.
   bool is_public = false;
   std::optional<Certificate> certificate;  // With one, it speaks HTTPS.
+  // What all sites together may draw in answers and TLS handshakes. Streams and WebSockets are apart.
+  std::optional<Rate> uplink;
 };
 
 // Serves on a thread of its own, so that no client can delay the mesh. The handler runs on that thread, and

@@ -47,8 +47,9 @@ void Tunnels::handle_letter(Instant now, TunnelMail::Letter& letter) {
   open_.insert(from);
   const Datagram datagram{from, letter.message, std::min(letter.arrived, now)};
   if (rtc::is_signal(letter.message)) {
-    auto errand = rtc::serve_signal(from, letter.message);
-    if (errand && errand->to == from) mail_.send(from, std::move(errand->message));
+    // A guest has no other browser to call.
+    if (rtc::Signal{letter.message[0]} == rtc::Signal::kPing)
+      mail_.send(from, {static_cast<std::uint8_t>(rtc::Signal::kPong)});
   } else if (is_tracker_datagram(letter.message)) {
     const auto message = tracking::decode(channel_, letter.message);
     const auto* request = message ? std::get_if<tracking::Request>(&*message) : nullptr;

@@ -139,6 +139,35 @@ TEST_F(Crowded, ButNotThatOfItsViewer) {
   EXPECT_TRUE(is_open(*held.front()));
 }
 
+TEST(Downloads, TakeNoMoreThanTheirUplinkAndLeaveANewcomerItsShare) {
+  constexpr int kBytesPerSecond = 200'000;
+  const std::string page(20'000, 'x');
+  for (const std::uint32_t sites : {1, 16}) {
+    const Instant began = host_now();
+    const Server server =
+        *Server::start(Address::loopback(0), [&](const Request&) { return Response{.body = page}; },
+                       {.is_public = true, .uplink = Rate::kbps(kBytesPerSecond * 8 / 1000)});
+    std::string requests;
+    for (int n = 0; n < 50; ++n) requests += "GET / HTTP/1.1\r\nHost: x\r\n\r\n";
+    std::vector<Fd> greedy;
+    for (std::uint32_t n = 0; n < 160; ++n) greedy.push_back(ask(server, requests, 1 + n % sites));
+    const Fd fan = ask(server, "GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n", 99);
+
+    std::size_t loaded = 0, drawn = 0;
+    std::string buffer(1 << 20, 0);
+    const auto read = [&](const Fd& client) {
+      return std::max<ssize_t>(0, recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT));
+    };
+    for (; loaded < page.size() && drawn < 160 * page.size(); std::this_thread::sleep_for(10ms)) {
+      loaded += read(fan);
+      for (const Fd& client : greedy) drawn += read(client);
+    }
+    EXPECT_LE(loaded + drawn, kBytesPerSecond * to_seconds(host_now() - began + 200ms)) << sites;
+    EXPECT_LE(drawn, 3 * (sites + 1) * page.size())
+        << sites;  // Shared by connections, it would be 160 pages.
+  }
+}
+
 // Together they have sent more than the server reads in half a minute.
 TEST(WebSocket, OneThatHasGivenWayIsGoneWhateverItHasSent) {
   struct Counted final : Receiver {
