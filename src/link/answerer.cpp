@@ -61,6 +61,7 @@ Instant Answerer::next_wakeup() const {
 const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, const Hello& hello) {
   if (unfinished_.held_by(caller.address) >= kMaxPerSite || !gate_.admit_hello(now, caller.address))
     return nullptr;
+  if (!table_.admits_caller(caller)) return nullptr;
   if (table_.is_full()) make_room_for(now, caller.address);
   const auto route = table_.reserve(caller);
   if (!route) return nullptr;

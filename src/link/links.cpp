@@ -57,6 +57,13 @@ Transmit Links::seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size) {
   return {.to = slot.peer.address, .size = size};
 }
 
+std::optional<LinkId> Links::poll_surplus(const std::function<bool(LinkId)>& is_spare) {
+  const auto link = may_have_surplus_ ? table_.next_to_go(is_spare) : std::nullopt;
+  may_have_surplus_ = link.has_value();
+  if (link) answerer_.cancel(*link);  // Its peer could hold the slot by dialing again.
+  return link;
+}
+
 std::optional<Welcomed> Links::poll_welcomed() {
   const linking::Answerer::Answer* answer = answerer_.take_new();
   return answer != nullptr ? std::optional{Welcomed{answer->route, answer->peer}} : std::nullopt;
@@ -134,6 +141,7 @@ bool Links::handle(Instant now, const Address& from, const linking::Welcome& wel
   if (!opening) return false;
   const Contact& callee = peer(opening->slot);
   if (prevails_over(callee.id)) answerer_.cancel(opening->slot);
+  may_have_surplus_ = true;
   opened_ = {.link = opening->slot, .peer = callee, .round_trip = opening->round_trip};
   return true;
 }
@@ -174,6 +182,7 @@ std::optional<linking::Unsealed> Links::unseal_first(Instant now, const linking:
   const auto unsealed = answer ? answer->session.unseal(crypto_, header, datagram) : std::nullopt;
   if (!unsealed) return std::nullopt;
   opened_ = {.link = header.route.slot, .peer = answer->peer, .round_trip = now - answer->sent};
+  may_have_surplus_ = true;
   answerer_.confirm(header.route);
   end_dials(header.route.slot);
   return unsealed;

@@ -82,6 +82,9 @@ class Links {
   [[nodiscard]] std::optional<Welcomed> poll_welcomed();
   // Nothing if the handshake has ended since.
   [[nodiscard]] std::optional<Transmit> seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size);
+  // A link that the owner should close, so that a few sites cannot fill the table. `is_spare` says of a link
+  // whether it can go without harm. Poll now and then, until there is none.
+  [[nodiscard]] std::optional<LinkId> poll_surplus(const std::function<bool(LinkId)>& is_spare);
   // Handshake datagrams.
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan buffer) {
     return outbox_.poll(buffer);
@@ -119,6 +122,7 @@ class Links {
   linking::Outbox outbox_;
   std::optional<LinkOpened> opened_;
   std::uint64_t dropped_ = 0;
+  bool may_have_surplus_ = false;  // A link has opened since there was none.
   linking::Noise noise_;
   linking::Gate gate_;
   linking::Dialer dialer_;

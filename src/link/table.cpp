@@ -1,5 +1,7 @@
 #include "link/table.h"
 
+#include <map>
+
 #include "base/guest.h"
 #include "link/site.h"
 
@@ -77,6 +79,34 @@ bool Table::charge(const Adviser& adviser) {
 }
 
 bool Table::is_full() const { return std::ranges::find(slots_, 0u, &Slot::generations) == slots_.end(); }
+
+bool Table::admits_caller(const Contact& caller) const {
+  const auto is_taken = [](const Slot& slot) { return slot.generations != 0; };
+  return std::ranges::count_if(slots_, is_taken) < common_slots() || is_linked(caller.id) ||
+         std::ranges::none_of(slots_, [&, site = site_of(caller.address)](const Slot& slot) {
+           return is_taken(slot) && slot.peer.id != caller.id && site_of(slot.peer.address) == site;
+         });
+}
+
+std::optional<int> Table::next_to_go(const std::function<bool(int)>& is_spare) const {
+  if (std::ranges::count(slots_, true, &Slot::open) <= common_slots()) return std::nullopt;
+  std::map<Address, int> held;
+  for (const Slot& slot : slots_) {
+    if (slot.open) ++held[site_of(slot.peer.address)];
+  }
+  std::optional<int> chosen;
+  for (int most = 1, index = 0; index < std::ssize(slots_); ++index) {
+    const int links = slots_[index].open ? held[site_of(slots_[index].peer.address)] : 0;
+    if (links <= most || !is_spare(index)) continue;
+    most = links;
+    chosen = index;
+  }
+  return chosen;
+}
+
+std::ptrdiff_t Table::common_slots() const {
+  return std::ssize(slots_) - std::min<std::ptrdiff_t>(std::ssize(slots_) / 8, 4);
+}
 
 bool Table::is_reserved(Route route) const {
   return route.slot < slots_.size() && (slots_[route.slot].generations & bit(route.generation)) != 0;

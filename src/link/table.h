@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -41,6 +42,11 @@ class Table {
   [[nodiscard]] bool charge(const Adviser& adviser);
 
   [[nodiscard]] bool is_full() const;
+  // The last few slots are kept for our own dials, and for callers whose site has none.
+  [[nodiscard]] bool admits_caller(const Contact& caller) const;
+  // While links have taken some of those slots: of the spare ones, a link of the site that holds most,
+  // if that is more than one.
+  [[nodiscard]] std::optional<int> next_to_go(const std::function<bool(int)>& is_spare) const;
   [[nodiscard]] bool is_reserved(Route route) const;
   [[nodiscard]] bool is_linked(PeerId peer) const;
   [[nodiscard]] bool has_room_at_site(const Contact& peer) const;
@@ -55,6 +61,8 @@ class Table {
   [[nodiscard]] const Slot& operator[](int slot) const { return slots_[slot]; }
 
  private:
+  [[nodiscard]] std::ptrdiff_t common_slots() const;
+
   std::vector<Slot> slots_;
 };
 
