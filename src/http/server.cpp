@@ -94,6 +94,7 @@ class Place {
   ~Place() { table_.remove(this); }
 
   void note_use() { table_.touch(this); }
+  [[nodiscard]] std::size_t held_by_site() const { return table_.held_by(from); }
   [[nodiscard]] bool is_held() { return table_.contains(this); }
 
   Address from;
@@ -183,8 +184,11 @@ class Pacer {
  public:
   explicit Pacer(const std::optional<Rate>& uplink) {
     if (!uplink) return;
-    shares_.emplace(uplink->to_kbps() * 1000 / 8, kBurst);
-    slice_ = std::clamp<std::size_t>(uplink->to_kbps() * 1000 / 8 * to_seconds(kBurst) / 64, 256, 16'384);
+    const double bytes_per_second = uplink->to_kbps() * 1000.0 / 8;
+    shares_.emplace(bytes_per_second, kBurst);
+    // A little less, so that it is this one that runs out, and divides between them.
+    crowds_shares_.emplace(0.9 * bytes_per_second, kBurst);
+    slice_ = std::clamp<std::size_t>(bytes_per_second * to_seconds(kBurst) / 128, 256, 16'384);
   }
 
   [[nodiscard]] std::size_t slice() const { return slice_; }
@@ -193,20 +197,33 @@ class Pacer {
     asio::steady_timer rest{co_await asio::this_coro::executor};
     while (shares_ && bytes > 0 && place.is_held()) {
       const std::size_t part = std::min(bytes, slice_);
-      if (shares_->take(steady_now(), place.from, static_cast<double>(part + kPacketHeaders))) {
+      if (take(place, static_cast<double>(part + kPacketHeaders))) {
         bytes -= part;
         continue;
       }
-      rest.expires_after(kBurst / 4);
+      rest.expires_after(kRetry);
       co_await rest.async_wait(use_awaitable);
     }
   }
 
  private:
-  static constexpr Duration kBurst = 200ms;
+  static constexpr Duration kBurst = 500ms;
+  static constexpr Duration kRetry = 50ms;
   static constexpr std::size_t kPacketHeaders = 72;  // Of IPv6 and TCP.
 
+  static constexpr std::size_t kConnectionsOfABrowser = 8;
+
+  // A page is of no use until it is whole, so a lone browser goes before the sites that ask as a crowd. Those
+  // leave it half of the bucket.
+  bool take(const Place& place, double bytes) {
+    const Instant now = steady_now();
+    const bool may = place.held_by_site() <= kConnectionsOfABrowser ||
+                     (shares_->level(now) > 0.5 && crowds_shares_->take(now, place.from, bytes));
+    return may && shares_->take(now, place.from, bytes);
+  }
+
   std::optional<FairRate> shares_;
+  std::optional<FairRate> crowds_shares_;
   std::size_t slice_ = SIZE_MAX;
 };
 

@@ -162,7 +162,7 @@ TEST(Downloads, TakeNoMoreThanTheirUplinkAndLeaveANewcomerItsShare) {
       loaded += read(fan);
       for (const Fd& client : greedy) drawn += read(client);
     }
-    EXPECT_LE(loaded + drawn, kBytesPerSecond * to_seconds(host_now() - began + 200ms)) << sites;
+    EXPECT_LE(loaded + drawn, kBytesPerSecond * to_seconds(host_now() - began + 500ms)) << sites;
     EXPECT_LE(drawn, 3 * (sites + 1) * page.size())
         << sites;  // Shared by connections, it would be 160 pages.
   }
