@@ -40,7 +40,21 @@ All four viewers played every due segment on time.
 A second reader found the last two, and ruled on the changed tests. `SignalsGoOnly...`, the switchboard's offers and the HLS seat are as strict as before.
 `ChannelsAreBounded...` no longer caps one site at eight channels, on purpose; `ACarriersFansGetIn...` checks the rule that replaced that cap.
 
-## What it costs the mesh
+## Attackers who join
+
+Each attack is a test in one process, which failed without its fix. None of the first, second and fourth is in the siege.
+
+| Attack | Before | After | What else was weighed |
+| --- | --- | --- | --- |
+| False leads and introductions | 7.9 times what was sent | 1.6 times | Paying for a whole dial at once would drop a new neighbor's first leads. So each knock is paid for. |
+| Members that leave messages unfinished | 62 kB each | 0.8 kB each, and 8 MB in all: 21 MB for sixteen sites (from 2,048 channels) | Freeing only OpenSSL's buffers leaves several kB. A lower cap for a site shuts out a carrier. So the record layer is ours. |
+| Downloads of the page, over 160 connections | 15 MB in 40 ms | The rate that is set | Equal shares alone kept the siege's new fan waiting for over 30 s. So a lone browser goes first. |
+| Links from 4 or 16 sites | Honest hosts were kept out | All eight got in, and no supplier went | Closing a link for each caller would let attackers take the slot back. So a few slots are kept free. |
+
+Simulated, `tools/scoreboard --seed 368455342 --play homes:8@300 finals:8@300` against abe5715: no run broke a promise. `decode_p99_ms` moved by -1.7 ±0.6% in finals and
+-0.4 ±0.4% in homes, `start_p50_ms` by -0.7 ±0.9% and -0.1 ±1.4%, and `start_p99_ms` by **+5.2 ±1.5%** and -1.4 ±3.3%.
+
+## What limiting strangers costs the mesh
 
 Simulated, `tools/scoreboard --seed 565476729 --play homes:8@300 finals:8@300` against c499c25. No run broke a promise. `decode_p99_ms` moved by
 -0.1 ±0.7% in finals and +0.2 ±0.3% in homes, `start_p50_ms` by -0.2 ±1.1% and 0.0 ±1.2%. In homes `retry_later_share` rose from 3.4 to 3.9% (±0.2),
