@@ -51,6 +51,8 @@ Each attack is a test in one process, which failed without its fix. None of the 
 | Downloads of the page, over 160 connections | 15 MB in 40 ms | The rate that is set | Equal shares alone kept the siege's new fan waiting for over 30 s. So a lone browser goes first. |
 | Links from 4 or 16 sites | Honest hosts were kept out | All eight got in, and no supplier went | Closing a link for each caller would let attackers take the slot back. So a few slots are kept free. |
 
+With the page's share, the short siege takes 70 s (one run), since it waits for 300 page loads from one address.
+
 Simulated, `tools/scoreboard --seed 368455342 --play homes:8@300 finals:8@300` against abe5715: no run broke a promise. `decode_p99_ms` moved by -1.7 ±0.6% in finals and
 -0.4 ±0.4% in homes, `start_p50_ms` by -0.7 ±0.9% and -0.1 ±1.4%, and `start_p99_ms` by **+5.2 ±1.5%** and -1.4 ±3.3%.
 
