@@ -48,3 +48,9 @@ and `play_p99_ms` by 2.4 ±1.1%, which eight seeds cannot tell from chance.
 
 **An HLS folder that refused every other address for 15 s** also refused a phone that had changed networks, for longer than its playlist lasts. Letting any address in would share
 a seat freely. So the folder follows to a new address at once, and then stays for 15 s: of two players, one is refused at any time.
+
+## Not landed
+
+Commit 7a78e18 bounds four more attacks, by hosts that have joined. It is in history only: nobody else read it, it has a DTLS record layer of our own, and it slows a page load to 3 s.
+So these are **open**: false leads make viewers send a third party 7.9 times what the liar sent (1.6 there); a joined browser channel costs a tracker 62 kB (0.8 there);
+page downloads can take all of the origin's uplink; and a few sites can fill a host's table of links.
