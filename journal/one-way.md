@@ -33,8 +33,19 @@ Hard seeds 250 and 516 failed one shuffle in four. When a few roots fail, their 
 uplink, found room for one root a lane instead of two, and **evicted half its roots**, whose receivers then called too. A burst of control traffic now crowds places,
 and takes none away. In 3487, viewers that could reach only the origin were outbid there by viewers that had a choice. They now say that they are *isolated*.
 
+## Joiners
+
+- **Behind one address**, the ninth viewer of a small audience could reach nobody: idle links to its housemates held the site's share at every host. One of those now makes way.
+  The story broke on 5 seeds of 12, and now on none.
+- **In a shortage**, a weak joiner was shed before its first picture (7 seeds of 16). Once it has waited it now bids as an ordinary viewer (none of 15). That is a trade:
+  `scarce.toml` with 400 viewers went from 81% whole and 0.9% patchy to 77 and 4.1%. Bidding as a captive cost more (5.8% patchy), and sparing those who had been shed before changed nothing.
+- **It now tries harder after 2 s, not 3.** With 60 viewers at 500 kbit/s, `start_p99_ms` is over the story's 4 s on 16 seeds of 64, where it was on 28. We looked because the story's own seed had tipped over.
+- Pausing lanes before the first picture, and not fetching an old backlog into a full downlink, did nothing on events that had not been used to choose them.
+
 ## Wrong guesses
 
+- **A packet time of zero meant "no upload"**, and the wire rounded anything above 90 Mbit/s to zero. So nobody ordered a repair from a real origin or relay. No simulated story showed it.
+  Two tests with real processes did, now and then, and so did the audit.
 - **We judged two rules on the sweep alone, which has no shortage and no common delay.** Rescues, and room that ignores control traffic, each helped there. Together they
   took the overload story at 1,800 ms from 66% whole to 17%: a shortage was shared again. One story's limit caught it. Now a viewer that plays in step asks for no rescue,
   since its picture waits for nothing, and control traffic that lasts 10 s does take places away.
@@ -47,3 +58,29 @@ and takes none away. In 3487, viewers that could reach only the origin were outb
 
 One found the rewritten pusher, audit, poll, line and sizes tests as strict as before; the test of a stuck segment went with its mechanism. Nine of ten deliberate breaks
 were caught, and the tenth now has a test. It also found that an order with a distant end took no room, and that neighbors' ids came round after 65,536 links.
+
+The other found no test of the receiver removed, and restored the hiccup that ends a cut, the only one of seven deliberate breaks to go unnoticed. It accepted that the playback test
+no longer demands a held picture, and found five bugs, among them the backlog's deadline. The last mends to the mesh, from the packet time on, had no second reader but the audit.
+
+## What still breaks
+
+Own delays, `tools/scoreboard --play sweep:2000 --seed N`. Every try:
+
+| Code | First seed | Broken runs | Over 20 neighbors |
+| --- | --- | --- | --- |
+| Before the second readers' mends | 22000001 | 5 of 800 | 1 |
+| With them, and the packet time still wrong | 23000001 | 28 of 2,000 | 1 |
+| fbc7c85 | 24000001 | 23 of 2,000 | 0 |
+| 1524b8f, stopped early | 25000001 | 19 of 1,949 | 0 |
+| 7a470ba | 26000001 | FINAL |
+
+Of the 23, 15 have a class of viewers whose downlinks begin at 1.4 times the stream, and 7 more at 2.4 times; 7 are joiners that did not start in 15 s. The causes that we traced:
+
+- A narrow downlink after a long hiccup, or while it fetches a backlog. A buffer of 50 ms makes it worse.
+- A cold start with keyframes 8.3 s apart, where missing two is a violation.
+- **A segment that hardly anyone holds**, because its roots died or the origin has just restarted. Its few holders refuse hundreds of orders, and nobody favors it. That is seed 516 now.
+- A second fault soon after the first.
+
+One run in some thousands still shows 21 neighbors, and the cause was not found. These stories hold on their own seed and fail on others (of 16): the overload that is shed (2), a crowd at
+500 kbit/s (4), the longest delay costing no retry (6), a relay of the advised size (4), and five more on one or two. `TwoHomes.PlayOnWhenAnAddress...` failed once in about 110 runs with real processes:
+the viewer whose address had not changed played nothing more. We could not make it happen again.
