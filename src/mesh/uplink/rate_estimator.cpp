@@ -32,7 +32,7 @@ struct Yield {
   Duration hold;
 };
 constexpr Yield yield_for(bool short_buffer) {
-  return short_buffer ? Yield{0.2, 5s} : Yield{1.0 / 3, 1500ms};
+  return short_buffer ? Yield{0.125, 5s} : Yield{1.0 / 3, 1500ms};
 }
 
 }  // namespace
