@@ -325,6 +325,60 @@ The squatter story fails 4 seeds of 48. So about every other change to the mesh 
 
 The viewer that we traced in homes is a phone. After a long hiccup its downlink stays full for 15 s, while it goes on ordering repairs and moving lanes.
 
+## 12. One fetcher, and the surplus
+
+**1,000 real processes** on a 32-core EPYC VM whose host has other tenants: `mixcast-lab run scenarios/NAME.toml --seed N`, old and new in turn, with own delays. Times are in ms.
+
+`finals.toml`, against the round's start:
+
+| Commit | Seed | Broken (promise: times) | Decode p50 | p99 | with backlog | Play p50 | p99 | Clean % | Start p50 | p99 | Retry % | Overhead % | Neighbors | CPU % | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b8c97ae | 7101 | none | 227 | 423 | 458 | 631 | 1080 | 96.5 | 684 | 1913 | 0.1 | 12.3 | 19 | 2.04 | 11.55 |
+| b8c97ae | 7102 | none | 222 | 395 | 424 | 627 | 842 | 99.3 | 713 | 2074 | 0.1 | 12.3 | 19 | 2.03 | 11.54 |
+| b8c97ae | 7103 | **2: 4, 3: 537, 4: 5** | 286 | 6000 | 6000 | 2378 | 6000 | 57.1 | 2674 | 23218 | 41.7 | 21.1 | 20 | 1.87 | 11.89 |
+| 10d057a | 7101 | none | 230 | 349 | 365 | 531 | 737 | 99.9 | 738 | 2082 | 0.1 | 16.4 | 19 | 2.08 | 12.59 |
+| 10d057a | 7102 | none | 233 | 360 | 381 | 534 | 804 | 98.9 | 769 | 1963 | 0.1 | 16.4 | 19 | 2.13 | 12.55 |
+| 10d057a | 7103 | none | 228 | 344 | 360 | 513 | 725 | 99.9 | 766 | 2120 | 0.1 | 16.2 | 19 | 2.05 | 12.54 |
+
+The host starved b8c97ae's third run, and disturbed its first. So the one quiet pair is 395 against 360 ms, and series 11 had 367 to 379 for the old code.
+
+`finals.toml`, against the baseline. That plays at 1,500 ms, and has only the figure with the backlog:
+
+| Commit | Seed | Broken (promise: times) | Decode p50 | p99 | with backlog | Play p50 | p99 | Clean % | Start p50 | p99 | Retry % | Overhead % | Neighbors | CPU % | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c39010f | 7101 | none | 226 |  | 411 |  |  |  | 1945 | 3705 | 0.1 | 12.5 | 20 | 1.97 | 7.14 |
+| c39010f | 7102 | **3: 1** | 227 |  | 410 |  |  |  | 1942 | 3583 | 0.1 | 12.5 | 20 | 1.96 | 7.24 |
+| c39010f | 7103 | none | 224 |  | 398 |  |  |  | 1942 | 3650 | 0.1 | 12.4 | 20 | 1.95 | 7.23 |
+| 1524b8f | 7101 | none | 232 | 345 | 359 | 513 | 704 | 99.7 | 758 | 1980 | 0.1 | 16.3 | 19 | 2.10 | 12.47 |
+| 1524b8f | 7102 | none | 233 | 370 | 391 | 557 | 861 | 43.4 | 768 | 2082 | 0.1 | 16.2 | 19 | 2.12 | 12.44 |
+| 1524b8f | 7103 | none | 228 | 342 | 359 | 511 | 738 | 99.9 | 761 | 2126 | 0.1 | 16.2 | 19 | 2.13 | 12.46 |
+
+On seed 7102 over half the stretches had a glitch, and **we do not know why**. 10d057a did not on that seed. After 1524b8f came a joiner's shorter patience, and a smaller share beside an upload.
+
+`homes.toml`. More than 1% were told to retry in every run, so **none of these figures counts**. The machine limited b8c97ae's first run.
+
+| Commit | Seed | Broken (promise: times) | Decode p50 | p99 | with backlog | Play p50 | p99 | Clean % | Start p50 | p99 | Retry % | Overhead % | Neighbors | CPU % | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b8c97ae | 7101 | none | 402 | 1070 | 1149 | 1317 | 2186 | 68.3 | 1250 | 5612 | 4.4 | 18.0 | 19 | 2.04 | 12.07 |
+| b8c97ae | 7102 | none | 355 | 1024 | 1090 | 1214 | 2056 | 32.7 | 1146 | 4601 | 1.7 | 18.4 | 20 | 2.13 | 12.05 |
+| b8c97ae | 7103 | **3: 1** | 377 | 957 | 1056 | 1205 | 2183 | 33.2 | 1201 | 4749 | 2.9 | 18.7 | 20 | 2.14 | 12.05 |
+| 0947ebf | 7101 | none | 329 | 864 | 984 | 1158 | 1950 | 85.9 | 1343 | 5249 | 6.5 | 18.4 | 19 | 2.18 | 12.95 |
+| 0947ebf | 7102 | none | 310 | 871 | 1047 | 1133 | 1929 | 48.6 | 1304 | 4340 | 2.0 | 18.2 | 19 | 2.16 | 13.03 |
+| 0947ebf | 7103 | none | 304 | 855 | 1037 | 1110 | 1957 | 41.9 | 1296 | 4987 | 3.2 | 17.9 | 19 | 2.15 | 12.93 |
+
+**Simulated** at 7a470ba, with `tools/scoreboard --seed 7301`, as means of three seeds:
+
+| | Broken runs | Decode p50 | p99 | with backlog | Start p50 | p99 | Retry % | Overhead % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| finals | 0 | 211 | 323 | 338 | 693 | 1,867 | 0.0 | 16.4 |
+| homes | 0 | 274 | 809 | 931 | 1,239 | 4,778 | 3.3 | 18.2 |
+| jitter | 0 | 505 | 952 | 968 | 2,323 | 6,707 | 23 | 18.7 |
+| corners | 1 | 217 | 711 | 753 | 3,487 | 9,743 | 48 | 17.0 |
+| takers | 0 | 292 | 516 | 539 | 1,535 | 5,986 | 13 | 29.1 |
+| browsers | 3 | 279 | 820 | 825 | 4,607 | 17,679 | 61 | 40.0 |
+
+`scarce.toml` kept every promise, with 75.9% whole and 5.3% patchy. **`flash.toml` has become slower**: 451 ms against 413 at 69128de (six seeds, at b5fd3ed), with or without the surplus. So has `outage.toml`, 513 against 483, and there the headroom is the cause.
+
 ## Not measured
 
 - At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the tracker's benchmark last ran in series 9,

@@ -72,14 +72,18 @@ Own delays, `tools/scoreboard --play sweep:2000 --seed N`. Every try:
 | With them, and the packet time still wrong | 23000001 | 28 of 2,000 | 1 |
 | fbc7c85 | 24000001 | 23 of 2,000 | 0 |
 | 1524b8f, stopped early | 25000001 | 19 of 1,949 | 0 |
-| 7a470ba | 26000001 | FINAL |
+| 7a470ba | 26000001 | 21 of 2,000 | 1 |
+| 17f62d8 | 27000001 | 18 of 2,000 | 1 |
 
-Of the 23, 15 have a class of viewers whose downlinks begin at 1.4 times the stream, and 7 more at 2.4 times; 7 are joiners that did not start in 15 s. The causes that we traced:
+Of the 23 at fbc7c85, 15 have a class of viewers whose downlinks begin at 1.4 times the stream, and 7 more at 2.4 times; 7 are joiners that did not start in 15 s. The causes that we traced:
 
 - A narrow downlink after a long hiccup, or while it fetches a backlog. A buffer of 50 ms makes it worse.
 - A cold start with keyframes 8.3 s apart, where missing two is a violation.
 - **A segment that hardly anyone holds**, because its roots died or the origin has just restarted. Its few holders refuse hundreds of orders, and nobody favors it. That is seed 516 now.
 - A second fault soon after the first.
+
+The saved events, 20 shuffles each, at 7a470ba: with own delays 4 of 180 runs in `hard` break (516 and 586 twice each), and 3 of 160 in `hard/open` (4324).
+At 1,800 ms, 11 of 180 and 46 of 160; 2618 on every shuffle, and 4324 on 16. So the lottery is rarer for 250 and 516, and not over.
 
 One run in some thousands still shows 21 neighbors, and the cause was not found. These stories hold on their own seed and fail on others (of 16): the overload that is shed (2), a crowd at
 500 kbit/s (4), the longest delay costing no retry (6), a relay of the advised size (4), and five more on one or two. `TwoHomes.PlayOnWhenAnAddress...` failed once in about 110 runs with real processes:
