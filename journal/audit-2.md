@@ -31,6 +31,7 @@ The checker caught all of 12 ways to spoil a record, on each of three records.
 | 8cbd3d4 | 8 of 8, with 6 to 8 not yet mended: they depend on timing | 87 | 2, from 7330000 (9) |
 | 1524b8f | 5 of 6: `refill` (7, 8); two were stopped for the next commit | 86 of 87, then 38 of 38; both stopped likewise | 2, from 7340000 (9) |
 | **7a470ba** | **8 of 8** | **87, 87 and 87** | **3**, from 7350000 (9) |
+| 17f62d8, one constant later; run by the authors with the same stories and seeds | 8 of 8 | not run | not run |
 
 A story that broke kept its seed from 8cbd3d4 on. `old_viewer` broke in every whole round: a viewer of 0e5c83c cannot be told that its version differs, as docs/tracker.md says.
 

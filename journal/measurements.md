@@ -377,6 +377,8 @@ On seed 7102 over half the stretches had a glitch, and **we do not know why**. 1
 | takers | 0 | 292 | 516 | 539 | 1,535 | 5,986 | 13 | 29.1 |
 | browsers | 3 | 279 | 820 | 825 | 4,607 | 17,679 | 61 | 40.0 |
 
+With 20,000 viewers (8cbd3d4, seed 7201), the finals kept every promise: p99 329 ms, play p50 489, start p99 1,965, and 0.28% from the origin. Homes had 814 ms, 3.9% retries, and one viewer at 98.8%.
+
 `scarce.toml` kept every promise, with 75.9% whole and 5.3% patchy. **`flash.toml` has become slower**: 451 ms against 413 at 69128de (six seeds, at b5fd3ed), with or without the surplus. So has `outage.toml`, 513 against 483, and there the headroom is the cause.
 
 ## Not measured
