@@ -366,6 +366,10 @@ On seed 7102 over half the stretches had a glitch, and **we do not know why**. 1
 | 0947ebf | 7102 | none | 310 | 871 | 1047 | 1133 | 1929 | 48.6 | 1304 | 4340 | 2.0 | 18.2 | 19 | 2.16 | 13.03 |
 | 0947ebf | 7103 | none | 304 | 855 | 1037 | 1110 | 1957 | 41.9 | 1296 | 4987 | 3.2 | 17.9 | 19 | 2.15 | 12.93 |
 
+**Takeovers** with 1,000 real processes, at 17f62d8, one run each: three kills, three freezes and three cuts. `standby.toml` (seed 7401) kept every promise. The longest pause was 1.38 s, and a handover skipped nothing.
+Its peak memory reads 583 MB, against 12.5 MB in the next run. One viewer was terminated as it started, and may have been measured before its `exec`; we did not check.
+In `standby-etcd.toml` (seed 7402), where etcd's leader dies too, the longest pause was 4.6 s, and **promise 3 broke 121 times**. The others held.
+
 **Simulated** at 7a470ba, with `tools/scoreboard --seed 7301`, as means of three seeds:
 
 | | Broken runs | Decode p50 | p99 | with backlog | Start p50 | p99 | Retry % | Overhead % |
