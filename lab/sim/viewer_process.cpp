@@ -25,6 +25,10 @@ ViewerConfig config_of(const World& world, HostId host) {
       .channel = world.key.channel, .trackers = world.trackers, .omit_media = true, .stopwatch = stopwatch};
   if (world.scenario.origin.tickets) config.ticket = ticket_for(world.crypto, world.key, host);
   config.conduct = ablation(world.options.strategy);
+  if (self.client != Client::kNative) {  // As the page does.
+    const auto first = random_for(world.scenario, "first tracker", host).below(config.trackers.size());
+    std::swap(config.trackers.front(), config.trackers[first]);
+  }
   if (self.client == Client::kPhone) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));

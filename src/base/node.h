@@ -50,6 +50,8 @@ class Node {
   // Bytes that leave over this node's line beyond its own datagrams and their Address::header_bytes().
   // Whatever stands between a node and its socket reports all that it adds, or the node overfills the line.
   virtual void note_overhead(Instant /*now*/, std::size_t /*bytes*/) {}
+  // A signal for a browser that has no channel to this host. A tracker may know who has one.
+  virtual void forward(Instant /*now*/, const Address& /*browser*/, ByteView /*message*/) {}
 
   // `buffer` holds at least kMaxDatagram bytes.
   [[nodiscard]] virtual std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) = 0;

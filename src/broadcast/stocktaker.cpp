@@ -82,7 +82,7 @@ Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
                                            : DoorState::kReached,
           .name = identity_.link.trackers.front(),
           .port = options_.origin.listen.port,
-          .last_viewers = last ? last->viewers : own.audience().viewers,
+          .last_viewers = last ? last->viewers : own.audience().viewers - own.stats().browsers_elsewhere,
           .mapping = identity_.mapping.story()};
 }
 

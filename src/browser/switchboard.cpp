@@ -13,6 +13,8 @@ constexpr Duration kOpeningLimit = 4s;
 constexpr Duration kConnectingTime = 1500ms;  // For the last six of them.
 // Longer than any link is quiet, and than a viewer takes to dial a lost neighbor again.
 constexpr Duration kIdleLimit = 6s;
+// Longer than between heartbeats: our address at our tracker is the name by which others call us.
+constexpr Duration kTrackerIdleLimit = 25s;
 constexpr Duration kRepeatInterval = 300ms;
 // A native host that has restarted still passes ICE's checks, so only our pings show that the channel is
 // gone.
@@ -203,11 +205,10 @@ void Switchboard::close(const Channel& channel) {
   channels_.remove_if([id = channel.id](const Channel& each) { return each.id == id; });
 }
 
-// A tracker's channel is kept: our address there is the name by which others call us.
 bool Switchboard::is_over(Instant now, const Channel& channel) const {
   if (!channel.open) return now - channel.created > kOpeningLimit;
   if (!channel.address.browser && channel.unanswered_since < now - kSilenceLimit) return true;
-  return now - channel.used > kIdleLimit && !is_tracker(channel.address);
+  return now - channel.used > (is_tracker(channel.address) ? kTrackerIdleLimit : kIdleLimit);
 }
 
 // Calls that are bound to fail would use up the allowance that we need for native hosts.

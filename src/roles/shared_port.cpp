@@ -10,7 +10,7 @@ void SharedPort::handle_datagram(Instant now, const Datagram& datagram) {
   // A partner has both behind one port, too.
   const bool for_tracker =
       is_tracker_datagram(datagram.bytes) &&
-      (std::ranges::count(trackers_, datagram.from) == 0 || tracking::is_announce(datagram.bytes));
+      (std::ranges::count(trackers_, datagram.from) == 0 || tracking::is_for_tracker(datagram.bytes));
   (for_tracker ? tracker_ : origin_).handle_datagram(now, datagram);
 }
 

@@ -27,6 +27,7 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
       config_(std::move(config)),
       self_(self),
       created_(now),
+      siblings_secret_(derive_random(crypto, seed, "siblings").next()),
       last_resort_(now, crypto, config_.key.channel, config_.wall_clock),
       highest_term_(config_.last_term),
       may_warn_(now + kFirstWarning) {
@@ -339,9 +340,18 @@ Announce Announcer::announcement(Instant now, Session& session) {
                                         .time = event_time(now),
                                         .token = announce.token,
                                         .spare_lanes = spare_lanes_,
-                                        .beacon = *beacon_});
+                                        .beacon = *beacon_,
+                                        .siblings = siblings_of(session.address)});
   }
   return announce;
+}
+
+Siblings Announcer::siblings_of(const Address& tracker) const {
+  Siblings siblings{siblings_secret_};
+  for (const Address& other : config_.trackers) {
+    if (other != tracker && siblings.addresses.size() < kMaxSiblings) siblings.addresses.push_back(other);
+  }
+  return siblings;
 }
 
 void Announcer::warn(Instant now, std::string warning) {

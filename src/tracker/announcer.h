@@ -115,6 +115,7 @@ class Announcer {
   void begin_run(Instant now, EventTime start, SegmentId first_segment);
   void publish_beacon(Instant now, const Beacon& beacon);
   [[nodiscard]] tracking::Announce announcement(Instant now, Session& session);
+  [[nodiscard]] tracking::Siblings siblings_of(const Address& tracker) const;
   void warn(Instant now, std::string warning);
   void reschedule();
 
@@ -125,6 +126,7 @@ class Announcer {
   std::optional<ticket::Secrets> secrets_;
   ticket::SignedPass pass_{};
   std::vector<Session> sessions_;
+  std::uint64_t siblings_secret_;
   tracking::LastResort last_resort_;
   int spare_lanes_ = 0;
   Instant decide_at_ = kNever;      // When to stop waiting for the slower trackers.

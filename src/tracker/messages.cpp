@@ -48,7 +48,7 @@ class Encoder {
     out_.u16(value.size());
     out_.bytes(value);
   }
-  void pad() { std::ranges::fill(out_.reserve(kPaddedBytes - out_.size()), 0); }
+  void pad() { std::ranges::fill(out_.reserve(std::max(kPaddedBytes, out_.size()) - out_.size()), 0); }
 
   [[nodiscard]] ByteView written() const { return out_.written(); }
 
@@ -102,7 +102,7 @@ class Decoder {
     value.assign(read.begin(), read.end());
   }
   void pad() {
-    require(size_ == kPaddedBytes);
+    require(size_ == std::max(kPaddedBytes, size_ - in_.remaining()));
     in_.bytes(in_.remaining());
   }
 
@@ -225,6 +225,9 @@ void layout(Io& io, Field<Io, Claim>& claim) {
   io.u32(claim.token);
   io.u32(claim.spare_lanes);
   layout(io, claim.beacon);
+  io.u64(claim.siblings.secret);
+  io.count(claim.siblings.addresses, kMaxSiblings);
+  for (auto& address : claim.siblings.addresses) io.address(address);
 }
 
 template <typename Io>
@@ -313,6 +316,26 @@ void layout(Io& io, Field<Io, Verdicts>& verdicts) {
 template <typename Io>
 void layout(Io& io, Field<Io, VersionNotice>& notice) {
   io.u32(notice.token);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Copy>& copy) {
+  io.u64(copy.secret);
+  io.address(copy.browser);
+  io.flags(copy.request, copy.seat, copy.statement);
+  if (copy.request) {
+    layout(io, *copy.request);
+    io.millis(copy.heartbeat);
+  }
+  if (copy.seat) io.u64(*copy.seat);
+  if (copy.statement) layout(io, *copy.statement);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, Errand>& errand) {
+  io.u64(errand.secret);
+  io.address(errand.browser);
+  io.sized(errand.message, kMaxErrand);
 }
 
 template <std::size_t kIndex = 0>

@@ -19,6 +19,8 @@ namespace mixcast::tracking {
 inline constexpr std::size_t kPaddedBytes = 512;
 inline constexpr std::size_t kMaxCandidates = 10;
 inline constexpr std::size_t kMaxStrangers = 3;
+inline constexpr std::size_t kMaxSiblings = 15;
+inline constexpr std::size_t kMaxErrand = 640;
 
 // In place of the origin's address: "where you have reached this tracker".
 inline constexpr Address kAtTracker{};
@@ -93,6 +95,12 @@ struct Knock {
   PeerId caller{};
 };
 
+// The event's other trackers, and what a datagram from one of them must show.
+struct Siblings {
+  std::uint64_t secret = 0;
+  std::vector<Address> addresses;
+};
+
 // The signed part of an announcement.
 struct Claim {
   Cookie cookie;
@@ -101,6 +109,7 @@ struct Claim {
   std::uint32_t token = 0;
   int spare_lanes = 0;
   SignedBeacon beacon;
+  Siblings siblings;
 };
 
 struct SignedClaim {
@@ -138,10 +147,30 @@ struct VersionNotice {
   std::uint32_t token = 0;
 };
 
-using Message =
-    std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts, VersionNotice>;
+// A browser's tracker to each sibling: what that browser has told it. It gets no answer.
+struct Copy {
+  std::uint64_t secret = 0;
+  Address browser;
+  std::optional<Request> request;
+  Duration heartbeat{};               // With a request: what the browser was told,
+  std::optional<std::uint64_t> seat;  // and the tag of its ticket's seat.
+  std::optional<Statement> statement;
+};
 
-constexpr bool is_announce(ByteView datagram) { return datagram.front() == 0x84; }
+// A tracker to a browser's tracker: give it this signal or introduction.
+struct Errand {
+  std::uint64_t secret = 0;
+  Address browser;
+  Bytes message;
+};
+
+using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
+                             VersionNotice, Copy, Errand>;
+
+// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy or an Errand.
+constexpr bool is_for_tracker(ByteView datagram) {
+  return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a;
+}
 
 // Returns the datagram's size. `buffer` holds at least kPaddedBytes, or with tickets kMaxDatagram.
 [[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);

@@ -36,6 +36,7 @@ bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Ins
   run_->address = datagram.from;
   run_->heard = datagram.arrived;
   run_->token = claim.token;
+  run_->siblings = claim.siblings;
   run_->last_claim = claim.time;
   run_->clock.observe(issued + claim.cookie_held, claim.time, datagram.arrived);
   // One more than it has room for, so that a strong viewer can bid for a place.

@@ -18,6 +18,7 @@ class OriginRecord {
     Instant adopted;
     Instant heard;
     int offers_left = 0;
+    Siblings siblings;
   };
 
   OriginRecord(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock);

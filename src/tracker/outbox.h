@@ -13,11 +13,13 @@ class Outbox {
 
   // Returns the size of the IP packet, or 0 if the driver is so far behind that it is dropped.
   std::size_t push(Instant now, const Address& to, const Message& message) {
-    if (queue_.size() >= kMostWaiting) return 0;
     std::array<std::uint8_t, kMaxDatagram> buffer;
-    const std::size_t size = encode(channel_, message, buffer);
-    queue_.push_back({now, to, {buffer.begin(), buffer.begin() + size}});
-    return size + to.header_bytes();
+    return push(now, to, ByteView{buffer}.first(encode(channel_, message, buffer)));
+  }
+  std::size_t push(Instant now, const Address& to, ByteView datagram) {
+    if (queue_.size() >= kMostWaiting) return 0;
+    queue_.push_back({now, to, {datagram.begin(), datagram.end()}});
+    return datagram.size() + to.header_bytes();
   }
   std::optional<Transmit> poll(ByteSpan buffer) {
     if (queue_.empty()) return std::nullopt;

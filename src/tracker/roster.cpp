@@ -35,6 +35,7 @@ Roster::Roster(Random random, int capacity)
       index_(capacity, AddressHash{random_.next()}),
       sites_(capacity, AddressHash{random_.next()}) {
   entries_.reserve(capacity);
+  browsers_by_name_.reserve(capacity);
 }
 
 Member* Roster::find(const Address& address) {
@@ -47,25 +48,26 @@ bool Roster::has_room_at(const Address& address) const {
   return found == sites_.end() || found->second.members < kMostMembersPerSite;
 }
 
-Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat) {
+Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat, const std::optional<Address>& sibling) {
   const auto [found, is_new] = index_.try_emplace(from, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back() : entries_[found->second];
   if (is_new) {
     entry.site = &sites_[site_of(from)];
     ++entry.site->members;
-    browsers_ += from.browser;
+    entry.first_address = from;
+  } else {
+    unlist(entry);
+    count_in(entry, -1);
   }
-  unlist(entry);
-  count_relay(entry, -1);
 
   entry.address = from;
+  entry.sibling = sibling;
   entry.contact = {from, request.id};
   if (!from.browser) entry.contact.address.port = request.mapped_port.value_or(from.port);
   entry.token = request.token;
   entry.reach = reach_of(from, request);
-  shed_ += request.presence.shed - entry.presence.shed;
   entry.presence = request.presence;
-  count_relay(entry, +1);
+  count_in(entry, +1);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
   entry.offers_left = std::min(request.presence.spare_lanes * kOffersPerLane, kMostOffers);
@@ -74,6 +76,16 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   const bool useless = entry.presence.shed && !entry.presence.receiving;
   if (!useless && entry.site->listed < kMostListedPerSite) list(found->second);
   return entry;
+}
+
+void Roster::follow(const Address& from, std::uint32_t token) {
+  const auto known = browsers_by_name_.find(name_of(from, token));
+  if (!from.browser || known == browsers_by_name_.end() || known->second == from) return;
+  const Address old = std::exchange(known->second, from);
+  remove(from);  // Whoever had that port has gone.
+  const Index index = index_.extract(old).mapped();
+  index_[from] = index;
+  entries_[index].address = entries_[index].contact.address = from;
 }
 
 void Roster::remove(const Address& address) {
@@ -126,7 +138,18 @@ int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
 }
 
-void Roster::count_relay(const Entry& entry, int sign) {
+std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const {
+  return index_.hash_function()(site_of(browser)) ^ token;
+}
+
+void Roster::count_in(const Entry& entry, int sign) {
+  shed_ += sign * entry.presence.shed;
+  elsewhere_ += sign * entry.sibling.has_value();
+  if (entry.address.browser) {
+    browsers_ += sign;
+    const std::uint64_t name = name_of(entry.address, entry.token);
+    sign > 0 ? void(browsers_by_name_[name] = entry.address) : void(browsers_by_name_.erase(name));
+  }
   if (!entry.presence.relay) return;
   relays_ += sign;
   if ((relays_by_ip_[entry.address.ip] += sign) == 0) relays_by_ip_.erase(entry.address.ip);
@@ -176,10 +199,8 @@ void Roster::leave_pool(Entry& entry) {
 void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
-  count_relay(entry, -1);
-  shed_ -= entry.presence.shed;
+  count_in(entry, -1);
   if (--entry.site->members == 0) sites_.erase(site_of(entry.address));
-  browsers_ -= entry.address.browser;
   index_.erase(entry.address);
   if (&entry != &entries_.back()) {
     entry = entries_.back();

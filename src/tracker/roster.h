@@ -14,6 +14,9 @@ namespace mixcast::tracking {
 struct Member {
   Address address;  // Where its requests come from.
   Contact contact;  // Where others are sent: the same, unless its router has opened another port.
+  // Where it was first heard. A browser has a new port at each tracker, and is still the same witness.
+  Address first_address;
+  std::optional<Address> sibling;  // The tracker that has this browser's channel, unless we do.
   std::uint32_t token = 0;
   Reach reach = Reach::kGuarded;
   Presence presence;
@@ -54,7 +57,10 @@ class Roster {
   // Whether the address's site may have one more member.
   [[nodiscard]] bool has_room_at(const Address& address) const;
   // Adds or updates a member, which is to be heard again within `heartbeat`.
-  Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat);
+  Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat,
+               const std::optional<Address>& sibling = {});
+  // If a browser with this token is known at another address of the same site, it is known by `from` now.
+  void follow(const Address& from, std::uint32_t token);
   void remove(const Address& address);
   // Looks at the next `count` members in turn, and forgets the expired ones.
   void sweep(Instant now, int count);
@@ -71,6 +77,8 @@ class Roster {
   // Of those in the census.
   [[nodiscard]] double open_share() const { return open_ / std::max<double>(census_.size(), 1); }
   [[nodiscard]] int browsers() const { return browsers_; }
+  // Those of them that a sibling has.
+  [[nodiscard]] int elsewhere() const { return elsewhere_; }
   [[nodiscard]] int relays() const { return relays_; }
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
@@ -117,7 +125,8 @@ class Roster {
   static int pool_of(Supply supply, int reach, int band) {
     return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
   }
-  void count_relay(const Entry& entry, int sign);
+  [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
+  void count_in(const Entry& entry, int sign);
   void list(Index index);
   void unlist(Entry& entry);
   void join_pool(Index index);
@@ -134,12 +143,14 @@ class Roster {
   std::vector<Entry> entries_;
   std::unordered_map<Address, Index, AddressHash> index_;
   std::unordered_map<Address, Site, AddressHash> sites_;
+  std::unordered_map<std::uint64_t, Address> browsers_by_name_;
   std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
   int open_ = 0;
   int browsers_ = 0;
+  int elsewhere_ = 0;
   int shed_ = 0;
   Index sweep_cursor_ = 0;
 };

@@ -17,6 +17,10 @@ constexpr int kMissedHeartbeats = 3;
 constexpr Duration kHandoverPeriod = 1min;
 constexpr int kHandoverBurst = 5;
 
+bool take_handover(Instant now, TokenBucket& handovers) {
+  return handovers.take(now, 1, 1 / to_seconds(kHandoverPeriod), kHandoverBurst * kHandoverPeriod);
+}
+
 }  // namespace
 
 TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers)
@@ -63,6 +67,26 @@ void TicketDesk::release(const Address& from) {
   if (found != by_address_.end()) found->second->second.held_until = kLongAgo;
 }
 
+std::optional<std::uint64_t> TicketDesk::seat_of(const Address& from) const {
+  const auto found = by_address_.find(from);
+  return found == by_address_.end() ? std::nullopt : std::optional{found->second->first};
+}
+
+void TicketDesk::note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat) {
+  if (seats_.size() >= capacity_) return;
+  const auto found = seats_.try_emplace(tag).first;
+  Seat& seat = found->second;
+  if (now < seat.held_until && seat.address.browser && seat.holder < browser.id) return;
+  vacate(found);
+  if (seat.holder != browser.id) {
+    take_handover(now, seat.handovers);
+    seat = {.holder = browser.id, .handovers = seat.handovers};
+  }
+  seat.address = browser.address;
+  seat.held_until = now + kMissedHeartbeats * heartbeat;
+  by_address_[browser.address] = found;
+}
+
 void TicketDesk::sweep(Instant now, double share) {
   auto seat = seats_.lower_bound(sweep_cursor_);
   for (auto left = static_cast<int>(share * static_cast<double>(seats_.size())) + 1;
@@ -81,7 +105,7 @@ bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) cons
 
 TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {
   const auto found = by_address_.find(from);
-  if (found == by_address_.end() || found->second->second.holder != viewer)
+  if (found == by_address_.end() || found->second->second.holder != viewer || found->second->second.expires == kLongAgo)
     return tl::unexpected{Flaw::kMissing};
   if (now >= found->second->second.expires) return tl::unexpected{Flaw::kExpired};
   return found->second;
@@ -99,8 +123,7 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   const auto found = seats_.try_emplace(secrets_->tag_of(crypto_, valid->seat)).first;
   Seat& seat = found->second;
   const bool taken = now < seat.held_until && seat.address != from;
-  if (seat.holder != request.id && (taken || !seat.handovers.take(now, 1, 1 / to_seconds(kHandoverPeriod),
-                                                                  kHandoverBurst * kHandoverPeriod)))
+  if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
     return tl::unexpected{Flaw::kInUse};
   vacate(found);
   release(from);

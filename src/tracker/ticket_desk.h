@@ -33,6 +33,10 @@ class TicketDesk {
   [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
                               Reply& reply);
   void release(const Address& from);
+  [[nodiscard]] std::optional<std::uint64_t> seat_of(const Address& from) const;
+  // A sibling has admitted that browser to the seat. If two trackers have each given it away, all of them side
+  // with the same viewer.
+  void note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat);
   // Looks at a share of the seats, in turn, and forgets those that no pass is left for.
   void sweep(Instant now, double share);
 
@@ -41,7 +45,7 @@ class TicketDesk {
     PeerId holder{};
     Address address;
     Instant held_until = kLongAgo;
-    Instant expires;
+    Instant expires = kLongAgo;  // Until the holder has shown its ticket here.
     Instant signed_at = kLongAgo;
     ticket::SignedPass pass{};
     TokenBucket handovers;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/guest.h"
+
 namespace mixcast {
 namespace {
 
@@ -27,6 +29,14 @@ Reach highest_reachable_from(Reach reach) {
                                     : Reach::kOpen;
 }
 
+// What siblings need of a request.
+Request report_in(Request request) {
+  request.padded = false;
+  request.retelling.reset();
+  request.ticket.reset();
+  return request;
+}
+
 }  // namespace
 
 Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed)
@@ -43,6 +53,8 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
   const std::optional<Message> message = decode(config_.channel, datagram.bytes);
+  const auto* copy = message ? std::get_if<Copy>(&*message) : nullptr;
+  const auto* errand = message ? std::get_if<Errand>(&*message) : nullptr;
   if (message && std::holds_alternative<Request>(*message)) {
     load_.note_request(now, now - datagram.arrived + outbox_.lag(now));
     handle_request(now, datagram.from, std::get<Request>(*message));
@@ -50,6 +62,10 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
     handle_announce(now, datagram, std::get<Announce>(*message));
   } else if (message && std::holds_alternative<Statement>(*message)) {
     handle_statement(now, datagram.from, std::get<Statement>(*message));
+  } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
+    handle_copy(now, datagram.from, *copy);
+  } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
+    stats_.bytes_sent += outbox_.push(now, errand->browser, errand->message);
   } else if (const auto other = other_version(config_.channel, datagram.bytes); other && other->asks) {
     ++stats_.other_versions;
     send(now, datagram.from, VersionNotice{other->token});
@@ -67,6 +83,12 @@ void Tracker::handle_wakeup(Instant now) {
 }
 
 void Tracker::handle_stop(Instant) { stopped_ = true; }
+
+void Tracker::forward(Instant now, const Address& browser, ByteView message) {
+  const Member* member = roster_.find(browser);
+  if (member != nullptr && member->sibling && origin_.run() && message.size() <= kMaxErrand)
+    send(now, *member->sibling, Errand{origin_.run()->siblings.secret, browser, {message.begin(), message.end()}});
+}
 
 std::optional<Transmit> Tracker::poll_transmit(Instant, ByteSpan buffer) { return outbox_.poll(buffer); }
 
@@ -87,6 +109,7 @@ AudienceSummary Tracker::audience() const {
 TrackerStats Tracker::stats() const {
   TrackerStats stats = stats_;
   stats.browsers = roster_.browsers();
+  stats.browsers_elsewhere = roster_.elsewhere();
   stats.knows_origin = origin_.run().has_value();
   return stats;
 }
@@ -117,10 +140,11 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   if (proven && (!is_inside(from) || config_.public_address->is_loopback()))
     viewer_reached_ = std::max(viewer_reached_, *issued);
   if (proven && !is_inside(from))
-    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size(), 1), from.browser};
+    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size() - roster_.elsewhere(), 1), from.browser};
+  if (proven) roster_.follow(from, request.token);
   if (request.leaving) {
-    if (proven) roster_.remove(from);
-    if (proven) desk_.release(from);
+    if (proven && roster_.find(from)) tell_siblings(now, {.browser = from, .request = report_in(request)});
+    if (proven) dismiss(from);
     return;
   }
   if (proven && request.retelling) origin_.hear_retelling(now, from, *request.retelling);
@@ -144,14 +168,55 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
 
 // The token proves the sender, and the answer is shorter than the statement. Joiners come first.
 void Tracker::handle_statement(Instant now, const Address& from, const Statement& statement) {
-  const Duration period = Load::heartbeat(roster_.size());
   const auto& run = origin_.run();
   if (run && run->address == from && run->token == statement.token)
-    return send(now, from, ledger_.hear_origin(now, from, statement, period));
+    return send(now, from, ledger_.hear_origin(now, from, statement, Load::heartbeat(roster_.size())));
+  if (const auto verdicts = hear_member(now, from, statement)) {
+    send(now, from, *verdicts);
+    tell_siblings(now, {.browser = from, .statement = statement});
+  }
+}
+
+std::optional<Verdicts> Tracker::hear_member(Instant now, const Address& from, const Statement& statement) {
   Member* member = roster_.find(from);
-  if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return;
-  const Ledger::Witness witness{{from, member->contact.id}, member->voter, Roster::site_members(*member)};
-  send(now, from, ledger_.hear(now, witness, statement, period));
+  if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return std::nullopt;
+  const Ledger::Witness witness{{member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
+  return ledger_.hear(now, witness, statement, Load::heartbeat(roster_.size()));
+}
+
+// The sibling has proved the browser's address, checked its ticket and admitted it.
+void Tracker::handle_copy(Instant now, const Address& sibling, const Copy& copy) {
+  const Address& from = copy.browser;
+  if (copy.statement) std::ignore = hear_member(now, from, *copy.statement);
+  if (!copy.request) return;
+  roster_.follow(from, copy.request->token);
+  if (copy.request->leaving) return dismiss(from);
+  if (copy.seat) desk_.note_taken(now, *copy.seat, {from, copy.request->id}, copy.heartbeat);
+  if (!roster_.find(from) && !has_room_for(from)) return;
+  count_report(roster_.hear(now, from, *copy.request, copy.heartbeat, sibling).presence);
+}
+
+void Tracker::count_report(const Presence& report) {
+  if (!report.receiving || report.waiting || report.relay) return;
+  stats_.decode_ages.add(report.decode_age);
+  stats_.play_ages.add(report.play_age);
+}
+
+void Tracker::dismiss(const Address& member) {
+  roster_.remove(member);
+  desk_.release(member);
+}
+
+// A guest's address means something only here.
+void Tracker::tell_siblings(Instant now, Copy copy) {
+  if (!copy.browser.browser || is_guest(copy.browser) || !origin_.run()) return;
+  copy.secret = origin_.run()->siblings.secret;
+  const Message message{std::move(copy)};
+  for (const Address& sibling : origin_.run()->siblings.addresses) send(now, sibling, message);
+}
+
+bool Tracker::is_sibling(std::uint64_t secret) const {
+  return origin_.run() && origin_.run()->siblings.secret == secret;
 }
 
 // The address may be forged, so this changes nothing and troubles nobody else.
@@ -183,10 +248,8 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
   reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
-  if (const Presence& report = request.presence; report.receiving && !report.waiting && !report.relay) {
-    stats_.decode_ages.add(report.decode_age);
-    stats_.play_ages.add(report.play_age);
-  }
+  count_report(request.presence);
+  if (from.browser) tell_siblings(now, {.browser = from, .request = report_in(request), .heartbeat = reply.heartbeat, .seat = desk_.seat_of(from)});
 
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
@@ -307,8 +370,12 @@ bool Tracker::offers_origin() const {
 }
 
 void Tracker::introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller) {
-  send(now, to, Introduce{token, caller});
   ++stats_.introductions;
+  const Message message = Introduce{token, caller};
+  const Member* member = to.browser ? roster_.find(to) : nullptr;
+  if (member == nullptr || !member->sibling) return send(now, to, message);
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  forward(now, to, ByteView{buffer}.first(encode(config_.channel, message, buffer)));
 }
 
 void Tracker::send(Instant now, const Address& to, const Message& message) {

@@ -27,7 +27,7 @@ struct TrackerConfig {
 struct Visit {
   Instant time;
   bool goodbye = false;
-  int viewers = 0;  // How many there were then.
+  int viewers = 0;  // How many came to this tracker then.
   bool browser = false;
 };
 
@@ -41,6 +41,7 @@ struct TrackerStats {
   std::uint64_t dropped = 0;         // Malformed, replayed and forged datagrams.
   std::uint64_t other_versions = 0;  // Questions in another version of the protocol.
   int browsers = 0;                  // Among the viewers, now.
+  int browsers_elsewhere = 0;        // Those of them whose channel is to another tracker.
   bool knows_origin = false;
   std::optional<Visit> last_from_outside;
   // One count for each report of a viewer that plays.
@@ -50,6 +51,9 @@ struct TrackerStats {
 
 // Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
 // soon tell it again. docs/tracker.md describes the protocol.
+//
+// A native viewer talks to every tracker, and a browser to one, which copies what it hears to its *siblings*.
+// So each of them knows the whole audience.
 class Tracker final : public Node {
  public:
   Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed);
@@ -57,6 +61,7 @@ class Tracker final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
+  void forward(Instant now, const Address& browser, ByteView message) override;
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override;
@@ -79,6 +84,13 @@ class Tracker final : public Node {
   void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
   void handle_request(Instant now, const Address& from, const Request& request);
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
+  void handle_copy(Instant now, const Address& sibling, const tracking::Copy& copy);
+  [[nodiscard]] std::optional<tracking::Verdicts> hear_member(Instant now, const Address& from,
+                                                              const tracking::Statement& statement);
+  void count_report(const Presence& report);
+  void dismiss(const Address& member);
+  void tell_siblings(Instant now, tracking::Copy copy);
+  [[nodiscard]] bool is_sibling(std::uint64_t secret) const;
   void serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply);
   void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
   void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;

@@ -57,6 +57,11 @@ TrackerClient::TrackerClient(Instant now, const Crypto& crypto, const ChannelId&
   reschedule(now);
 }
 
+void TrackerClient::keep_to_one_tracker(Instant now) {
+  if (sessions_.size() > 1) homing_ = std::make_unique<Homing>(now, sessions_, Random{random_.next()});
+  reschedule(now);
+}
+
 void TrackerClient::set_presence(const Presence& presence) {
   const bool began = presence.receiving && !presence_.receiving;
   const bool changed = presence.receiving != presence_.receiving || presence.shed != presence_.shed ||
@@ -96,12 +101,15 @@ void TrackerClient::miss_origin(Instant now) {
 void TrackerClient::check_origin(Instant now) {
   if (leaving_ || now - checked_origin_ < kOriginCheck) return;
   checked_origin_ = now;
+  // The origin's own tracker would have failed with it.
+  if (homing_ && sessions_.back().address() == origin_) homing_->try_another(sessions_);
   for (TrackerSession& session : sessions_) session.report_now();
   reschedule(now);
 }
 
 void TrackerClient::note_birth(Instant now, EventTime born) {
   last_birth_ = now;
+  if (homing_) homing_->note_fed(now);
   if (clock_.known()) clock_.observe_reached(now, born);
 }
 
@@ -133,6 +141,7 @@ void TrackerClient::handle_datagram(Instant now, const Datagram& datagram) {
 void TrackerClient::handle_wakeup(Instant now) {
   if (now < next_wakeup_ || leaving_) return;
   if (!joined_ && now >= patience_ends_) report_refusal(now);
+  if (homing_) homing_->handle_wakeup(now, sessions_);
   if (now >= next_ask()) ask(now);
   reschedule(now);
 }
@@ -168,6 +177,7 @@ std::optional<Transmit> TrackerClient::poll_transmit(Instant now, ByteSpan buffe
     transmit = {.to = due->address(), .size = encode_version_1_question(channel_, due->token(), buffer)};
   } else if (due != sessions_.end()) {
     transmit = {.to = due->address(), .size = encode(channel_, request_for(now, *due), buffer)};
+    if (homing_) homing_->note_request(now, *due);
     if (leaving_) sessions_.erase(due);
   }
   reschedule(now);
@@ -210,7 +220,11 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
   auto* reply = std::get_if<Reply>(&message);
   if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
-  if (reply) return handle_reply(now, datagram.arrived, *session, *reply);
+  if (reply) {
+    const bool genuine = handle_reply(now, datagram.arrived, *session, *reply);
+    if (genuine && homing_) homing_->note_reply(sessions_, datagram.from);
+    return genuine;
+  }
 
   if (auto* verdicts = std::get_if<Verdicts>(&message); verdicts && verdicts->token == session->token()) {
     push_news(std::move(*verdicts));
@@ -379,6 +393,7 @@ void TrackerClient::reschedule(Instant now) {
   wallet_.review(now, sessions_, presence_.receiving);
   Instant next = std::min(next_ask(), joined_ ? kNever : patience_ends_);
   for (const TrackerSession& session : sessions_) next = std::min(next, session.due());
+  if (homing_) next = std::min(next, homing_->next_wakeup());
   if (leaving_) next = sessions_.empty() ? kNever : now;
   next_wakeup_ = knocks_.empty() && !asking_origin_ ? std::max(next, now) : now;
 }

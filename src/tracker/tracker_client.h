@@ -9,6 +9,7 @@
 #include "crypto/crypto.h"
 #include "tracker/beacon.h"
 #include "tracker/clock_bounds.h"
+#include "tracker/homing.h"
 #include "tracker/nat_detector.h"
 #include "tracker/presence.h"
 #include "tracker/tracker_session.h"
@@ -32,13 +33,15 @@ struct RetryLater {
 };
 using TrackerNews = std::variant<Candidates, Introduction, RetryLater, tracking::Verdicts>;
 
-// A viewer's dealings with all of its trackers, and its reading of the event clock.
+// A viewer's dealings with its trackers, and its reading of the event clock.
 class TrackerClient {
  public:
   TrackerClient(Instant now, const Crypto& crypto, const ChannelId& channel,
                 const std::vector<Address>& trackers, PeerId self, const Seed& seed);
 
   void set_ticket(std::string ticket) { wallet_.set_ticket(std::move(ticket)); }
+  // For a browser, before anything is sent: see Homing.
+  void keep_to_one_tracker(Instant now);
   void set_presence(const Presence& presence);
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
@@ -112,6 +115,7 @@ class TrackerClient {
   Random random_;
   tracking::Wallet wallet_;
   std::vector<tracking::TrackerSession> sessions_;
+  std::unique_ptr<tracking::Homing> homing_;  // Only in a browser that has a choice.
   Presence presence_;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
@@ -120,7 +124,6 @@ class TrackerClient {
   Signature beacon_signature_{};
   std::optional<Address> origin_;
   tracking::Matcher with_origin_;
-  bool asking_origin_ = false;
   Instant checked_origin_ = kLongAgo;
   tracking::ClockBounds clock_;
   SegmentId clock_run_ = 0;
@@ -138,6 +141,7 @@ class TrackerClient {
   bool joined_ = false;  // We have had candidates.
   Instant patience_ends_;
   bool leaving_ = false;
+  bool asking_origin_ = false;
   std::optional<bool> reaches_browsers_;
 
   std::vector<TrackerNews> news_;

@@ -60,6 +60,23 @@ TEST(Browsers, ACrowdGetsInByWayOfTheOriginsOwnTracker) {
   EXPECT_LE(mesh.figure("origin_share"), 0.2);
 }
 
+// Those who join meanwhile must call browsers that sit on other trackers, or that have just moved.
+TEST(Browsers, SpreadOverFourTrackersAndOutlastTheLossOfTwo) {
+  Mesh mesh({.viewers = 40,
+             .duration = 50s,
+             .toml = R"(
+    origin = {trackers = 4}
+    network = {region_shares = [1.0], region_rtt_ms = [[80]]}
+    audience.class = [{client = "browser", nat = "port_restricted"}]
+    event = [{at_s = 12, action = "tracker_restart", count = 2, for_s = 100},
+             {at_s = 12, over_s = 4, action = "join", share = 0.25},
+             {at_s = 14, over_s = 10, action = "crash", share = 0.15}])",
+             .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("origin_share"), 0.2);
+}
+
 TEST(Browsers, GetMoreAndSmallerPacketsThanAnAudienceWithout) {
   const auto packets = [](const char* client) {
     Mesh mesh({.viewers = 1, .toml = fmt::format("audience.class = [{{client = '{}'}}]", client)});

@@ -7,6 +7,7 @@ void record(Host& host, TrackerNews news) {
   if (auto* batch = std::get_if<Candidates>(&news)) host.batches.push_back(*batch);
   if (auto* introduction = std::get_if<Introduction>(&news)) host.callers.push_back(introduction->caller);
   if (auto* retry = std::get_if<RetryLater>(&news)) host.retries.push_back(*retry);
+  if (auto* verdicts = std::get_if<tracking::Verdicts>(&news)) host.verdicts.push_back(*verdicts);
 }
 
 // The three roles are driven alike.
@@ -39,6 +40,19 @@ Host& World::add_viewer(Line line, std::string ticket) {
     host.viewer = std::make_unique<TrackerClient>(now, real_crypto(), key_.channel, trackers_,
                                                   host.contact.id, next_seed());
     host.viewer->set_ticket(ticket);
+  });
+  return host;
+}
+
+Host& World::add_browser(int home, Line line, std::string ticket) {
+  line.browser = true;
+  Host& host = add_host(line);
+  std::vector<Address> trackers = trackers_;
+  std::swap(trackers.front(), trackers[home]);
+  call(host, [&](Instant now) {
+    host.viewer = std::make_unique<TrackerClient>(now, real_crypto(), key_.channel, trackers, host.contact.id, next_seed());
+    host.viewer->set_ticket(ticket);
+    host.viewer->keep_to_one_tracker(now);
   });
   return host;
 }

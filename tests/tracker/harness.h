@@ -48,6 +48,7 @@ struct Host {
   std::vector<Candidates> batches;
   std::vector<Contact> callers;
   std::vector<RetryLater> retries;
+  std::vector<tracking::Verdicts> verdicts;
   std::vector<std::string> warnings;
   std::vector<Packet> inbox;  // Only while it runs nothing.
   std::int64_t bytes_sent = 0;
@@ -67,6 +68,8 @@ class World {
 
   Host& add_host(Line line = {});
   Host& add_viewer(Line line = {}, std::string ticket = {});
+  // It keeps to one tracker, at first to `home`.
+  Host& add_browser(int home, Line line = {}, std::string ticket = {});
   // Viewers that join 20 ms apart and then report `presence`.
   std::vector<Host*> add_audience(int count, Line line = {},
                                   Presence presence = {.receiving = true, .spare_lanes = 6});

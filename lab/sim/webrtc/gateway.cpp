@@ -71,7 +71,10 @@ void Gateway::handle_sctp(Instant now, const Datagram& datagram, Channel& channe
   if (message.empty()) return;
   const Address from{datagram.from.ip, datagram.from.port, true};
   if (!rtc::is_signal(message)) return node_.handle_datagram(now, {from, message, datagram.arrived});
-  if (const auto errand = rtc::serve_signal(from, message)) send(now, errand->to, errand->message);
+  const auto errand = rtc::serve_signal(from, message);
+  if (!errand) return;
+  if (channels_.contains({errand->to.ip, errand->to.port})) return send(now, errand->to, errand->message);
+  node_.forward(now, errand->to, errand->message);
 }
 
 void Gateway::send(Instant now, Address to, ByteView message, const Transmit& about) {
