@@ -1,20 +1,13 @@
 // One tracker process, on real sockets and with real cryptography, under a crowd of real TrackerClients.
 // Each client has its own address in 127.0.0.0/8. Their knocks are dropped, so that all seem to be behind
 // NAT and every candidate costs an introduction.
-#include <netinet/in.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include <csignal>
-#include <cstring>
 #include <future>
 #include <queue>
-#include <thread>
 
-#include "net/udp_socket.h"
-#include "roles/run_tracker.h"
-#include "tracker/announcer.h"
+#include "bench/tracker_rig.h"
 #include "tracker/tracker_client.h"
 
 namespace mixcast {
@@ -35,49 +28,6 @@ struct Outcome {
   Duration introduced = Duration::max();  // The second round trip, with introductions sent.
   std::optional<Duration> told_to_wait;
   std::size_t candidates = 0;  // In the introduced batch.
-};
-
-// One socket that speaks from many loopback addresses.
-class ManyAddressSocket {
- public:
-  ManyAddressSocket() : fd_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)) {
-    const int on = 1;
-    const int buffer_bytes = 4 << 20;
-    MIXCAST_CHECK(setsockopt(fd_.get(), IPPROTO_IP, IP_PKTINFO, &on, sizeof on) == 0);
-    setsockopt(fd_.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 3);
-    setsockopt(fd_.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
-  }
-
-  void send(std::uint32_t from_ip, const Address& to, ByteSpan bytes) {
-    Envelope envelope{bytes};
-    envelope.peer = {AF_INET, htons(to.port), {htonl(to.v4_ip())}};
-    const in_pktinfo info{.ipi_spec_dst = {htonl(from_ip)}};
-    cmsghdr* control = CMSG_FIRSTHDR(&envelope.header);
-    *control = {CMSG_LEN(sizeof info), IPPROTO_IP, IP_PKTINFO};
-    std::memcpy(CMSG_DATA(control), &info, sizeof info);
-    sendmsg(fd_.get(), &envelope.header, 0);
-  }
-  // The address that it was sent to, and its bytes.
-  std::optional<std::pair<std::uint32_t, ByteSpan>> receive(ByteSpan buffer) {
-    Envelope envelope{buffer};
-    const ssize_t size = recvmsg(fd_.get(), &envelope.header, 0);
-    if (size < 0) return std::nullopt;
-    in_pktinfo info;
-    std::memcpy(&info, CMSG_DATA(CMSG_FIRSTHDR(&envelope.header)), sizeof info);
-    return {{ntohl(info.ipi_addr.s_addr), buffer.first(size)}};
-  }
-
- private:
-  struct Envelope {
-    explicit Envelope(ByteSpan bytes) : vector{bytes.data(), bytes.size()} {}
-
-    iovec vector;
-    sockaddr_in peer{};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control{};
-    msghdr header{&peer, sizeof peer, &vector, 1, control.data(), control.size(), 0};
-  };
-
-  Fd fd_;
 };
 
 // One thread's share of the joiners.
@@ -171,43 +121,6 @@ class Crowd {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 };
 
-// Plays the origin's part, and returns the largest audience that the tracker reported.
-int announce(const EventKey& key, const Address& tracker, Duration length) {
-  UdpSocket socket = UdpSocket::bind(Address::loopback(0)).value();
-  const Instant start = host_now();
-  Announcer announcer{start, real_crypto(), {key, {tracker}, 1500ms, wall_clock()}, PeerId{1}, fresh_seed()};
-  int largest = 0;
-  for (Instant now = start; now < start + length; now = host_now()) {
-    for (const Datagram& datagram : socket.receive()) announcer.handle_datagram(now, datagram);
-    announcer.handle_wakeup(now);
-    while (const auto out = announcer.poll_transmit(now, socket.send_buffer()))
-      socket.queue(out->to, out->size);
-    socket.flush();
-    largest = std::max(largest, announcer.audience(now).value_or(AudienceSummary{}).viewers);
-    std::this_thread::sleep_for(1ms);
-  }
-  return largest;
-}
-
-pid_t start_tracker(const ChannelId& channel, const Address& address) {
-  const pid_t child = fork();
-  MIXCAST_CHECK(child >= 0);
-  if (child > 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  _exit(run_tracker({.channel = channel, .listen = address}) ? 0 : 1);
-}
-
-void print_spread(std::string_view name, std::vector<Duration> times) {
-  std::ranges::sort(times);
-  const auto at = [&](double share) {
-    const Duration time = times[static_cast<std::size_t>(share * static_cast<double>(times.size() - 1))];
-    return time == Duration::max() ? "never" : fmt::format("{:.1f}", to_ms(time));
-  };
-  if (times.empty()) return;
-  fmt::print("  {:<22}{:>7}   min {}  p50 {}  p99 {}  max {}\n", name, times.size(), at(0), at(0.5), at(0.99),
-             at(1));
-}
-
 void print_outcomes(const std::vector<Outcome>& outcomes) {
   std::vector<Duration> first_word, introduced, waits;
   double candidates = 0;
@@ -227,7 +140,7 @@ void print_outcomes(const std::vector<Outcome>& outcomes) {
 void run(const Trial& trial, const EventKey& key, const Address& address, pid_t tracker) {
   fmt::print("{} joiners at {} a second, for {:.0f} s\n", trial.joiners, trial.per_second,
              to_seconds(trial.length));
-  auto audience = std::async(std::launch::async, announce, key, address, trial.length + 1s);
+  auto audience = std::async(std::launch::async, announce, key, std::vector{address}, trial.length + 1s);
   std::this_thread::sleep_for(500ms);
   std::vector<std::future<std::vector<Outcome>>> crowds;
   for (int part = 0; part < kCrowdThreads; ++part) {
@@ -247,8 +160,6 @@ void run(const Trial& trial, const EventKey& key, const Address& address, pid_t 
   fmt::print("  viewers_held {}  tracker_peak_mib {:.0f}  tracker_cpu_s {:.1f} user + {:.1f} system\n", held,
              usage.ru_maxrss / 1024.0, seconds(usage.ru_utime), seconds(usage.ru_stime));
 }
-
-Address free_address() { return UdpSocket::bind(Address::loopback(0)).value().local_address(); }
 
 }  // namespace
 }  // namespace mixcast

@@ -47,6 +47,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
            {"tracker_joins_total", "Viewers admitted.", stats.joins},
            {"tracker_refusals_total", "Times that a viewer was told to retry.", stats.refusals},
            {"tracker_introductions_total", "Introductions sent.", stats.introductions},
+           {"tracker_errands_total", "Signals and introductions given to browsers for other trackers.", stats.errands},
            {"tracker_browsers", "Browsers that keep to this tracker.", stats.browsers - stats.browsers_elsewhere},
            {"audience_viewers", "Viewers known to the tracker.", all.viewers},
            {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},

@@ -66,6 +66,7 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
     handle_copy(now, datagram.from, *copy);
   } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
     stats_.bytes_sent += outbox_.push(now, errand->browser, errand->message);
+    ++stats_.errands;
   } else if (const auto other = other_version(config_.channel, datagram.bytes); other && other->asks) {
     ++stats_.other_versions;
     send(now, datagram.from, VersionNotice{other->token});

@@ -37,6 +37,7 @@ struct TrackerStats {
   std::uint64_t joins = 0;
   std::uint64_t refusals = 0;
   std::uint64_t introductions = 0;
+  std::uint64_t errands = 0;         // Run for siblings.
   std::uint64_t bytes_sent = 0;      // Whole IP packets.
   std::uint64_t dropped = 0;         // Malformed, replayed and forged datagrams.
   std::uint64_t other_versions = 0;  // Questions in another version of the protocol.

@@ -89,6 +89,46 @@ test("Chromium and Firefox watch and relay, through NATs and an origin's restart
     assert.deepEqual([...first.troubles, ...second.troubles], []);
   }));
 
+test("browsers on different trackers call each other, and the loss of a tracker costs no picture", () =>
+  Show.of(async (show) => {
+    const { internet, broadcast } = await stage(show);
+    const servers = [await internet.home({ nat: "none" }), await internet.home({ nat: "none" })];
+    await broadcast(...servers.flatMap(({ ip }) => ["--tracker", `${ip}:7700`]));
+    const channel = show.link.match(/[0-9a-f]{64}/)[0];
+    const trackers = servers.map(({ enter }) =>
+      show.run("env", [...enter, MIXCAST, "tracker", "--channel", channel, "--listen", "0.0.0.0:7700", "--metrics", "127.0.0.1:9100"]),
+    );
+    const metric = ({ enter }, name) => {
+      const metrics = execFileSync("env", [...enter, "node", "-e", 'fetch("http://127.0.0.1:9100/metrics").then((reply) => reply.text()).then(console.log)']);
+      return Number(metrics.toString().match(new RegExp(`^mixcast_${name} (\\d+)`, "m"))[1]);
+    };
+    const counted = (server) => `${metric(server, "tracker_browsers")} of ${metric(server, "audience_viewers")}`;
+    // The page draws the first tracker in its link. The origin's own is left out of it.
+    const open = async (...order) => {
+      const page = await openPage(show, "about:blank", { home: await internet.home() });
+      await page.addInitScript(() => (Math.random = () => 0));
+      await page.goto(show.page.replace(/#.*?\//, `#${order.map((index) => `${servers[index].ip}:7700`)}/`));
+      await untilLive(page, DELAY_MS);
+      return page;
+    };
+
+    const pages = [await open(0, 1), await open(1, 0)];
+    await until("each tracker has one, and counts both", () => servers.every((server) => counted(server) === "1 of 2"));
+    await until("the call and its reply have crossed", () => servers.every((server) => metric(server, "tracker_errands_total") > 0));
+    for (const page of pages) await until("it is linked to the other", async () => (await statusOf(page)).neighbors === 2);
+
+    await pages[0].evaluate(() => {
+      window.states = new Set();
+      window.peer.addEventListener("status", () => window.states.add(window.peer.status.state));
+    });
+    await trackers[0].stop("SIGKILL");
+    pages.push(await open(0, 1));
+    await until("the other tracker has them all", () => counted(servers[1]) === "3 of 3");
+    for (const page of pages) await until("it is linked to all others", async () => (await statusOf(page)).neighbors === 3);
+    assert.deepEqual(await pages[0].evaluate(() => [...window.states]), ["live"]);
+    await Promise.all(pages.map((page) => assertExact(show, page)));
+  }));
+
 test("without UDP the page goes through a relay, over HTTPS; a phone uploads nothing; a cut link says so", () =>
   Show.of(async (show) => {
     const { internet, broadcast } = await stage(show);

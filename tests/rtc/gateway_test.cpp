@@ -26,6 +26,7 @@ class Echo final : public Node {
   void handle_wakeup(Instant) override {}
   void handle_stop(Instant) override {}
   void note_overhead(Instant, std::size_t bytes) override { counted += bytes; }
+  void forward(Instant, const Address& browser, ByteView) override { forwarded_to.push_back(browser); }
   std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
     if (replies_.empty()) return std::nullopt;
     const auto [to, bytes] = replies_.front();
@@ -38,6 +39,7 @@ class Echo final : public Node {
   bool finished() const override { return false; }
 
   std::vector<Address> heard_from;
+  std::vector<Address> forwarded_to;
   std::size_t counted = 0;  // As a pacer would.
 
  private:
@@ -252,6 +254,14 @@ TEST_F(GatewayTest, AStrangerCanNeitherCallNorBeCalled) {
   say(fan, write_signal(Signal::kPassOn, {stranger.as_browser(), datagram}));
   EXPECT_THAT(fan.messages, IsEmpty());
   EXPECT_THAT(stranger.messages, IsEmpty());
+}
+
+TEST_F(GatewayTest, AMembersSignalForABrowserWithoutAChannelIsLeftToTheNode) {
+  const Address elsewhere{Address::v4(3, 3).ip, 3, true};
+  say(connect(Address::v4(2, 2)), write_signal(Signal::kPassOn, {elsewhere, datagram}));
+  EXPECT_THAT(node.forwarded_to, IsEmpty());
+  say(join(Address::v4(1, 1)), write_signal(Signal::kPassOn, {elsewhere, datagram}));
+  EXPECT_THAT(node.forwarded_to, ElementsAre(elsewhere));
 }
 
 TEST_F(GatewayTest, StrangersThatStayGiveWayToANewcomerButMembersDoNot) {

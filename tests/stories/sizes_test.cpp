@@ -68,7 +68,7 @@ TEST(Browsers, SpreadOverFourTrackersAndOutlastTheLossOfTwo) {
     origin = {trackers = 4}
     network = {region_shares = [1.0], region_rtt_ms = [[80]]}
     audience.class = [{client = "browser", nat = "port_restricted"}]
-    event = [{at_s = 12, action = "tracker_restart", count = 2, for_s = 100},
+    event = [{at_s = 12, action = "tracker_restart", count = 2, for_s = [100, 100]},
              {at_s = 12, over_s = 4, action = "join", share = 0.25},
              {at_s = 14, over_s = 10, action = "crash", share = 0.15}])",
              .own_delays = true});
