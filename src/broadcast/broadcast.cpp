@@ -105,7 +105,7 @@ class Director {
     if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
       tell(relays_ < before,
            fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
-    page_.update({.viewers = stock.sample.viewers, .tunnels_full = tunnels_full_});
+    page_.update({.viewers = stock.sample.viewers, .on_air = stock.has_input, .tunnels_full = tunnels_full_});
     room_.update(verdict, stock.sample);
     stock.vitals.ailment = verdict.ailment;
     report_(std::move(stock.vitals));

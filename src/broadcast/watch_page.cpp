@@ -70,6 +70,7 @@ Result<http::Response> read_poster(const Path& path) {
 struct WatchPage::Site {
   const std::string folder;  // Only those who have the link know it.
   const http::Response poster;
+  const std::string starts_at;
   json event;
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
@@ -88,6 +89,7 @@ struct WatchPage::Site {
 
   void note(const News& news) {
     event["viewers"] = news.viewers;
+    event["starts_at"] = news.on_air ? "" : starts_at;  // An event may begin early.
     event["tunnel"] = news.ended ? "closed" : news.tunnels_full ? "full" : "open";
     event["ended"] = news.ended;
   }
@@ -107,8 +109,8 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   if (!poster) return fail("{}", poster.error());
   const std::shared_ptr<Site> site{new Site{.folder = fmt::format("/{}/", to_hex(event.channel)),
                                             .poster = std::move(*poster),
+                                            .starts_at = options.starts_at,
                                             .event = {{"title", options.title},
-                                                      {"starts_at", options.starts_at},
                                                       {"poster", options.poster.empty() ? "" : "poster"}}}};
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),

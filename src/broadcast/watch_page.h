@@ -23,6 +23,7 @@ class WatchPage {
  public:
   struct News {
     std::int64_t viewers = 0;
+    bool on_air = false;
     bool tunnels_full = false;
     bool ended = false;
   };

@@ -1,7 +1,9 @@
 // Headless Chromium, and what a person would see in it.
-import { execSync } from "node:child_process";
+import { execSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { existsSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
+import { createServer } from "node:net";
 import { join } from "node:path";
 
 import { until } from "./harness.mjs";
@@ -17,26 +19,44 @@ const { chromium } = require("playwright-core");
 
 const pathOf = (program) => execSync(`command -v ${program}`).toString().trim();
 
+// A program that runs the one at `path` in `home`.
+function installAt(show, home, path) {
+  const script = join(show.folder, `browser-${home.ip}`);
+  writeFileSync(script, `#!/bin/sh\nexec ${home.enter.join(" ")} ${path} "$@"\n`, { mode: 0o755 });
+  return script;
+}
+
+// A port on our loopback address that leads to the same port on `home`'s.
+async function portInto(show, home) {
+  const server = createServer((socket) => {
+    const pipe = `process.stdin.pipe(net.connect(${server.address().port}, "127.0.0.1")).pipe(process.stdout)`;
+    const { stdin, stdout } = spawn("env", [...home.enter, "node", "-e", pipe], { stdio: ["pipe", "pipe", "ignore"] });
+    for (const stream of [socket, stdin]) stream.on("error", () => {}); // The browser has closed.
+    stdout.pipe(socket).pipe(stdin);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  show.atEnd(() => server.close());
+  return server.address().port;
+}
+
 // `home`, from internet.mjs, is where it runs. Other options are those of Playwright's launch().
 export async function launchChromium(show, home, { args = ["--ignore-certificate-errors"], ...options } = {}) {
   let executablePath = process.env.CHROMIUM ?? pathOf("chromium");
-  if (home) {
-    const script = `#!/bin/sh\nexec ${home.enter.join(" ")} ${executablePath} "$@"\n`;
-    writeFileSync((executablePath = join(show.folder, `chromium-${home.ip}`)), script, { mode: 0o755 });
-  }
+  if (home) executablePath = installAt(show, home, executablePath);
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", ...args], ...options });
   show.atEnd(() => browser.close());
   return browser;
 }
 
 // Playwright drives only a Firefox of its own making. This page has the same evaluate() and textContent().
-export async function openInFirefox(show, url) {
+export async function openInFirefox(show, url, home) {
   const release = Number(execSync("firefox-esr --version").toString().match(/\d+/));
   if (release < 144) throw new Error(`Firefox ${release} cannot join the mesh: install Debian's security updates`);
   const browser = await require("puppeteer-core").launch({
     product: "firefox",
     protocol: "webDriverBiDi",
-    executablePath: pathOf("firefox-esr"),
+    executablePath: installAt(show, home, pathOf("firefox-esr")),
+    debuggingPort: await portInto(show, home),
   });
   show.atEnd(() => browser.close());
   const page = await browser.newPage();

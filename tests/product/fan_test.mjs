@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { hasWasm, launchChromium, pictureAge, says, untilHeard } from "./browser.mjs";
-import { Show, until } from "./harness.mjs";
+import { getJson, Show, until } from "./harness.mjs";
 import { installProbe } from "./probe.mjs";
 
 const LAPTOP = { width: 1366, height: 640 }; // What a browser leaves of 1366 x 768.
@@ -51,6 +51,9 @@ test("early, during a break, and too late, the page says so in the organizer's n
     await moves(page);
     await says(page, "#viewers", /^1 watching$/);
     assert.ok(await page.isHidden("#behind"));
+    // It has begun early, so a newcomer is not told to come back later.
+    const announced = () => getJson(`${show.page.split("#")[0]}${show.link.match(/[0-9a-f]{64}/)}/event.json`);
+    await until("the start time is withdrawn", async () => (await announced()).starts_at === "", 10);
 
     await encoder.stop();
     await says(page, "#headline", /right back/);

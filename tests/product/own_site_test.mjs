@@ -84,6 +84,19 @@ test("the component plays in an HTTPS site without UDP, with a ticket, and only 
     assert.deepEqual(await frame.locator("#screen").boundingBox(), await first.locator("mixcast-player").boundingBox());
     assert.ok(await first.$eval("mixcast-player", (player) => player.muted));
 
+    // In a frame as narrow as a phone, no words cover others.
+    const waiting = await visit(await show.ticket());
+    await waiting.$eval("mixcast-player", (player) => (player.style.width = "320px"));
+    await says(waiting, "output", /blocked/);
+    const boxes = await waiting.frames().at(-1).$$eval("#title, #badge, #way label, #way small, #headline, #detail", (all) =>
+      all.filter((each) => each.checkVisibility()).map((each) => ({ ...each.getBoundingClientRect().toJSON(), text: each.textContent })),
+    );
+    for (const [index, a] of boxes.entries()) {
+      assert.ok(a.top >= 0 && a.bottom <= 180, `"${a.text}" is cut off`);
+      for (const b of boxes.slice(0, index)) assert.ok(a.left >= b.right || b.left >= a.right || a.top >= b.bottom || b.top >= a.bottom, `"${a.text}" meets "${b.text}"`);
+    }
+    await waiting.close();
+
     const second = await visit(await show.ticket());
     await first.$eval("mixcast-player", (player) => player.pause());
     await says(first, "output", /paused/);

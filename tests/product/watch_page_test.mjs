@@ -62,7 +62,7 @@ test("Chromium and Firefox watch and relay, through NATs and an origin's restart
     const pages = [
       await openPage(show, show.page, { home: await internet.home() }),
       await openPage(show, show.page, { home: await internet.home() }),
-      await openInFirefox(show, show.page),
+      await openInFirefox(show, show.page, await internet.home()),
     ];
     const [first, second, firefox] = pages;
     const allLive = () => Promise.all(pages.map((page) => untilLive(page, DELAY_MS)));
