@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <set>
+#include <unordered_map>
 
+#include "base/address_hash.h"
 #include "base/fair_share.h"
 #include "rtc/dtls.h"
 #include "rtc/sctp.h"
@@ -47,9 +48,15 @@ class Gateway final : public Node {
     TokenBucket checks;
     bool stranger = true;
   };
-  using Channels = std::map<Address, Channel>;  // By the address on the wire.
+  using Channels = std::unordered_map<Address, Channel, AddressHash>;  // By the address on the wire.
+  // The members at one IP address.
+  struct Household {
+    int members = 0;
+    TokenBucket lookups;
+  };
 
   void handle_stun(Instant now, const Datagram& datagram);
+  [[nodiscard]] bool take_lookup(Instant now, const Address& from);
   void handle_hello(Instant now, const Datagram& datagram);
   void handle_record(Instant now, const Datagram& datagram, Channels::iterator channel);
   void handle_message(Instant now, const Datagram& message, Channel& channel);
@@ -76,6 +83,7 @@ class Gateway final : public Node {
   FairRate handshakes_;
   std::optional<DtlsListener> listener_;
   Channels channels_;
+  std::unordered_map<Address, Household, AddressHash> households_;  // With port 0.
   FairTable<Address> strangers_;  // Each channel is in one of these two.
   FairTable<Address> members_;
   std::set<Address> unsettled_;  // Channels that the next tick looks at.

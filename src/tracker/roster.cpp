@@ -20,15 +20,6 @@ constexpr int kHousehold = 8;
 
 }  // namespace
 
-std::size_t Roster::AddressHash::operator()(const Address& address) const noexcept {
-  Reader in{address.ip};
-  std::uint64_t hash = key;
-  for (const std::uint64_t word : {in.u64(), in.u64(), std::uint64_t{address.port}}) {
-    hash = Random{hash ^ word}.next();
-  }
-  return hash;
-}
-
 // Growing a full table would hold up every answer behind it.
 Roster::Roster(Random random, int capacity)
     : random_(random),
@@ -139,7 +130,7 @@ int Roster::band_of(Duration round_trip) {
 }
 
 std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const {
-  return index_.hash_function()(site_of(browser)) ^ token;
+  return index_.hash_function()({browser.ip}) ^ token;
 }
 
 void Roster::count_in(const Entry& entry, int sign) {
@@ -200,7 +191,7 @@ void Roster::remove_at(Index index) {
   Entry& entry = entries_[index];
   unlist(entry);
   count_in(entry, -1);
-  if (--entry.site->members == 0) sites_.erase(site_of(entry.address));
+  if (--entry.site->members == 0) sites_.erase(site_of(entry.first_address));
   index_.erase(entry.address);
   if (&entry != &entries_.back()) {
     entry = entries_.back();

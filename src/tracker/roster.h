@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/random.h"
+#include "base/address_hash.h"
 #include "tracker/census.h"
 #include "tracker/ledger.h"
 #include "tracker/messages.h"
@@ -59,7 +59,7 @@ class Roster {
   // Adds or updates a member, which is to be heard again within `heartbeat`.
   Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat,
                const std::optional<Address>& sibling = {});
-  // If a browser with this token is known at another address of the same site, it is known by `from` now.
+  // If a browser with this token is known at another port of the same host, it is known by `from` now.
   void follow(const Address& from, std::uint32_t token);
   void remove(const Address& address);
   // Looks at the next `count` members in turn, and forgets the expired ones.
@@ -114,11 +114,6 @@ class Roster {
     int highest_reach = 0;
     int first_band = 0;
     int last_band = kBands - 1;
-  };
-  // Keyed, so that nobody can choose addresses that collide.
-  struct AddressHash {
-    std::uint64_t key = 0;
-    std::size_t operator()(const Address& address) const noexcept;
   };
 
   static int band_of(Duration round_trip);

@@ -264,6 +264,17 @@ TEST_F(GatewayTest, AMembersSignalForABrowserWithoutAChannelIsLeftToTheNode) {
   EXPECT_THAT(node.forwarded_to, ElementsAre(elsewhere));
 }
 
+TEST_F(GatewayTest, AMemberLearnsItsAddressWhateverOthersAsk) {
+  join(Address::v4(1, 1));
+  Bytes check = bare_stun;
+  check.resize(100);
+  check[3] = 80;
+  for (int ip = 2; ip < 2000; ++ip) inject(Address::v4(ip, 1), check);
+  int answers = 0;
+  for (int port = 2; port < 100; ++port) answers += inject(Address::v4(1, port), bare_stun) > 0;
+  EXPECT_EQ(answers, 5);
+}
+
 TEST_F(GatewayTest, StrangersThatStayGiveWayToANewcomerButMembersDoNot) {
   Caller& member = join(Address::v4(100, 1));
   for (int ip = 1; ip <= kChannels; ++ip) connect(Address::v4(ip, 1));

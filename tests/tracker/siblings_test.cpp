@@ -184,6 +184,17 @@ TEST_F(Spread, ACopyOrAnErrandWithoutTheSecretDoesNothing) {
   EXPECT_THAT(victim.inbox, testing::IsEmpty());
 }
 
+// There each port is a site of its own.
+TEST(Roster, FollowsABrowserOnLoopback) {
+  Roster roster{Random{1}, 10};
+  for (const std::uint16_t port : {1, 2, 1}) {
+    const Address from{Address::loopback(port).ip, port, true};
+    roster.follow(from, 7);
+    EXPECT_EQ(Roster::site_members(roster.hear(Instant{}, from, {.token = 7}, 1s)), 1);
+    EXPECT_EQ(roster.size(), 1);
+  }
+}
+
 class SpreadTickets : public Spread {
  protected:
   SpreadTickets() : Spread({.tickets = true}) {}
