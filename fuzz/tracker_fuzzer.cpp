@@ -58,6 +58,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     network.add(clients.emplace_back(start, crypto, key.channel, trackers, PeerId{i}, Seed{i}));
     clients.back().part.set_ticket(lab::ticket_for(crypto, key, i / 2));  // Two share one.
   }
+  clients.back().part.keep_to_one_tracker(start);
 
   Random random{1};
   std::optional<Driven<Announcer>> restarted;

@@ -8,7 +8,7 @@ namespace mixcast::tracking {
 
 // A viewer's ticket, and the pass that trackers have given for it.
 //
-// Trackers do not know of each other, so two who share a ticket might each win one of them. A joiner
+// Each tracker gives seats by itself, so two who share a ticket might each win one of them. A joiner
 // therefore *stands back* if any tracker says that its ticket is in use, and frees its seat at the others. A
 // viewer that has the stream does so only if all of them say it.
 class Wallet {
