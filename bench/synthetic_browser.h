@@ -12,7 +12,8 @@
 
 namespace mixcast {
 
-// All that a watching tab sends to its tracker, without the tab: a real TrackerClient behind ICE, DTLS and SCTP.
+// All that a watching tab sends to its tracker, without the tab: a real TrackerClient behind ICE, DTLS and
+// SCTP.
 class SyntheticBrowser {
  public:
   struct Wire {
@@ -21,9 +22,15 @@ class SyntheticBrowser {
     std::function<void(Duration waited)> admitted;
   };
 
-  SyntheticBrowser(Instant now, SSL_CTX* context, const ChannelId& channel, const Address& tracker, PeerId id, Wire wire)
-      : context_(context), tracker_(tracker), id_(id), wire_(std::move(wire)),
-        client_(now, real_crypto(), channel, {tracker}, id, fresh_seed()), started_(now), next_check_(now) {
+  SyntheticBrowser(Instant now, SSL_CTX* context, const ChannelId& channel, const Address& tracker, PeerId id,
+                   Wire wire)
+      : context_(context),
+        tracker_(tracker),
+        id_(id),
+        wire_(std::move(wire)),
+        client_(now, real_crypto(), channel, {tracker}, id, fresh_seed()),
+        started_(now),
+        next_check_(now) {
     client_.set_reaches_browsers(true);
   }
 
@@ -142,10 +149,13 @@ class SyntheticBrowser {
 
   void state(Instant now) {
     next_statement_ = now + period_;
-    const auto neighbor = [&](std::size_t i) { return neighbors_.empty() ? id_ : neighbors_[i % neighbors_.size()]; };
+    const auto neighbor = [&](std::size_t i) {
+      return neighbors_.empty() ? id_ : neighbors_[i % neighbors_.size()];
+    };
     tracking::Statement statement;
     for (std::size_t i = 0; i < tracking::kLanes; ++i) statement.sources[i] = {neighbor(i), 1};
-    for (std::size_t i = 0; i < kNeighbors; ++i) statement.dealings.push_back({neighbor(i), period_ / kNeighbors});
+    for (std::size_t i = 0; i < kNeighbors; ++i)
+      statement.dealings.push_back({neighbor(i), period_ / kNeighbors});
     client_.state(std::move(statement));
   }
 

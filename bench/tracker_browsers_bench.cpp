@@ -1,4 +1,5 @@
-// One tracker process under a crowd of synthetic browsers, each at its own address in 127.0.0.0/8 and 80 ms away.
+// One tracker process under a crowd of synthetic browsers, each at its own address in 127.0.0.0/8 and 80 ms
+// away.
 //
 //   tracker_browsers_bench [BROWSERS [JOINS_PER_SECOND [TRACKERS]]]
 //
@@ -93,7 +94,8 @@ class Crowd {
       waits_[index] = waited;
       ++counts.admitted;
     };
-    tabs_.push_back({{now, context_.get(), trial_.key.channel, trial_.tracker, PeerId{ip}, {send, admitted}}});
+    tabs_.push_back(
+        {{now, context_.get(), trial_.key.channel, trial_.tracker, PeerId{ip}, {send, admitted}}});
     waits_.push_back(Duration::max());
     turn(index, now, false);
   }
@@ -145,7 +147,9 @@ class StandIns {
  public:
   explicit StandIns(const Trial& trial) : trial_(trial) {}
 
-  [[nodiscard]] Address address(int number) const { return Address::v4(0x7f000001 + number, socket_.local_address().port); }
+  [[nodiscard]] Address address(int number) const {
+    return Address::v4(0x7f000001 + number, socket_.local_address().port);
+  }
 
   void run() {
     for (Instant now = host_now(); now < trial_.end; now = host_now()) {
@@ -175,7 +179,8 @@ class StandIns {
     if (const auto* copy = std::get_if<Copy>(&*message)) secret_ = copy->secret;
     if (const auto* errand = std::get_if<Errand>(&*message)) {
       const rtc::Envelope call = rtc::parse_envelope(errand->message).value();
-      send(Errand{errand->secret, call.browser, rtc::write_signal(rtc::Signal::kPassedOn, {errand->browser, call.text})});
+      send(Errand{errand->secret, call.browser,
+                  rtc::write_signal(rtc::Signal::kPassedOn, {errand->browser, call.text})});
     }
   }
 
@@ -192,9 +197,13 @@ class StandIns {
   }
 
   // Its neighbors are far apart in the tracker's tables, as real ones are.
-  [[nodiscard]] PeerId neighbor(int number, int i) const { return PeerId(kFirstIpElsewhere + (number + i * 7919) % size_); }
+  [[nodiscard]] PeerId neighbor(int number, int i) const {
+    return PeerId(kFirstIpElsewhere + (number + i * 7919) % size_);
+  }
   [[nodiscard]] Copy request_of(int number) const {
-    return {.request = Request{.id = neighbor(number, 0), .round_trip = kRoundTrip, .presence{.receiving = true, .spare_lanes = 4}}};
+    return {.request = Request{.id = neighbor(number, 0),
+                               .round_trip = kRoundTrip,
+                               .presence{.receiving = true, .spare_lanes = 4}}};
   }
   [[nodiscard]] Copy statement_of(int number) const {
     Statement statement;
@@ -228,25 +237,30 @@ double cpu_seconds(const std::string& folder) {
 
 // A tracker's work is on one thread. Its others only send. If the crowd lags, this machine was the limit.
 void print_rows(const Trial& trial, pid_t tracker) {
-  const std::string process = fmt::format("/proc/{}", tracker), thread = fmt::format("{}/task/{}", process, tracker);
+  const std::string process = fmt::format("/proc/{}", tracker),
+                    thread = fmt::format("{}/task/{}", process, tracker);
   fmt::print("   s  browsers  joins/s  stun_answered  main_thread  cores    MiB  Mbit/s  crowd_lag_ms\n");
   double main_thread = 0, all_threads = 0;
   int browsers = 0;
   for (Instant at = trial.start + kRow; at <= trial.end; at += kRow) {
     std::this_thread::sleep_for(at - host_now());
-    const auto rate = [](double& last, double total) { return (total - std::exchange(last, total)) / to_seconds(kRow); };
+    const auto rate = [](double& last, double total) {
+      return (total - std::exchange(last, total)) / to_seconds(kRow);
+    };
     const int admitted = counts.admitted.exchange(0);
-    fmt::print("{:4}{:10}{:9}{:14.1f}%{:12.0f}%{:7.1f}{:7.0f}{:8.0f}{:14}\n", (at - trial.start) / 1s, browsers += admitted,
-               admitted / (kRow / 1s), 100.0 * counts.answered.exchange(0) / counts.asked.exchange(0),
+    fmt::print("{:4}{:10}{:9}{:14.1f}%{:12.0f}%{:7.1f}{:7.0f}{:8.0f}{:14}\n", (at - trial.start) / 1s,
+               browsers += admitted, admitted / (kRow / 1s),
+               100.0 * counts.answered.exchange(0) / counts.asked.exchange(0),
                100 * rate(main_thread, cpu_seconds(thread)), rate(all_threads, cpu_seconds(process)),
-               stat_field(process, 24) * getpagesize() / (1 << 20), counts.bytes.exchange(0) * 8e-6 / to_seconds(kRow),
-               counts.crowd_lag_ms.exchange(0));
+               stat_field(process, 24) * getpagesize() / (1 << 20),
+               counts.bytes.exchange(0) * 8e-6 / to_seconds(kRow), counts.crowd_lag_ms.exchange(0));
   }
 }
 
 void run(const Trial& trial) {
   const pid_t tracker = start_tracker(trial.key.channel, trial.tracker);
-  fmt::print("{} browsers at {} a second, at each of {} trackers\n", trial.browsers, trial.per_second, trial.trackers);
+  fmt::print("{} browsers at {} a second, at each of {} trackers\n", trial.browsers, trial.per_second,
+             trial.trackers);
   StandIns stand_ins{trial};
   std::vector trackers{trial.tracker};
   for (int i = 1; i < trial.trackers; ++i) trackers.push_back(stand_ins.address(i));

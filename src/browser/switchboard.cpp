@@ -13,7 +13,7 @@ constexpr Duration kOpeningLimit = 4s;
 constexpr Duration kConnectingTime = 1500ms;  // For the last six of them.
 // Longer than any link is quiet, and than a viewer takes to dial a lost neighbor again.
 constexpr Duration kIdleLimit = 6s;
-// Longer than between heartbeats: our address at our tracker is the name by which others call us.
+// Longer than between heartbeats.
 constexpr Duration kTrackerIdleLimit = 25s;
 constexpr Duration kRepeatInterval = 300ms;
 // A native host that has restarted still passes ICE's checks, so only our pings show that the channel is
@@ -208,7 +208,11 @@ void Switchboard::close(const Channel& channel) {
 bool Switchboard::is_over(Instant now, const Channel& channel) const {
   if (!channel.open) return now - channel.created > kOpeningLimit;
   if (!channel.address.browser && channel.unanswered_since < now - kSilenceLimit) return true;
-  return now - channel.used > (is_tracker(channel.address) ? kTrackerIdleLimit : kIdleLimit);
+  if (!is_tracker(channel.address)) return now - channel.used > kIdleLimit;
+  // Our address at our tracker is the name by which others call us, so only one that we have left is closed.
+  return std::ranges::any_of(channels_, [&](const Channel& other) {
+    return is_tracker(other.address) && other.open && other.used > channel.used + kTrackerIdleLimit;
+  });
 }
 
 // Calls that are bound to fail would use up the allowance that we need for native hosts.

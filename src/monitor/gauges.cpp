@@ -39,36 +39,38 @@ std::vector<Metric> viewer_metrics(const ViewerStats& stats) {
 
 Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
   const TrackerStats stats = tracker.stats();
-  return {{{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
-           {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
-           {"tracker_requests_total", "Requests from viewers.", stats.requests},
-           {"tracker_other_version_requests_total", "Requests in another version of the protocol.",
-            stats.other_versions},
-           {"tracker_joins_total", "Viewers admitted.", stats.joins},
-           {"tracker_refusals_total", "Times that a viewer was told to retry.", stats.refusals},
-           {"tracker_introductions_total", "Introductions sent.", stats.introductions},
-           {"tracker_errands_total", "Signals and introductions given to browsers for other trackers.", stats.errands},
-           {"tracker_browsers", "Browsers that keep to this tracker.", stats.browsers - stats.browsers_elsewhere},
-           {"audience_viewers", "Viewers known to the tracker.", all.viewers},
-           {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
-           {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
-           {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
-           {"audience_relays", "Relays known to the tracker.", all.relays},
-           {"audience_waiting_viewers", "Viewers that wait for a place, since upload is short.", all.shed},
-           {"audience_decode_age_median_seconds", "The median viewer's decode age.", all.decode_age_p50},
-           {"audience_decode_age_slowest_seconds", "The decode age that 99% of viewers beat.",
-            all.decode_age_p99},
-           {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
-           {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
-           {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
-          unless(stats.knows_origin,
-                 stats.other_versions == 0
-                     ? "no origin has announced itself"
-                     : "no origin has announced itself, but a mixcast of another version has asked"),
-          {{"audience_decode_age_seconds", "Viewers' typical ages of decoding, one count for each report.",
-            stats.decode_ages},
-           {"audience_play_age_seconds", "How far behind live viewers play, one count for each report.",
-            stats.play_ages}}};
+  return {
+      {{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
+       {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
+       {"tracker_requests_total", "Requests from viewers.", stats.requests},
+       {"tracker_other_version_requests_total", "Requests in another version of the protocol.",
+        stats.other_versions},
+       {"tracker_joins_total", "Viewers admitted.", stats.joins},
+       {"tracker_refusals_total", "Times that a viewer was told to retry.", stats.refusals},
+       {"tracker_introductions_total", "Introductions sent.", stats.introductions},
+       {"tracker_errands_total", "Signals and introductions given to browsers for other trackers.",
+        stats.errands},
+       {"tracker_browsers", "Browsers that keep to this tracker.", stats.browsers - stats.browsers_elsewhere},
+       {"audience_viewers", "Viewers known to the tracker.", all.viewers},
+       {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
+       {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},
+       {"audience_playing_ratio", "The share of viewers that have a picture.", all.playing_share},
+       {"audience_relays", "Relays known to the tracker.", all.relays},
+       {"audience_waiting_viewers", "Viewers that wait for a place, since upload is short.", all.shed},
+       {"audience_decode_age_median_seconds", "The median viewer's decode age.", all.decode_age_p50},
+       {"audience_decode_age_slowest_seconds", "The decode age that 99% of viewers beat.",
+        all.decode_age_p99},
+       {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
+       {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
+       {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
+      unless(stats.knows_origin,
+             stats.other_versions == 0
+                 ? "no origin has announced itself"
+                 : "no origin has announced itself, but a mixcast of another version has asked"),
+      {{"audience_decode_age_seconds", "Viewers' typical ages of decoding, one count for each report.",
+        stats.decode_ages},
+       {"audience_play_age_seconds", "How far behind live viewers play, one count for each report.",
+        stats.play_ages}}};
 }
 
 void ViewerGauge::note(Instant now, const ViewerEvent& event) {

@@ -7,7 +7,7 @@
 
 namespace mixcast {
 
-// Every browser keeps a data channel to every tracker. This many take about 4 GB.
+// More than one thread can serve: see docs/sizing.md.
 inline constexpr int kTrackerChannels = 100'000;
 
 struct TrackerOptions {

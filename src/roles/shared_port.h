@@ -19,7 +19,9 @@ class SharedPort final : public Node {
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override { origin_.handle_stop(now); }
   void note_overhead(Instant now, std::size_t bytes) override { origin_.note_overhead(now, bytes); }
-  void forward(Instant now, const Address& browser, ByteView message) override { tracker_.forward(now, browser, message); }
+  void forward(Instant now, const Address& browser, ByteView message) override {
+    tracker_.forward(now, browser, message);
+  }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return origin_.finished(); }

@@ -37,7 +37,9 @@ class Tunnels : public Node {
   void handle_wakeup(Instant now) final { host_.handle_wakeup(now); }
   void handle_stop(Instant now) final { host_.handle_stop(now); }
   void note_overhead(Instant now, std::size_t bytes) final { host_.note_overhead(now, bytes); }
-  void forward(Instant now, const Address& browser, ByteView signal) final { host_.forward(now, browser, signal); }
+  void forward(Instant now, const Address& browser, ByteView signal) final {
+    host_.forward(now, browser, signal);
+  }
   // It reads the mail too. A server's loop turns every few milliseconds anyway.
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) final;
   [[nodiscard]] Instant next_wakeup() const final { return host_.next_wakeup(); }

@@ -84,7 +84,7 @@ class Gateway final : public Node {
   std::optional<DtlsListener> listener_;
   Channels channels_;
   std::unordered_map<Address, Household, AddressHash> households_;  // With port 0.
-  FairTable<Address> strangers_;  // Each channel is in one of these two.
+  FairTable<Address> strangers_;                                    // Each channel is in one of these two.
   FairTable<Address> members_;
   std::set<Address> unsettled_;  // Channels that the next tick looks at.
   Instant next_sweep_ = kLongAgo;

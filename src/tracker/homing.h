@@ -8,11 +8,11 @@
 
 namespace mixcast::tracking {
 
-// Which tracker a browser talks to. A channel costs a tracker far more than a native viewer does, so a browser
-// keeps to one, its *home*, which tells the others about it.
+// Which tracker a browser talks to. A channel costs a tracker far more than a native viewer does, so a
+// browser keeps to one, its *home*, which tells the others about it.
 //
-// It tries another when its home falls silent, or when the stream stays away, since its home may be full or cut
-// off from the origin. It leaves the old one only once the new one has answered.
+// It tries another when its home falls silent, or when the stream stays away, since its home may be full or
+// cut off from the origin. It leaves the old one only once the new one has answered.
 class Homing {
  public:
   using Sessions = std::vector<TrackerSession>;

@@ -39,7 +39,8 @@ bool Roster::has_room_at(const Address& address) const {
   return found == sites_.end() || found->second.members < kMostMembersPerSite;
 }
 
-Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat, const std::optional<Address>& sibling) {
+Member& Roster::hear(Instant now, const Address& from, const Request& request, Duration heartbeat,
+                     const std::optional<Address>& sibling) {
   const auto [found, is_new] = index_.try_emplace(from, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back() : entries_[found->second];
   if (is_new) {

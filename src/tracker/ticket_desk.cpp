@@ -105,7 +105,8 @@ bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) cons
 
 TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {
   const auto found = by_address_.find(from);
-  if (found == by_address_.end() || found->second->second.holder != viewer || found->second->second.expires == kLongAgo)
+  if (found == by_address_.end() || found->second->second.holder != viewer ||
+      found->second->second.expires == kLongAgo)
     return tl::unexpected{Flaw::kMissing};
   if (now >= found->second->second.expires) return tl::unexpected{Flaw::kExpired};
   return found->second;

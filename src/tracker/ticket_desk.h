@@ -34,8 +34,8 @@ class TicketDesk {
                               Reply& reply);
   void release(const Address& from);
   [[nodiscard]] std::optional<std::uint64_t> seat_of(const Address& from) const;
-  // A sibling has admitted that browser to the seat. If two trackers have each given it away, all of them side
-  // with the same viewer.
+  // A sibling has admitted that browser to the seat. If two trackers have each given it away, all of them
+  // side with the same viewer.
   void note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat);
   // Looks at a share of the seats, in turn, and forgets those that no pass is left for.
   void sweep(Instant now, double share);

@@ -17,6 +17,8 @@ constexpr int kSweepsPerRound = 20;
 constexpr Duration kLedgerRound = 30s;
 // A member that asks faster than any client does gets no candidates, and so causes no introductions.
 constexpr Duration kLeastBatchGap = 100ms;
+// After a pause, its old requests would tell the siblings that it is still here.
+constexpr Duration kBrowserMayHaveMoved = 1s;
 
 // About, as an IPv4 packet.
 std::size_t reply_bytes(std::size_t candidates) { return 90 + 15 * candidates; }
@@ -52,6 +54,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       next_sweep_(now + kSweepInterval) {}
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
+  if (datagram.from.browser && now - datagram.arrived > kBrowserMayHaveMoved) return;
   const std::optional<Message> message = decode(config_.channel, datagram.bytes);
   const auto* copy = message ? std::get_if<Copy>(&*message) : nullptr;
   const auto* errand = message ? std::get_if<Errand>(&*message) : nullptr;
@@ -88,7 +91,8 @@ void Tracker::handle_stop(Instant) { stopped_ = true; }
 void Tracker::forward(Instant now, const Address& browser, ByteView message) {
   const Member* member = roster_.find(browser);
   if (member != nullptr && member->sibling && origin_.run() && message.size() <= kMaxErrand)
-    send(now, *member->sibling, Errand{origin_.run()->siblings.secret, browser, {message.begin(), message.end()}});
+    send(now, *member->sibling,
+         Errand{origin_.run()->siblings.secret, browser, {message.begin(), message.end()}});
 }
 
 std::optional<Transmit> Tracker::poll_transmit(Instant, ByteSpan buffer) { return outbox_.poll(buffer); }
@@ -141,7 +145,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
   if (proven && (!is_inside(from) || config_.public_address->is_loopback()))
     viewer_reached_ = std::max(viewer_reached_, *issued);
   if (proven && !is_inside(from))
-    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size() - roster_.elsewhere(), 1), from.browser};
+    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size() - roster_.elsewhere(), 1),
+                                from.browser};
   if (proven) roster_.follow(from, request.token);
   if (request.leaving) {
     if (proven && roster_.find(from)) tell_siblings(now, {.browser = from, .request = report_in(request)});
@@ -181,7 +186,8 @@ void Tracker::handle_statement(Instant now, const Address& from, const Statement
 std::optional<Verdicts> Tracker::hear_member(Instant now, const Address& from, const Statement& statement) {
   Member* member = roster_.find(from);
   if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return std::nullopt;
-  const Ledger::Witness witness{{member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
+  const Ledger::Witness witness{
+      {member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
   return ledger_.hear(now, witness, statement, Load::heartbeat(roster_.size()));
 }
 
@@ -250,7 +256,11 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
   reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   count_report(request.presence);
-  if (from.browser) tell_siblings(now, {.browser = from, .request = report_in(request), .heartbeat = reply.heartbeat, .seat = desk_.seat_of(from)});
+  if (from.browser)
+    tell_siblings(now, {.browser = from,
+                        .request = report_in(request),
+                        .heartbeat = reply.heartbeat,
+                        .seat = desk_.seat_of(from)});
 
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;

@@ -15,6 +15,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 const Address kTracker = Address::v4(1, 7700);
+const Address kOtherTracker = Address::v4(0x0b000001, 7700);
 const Bytes kDatagram{0x40, 1};
 
 Address browser_at(std::uint32_t ip) { return {Address::v4(ip, 0).ip, 5000, true}; }
@@ -83,7 +84,7 @@ struct Tab final : Connections {
   Instant now{1h};
   Address name;
   std::map<int, Connection> made;
-  Switchboard board{*this, {kTracker}};
+  Switchboard board{*this, {kTracker, kOtherTracker}};
 };
 
 TEST(Switchboard, ABrowserIsCalledThroughItsIntroducerDespiteLoss) {
@@ -183,6 +184,22 @@ TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {
   EXPECT_TRUE(tab.made[1].closed);
   tab.board.send(tab.now, kTracker, kDatagram, {});
   EXPECT_EQ(tab.made[2].host, kTracker);
+}
+
+TEST(Switchboard, TheChannelToATrackerThatWeHaveLeftIsClosed) {
+  Tab tab{2};
+  const auto ask = [&](const Address& tracker, int id) {
+    tab.board.send(tab.now, tracker, kDatagram, {});
+    std::ignore = tab.board.handle_message(tab.now, ConnectionId{id}, kDatagram);
+  };
+  ask(kTracker, 1);
+  for (int heartbeat = 0; heartbeat < 3; ++heartbeat) {
+    EXPECT_FALSE(tab.made[1].closed);
+    ask(kOtherTracker, 2);
+    tab.run_for(14s);
+  }
+  EXPECT_TRUE(tab.made[1].closed);
+  EXPECT_FALSE(tab.made[2].closed);
 }
 
 TEST(Switchboard, NobodyCanMakeItOpenConnectionsWithoutEnd) {

@@ -50,7 +50,8 @@ Host& World::add_browser(int home, Line line, std::string ticket) {
   std::vector<Address> trackers = trackers_;
   std::swap(trackers.front(), trackers[home]);
   call(host, [&](Instant now) {
-    host.viewer = std::make_unique<TrackerClient>(now, real_crypto(), key_.channel, trackers, host.contact.id, next_seed());
+    host.viewer = std::make_unique<TrackerClient>(now, real_crypto(), key_.channel, trackers, host.contact.id,
+                                                  next_seed());
     host.viewer->set_ticket(ticket);
     host.viewer->keep_to_one_tracker(now);
   });

@@ -39,7 +39,8 @@ class Spread : public testing::Test {
     return on_each([](const Tracker& tracker) { return tracker.audience().receiving; });
   }
   std::vector<int> at_home() {
-    return on_each([](const Tracker& each) { return each.stats().browsers - each.stats().browsers_elsewhere; });
+    return on_each(
+        [](const Tracker& each) { return each.stats().browsers - each.stats().browsers_elsewhere; });
   }
   Verdict verdict_on(const Host& subject, Host& asker) {
     world.call(asker, [&](Instant) { asker.viewer->state({.dealings = {{subject.contact.id}}}); });
@@ -83,6 +84,25 @@ TEST_F(Spread, ATrackerThatComesBackEmptyLearnsTheAudienceFromTheOthers) {
   world.restart_tracker(3);
   run_for(7s);
   EXPECT_THAT(census(), Each(9));
+}
+
+TEST_F(Spread, ATrackerThatWasPausedDoesNotClaimTheBrowsersThatHaveLeftIt) {
+  join(0);
+  run_for(1s);
+  Host& paused = world.tracker(0);
+  const Instant paused_at = world.clock_of(paused);
+  auto tracker = std::move(paused.tracker);
+  run_for(9s);
+  paused.tracker = std::move(tracker);
+  for (Packet& packet : paused.inbox) {
+    if (!packet.from.browser) continue;
+    world.call(paused, [&](Instant now) {
+      paused.tracker->handle_datagram(now, {packet.from, packet.bytes, paused_at + 6s});
+    });
+  }
+  run_for(100ms);
+  const std::vector<int> homes = at_home();
+  EXPECT_EQ(homes[1] + homes[2] + homes[3], 1);
 }
 
 TEST_F(Spread, AJoinerWhoseTrackerIsGoneLosesASecond) {
@@ -201,8 +221,9 @@ class SpreadTickets : public Spread {
 
   static bool has_pass(const Host& host) { return host.viewer->wallet().pass() != nullptr; }
 
-  const std::string ticket = ticket::write_ticket(
-      real_crypto(), ticket::own_issuer(real_crypto(), world.key()), world.key().channel, {"ada", kEpoch + 1h});
+  const std::string ticket =
+      ticket::write_ticket(real_crypto(), ticket::own_issuer(real_crypto(), world.key()), world.key().channel,
+                           {"ada", kEpoch + 1h});
 };
 
 TEST_F(SpreadTickets, ASeatIsTakenAtEveryTrackerAndMovesWithItsHolder) {
