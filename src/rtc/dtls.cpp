@@ -30,7 +30,7 @@ constexpr std::size_t kRecordHeader = 13;
 struct Wire {
   ByteView incoming;
   const DatagramSink* send = nullptr;
-  Tag cookie{};
+  std::array<Tag, 2> cookies{};
 };
 
 Wire& wire_of(BIO* bio) { return *static_cast<Wire*>(BIO_get_data(bio)); }
@@ -61,13 +61,14 @@ const BIO_METHOD* wire_method() {
 }
 
 int make_cookie(SSL* ssl, unsigned char* out, unsigned* size) {
-  std::ranges::copy(wire_of(SSL_get_rbio(ssl)).cookie, out);
+  std::ranges::copy(wire_of(SSL_get_rbio(ssl)).cookies.front(), out);
   *size = sizeof(Tag);
   return 1;
 }
 
 int check_cookie(SSL* ssl, const unsigned char* shown, unsigned size) {
-  return size == sizeof(Tag) && CRYPTO_memcmp(shown, wire_of(SSL_get_rbio(ssl)).cookie.data(), size) == 0;
+  const auto is_shown = [&](const Tag& cookie) { return CRYPTO_memcmp(shown, cookie.data(), size) == 0; };
+  return size == sizeof(Tag) && std::ranges::any_of(wire_of(SSL_get_rbio(ssl)).cookies, is_shown);
 }
 
 void use_host_identity(SSL_CTX* context) {
@@ -204,9 +205,10 @@ DtlsListener::DtlsListener() : context_(std::make_unique<Context>()) {
 
 DtlsListener::~DtlsListener() = default;
 
-std::optional<DtlsSession> DtlsListener::listen(ByteView hello, const Tag& cookie, const DatagramSink& send) {
+std::optional<DtlsSession> DtlsListener::listen(ByteView hello, const std::array<Tag, 2>& cookies,
+                                                const DatagramSink& send) {
   if (!waiting_) waiting_ = std::make_unique<DtlsSession::State>(context_->ssl.get());
-  waiting_->wire = {.incoming = hello, .send = &send, .cookie = cookie};
+  waiting_->wire = {.incoming = hello, .send = &send, .cookies = cookies};
   const int outcome = DTLSv1_listen(waiting_->ssl.get(), context_->unused_address.get());
   ERR_clear_error();
   if (outcome < 0) waiting_.reset();

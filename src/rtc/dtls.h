@@ -50,9 +50,9 @@ class DtlsListener {
   DtlsListener();
   ~DtlsListener();
 
-  // A session, if the hello shows `cookie`. Nothing is computed or sent for it until its first receive(),
-  // which may be of nothing. Otherwise the caller is sent that cookie.
-  [[nodiscard]] std::optional<DtlsSession> listen(ByteView hello, const Tag& cookie,
+  // A session, if the hello shows one of `cookies`. Nothing is computed or sent for it until its first
+  // receive(), which may be of nothing. Otherwise the caller is sent the first.
+  [[nodiscard]] std::optional<DtlsSession> listen(ByteView hello, const std::array<Tag, 2>& cookies,
                                                   const DatagramSink& send);
 
  private:

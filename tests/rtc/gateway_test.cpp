@@ -264,6 +264,17 @@ TEST_F(GatewayTest, AMembersSignalForABrowserWithoutAChannelIsLeftToTheNode) {
   EXPECT_THAT(node.forwarded_to, ElementsAre(elsewhere));
 }
 
+TEST_F(GatewayTest, ACookieIsGoodForAWhileWheneverItWasIssued) {
+  for (const auto& [wait, good] : {std::pair{15s, true}, {15s, true}, {33s, false}}) {
+    const Address from = Address::v4(1 + callers.size(), 1);
+    Caller& caller = callers.emplace(from, from).first->second;
+    inject(from, caller.take_output());
+    now += wait;
+    flush(caller);
+    EXPECT_EQ(SSL_is_init_finished(caller.ssl.get()), good);
+  }
+}
+
 TEST_F(GatewayTest, AMemberLearnsItsAddressWhateverOthersAsk) {
   join(Address::v4(1, 1));
   Bytes check = bare_stun;
