@@ -140,7 +140,8 @@ void Roster::count_in(const Entry& entry, int sign) {
   if (entry.address.browser) {
     browsers_ += sign;
     const std::uint64_t name = name_of(entry.address, entry.token);
-    sign > 0 ? void(browsers_by_name_[name] = entry.address) : void(browsers_by_name_.erase(name));
+    if (sign > 0) browsers_by_name_[name] = entry.address;
+    if (sign < 0) browsers_by_name_.erase(name);
   }
   if (!entry.presence.relay) return;
   relays_ += sign;

@@ -19,6 +19,9 @@ constexpr Duration kLedgerRound = 30s;
 constexpr Duration kLeastBatchGap = 100ms;
 // After a pause, its old requests would tell the siblings that it is still here.
 constexpr Duration kBrowserMayHaveMoved = 1s;
+// Each goes to all siblings, so a flood would be multiplied. A browser causes less than one a second.
+constexpr double kCopiesPerSecond = 50'000;
+constexpr double kCopiesPerSecondOfSite = 1000;
 
 // About, as an IPv4 packet.
 std::size_t reply_bytes(std::size_t candidates) { return 90 + 15 * candidates; }
@@ -51,6 +54,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       ledger_(derive_random(crypto, seed, "tracker ledger"), config.max_viewers),
       outbox_(config.channel),
       load_(config.joins_per_second),
+      copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
       next_sweep_(now + kSweepInterval) {}
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
@@ -216,7 +220,8 @@ void Tracker::dismiss(const Address& member) {
 
 // A guest's address means something only here.
 void Tracker::tell_siblings(Instant now, Copy copy) {
-  if (!copy.browser.browser || is_guest(copy.browser) || !origin_.run()) return;
+  if (!copy.browser.browser || is_guest(copy.browser) || !origin_.run() || !copies_.take(now, copy.browser))
+    return;
   copy.secret = origin_.run()->siblings.secret;
   const Message message{std::move(copy)};
   for (const Address& sibling : origin_.run()->siblings.addresses) send(now, sibling, message);

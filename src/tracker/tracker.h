@@ -118,6 +118,7 @@ class Tracker final : public Node {
   tracking::Ledger ledger_;
   tracking::Outbox outbox_;
   tracking::Load load_;
+  FairRate copies_;
   std::optional<Address> newest_member_;
   TrackerStats stats_;
   Instant viewer_reached_ = kLongAgo;

@@ -189,6 +189,22 @@ TEST_F(Spread, EveryLedgerHearsEveryBrowserAlsoAfterAMove) {
   EXPECT_FALSE(verdict_on(taker, *fed[1]).unheard);
 }
 
+TEST_F(Spread, OneBrowserCannotMakeItsTrackerFloodTheSiblings) {
+  Host& flooder = join(0);
+  run_for(1s);
+  int copies = 0;
+  world.wiretap = [&](const Packet& packet) {
+    copies +=
+        packet.from == world.tracker(0).contact.address && packet.to == world.tracker(1).contact.address;
+  };
+  for (int i = 0; i < 5000; ++i) world.call(flooder, [&](Instant) { flooder.viewer->state({}); });
+  run_for(100ms);
+  EXPECT_LE(copies, 1001);
+  join(0);
+  run_for(100ms);
+  EXPECT_THAT(on_each([](const Tracker& each) { return each.stats().browsers; }), Each(2));
+}
+
 TEST_F(Spread, ACopyOrAnErrandWithoutTheSecretDoesNothing) {
   Host& stranger = world.add_host();
   Host& victim = world.add_host({.browser = true});
