@@ -87,11 +87,15 @@ class SyntheticBrowser {
   }
 
   [[nodiscard]] bool established() const { return SSL_is_init_finished(ssl_.get()) != 0; }
+  [[nodiscard]] bool admitted() const { return next_search_ != kNever; }
   void ask_address() const { wire_.send(stun_request(false), true); }
 
   void check(Instant now) {
+    if (!admitted() && now - dialed_ > kOpeningLimit) {
+      ssl_.reset();
+      open_ = false;
+    }
     next_check_ = now + (open_ ? kCheck : kResend);
-    if (!open_ && now - dialed_ > kOpeningLimit) ssl_.reset();
     if (open_ || !ssl_) return wire_.send(stun_request(true), false);
     if (established()) return write(rtc::init_packet(tsn_));
     DTLSv1_handle_timeout(ssl_.get());
@@ -135,7 +139,7 @@ class SyntheticBrowser {
       if (!joining) return;
       neighbors_.push_back(contact.id);
     }
-    if (next_search_ != kNever) return;
+    if (admitted()) return;
     wire_.admitted(now - started_);
     client_.set_presence({.receiving = true, .spare_lanes = 4});
     next_search_ = now + kSearch;

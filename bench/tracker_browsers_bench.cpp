@@ -283,5 +283,5 @@ void run(const Trial& trial) {
 
 int main(int count, char** words) {
   const auto number = [&](int place, int usual) { return place < count ? std::stoi(words[place]) : usual; };
-  mixcast::run({.browsers = number(1, 25'000), .per_second = number(2, 1000), .trackers = number(3, 8)});
+  mixcast::run({.browsers = number(1, 20'000), .per_second = number(2, 330), .trackers = number(3, 10)});
 }
