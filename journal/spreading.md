@@ -16,7 +16,7 @@ Only the last was built; the others were judged by arithmetic.
 
 ## One real tracker
 
-`tracker_browsers_bench BROWSERS JOINS_PER_SECOND TRACKERS`, on a virtual machine with 8 EPYC cores that also ran the crowd. Steal was 1 to 7% unless it is given.
+`tracker_browsers_bench BROWSERS JOINS_PER_SECOND TRACKERS`, on a virtual machine with 8 EPYC cores that also ran the crowd. Steal was 0.5 to 13% unless it is given. The commits were cf5904f and c64d292.
 A synthetic browser makes real handshakes and has a real `TrackerClient`. Its 2.5 STUN requests a second are from a trial with Chromium; its calls are an estimate.
 The other trackers are stand-ins. There is no loss, and there are no tickets.
 
@@ -36,7 +36,7 @@ So this design ends not far above 200,000; beyond that the ledger would have to 
 What the benchmark found:
 1. The caller picks DTLS's curve. With P-384, which that machine's OpenSSL put first, the thread was full at 270 joins a second. The crowd now offers what Chromium does.
 2. All lookups of an address shared one allowance, kept in ordered maps. Now each member has its own, and channels are found by hash.
-3. A hello that straddled two cookie epochs was challenged twice, and the caller ignored the second: one join in 200 lost 4 s.
+3. A hello that straddled two cookie epochs was challenged twice, and the caller ignored the second: at 80 ms that is one join in 200, which lost 4 s.
 
 ## Losing one
 
@@ -52,7 +52,7 @@ Simulated: `browsers-bench.toml` with three more trackers, of which one is kille
 `browsers.toml` breaks promises with either, on seeds 1 to 4: 31, 91, 77 and 108 times before, and 20, 96, 44 and 82 after. With four trackers it is 8, 29, 39, 51 and
 4, 49, 32, 63, and killing one at 95 s changes those by one at most.
 
-Twelve real Chromiums with churn and four trackers, of which one was killed and another paused for 15 s, kept every promise in three runs of three. The others counted 11 or 12 throughout.
+Twelve real Chromiums with churn and four trackers, of which one was killed and another paused for 15 s, kept every promise in three runs of three. The others counted 11 or 12 at each of four looks.
 
 **What it costs.** A joiner who draws a dead tracker loses a second, for as long as it is dead. Its browsers play on, but cannot be called through a tracker
 until their next heartbeat finds it gone, in up to 15 s. A tracker that comes back gets only newcomers.
