@@ -10,6 +10,7 @@ constexpr int kQuickRepeats = 8;
 constexpr Duration kSlowRepeat = 2s;
 // So each gets three seconds to open its channel.
 constexpr std::size_t kMostAtOnce = 3;
+constexpr Duration kMoveLimit = 4s;
 // Without the stream. It doubles, since a whole audience may be waiting for the event to begin.
 constexpr Duration kLeastPatience = 5s;
 constexpr Duration kMostPatience = 1min;
@@ -28,10 +29,12 @@ void Homing::note_request(Instant now, const TrackerSession& session) {
     repeat_at_ = now + session.round_trip() + (repeats_ < kQuickRepeats ? kRepeat : kSlowRepeat);
 }
 
-// The first to break a silence becomes the home. Otherwise only the newest does, since we meant to move.
-void Homing::note_reply(Sessions& sessions, Address from) {
+// The first to break a silence becomes the home. Otherwise only the newest does, since we meant to move,
+// unless it has had its time.
+void Homing::note_reply(Instant now, Sessions& sessions, Address from) {
   repeat_at_ = kNever;
-  if (std::exchange(repeats_, 0) < 2 && from != sessions.back().address()) return;
+  if (std::exchange(repeats_, 0) < 2 && from != sessions.back().address() && now < tried_ + kMoveLimit)
+    return;
   std::erase_if(sessions, [&](const TrackerSession& session) {
     if (session.address() != from) others_.push_back(session.address());
     return session.address() != from;
@@ -43,10 +46,11 @@ void Homing::note_fed(Instant now) {
 }
 
 // All sessions share a token, by which the trackers know a browser that has moved.
-void Homing::try_another(Sessions& sessions) {
+void Homing::try_another(Instant now, Sessions& sessions) {
   if (others_.empty()) return;
   sessions.emplace_back(others_.front(), sessions.front().token());
   others_.pop_front();
+  tried_ = now;
   if (sessions.size() <= kMostAtOnce) return;
   others_.push_back(sessions.front().address());
   sessions.erase(sessions.begin());
@@ -55,12 +59,12 @@ void Homing::try_another(Sessions& sessions) {
 void Homing::handle_wakeup(Instant now, Sessions& sessions) {
   if (now >= repeat_at_) {
     repeat_at_ = kNever;
-    if (++repeats_ % 2 == 0) try_another(sessions);
+    if (++repeats_ % 2 == 0) try_another(now, sessions);
     for (TrackerSession& session : sessions) session.report_now();
   }
   if (now >= starved_at_) {
     starve_after(now, std::min(2 * patience_, kMostPatience));
-    try_another(sessions);
+    try_another(now, sessions);
   }
 }
 

@@ -21,9 +21,9 @@ class Homing {
   Homing(Instant now, Sessions& sessions, Random random);
 
   void note_request(Instant now, const TrackerSession& session);
-  void note_reply(Sessions& sessions, Address from);
+  void note_reply(Instant now, Sessions& sessions, Address from);
   void note_fed(Instant now);
-  void try_another(Sessions& sessions);
+  void try_another(Instant now, Sessions& sessions);
   void handle_wakeup(Instant now, Sessions& sessions);
   [[nodiscard]] Instant next_wakeup() const { return std::min(repeat_at_, starved_at_); }
 
@@ -33,7 +33,8 @@ class Homing {
   Random random_;
   std::deque<Address> others_;  // In the order in which they will be tried.
   Instant repeat_at_ = kNever;
-  int repeats_ = 0;  // Since the last answer.
+  int repeats_ = 0;           // Since the last answer.
+  Instant tried_ = kLongAgo;  // The newest of the sessions.
   Duration patience_{};
   Instant starved_at_;
 };

@@ -381,12 +381,12 @@ std::optional<Message> decode(const ChannelId& channel, ByteView datagram) {
 }
 
 SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& claim) {
-  std::array<std::uint8_t, kPaddedBytes> buffer;
+  std::array<std::uint8_t, kMaxDatagram> buffer;
   return {claim, crypto.sign(key, kClaimContext, signed_bytes(claim, buffer))};
 }
 
 bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held) {
-  std::array<std::uint8_t, kPaddedBytes> buffer;
+  std::array<std::uint8_t, kMaxDatagram> buffer;
   return crypto.verify(channel, kClaimContext, signed_bytes(held.claim, buffer), held.signature);
 }
 

@@ -172,7 +172,7 @@ constexpr bool is_for_tracker(ByteView datagram) {
   return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a;
 }
 
-// Returns the datagram's size. `buffer` holds at least kPaddedBytes, or with tickets kMaxDatagram.
+// Returns the datagram's size. `buffer` holds at least kMaxDatagram bytes.
 [[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);
 // Nothing if it is malformed, or of another version or channel.
 [[nodiscard]] std::optional<Message> decode(const ChannelId& channel, ByteView datagram);

@@ -129,6 +129,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     const std::optional<Instant> issued = cookies_.check(now, datagram.from, held->claim.cookie);
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
+    if (accepted) first_announced_ = std::min(first_announced_, now);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
       desk_.take_secrets(*keys, *announce.secrets);
   }
@@ -231,6 +232,12 @@ bool Tracker::is_sibling(std::uint64_t secret) const {
   return origin_.run() && origin_.run()->siblings.secret == secret;
 }
 
+// A browser asks no other tracker, and the siblings take our word. So we must have heard from every holder.
+bool Tracker::is_learning_seats(Instant now) const {
+  return origin_.ticket_keys() && origin_.run() && !origin_.run()->siblings.addresses.empty() &&
+         now - first_announced_ < Load::browser_heartbeat(roster_.size()) + 1s;
+}
+
 // The address may be forged, so this changes nothing and troubles nobody else.
 void Tracker::serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply) {
   if (!request.presence.receiving && !(load_.welcomes(now) && has_room_for(from))) {
@@ -245,6 +252,8 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
 }
 
 void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if (from.browser && !request.presence.receiving && is_learning_seats(now))
+    return refuse(Refusal::kBusy, reply);
   const TicketDesk::Event event{
       origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
       origin_.wall_clock(now)};

@@ -92,6 +92,7 @@ class Tracker final : public Node {
   void dismiss(const Address& member);
   void tell_siblings(Instant now, tracking::Copy copy);
   [[nodiscard]] bool is_sibling(std::uint64_t secret) const;
+  [[nodiscard]] bool is_learning_seats(Instant now) const;
   void serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply);
   void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
   void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
@@ -121,6 +122,7 @@ class Tracker final : public Node {
   FairRate copies_;
   std::optional<Address> newest_member_;
   TrackerStats stats_;
+  Instant first_announced_ = kNever;
   Instant viewer_reached_ = kLongAgo;
   Instant next_sweep_;
   bool stopped_ = false;

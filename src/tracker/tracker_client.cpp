@@ -102,7 +102,7 @@ void TrackerClient::check_origin(Instant now) {
   if (leaving_ || now - checked_origin_ < kOriginCheck) return;
   checked_origin_ = now;
   // The origin's own tracker would have failed with it.
-  if (homing_ && sessions_.back().address() == origin_) homing_->try_another(sessions_);
+  if (homing_ && sessions_.back().address() == origin_) homing_->try_another(now, sessions_);
   for (TrackerSession& session : sessions_) session.report_now();
   reschedule(now);
 }
@@ -222,7 +222,7 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   if (session == sessions_.end()) return reply && handle_origin_reply(datagram, *reply);
   if (reply) {
     const bool genuine = handle_reply(now, datagram.arrived, *session, *reply);
-    if (genuine && homing_) homing_->note_reply(sessions_, datagram.from);
+    if (genuine && homing_) homing_->note_reply(now, sessions_, datagram.from);
     return genuine;
   }
 

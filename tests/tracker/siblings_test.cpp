@@ -136,6 +136,20 @@ TEST_F(Spread, ABrowserWithoutTheStreamTriesAnotherTrackerEverMoreRarely) {
   EXPECT_LE(homes.size(), 6);
 }
 
+TEST_F(Spread, AMoveToATrackerThatIsGoneIsGivenUp) {
+  for (const int gone : {0, 2, 3}) world.kill(world.tracker(gone));
+  Host& browser = world.add_browser(1);
+  run_for(11s);
+  fed.push_back(&browser);
+  run_for(10s);
+  std::set<Address> asked;
+  world.wiretap = [&](const Packet& packet) {
+    if (packet.from.browser) asked.insert(packet.to);
+  };
+  run_for(20s);
+  EXPECT_THAT(asked, ElementsAre(world.tracker(1).contact.address));
+}
+
 TEST_F(Spread, ABrowserIsOfferedIntroducedAndSignaledThroughAnyTracker) {
   Host& callee = join(1);
   run_for(1s);
@@ -233,7 +247,7 @@ TEST(Roster, FollowsABrowserOnLoopback) {
 
 class SpreadTickets : public Spread {
  protected:
-  SpreadTickets() : Spread({.tickets = true}) {}
+  SpreadTickets() : Spread({.tickets = true}) { run_for(10s); }  // The trackers have caught up.
 
   static bool has_pass(const Host& host) { return host.viewer->wallet().pass() != nullptr; }
 
@@ -256,6 +270,19 @@ TEST_F(SpreadTickets, ASeatIsTakenAtEveryTrackerAndMovesWithItsHolder) {
   world.call(first, [&](Instant now) { first.viewer->leave(now); });
   run_for(6s);
   EXPECT_TRUE(has_pass(second));
+}
+
+TEST_F(SpreadTickets, ATrackerThatComesBackEmptyGivesAwayNoSeatThatIsTaken) {
+  Host& first = world.add_viewer({}, ticket);
+  world.call(first, [&](Instant) { first.viewer->set_presence({.receiving = true}); });
+  run_for(1s);
+  world.restart_tracker(1);
+  run_for(500ms);
+  Host& second = world.add_browser(1, {}, ticket);
+  for (int i = 0; i < 30; ++i) {
+    run_for(1s);
+    ASSERT_TRUE(has_pass(first) && !has_pass(second)) << i;
+  }
 }
 
 TEST_F(SpreadTickets, OfTwoThatAreSeatedAtTheSameMomentOneStays) {
