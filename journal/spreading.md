@@ -58,3 +58,7 @@ Twelve real Chromiums with churn and four trackers, of which one was killed and 
 until their next heartbeat finds it gone, in up to 15 s. A tracker that comes back gets only newcomers.
 
 **Wrong guesses.** We first closed a tracker's channel whenever it was idle, and forgot that a tracker which wakes from a pause reads old requests, and so claims browsers that have left it.
+
+**A second reader** found two faults, each now with a test. A restarted tracker seated a ticket's second viewer, and its copies then unseated the holder everywhere.
+And a browser that set out for a dead tracker kept asking both for ever. The changed tests are as strict as before. Without the secret's check, `follow` and `note_taken`, four tests fail.
+`tracker_bench` took 78 MiB at 9add3ac and 91 with this design, whose roster entries hold two more addresses; the rest of the growth from 56 is older.
