@@ -17,6 +17,10 @@ namespace {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(127);
   signal(SIGPIPE, SIG_DFL);
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTERM);
+  sigprocmask(SIG_BLOCK, &stop, nullptr);
   for (int fd = 0; fd < std::ssize(streams); ++fd) {
     if (streams[fd] >= 0) dup2(streams[fd], fd);
   }
@@ -46,9 +50,13 @@ Result<pid_t> spawn(const Command& command, const Streams& streams) {
   std::vector<char*> arguments;
   for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
+  Pipe exec = Pipe::open();
   const pid_t child = start_child(arguments.data(), {streams.input.get(), streams.output.get(),
                                                      streams.errors.get(), streams.events.get()});
   if (child < 0) return fail("cannot start {}: {}", command[0], std::strerror(errno));
+  // vfork() returns a moment before the child has left our memory. Its end of the pipe closes after that.
+  exec.writing = {};
+  read_all(exec.reading);
   return child;
 }
 

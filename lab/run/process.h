@@ -22,7 +22,8 @@ struct Streams {
 };
 inline constexpr const char* kEventsPath = "/dev/fd/3";
 
-// The kernel kills the child when the calling thread ends, however that comes about.
+// The kernel kills the child when the calling thread ends, however that comes about. SIGTERM is blocked in
+// it, so that one which comes as it starts waits for its handler: mixcast's roles unblock it then.
 Result<pid_t> spawn(const Command& command, const Streams& streams);
 
 // Runs a command to its end, and returns its output if it succeeds.
