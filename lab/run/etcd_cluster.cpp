@@ -19,6 +19,9 @@ Command command_of(int member, const std::filesystem::path& data) {
   return {"etcd",
           fmt::format("--name=m{}", member),
           "--data-dir=" + data.string(),
+          "--heartbeat-interval=30",  // These three are as docs/standby.md advises.
+          "--election-timeout=300",
+          "--pre-vote",
           "--listen-client-urls=" + clients,
           "--advertise-client-urls=" + clients,
           "--listen-peer-urls=" + peer_url(member),
