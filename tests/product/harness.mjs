@@ -140,9 +140,9 @@ export class Show {
 
   // H.264 with B-frames and AAC, about 600 kbit/s as MPEG-TS. Without noise substitution, what sound decodes to
   // does not depend on where decoding began.
-  async makeClip(name, seconds, keyframeInterval = 30) {
+  async makeClip(name, seconds, keyframeInterval = 30, rate = "-b:v 400k") {
     const sources = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i anoisesrc=r=48000:a=0.1";
-    const video = `-c:v libx264 -preset veryfast -g ${keyframeInterval} -sc_threshold 0 -b:v 400k`;
+    const video = `-c:v libx264 -preset veryfast -g ${keyframeInterval} -sc_threshold 0 ${rate}`;
     const encoder = this.ffmpeg(`${sources} -t ${seconds} ${video} -c:a aac -aac_pns 0 ${name}`);
     if ((await encoder.exited) !== 0) throw new Error(encoder.err);
   }

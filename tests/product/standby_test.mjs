@@ -50,7 +50,7 @@ class Pair {
   // Both servers, and a viewer that plays.
   async open(...flags) {
     const { show } = this;
-    await show.makeClip("clip.ts", 90);
+    await show.makeClip("clip.ts", 90, 30, this.rate);
     for (const index of [0, 1]) await this.start(index, ...flags);
     this.feed(this.hosts);
     await show.watch("--events", "events");
@@ -102,6 +102,7 @@ class Pair {
 test("a handover, by command or by button, skips nothing, and both archives hold the same event", () =>
   Show.of(async (show) => {
     const pair = new Pair(show);
+    pair.rate = "-b:v 2500k -maxrate 2500k -bufsize 2500k -x264-params nal-hrd=cbr"; // Frames end in filler, as OBS's do.
     pair.startEtcd();
     await pair.open();
 
