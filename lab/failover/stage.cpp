@@ -217,6 +217,7 @@ void Stage::carry_out(Host host, const standby::Mark& mark) {
       host, setup.disk_time, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
         log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));
         machine.disk.incomplete = incomplete && setup.sabotage != Sabotage::kDiskDropsMarks;
+        machine.server->inbox.inputs.emplace_back(standby::WasMarked{});
       });
 }
 

@@ -49,7 +49,10 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 
 void Partnership::add_cut(Instant now, Cut cut) {
   const Instant before = std::exchange(last_birth_, cut.born);
-  if (before != kLongAgo && cut.born - before > kInputBreak) breaks_.push_back(cut.born);
+  if (before != kLongAgo && cut.born - before > kInputBreak) {
+    breaks_.push_back(cut.born);
+    if (spliced_) note_break();
+  }
   health_.last_input = now;
   reserve_.add(std::move(cut));
   while (!breaks_.empty() && breaks_.front() < reserve_.oldest_birth()) breaks_.pop_front();
@@ -64,6 +67,7 @@ void Partnership::advance(Instant now, bool stored) {
   take_copies(now);
   examine(now);
   member_.advance(now, health_);
+  awaits_mark_ = awaits_mark_ && !member_.mark_is_stored();
 
   if (auto takeover = member_.election().take_takeover()) {
     takeover_ = takeover;
@@ -111,11 +115,13 @@ void Partnership::begin_term(Instant now) {
 
 void Partnership::splice(Instant now) {
   const Duration offset = origin_.announcer().event_time(now).time_since_epoch() - now.time_since_epoch();
-  const Splice splice = reserve_.splice(offset, takeover_->predecessor_heard);
+  const Splice splice = reserve_.splice(offset, takeover_->predecessor_heard, takeover_->after.has_value());
   if (splice == Splice::kNotYet) return;
   spliced_ = true;
   if (reserve_.spliced_after() != 0) spliced_after_ = reserve_.spliced_after();
-  if (splice != Splice::kExact && !takeover_->first) member_.note_break();
+  const bool break_ahead =
+      !breaks_.empty() && reserve_.next() != nullptr && breaks_.back() >= reserve_.next()->born;
+  if (break_ahead || (splice != Splice::kExact && !takeover_->first)) note_break();
   // Naming a segment that we lack shows every archive the hole, for as long as there is one.
   if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number)
     spliced_after_ = member_.highest_published();
@@ -131,6 +137,12 @@ void Partnership::splice(Instant now) {
                                                        : now;
   const Instant heard = takeover_->predecessor_heard;
   origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog), now);
+}
+
+// What follows the break waits for the mark, or a crash could leave an archive that passes for whole.
+void Partnership::note_break() {
+  member_.note_break();
+  awaits_mark_ = true;
 }
 
 // After a handover our numbers are in another server's term. If that one loses its disk, and etcd forgets
@@ -149,7 +161,6 @@ void Partnership::leave_inherited_numbers(Instant now) {
 std::optional<Cut> Partnership::poll_cut() {
   if (!has_cut()) return std::nullopt;
   std::optional<Cut> cut = reserve_.poll_cut();
-  if (std::ranges::binary_search(breaks_, cut->born)) member_.note_break();
   cut->born = std::max(cut->born, earliest_birth_);
   return cut;
 }
@@ -180,7 +191,7 @@ void Partnership::ask(Instant now, standby::Request request) {
 
 bool Partnership::may_end(Instant now) const {
   const auto relieves = [](const State& each) { return each.ready() || each.flaw == Flaw::kNoCopies; };
-  return acting() && origin_.ready() &&
+  return acting() && origin_.ready() && !awaits_mark_ &&
          (member_.find(now, relieves) == nullptr || now - health_.last_input > kEndWait);
 }
 

@@ -32,7 +32,9 @@ class Partnership final : public Node {
   // After every turn. `stored`: all cuts that were polled have been published.
   void advance(Instant now, bool stored);
 
-  [[nodiscard]] bool has_cut() const { return spliced_ && acting() && reserve_.next() != nullptr; }
+  [[nodiscard]] bool has_cut() const {
+    return spliced_ && acting() && !awaits_mark_ && reserve_.next() != nullptr;
+  }
   [[nodiscard]] std::optional<Cut> poll_cut();
   // Once after each splice: the segment that the next cut follows, if that is known.
   [[nodiscard]] std::optional<SegmentId> take_spliced_after() { return std::exchange(spliced_after_, {}); }
@@ -59,6 +61,7 @@ class Partnership final : public Node {
   void examine(Instant now);
   void begin_term(Instant now);
   void splice(Instant now);
+  void note_break();
   void leave_inherited_numbers(Instant now);
   void step_down(Instant now);
   void watch_for_end(Instant now);
@@ -73,6 +76,7 @@ class Partnership final : public Node {
   Instant advanced_ = kLongAgo;
   Instant last_birth_ = kLongAgo;  // Of our input.
   std::deque<Instant> breaks_;     // The births with which it has gone on after a break.
+  bool awaits_mark_ = false;
 
   // From the election until the splice.
   std::optional<standby::Takeover> takeover_;

@@ -22,7 +22,9 @@ struct Survey {
   bool all_alive = true;
   bool level_with_all = true;
   bool level_with_complete_origin = false;
-  bool lacks_a_tail = false;  // Of an earlier term, whose numbers may be below ours.
+  // The last segments of an earlier term, whose numbers may be below ours.
+  bool lacks_a_standbys_tail = false;
+  bool lacks_a_dead_origins_tail = false;
 };
 
 Survey survey(Instant now, std::span<const Partner> partners, const Copier& copier) {
@@ -39,7 +41,8 @@ Survey survey(Instant now, std::span<const Partner> partners, const Copier& copi
     all.level_with_complete_origin |= level && state.role != Role::kStandby && !state.incomplete;
     // Our own input makes good a dead origin's tail, but it may be later than that one's was.
     const bool made_good = copier.shelf().stored().born > state.stored.born + kMostSkew;
-    all.lacks_a_tail |= !level && !have_last && (!state.acts() || (!partner.alive(now) && !made_good));
+    all.lacks_a_dead_origins_tail |= !have_last && state.acts() && !partner.alive(now) && !made_good;
+    all.lacks_a_standbys_tail |= !have_last && !state.acts() && !level;
   }
   return all;
 }
@@ -50,8 +53,11 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
                            const Copier& copier, Cover cover) {
   const Survey all = survey(now, partners, copier);
   const Progress ours = copier.shelf().stored();
-  // What no server has any more cannot be waited for.
-  const EventTime newest = all.all_alive ? all.theirs.born : std::max(all.theirs.born, record.published.born);
+  // What no server has any more cannot be waited for. But one that has just thawed may have copies to store.
+  all_alive_since_ = all.all_alive ? std::min(all_alive_since_, now) : kNever;
+  const EventTime newest = all_alive_since_ <= now - kInFlight
+                               ? all.theirs.born
+                               : std::max(all.theirs.born, record.published.born);
   const bool reaches_newest = uncovered(ours.born, newest, cover) <= kInFlight;
   // What came before our input is not in flight. While a partner can send it, we wait for all of it.
   caught_up_ = reaches_newest && (ours.born >= cover.from || ours.number >= all.highest_within_reach);
@@ -61,10 +67,10 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
     awaited_ = highest_published_;
     awaited_since_ = now;
   }
-  lags_ = all.lacks_a_tail || now - awaited_since_ > kInFlight || newest - ours.born > kInFlight;
+  lags_ = all.lacks_a_dead_origins_tail || now - awaited_since_ > kInFlight || newest - ours.born > kInFlight;
 
   const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight && !all.level_with_all;
-  if (!reaches_newest || copier.lacks_any() || inherits_doubt) note_hole();
+  if (!reaches_newest || copier.lacks_any() || all.lacks_a_standbys_tail || inherits_doubt) note_hole();
   level_since_ = all.level_with_all || all.level_with_complete_origin ? std::min(level_since_, now) : kNever;
   if (level_since_ <= now - kAllOffered) has_hole_ = false;
 }

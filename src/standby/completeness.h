@@ -34,6 +34,7 @@ class Completeness {
   bool caught_up_ = false;
   bool lags_ = false;  // Its disk ends early.
   bool has_hole_;      // Only a partner can fill it.
+  Instant all_alive_since_ = kNever;
   Instant level_since_ = kNever;
   SegmentId highest_published_ = 0;
   SegmentId awaited_ = 0;  // What that was when our disk last reached it.

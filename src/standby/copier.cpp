@@ -104,10 +104,13 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
   source.trouble.clear();
   if (auto* offered = std::get_if<Numbers>(&message)) {
     source.offered = std::move(*offered);
-  } else if (Copy& copy = std::get<Copy>(message); shelf_.add_copy(now, copy.segment)) {
-    arrivals_.push_back(std::move(copy.segment));
-    if (copy.from_incomplete) copied_from_incomplete_ = now;
+    return;
   }
+  Copy& copy = std::get<Copy>(message);
+  source.offered.add(copy.segment.id);  // It may come before its offer, and then fail to be stored.
+  if (!shelf_.add_copy(now, copy.segment)) return;
+  arrivals_.push_back(std::move(copy.segment));
+  if (copy.from_incomplete) copied_from_incomplete_ = now;
 }
 
 std::optional<Output> Copier::poll_source(Instant now, Source& source) {

@@ -35,6 +35,7 @@ void Election::advance(Instant now, const Registrar& registrar, std::span<const 
   observe(view);
   proposal_.reset();
   state_.successor = {};
+  gives_way_ = false;
   if (state_.role == Role::kStandby) stand_by(view);
   if (state_.role == Role::kElected) await_predecessor(view);
   if (state_.role == Role::kActing) act(view);
@@ -74,7 +75,7 @@ void Election::observe(const View& view) {
   const auto is_behind = [](const Partner& each) { return each.state.flaw == Flaw::kBehind; };
   if (find_alive(now, partners, is_behind) != nullptr) partner_behind_ = now;
 
-  state_.stored = fitness.stored;
+  if (std::exchange(state_.stored, fitness.stored) != fitness.stored) stored_at_ = now;
   state_.input_span = fitness.input_span;
   state_.input_silence = now - fitness.last_input;
   const bool has_input = !fitness.input_ended && state_.input_silence <= kEncoderSilence;
@@ -97,8 +98,7 @@ Flaw Election::find_flaw(const View& view) const {
 void Election::stand_by(const View& view) {
   const Record& record = view.registrar.record();
   if (record.holder == self_ && record.term > state_.term && record.term == state_.highest_term) {
-    // etcd may have taken so long that we are no longer fit. Then the record lapses, and another can stand.
-    if (is_fit(view.fitness) || ordered_ || even_if_unfit_) state_.role = Role::kElected;
+    state_.role = Role::kElected;
     state_.term = record.term;
     state_.last = state_.heir = 0;
     elected_at_ = view.now;
@@ -117,6 +117,7 @@ void Election::stand_by(const View& view) {
     return;
   const bool stands = asked(view.now, Request::kForce) ||
                       (holder != nullptr ? should_replace(view, *holder) : should_fill_vacancy(view));
+  gives_way_ = !stands && holder == nullptr && is_fit(view.fitness) && awaits_catch_up(view);
   if (!stands) return;
   propose(view, rank_.first_after(state_.highest_term));
   replaced_ = state_.highest_term;
@@ -137,6 +138,9 @@ void Election::watch_holder(const View& view, const Partner* holder) {
 
 bool Election::should_replace(const View& view, const Partner& holder) const {
   if (holder.state.role != Role::kActing) return false;
+  // It may be publishing input that only it has. That is over when the copies stop, or reach our own input.
+  if (!view.fitness.input_is_seamless && view.now - std::max(watching_since_, stored_at_) < kEncoderSilence)
+    return false;
   const Flaw flaw = find_flaw(view);
   if (holder.state.successor == self_ && flaw == Flaw::kNone) return true;
   if (flaw != Flaw::kNone && flaw != Flaw::kNoCopies) return false;
@@ -152,16 +156,24 @@ bool Election::should_fill_vacancy(const View& view) const {
 
 // Where nobody acts, those go first who can save more of the show.
 Duration Election::head_start_of_others(const View& view) const {
-  const auto any = [&](const auto& wanted) { return find_alive(view.now, view.partners, wanted) != nullptr; };
-  if (!is_fit(view.fitness) && any([](const Partner&) { return true; })) return 4 * kHeadStart;
-  // Input that came while we were down is lost, unless its holder catches up from us and takes over.
-  const auto has_more_input = [&](const Partner& each) {
+  if (!is_fit(view.fitness) && find_alive(view.now, view.partners, [](const Partner&) { return true; }))
+    return 4 * kHeadStart;
+  if (awaits_catch_up(view)) return Reserve::kLongestKept;
+  if (partner_has_more_input(view)) return 3 * kHeadStart;
+  return input_since_ == kNever ? kHeadStart : 0ms;
+}
+
+// Input that came while we were down is lost, unless its holder catches up from us and takes over.
+bool Election::partner_has_more_input(const View& view) const {
+  const auto has_more = [&](const Partner& each) {
     return each.state.flaw != Flaw::kNoRoom && each.state.input_span > state_.input_span + kSameSpan;
   };
-  // Catching up takes longer as the archive grows, so the head start runs from its end.
-  if (!view.fitness.input_is_seamless && any(has_more_input))
-    return view.now - partner_behind_ < 3 * kHeadStart ? Reserve::kLongestKept : 3 * kHeadStart;
-  return input_since_ == kNever ? kHeadStart : 0ms;
+  return !view.fitness.input_is_seamless && find_alive(view.now, view.partners, has_more) != nullptr;
+}
+
+// Catching up takes longer as the archive grows, so such a partner's head start runs from its end.
+bool Election::awaits_catch_up(const View& view) const {
+  return partner_has_more_input(view) && view.now - partner_behind_ < 3 * kHeadStart;
 }
 
 // Silence may be our own line's fault. It counts against the holder only if the audience has answered us
@@ -180,10 +192,19 @@ bool Election::holder_is_gone(const View& view) const {
 bool Election::has_audience(Instant now) const { return audience_since_ <= now - 3 * kRenewalPeriod; }
 
 void Election::await_predecessor(const View& view) {
+  // Since we stood, our disk may have filled, or the predecessor may have published what we lack. Then the
+  // record lapses, unless we are fit again before.
+  if (!is_fit(view.fitness) && !ordered_ && !even_if_unfit_) {
+    state_.role = Role::kStandby;
+    return;
+  }
   if (view.registrar.up_since(view.now) == kNever) return;  // We were frozen, and our win may be long past.
   const Partner* predecessor = find_alive(view.now, view.partners, [&](const Partner& each) {
     return replaced_ != 0 && each.state.term == replaced_;
   });
+  // Our fitness rests on what the partners say, and one that has not answered since we won may be gone.
+  const auto is_unheard = [&](const Partner& each) { return each.answered < elected_at_; };
+  if (find_alive(view.now, view.partners, is_unheard) != nullptr) return;
   const bool stopped = predecessor != nullptr && predecessor->state.last != 0;
   if (predecessor != nullptr && !stopped && view.now - elected_at_ < kSilence) return;
   // One that has come back from a silence has left a gap, which viewers must not wait for.

@@ -55,6 +55,8 @@ class Election {
   [[nodiscard]] const State& state() const { return state_; }
   // Whether it may soon have to stand, since the acting origin has gone quiet.
   [[nodiscard]] bool misses_holder() const { return misses_holder_; }
+  // Whether nobody acts because it waits for a partner with more input to catch up.
+  [[nodiscard]] bool gives_way() const { return gives_way_; }
 
  private:
   // One call's arguments.
@@ -72,6 +74,8 @@ class Election {
   [[nodiscard]] bool should_replace(const View& view, const Partner& holder) const;
   [[nodiscard]] bool should_fill_vacancy(const View& view) const;
   [[nodiscard]] Duration head_start_of_others(const View& view) const;
+  [[nodiscard]] bool partner_has_more_input(const View& view) const;
+  [[nodiscard]] bool awaits_catch_up(const View& view) const;
   [[nodiscard]] bool holder_is_gone(const View& view) const;
   [[nodiscard]] bool has_audience(Instant now) const;
   void await_predecessor(const View& view);
@@ -94,6 +98,8 @@ class Election {
   Instant input_since_ = kNever;
   Instant audience_since_ = kNever;
   Instant partner_behind_ = kLongAgo;  // When one was last seen catching up.
+  Instant stored_at_ = kLongAgo;       // When our disk last got a newer segment.
+  bool gives_way_ = false;
 
   // Of the holder of the highest term.
   Instant watching_since_;  // Silence before this says nothing of it.

@@ -52,6 +52,8 @@ struct WasWritten {
 struct Mark {
   std::optional<std::string> why_incomplete;
 };
+// Also if that failed: the disk then refuses segments too.
+struct WasMarked {};
 
 // Once, when the driver has read through the archive.
 struct Stock {
@@ -76,6 +78,6 @@ struct EtcdAnswer {
 };
 
 using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Mark>;
-using Input = std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, Stock, Room>;
+using Input = std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasMarked, Stock, Room>;
 
 }  // namespace mixcast::standby

@@ -27,6 +27,8 @@ void Member::handle(Instant now, Input input) {
   const auto dispatch = [&]<typename Kind>(Kind& each) {
     if constexpr (std::is_same_v<Kind, EtcdAnswer>) {
       registrar_.handle_answer(now, each.record);
+    } else if constexpr (std::is_same_v<Kind, WasMarked>) {
+      --marks_under_way_;
     } else {
       copier_.handle(now, std::move(each));
     }
@@ -58,8 +60,10 @@ void Member::advance(Instant now, const Health& health) {
 }
 
 std::optional<Output> Member::poll(Instant now) {
-  if (const bool wanted = completeness_.incomplete(); std::exchange(marked_incomplete_, wanted) != wanted)
+  if (const bool wanted = completeness_.incomplete(); std::exchange(marked_incomplete_, wanted) != wanted) {
+    ++marks_under_way_;
     return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
+  }
   if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
   // Off the air, the uplink is free.
   const bool on_air = state().acts() || find(now, [](const State& each) { return each.acts(); }) != nullptr;
@@ -82,7 +86,7 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
 }
 
 Status Member::status(Instant now) const {
-  return describe(now, state(), partners_.all(), registrar_, copier_);
+  return describe(now, election_, partners_.all(), registrar_, copier_);
 }
 
 bool Member::gets_copies(Instant now) const {

@@ -45,6 +45,10 @@ class Member {
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
   [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
+  // Whether its disk says the same.
+  [[nodiscard]] bool mark_is_stored() const {
+    return marked_incomplete_ == incomplete() && marks_under_way_ == 0;
+  }
   [[nodiscard]] Status status(Instant now) const;
 
   [[nodiscard]] Partners& partners() { return partners_; }
@@ -62,6 +66,7 @@ class Member {
   Completeness completeness_;
   Rate copy_rate_;
   bool marked_incomplete_;
+  int marks_under_way_ = 0;
   bool wants_end_ = false;
 };
 

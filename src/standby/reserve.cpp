@@ -37,9 +37,9 @@ bool Reserve::note_published(const Segment& segment) {
   return highest;
 }
 
-Reserve::Splice Reserve::splice(Duration offset, Instant fallback) {
+Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run) {
   std::optional<Reach> furthest;
-  for (const Segment* last : ends_of_versions()) {
+  for (const Segment* last : same_run ? std::vector{last_published()} : ends_of_versions()) {
     const Reach reach = reach_of(*last, offset);
     const auto rank = [](const Reach& each) {
       return std::pair{each.position, each.splice == Splice::kExact};

@@ -36,8 +36,8 @@ class Reserve {
 
   // Moves next() to the first input that has not been published, which may lie before cuts that were polled.
   // `offset` is the event clock less ours. Without any segment to go by, the stream is taken to have got as
-  // far as `fallback`.
-  [[nodiscard]] Splice splice(Duration offset, Instant fallback);
+  // far as `fallback`. `same_run`: our numbers will go on from last_published(), so only its version counts.
+  [[nodiscard]] Splice splice(Duration offset, Instant fallback, bool same_run);
   [[nodiscard]] std::optional<Cut> poll_cut();
 
   [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }

@@ -1,6 +1,7 @@
 #include "standby/status.h"
 
 #include "standby/copier.h"
+#include "standby/election.h"
 
 namespace mixcast::standby {
 namespace {
@@ -54,8 +55,9 @@ std::optional<std::string> why_no_failover(Instant now, const State& own, std::s
 
 }  // namespace
 
-Status describe(Instant now, const State& own, std::span<const Partner> partners, const Registrar& registrar,
-                const Copier& copier) {
+Status describe(Instant now, const Election& election, std::span<const Partner> partners,
+                const Registrar& registrar, const Copier& copier) {
+  const State& own = election.state();
   Status status{.acting = own.acts(),
                 .term = own.highest_term,
                 .no_failover = why_no_failover(now, own, partners, registrar)};
@@ -76,6 +78,12 @@ Status describe(Instant now, const State& own, std::span<const Partner> partners
         "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
         "`mixcast handover --force`, which marks its archive as incomplete.",
         explain("this one", own.flaw));
+  } else if (election.gives_way() && !status.partner_acts) {
+    status.no_fit_server =
+        "No fit server is left, so nothing is being published: only this one's partner has some of the "
+        "input, "
+        "and is still copying the recording. The show waits for that, two minutes at most. `mixcast handover "
+        "--force` puts this server on air at once, and gives up that input.";
   }
   return status;
 }

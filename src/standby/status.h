@@ -10,6 +10,7 @@
 namespace mixcast::standby {
 
 class Copier;
+class Election;
 class Registrar;
 
 // What the organizer is told of the standby.
@@ -26,11 +27,11 @@ struct Status {
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;
   std::optional<std::string> no_copies;
-  // Set if nobody acts, and nobody will unless the organizer orders it: why, and how to.
+  // Set if nobody acts, and nobody will for now unless the organizer orders it: why, and how to.
   std::optional<std::string> no_fit_server;
 };
 
-[[nodiscard]] Status describe(Instant now, const State& own, std::span<const Partner> partners,
+[[nodiscard]] Status describe(Instant now, const Election& election, std::span<const Partner> partners,
                               const Registrar& registrar, const Copier& copier);
 
 }  // namespace mixcast::standby

@@ -191,6 +191,31 @@ TEST_F(Electing, OneThatHasBecomeUnfitWhileEtcdWasSlowDeclinesItsTerm) {
   EXPECT_TRUE(a.acts());
 }
 
+TEST_F(Electing, AWinnerThatLearnsFromItsPredecessorThatItIsBehindDeclinesItsTerm) {
+  a.has_input = false;
+  while (b.election.state().role != Role::kElected) run_for(10ms);
+  b.fitness.caught_up = false;
+  run_for(1s);
+  EXPECT_FALSE(b.acts());
+  b.fitness.caught_up = true;
+  run_for(1s);
+  EXPECT_TRUE(b.acts());
+}
+
+TEST_F(Electing, AWinnerGoesOnlyByWhatItsPartnersHaveSaidSinceItWon) {
+  a = Server{now, MemberId{33}, key, 1};  // It has started again, and nobody acts.
+  a.fitness.has_clock = b.fitness.has_clock = false;
+  run_for(3s);
+  b.fitness.has_clock = true;
+  a.running = false;
+  while (record.holder != b.id) run_for(10ms);
+  run_for(10ms);
+  ASSERT_TRUE(b.partners.all()[0].alive(now));
+  EXPECT_FALSE(b.acts());
+  run_for(kSilence);
+  EXPECT_TRUE(b.acts());
+}
+
 TEST_F(Electing, TheOneThatHasTheEncoderActs) {
   a.has_input = b.has_input = false;
   run_for(5s);

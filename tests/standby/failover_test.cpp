@@ -205,6 +205,7 @@ TEST(Failover, ARestartedOriginWaitsForAsLongAsAPartnerWithMoreInputIsCatchingUp
     show.machine(kA).unfed = 0;
     show.run_for(5s - unfed);
     EXPECT_EQ(show.machine(kB).server->state().flaw, standby::Flaw::kBehind);
+    EXPECT_THAT(show.status(kA).no_fit_server.value_or(""), HasSubstr("two minutes at most"));
     show.run_for(unfed);
     show.heal_and_check();
     // From B's first keyframe. The few before it were still on their way to A's slow disk, and nobody has
@@ -227,6 +228,42 @@ TEST(Failover, APartnerThatCannotCatchUpIsWaitedForOnlyWhileItKeepsItsInput) {
   EXPECT_TRUE(show.acts(kA));
 }
 
+TEST(Failover, ANewOriginIsNotReplacedBeforeItHasPublishedTheInputThatOnlyItHas) {
+  Show show{{.own_trackers = false, .latency = 1ms}};
+  show.open();
+  const Disk old = show.machine(kA).disk;
+  show.run_for(5s);
+  show.kill(kA);
+  show.swap_disk(kA, old);
+  show.restart(kB, {});
+  show.run_for(1s);
+  show.cut(kB, {kA, kAudience});
+  show.run_for(60s);
+  show.start(kA);
+  show.run_for(3s);
+  show.paths = {};
+  show.cut(kB, {kAudience});
+  show.run_for(10s);
+  EXPECT_EQ(show.checkers.terms().size(), 3) << "B goes first, and then yields as it reaches nobody";
+  show.heal_and_check();
+  EXPECT_TRUE(show.holds_every_frame(kA, 18s / kFrameTime));
+}
+
+TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
+  Show show{{.own_trackers = false, .latency = 10ms, .input_lag = {0s, 2s}}};
+  show.start(kA);
+  show.start(kB);
+  while (show.checkers.published() == 0) show.run_for(kStep);
+  show.machine(kB).full = 1;
+  show.run_for(kStep);
+  show.kill(kA);
+  show.run_for(300ms);
+  show.machine(kB).full = 0;
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
 TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
   Show show;
   show.open();
@@ -240,6 +277,80 @@ TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
     for (const auto& [id, segment] : show.machine(host).disk.segments) editor.add(segment);
     EXPECT_EQ(editor.finish().holes.size(), 1);
   }
+}
+
+TEST(Failover, APartnerThatHasJustThawedIsGivenTimeToStoreTheCopiesThatWaitedForIt) {
+  Show show{{.own_trackers = false, .disk_time = 150ms}};
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.start(kA);
+  show.run_for(2s);
+  show.start(kB);
+  show.run_for(2s);
+  show.machine(kB).frozen = 1;
+  show.machine(kA).unfed = 0;
+  show.run_for(2s);
+  show.restart(kA, {});
+  show.run_for(5s);
+  show.machine(kB).frozen = 0;
+  while (!show.acts(kA)) show.run_for(kStep);
+  EXPECT_FALSE(show.machine(kA).disk.segments.empty());
+  show.machine(kB).unfed = 0;
+  show.heal_and_check();
+}
+
+TEST(Failover, NumbersThatAreHandedOverGoOnFromTheirOwnLastFrameThoughAnotherVersionIsFurther) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3, .own_trackers = false}};
+  show.open();
+  show.start(kC);
+  show.run_for(5s);
+  // A goes on unheard, and only C copies from it. B replaces it, loses its encoder, and yields to C.
+  show.cut(kA, {kB, kEtcd});
+  show.cut(kA, {kC, kAudience}, Paths::kUdp);
+  show.cut(kC, {kEtcd});
+  while (!show.acts(kB)) show.run_for(kStep);
+  show.paths.cut(kC, kEtcd, Paths::kBoth, -1);
+  show.paths.cut(kEtcd, kC, Paths::kBoth, -1);
+  show.run_for(2s);
+  show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  ASSERT_TRUE(show.acts(kC));
+  const auto& segments = show.machine(kC).disk.segments;
+  for (const auto& [id, segment] : segments) {
+    EXPECT_TRUE(segment.previous == id - 1 || !segments.contains(id - 1)) << id;
+  }
+}
+
+TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
+  Show show{{.disk_time = 50ms}};
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  const Disk& disk = show.machine(kA).disk;
+  const std::size_t before = disk.segments.size();
+  show.machine(kA).frozen = show.machine(kB).frozen = 1;
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(2s);
+  show.machine(kA).frozen = show.machine(kB).frozen = 0;
+  while (disk.segments.size() == before) show.run_for(kStep);
+  EXPECT_TRUE(disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain) {
+  Show show{{.input_lag = {0s, 2s}}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(100ms);
+  show.ask(kB, Request::kForce);
+  show.run_for(1500ms);
+  ASSERT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.ask(kA, Request::kForce);
+  for (Duration time{}; time < 2s; time += kStep) {
+    show.run_for(kStep);
+    ASSERT_TRUE(show.machine(kB).disk.incomplete);
+  }
+  show.heal_and_check();
 }
 
 TEST(Failover, ASegmentThatGoesWithItsOnlyDiskIsPublishedAgainFromTheStandbysInput) {

@@ -24,7 +24,7 @@ class Splicing : public ::testing::Test {
     for (const Segment& segment : segments) reserve.note_published(segment);
     return segments.back().id;
   }
-  Splice splice() { return reserve.splice(0s, kLongAgo); }
+  Splice splice() { return reserve.splice(0s, kLongAgo, false); }
   [[nodiscard]] bool goes_on_with(const Bytes& expected) {
     Bytes rest;
     while (const auto cut = reserve.poll_cut()) rest.insert(rest.end(), cut->media.begin(), cut->media.end());

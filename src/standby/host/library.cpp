@@ -48,6 +48,7 @@ void Library::carry_out(const Mark& mark) {
   writer_.post([this, mark](const std::stop_token&) {
     mark_ = mark;
     apply_mark().or_else(warn);
+    mailbox_.put(WasMarked{});
   });
 }
 
