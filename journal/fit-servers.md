@@ -81,7 +81,7 @@ those while a running partner has them. Dropping the allowance altogether would 
 **Seed 7311046 cleared a mark 2 s early.** A successor whose input was 2 s late took its own births for proof that it had passed a dead origin's uncopied tail. The mark now stays
 until its births are 8 s beyond that tail, which is as far as spliced inputs can be apart. Measuring the lag at the splice would clear it sooner, and is more to get wrong.
 
-**Open: seed 303486,** the one of 3,000 from 303000 that breaks the stricter fitness check. Every disk was empty. One server began to publish its old input, and the other
+**Seed 303486** ([since mended](last-takeovers.md)), the one of 3,000 from 303000 that breaks the stricter fitness check. Every disk was empty. One server began to publish its old input, and the other
 took over 0.14 s later without it. Nothing was lost. It probably could not have known yet, but that was not traced.
 
 **A restarted origin passed over a partner that was still copying,** and 22 frames that only the partner had were never published. The head start was a fixed 3 s, needed a full second more input, and was not given by a server without any.

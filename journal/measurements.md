@@ -368,7 +368,7 @@ On seed 7102 over half the stretches had a glitch, and **we do not know why**. 1
 
 **Takeovers** with 1,000 real processes, at 17f62d8, one run each: three kills, three freezes and three cuts. `standby.toml` (seed 7401) kept every promise. The longest pause was 1.38 s, and a handover skipped nothing.
 Its peak memory reads 583 MB, against 12.5 MB in the next run. One viewer was terminated as it started, and may have been measured before its `exec`; we did not check.
-In `standby-etcd.toml` (seed 7402), where etcd's leader dies too, the longest pause was 4.6 s, and **promise 3 broke 121 times**. The others held.
+In `standby-etcd.toml` (seed 7402), where etcd's leader dies too, the longest pause was 4.6 s, and **promise 3 broke 121 times**. The others held. [Later runs](last-takeovers.md#1000-real-processes) follow up both.
 
 **Simulated** at 7a470ba, with `tools/scoreboard --seed 7301`, as means of three seeds:
 

@@ -1,0 +1,63 @@
+# The standby's rarer faults, and etcd's leader
+
+**Problem.** After [the second audit](audit-2.md), one simulated schedule in 2,000 still broke a promise, and a takeover took up to 4.6 s when etcd's leader died with the origin.
+
+## What the simulator found
+
+`mixcast-lab failover`, with its checkers and faults unchanged. Each cause has a test in `tests/standby` that failed first.
+
+| Seeds | Cause | Mend |
+| --- | --- | --- |
+| 303486 and the audit's seven | A server was fit when it stood. Its predecessor then published a backlog, and it acted without that. | Fitness is judged as the term begins. |
+| Those too | That predecessor was deposed in mid-backlog, and input that only it had was lost. The first mend alone left this. | A server whose input has a gap replaces nobody whose copies still come. |
+| 7320471 | A copy came before its offer and met a full disk, so nothing showed that it existed. | A copy counts as an offer. |
+| 9102357 | A thawed partner said that its disk was empty, while copies waited in its socket. | What no server has is given up only after all have answered for 1 s. |
+| 9102327 | Numbers that were handed over went on from another, further version of the stream, and so hid a gap. | They go on from their own. |
+| 9034865 | Frames after a break were stored before the mark. | They wait for it. |
+| 9041243 | A partner's uncopied tail was forgotten when that partner acted again. | The mark stays until both are level. |
+| 9002741, 9014735 | A partner died just before the election, and came back with more than it had said. | A winner hears every running partner once more. |
+
+| Code | First seed | Schedules | Broke |
+| --- | --- | --- | --- |
+| The first three mends | 9100000, 9000000 | 4,000, 50,000 | 2, 7 |
+| All, 5e6072f | 9200000 | 50,000 | **0** |
+| The same | 9300000 | 250,000 | **10** |
+
+**Open**, and not traced: a server acts before it has caught up on seeds 9310082, 9410901, 9431914 and 9482530. An export is short and succeeds on 9315038, 9351480, 9394793,
+9425515, 9452505 and 9531631. None of the 300,000 lost a segment that had a disk, or had a number, term or moment twice.
+
+At 5e6072f, 87 of the first audit's 88 stories held in each of three rounds, on 8-core VMs. The other is `old_viewer`, as before.
+
+## etcd's leader
+
+etcd replaces its leader after 1 to 2 s by default, and again as long if the vote splits. Calls made meanwhile hang, and an outage of 2 s makes a standby wait further.
+A needless election costs us nothing, since the show goes on without etcd. So the guide and the lab give it 300 ms, which ends within the 500 ms that a standby waits anyway.
+Our client is unchanged. We did not measure the default again, nor a leader that hangs instead of dying, which can cost one more call of 600 ms.
+
+## 1,000 real processes
+
+`mixcast-lab run scenarios/S.toml --viewers 1000 --seed N --out DIR` with 5e6072f's programs, on a 32-core AMD EPYC VM. A run has three kills, three freezes and three cuts.
+In `standby-etcd`, etcd's leader dies at each. *Waited* is how long the VM's cores waited for the host's. These are all runs, in order.
+
+| Scenario | Seed | Waited | Longest pause | Promises |
+| --- | --- | --- | --- | --- |
+| standby | 9501 | 1,271 s | 43.8 s | **2 and 3 broke**; the lab called the machine the limit (packets 173 ms late) |
+| standby-etcd | 9502 | 898 s | 3.11 s | **3 broke** 776 times; likewise (22 ms) |
+| standby | 9503 | 261 s | 1.44 s | held |
+| standby-etcd | 9504 | 22 s | 1.44 s | held |
+| standby | 9505 | 8 s | 1.45 s | held |
+| standby-etcd | 9506 | 14 s | 1.37 s | held |
+| standby | 9507 | 27 s | 1.43 s | held |
+| standby-etcd | 9508 | 72 s | 2.13 s | **1 was counted broken once** (below) |
+| standby-etcd | 9508 again | 86 s | 2.21 s | held |
+| standby | 9501 again | 15 s | 1.90 s | held |
+| standby-etcd | 9502 again | 51 s | 1.47 s | held |
+
+Outside the first two, no viewer missed a segment that was due, and four handovers skipped nothing, with pauses of at most 120 ms.
+
+**Seed 9508 is not explained for certain.** 3.5 s after the origin was cut off, one viewer played a segment that the lab called unpublished. The lab then left out what a replaced origin
+publishes over 0.5 s into its successor's time, as out of any viewer's reach, which it is not once the cut ends. The number fits that origin's term, but the logs were not kept,
+and no viewer played such a segment in the last three runs.
+
+**The 583 MB** of an earlier run was most likely the lab's own memory: `vfork` returns just before the child has left it. A viewer that is told to leave in the instant of its start
+was measured then, and died of a SIGTERM for which it had no handler yet. Tests show both, and both are mended. These runs read 12.0 to 12.8 MB.
