@@ -2,6 +2,8 @@
 
 **Problem.** After [the second audit](audit-2.md), one simulated schedule in 2,000 still broke a promise, and a takeover took up to 4.6 s when etcd's leader died with the origin.
 
+All figures for 78883bc were taken before its rebase onto c8406bd, which changed the trackers.
+
 ## What the simulator found
 
 `mixcast-lab failover`, with its checkers and faults unchanged. Each cause has a test in `tests/standby` that failed first.
@@ -20,13 +22,13 @@
 | Code | First seed | Schedules | Broke |
 | --- | --- | --- | --- |
 | The first three mends | 9100000, 9000000 | 4,000, 50,000 | 2, 7 |
-| All, 5e6072f | 9200000 | 50,000 | **0** |
+| All, 78883bc | 9200000 | 50,000 | **0** |
 | The same | 9300000 | 250,000 | **10** |
 
 **Open**, and not traced: a server acts before it has caught up on seeds 9310082, 9410901, 9431914 and 9482530. An export is short and succeeds on 9315038, 9351480, 9394793,
 9425515, 9452505 and 9531631. None of the 300,000 lost a segment that had a disk, or had a number, term or moment twice.
 
-At 5e6072f, 87 of the first audit's 88 stories held in each of three rounds, on 8-core VMs. The other is `old_viewer`, as before.
+At 78883bc, 87 of the first audit's 88 stories held in each of three rounds, on 8-core VMs. The other is `old_viewer`, as before.
 
 ## etcd's leader
 
@@ -36,7 +38,7 @@ Our client is unchanged. We did not measure the default again, nor a leader that
 
 ## 1,000 real processes
 
-`mixcast-lab run scenarios/S.toml --viewers 1000 --seed N --out DIR` with 5e6072f's programs, on a 32-core AMD EPYC VM. A run has three kills, three freezes and three cuts.
+`mixcast-lab run scenarios/S.toml --viewers 1000 --seed N --out DIR` with 78883bc's programs, on a 32-core AMD EPYC VM. A run has three kills, three freezes and three cuts.
 In `standby-etcd`, etcd's leader dies at each. *Waited* is how long the VM's cores waited for the host's. These are all runs, in order.
 
 | Scenario | Seed | Waited | Longest pause | Promises |

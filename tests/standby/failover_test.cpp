@@ -4,6 +4,7 @@
 
 #include "archive/edit_list.h"
 #include "lab/failover/schedule.h"
+#include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -13,55 +14,6 @@ using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Key;
-
-constexpr Host kA = 0;
-constexpr Host kB = 1;
-
-struct Show : Stage {
-  explicit Show(const failover::Setup& setup = {}) : Stage(setup) {}
-
-  // A acts, and B stands by.
-  void open() {
-    start(kA);
-    run_for(2s);
-    start(kB);
-    run_for(10s);
-    EXPECT_TRUE(acts(kA) && ready(kB));
-  }
-  void cut(Host one, std::initializer_list<Host> others, Paths::Protocols protocols = Paths::kBoth) {
-    for (const Host other : others) {
-      paths.cut(one, other, protocols, 1);
-      paths.cut(other, one, protocols, 1);
-    }
-  }
-  void restart(Host host, Disk disk) {
-    kill(host);
-    swap_disk(host, std::move(disk));
-    start(host);
-  }
-  bool ready(Host host) { return machine(host).server->state().ready(); }
-  bool holds_every_frame(Host host, int from = 0) {
-    std::set<int> frames;
-    for (const auto& [id, segment] : machine(host).disk.segments)
-      std::ranges::copy(footage.frames_in(segment.media), std::inserter(frames, frames.end()));
-    const int count = *frames.rbegin() + 1 - from;
-    return count > 0 && std::distance(frames.lower_bound(from), frames.end()) == count;
-  }
-  // How much of that time a viewer has no picture.
-  Duration pause_in(Duration span) {
-    const std::size_t before = checkers.played().size();
-    run_for(span);
-    return span - static_cast<int>(checkers.played().size() - before) * kFrameTime;
-  }
-  void heal_and_check() {
-    paths = {};
-    for (const Host host : {kA, kB}) {
-      if (!machine(host).server) start(host);
-    }
-    conclude();
-    EXPECT_THAT(checkers.violations(), IsEmpty());
-  }
-};
 
 TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
   for (const bool own_trackers : {false, true}) {
@@ -249,21 +201,6 @@ TEST(Failover, ANewOriginIsNotReplacedBeforeItHasPublishedTheInputThatOnlyItHas)
   EXPECT_TRUE(show.holds_every_frame(kA, 18s / kFrameTime));
 }
 
-TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
-  Show show{{.own_trackers = false, .latency = 10ms, .input_lag = {0s, 2s}}};
-  show.start(kA);
-  show.start(kB);
-  while (show.checkers.published() == 0) show.run_for(kStep);
-  show.machine(kB).full = 1;
-  show.run_for(kStep);
-  show.kill(kA);
-  show.run_for(300ms);
-  show.machine(kB).full = 0;
-  show.run_for(5s);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
-  show.heal_and_check();
-}
-
 TEST(Failover, WhatNoServerHasAnyMoreIsNotWaitedForButIsNamedAsAHole) {
   Show show;
   show.open();
@@ -319,38 +256,6 @@ TEST(Failover, NumbersThatAreHandedOverGoOnFromTheirOwnLastFrameThoughAnotherVer
   for (const auto& [id, segment] : segments) {
     EXPECT_TRUE(segment.previous == id - 1 || !segments.contains(id - 1)) << id;
   }
-}
-
-TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
-  Show show{{.disk_time = 50ms}};
-  show.open();
-  show.machine(kA).unfed = show.machine(kB).unfed = 1;
-  show.run_for(2s);
-  const Disk& disk = show.machine(kA).disk;
-  const std::size_t before = disk.segments.size();
-  show.machine(kA).frozen = show.machine(kB).frozen = 1;
-  show.machine(kA).unfed = show.machine(kB).unfed = 0;
-  show.run_for(2s);
-  show.machine(kA).frozen = show.machine(kB).frozen = 0;
-  while (disk.segments.size() == before) show.run_for(kStep);
-  EXPECT_TRUE(disk.incomplete);
-  show.heal_and_check();
-}
-
-TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain) {
-  Show show{{.input_lag = {0s, 2s}}};
-  show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
-  show.run_for(100ms);
-  show.ask(kB, Request::kForce);
-  show.run_for(1500ms);
-  ASSERT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
-  show.ask(kA, Request::kForce);
-  for (Duration time{}; time < 2s; time += kStep) {
-    show.run_for(kStep);
-    ASSERT_TRUE(show.machine(kB).disk.incomplete);
-  }
-  show.heal_and_check();
 }
 
 TEST(Failover, ASegmentThatGoesWithItsOnlyDiskIsPublishedAgainFromTheStandbysInput) {
@@ -414,51 +319,6 @@ TEST(Failover, AStandbyThatHasSleptGoesOnFromItsOwnInput) {
   show.heal_and_check();
 }
 
-TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
-  for (const Host lacking : {kA, kB}) {
-    Show show{{.copy_rate = Rate::kbps(10)}};
-    show.open();
-    if (lacking == kB) show.restart(kB, {});
-    if (lacking == kA) show.machine(kA).unfed = show.machine(kB).unfed = 1;
-    show.run_for(2s);
-    show.machine(kA).unfed = show.machine(kB).unfed = 0;
-    show.run_for(200ms);
-    ASSERT_TRUE(show.machine(lacking).disk.incomplete);
-
-    show.machine(kA).server->partnership().end_event(show.agenda.now());
-    for (int i = 0; i < 600 && !show.machine(kB).server->partnership().dismissal(); ++i) show.run_for(kStep);
-    show.run_for(kStep);
-    EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());
-    show.kill(kB);
-    show.run_for(2s);
-    EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
-  }
-}
-
-TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
-  Show show{{.own_trackers = false}};
-  show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
-  show.run_for(200ms);
-  show.ask(kB, Request::kForce);
-  show.run_for(5s);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
-  show.heal_and_check();
-}
-
-TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSent) {
-  Show show{{.input_lag{0s, 2s}}};
-  show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
-  show.run_for(3s);
-  show.kill(kA);
-  show.run_for(1500ms);
-  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
-  show.run_for(8s);
-  EXPECT_FALSE(show.machine(kB).disk.incomplete);
-  show.heal_and_check();
-}
-
 TEST(Failover, ALateAnswerOfAThawedTrackerDoesNotStepTheClock) {
   Show show;
   show.open();
@@ -486,19 +346,6 @@ TEST(Failover, AWinnerThatWasFrozenAsksEtcdAgainBeforeItActs) {
   show.machine(kA).frozen = 0;
   show.heal_and_check();
   EXPECT_FALSE(show.checkers.terms().contains(1));
-}
-
-TEST(Failover, ABreakInTheStreamIsMarkedEverywhereUntilEveryPartnerHasBeenHeard) {
-  constexpr Host kC = 2;
-  Show show{{.servers = 3}};
-  show.open();
-  show.machine(kA).unfed = show.machine(kB).unfed = 1;
-  show.run_for(2s);
-  show.machine(kA).unfed = show.machine(kB).unfed = 0;
-  show.run_for(10s);
-  EXPECT_TRUE(show.machine(kA).disk.incomplete && show.machine(kB).disk.incomplete);
-  show.start(kC);
-  show.heal_and_check();
 }
 
 // A is cut off with its viewers, and B knows nothing of the event.

@@ -1,0 +1,116 @@
+// When an archive is marked as incomplete, on the simulator's stage.
+
+#include "tests/standby/show.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+using standby::Request;
+
+TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
+  Show show{{.own_trackers = false, .latency = 10ms, .input_lag = {0s, 2s}}};
+  show.start(kA);
+  show.start(kB);
+  while (show.checkers.published() == 0) show.run_for(kStep);
+  show.machine(kB).full = 1;
+  show.run_for(kStep);
+  show.kill(kA);
+  show.run_for(300ms);
+  show.machine(kB).full = 0;
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
+  Show show{{.disk_time = 50ms}};
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  const Disk& disk = show.machine(kA).disk;
+  const std::size_t before = disk.segments.size();
+  show.machine(kA).frozen = show.machine(kB).frozen = 1;
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(2s);
+  show.machine(kA).frozen = show.machine(kB).frozen = 0;
+  while (disk.segments.size() == before) show.run_for(kStep);
+  EXPECT_TRUE(disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain) {
+  Show show{{.input_lag = {0s, 2s}}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(100ms);
+  show.ask(kB, Request::kForce);
+  show.run_for(1500ms);
+  ASSERT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.ask(kA, Request::kForce);
+  for (Duration time{}; time < 2s; time += kStep) {
+    show.run_for(kStep);
+    ASSERT_TRUE(show.machine(kB).disk.incomplete);
+  }
+  show.heal_and_check();
+}
+
+TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
+  for (const Host lacking : {kA, kB}) {
+    Show show{{.copy_rate = Rate::kbps(10)}};
+    show.open();
+    if (lacking == kB) show.restart(kB, {});
+    if (lacking == kA) show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.run_for(2s);
+    show.machine(kA).unfed = show.machine(kB).unfed = 0;
+    show.run_for(200ms);
+    ASSERT_TRUE(show.machine(lacking).disk.incomplete);
+
+    show.machine(kA).server->partnership().end_event(show.agenda.now());
+    for (int i = 0; i < 600 && !show.machine(kB).server->partnership().dismissal(); ++i) show.run_for(kStep);
+    show.run_for(kStep);
+    EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());
+    show.kill(kB);
+    show.run_for(2s);
+    EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
+  }
+}
+
+TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(200ms);
+  show.ask(kB, Request::kForce);
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSent) {
+  Show show{{.input_lag{0s, 2s}}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kTcp);
+  show.run_for(3s);
+  show.kill(kA);
+  show.run_for(1500ms);
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.run_for(8s);
+  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
+TEST(Failover, ABreakInTheStreamIsMarkedEverywhereUntilEveryPartnerHasBeenHeard) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(10s);
+  EXPECT_TRUE(show.machine(kA).disk.incomplete && show.machine(kB).disk.incomplete);
+  show.start(kC);
+  show.heal_and_check();
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover

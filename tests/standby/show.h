@@ -1,0 +1,58 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "lab/failover/stage.h"
+
+namespace mixcast::lab::failover {
+
+inline constexpr Host kA = 0;
+inline constexpr Host kB = 1;
+
+struct Show : Stage {
+  explicit Show(const failover::Setup& setup = {}) : Stage(setup) {}
+
+  // A acts, and B stands by.
+  void open() {
+    start(kA);
+    run_for(2s);
+    start(kB);
+    run_for(10s);
+    EXPECT_TRUE(acts(kA) && ready(kB));
+  }
+  void cut(Host one, std::initializer_list<Host> others, Paths::Protocols protocols = Paths::kBoth) {
+    for (const Host other : others) {
+      paths.cut(one, other, protocols, 1);
+      paths.cut(other, one, protocols, 1);
+    }
+  }
+  void restart(Host host, Disk disk) {
+    kill(host);
+    swap_disk(host, std::move(disk));
+    start(host);
+  }
+  bool ready(Host host) { return machine(host).server->state().ready(); }
+  bool holds_every_frame(Host host, int from = 0) {
+    std::set<int> frames;
+    for (const auto& [id, segment] : machine(host).disk.segments)
+      std::ranges::copy(footage.frames_in(segment.media), std::inserter(frames, frames.end()));
+    const int count = *frames.rbegin() + 1 - from;
+    return count > 0 && std::distance(frames.lower_bound(from), frames.end()) == count;
+  }
+  // How much of that time a viewer has no picture.
+  Duration pause_in(Duration span) {
+    const std::size_t before = checkers.played().size();
+    run_for(span);
+    return span - static_cast<int>(checkers.played().size() - before) * kFrameTime;
+  }
+  void heal_and_check() {
+    paths = {};
+    for (const Host host : {kA, kB}) {
+      if (!machine(host).server) start(host);
+    }
+    conclude();
+    EXPECT_THAT(checkers.violations(), ::testing::IsEmpty());
+  }
+};
+
+}  // namespace mixcast::lab::failover
