@@ -57,21 +57,20 @@ void ExactChecker::skipped(const Skipped& skip) {
   }
 }
 
-void ExactChecker::played(const Moment& now, const Output& output, std::optional<std::size_t> index) {
-  if (!index)
-    return now.broke(Promise::kExact, "played segment {}, which was never published", output.segment);
-  const Publication& original = now.record.publications.all()[*index];
-  if (output.size != original.size || output.fingerprint != original.fingerprint) {
+void ExactChecker::played(const Moment& now, const Output& output, const Publication& original,
+                          std::optional<std::size_t> index) {
+  if (output.size != original.size || output.fingerprint != original.fingerprint ||
+      (!index && !original.is_input)) {
     now.broke(Promise::kExact, "played wrong bytes for segment {}", output.segment);
   }
-  if (last_played_) {
-    check_gap(now, *last_played_ + 1, *index);
-    const Publication& last = now.record.publications.all()[*last_played_];
-    if (is_new_term(last.segment, original.segment) && original.offset < last.offset + last.size)
-      now.broke(Promise::kExact, "played a moment again, as segment {}", output.segment);
-  } else if (!original.keyframe) {
+  if (last_ == nullptr && !original.keyframe)
     now.broke(Promise::kExact, "began with segment {}, which is no keyframe", output.segment);
-  }
+  if (last_ != nullptr && is_new_term(last_->segment, original.segment) &&
+      original.offset < last_->offset + last_->size)
+    now.broke(Promise::kExact, "played a moment again, as segment {}", output.segment);
+  if (last_ == nullptr || original.segment > last_->segment) last_ = &original;
+  if (!index) return;
+  if (last_played_) check_gap(now, *last_played_ + 1, *index);
   last_played_ = std::max(last_played_, index);
   skips_.clear();
 }

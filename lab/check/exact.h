@@ -8,14 +8,16 @@ namespace mixcast::lab {
 class ExactChecker {
  public:
   void skipped(const Skipped& skip);
-  // `index` is the segment's place among the publications, if it has one.
-  void played(const Moment& now, const Output& output, std::optional<std::size_t> index);
+  // `index` is the segment's place among the publications, unless it is superseded.
+  void played(const Moment& now, const Output& output, const Publication& original,
+              std::optional<std::size_t> index);
 
  private:
   void check_gap(const Moment& now, std::size_t from, std::size_t to) const;
 
-  std::optional<std::size_t> last_played_;
-  std::vector<Skipped> skips_;  // Since then.
+  const Publication* last_ = nullptr;
+  std::optional<std::size_t> last_played_;  // The last that has an index.
+  std::vector<Skipped> skips_;              // Since then.
 };
 
 // Promise 1, the origin's half: while it runs, it publishes all of its input and nothing else.

@@ -43,11 +43,16 @@ void ViewerJudge::see(const Moment& now, const Output& output) {
   figures_.played(now, output);
   if (!viewer_.honest) return;
   const auto index = record_->publications.find(output.segment);
-  exact_.played(now, output, index);
+  const auto superseded = record_->superseded.find(output.segment);
+  const Publication* original = index ? &record_->publications.all()[*index]
+                                : superseded != record_->superseded.end() ? &superseded->second
+                                                                          : nullptr;
   stall_.played(now);
-  if (!index) return;
-  order_.played(now, record_->publications.all()[*index]);
-  if (running_) smooth_.played(now, *index);
+  if (original == nullptr)
+    return now.broke(Promise::kExact, "played segment {}, which was never published", output.segment);
+  exact_.played(now, output, *original, index);
+  order_.played(now, *original);
+  if (index && running_) smooth_.played(now, *index);
 }
 
 void ViewerJudge::see(const Moment& now, const Skipped& skip) {

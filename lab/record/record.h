@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "lab/record/facts.h"
 #include "lab/record/publications.h"
 #include "lab/record/tally.h"
@@ -44,6 +46,8 @@ struct Record {
 
   const RunFacts facts;
   Publications publications;
+  // What a replaced origin went on to publish. It is owed to nobody, but a viewer may get some.
+  std::map<SegmentId, Publication> superseded;
   std::vector<Tally> tallies;  // One for each thread.
   std::vector<ArchiveListing> archives;
   std::vector<std::string> archive_faults;  // Of an origin and its standby.

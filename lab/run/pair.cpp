@@ -10,7 +10,7 @@
 namespace mixcast::lab {
 namespace {
 
-// What a replaced origin published this long into its successor's time, no viewer can have got.
+// What a replaced origin published this long into its successor's time, is not owed to viewers.
 constexpr Duration kInFlight = 500ms;
 
 Address address_of(HostId id) { return Address::v4(private_ip(id), kListenPort); }
@@ -37,12 +37,16 @@ std::vector<Publication> merge(const std::deque<OriginLog>& logs, const SourceSt
   return all;
 }
 
-void drop_superseded(std::vector<Publication>& all) {
+std::map<SegmentId, Publication> take_superseded(std::vector<Publication>& all) {
+  std::map<SegmentId, Publication> superseded;
   Duration superseded_from = Duration::max();
   for (std::size_t i = all.size(); i-- > 1;) {
     if (is_new_term(all[i - 1].segment, all[i].segment)) superseded_from = all[i].born + kInFlight;
-    if (all[i - 1].born > superseded_from) all.erase(all.begin() + std::ptrdiff_t(i) - 1);
+    if (all[i - 1].born <= superseded_from) continue;
+    superseded.emplace(all[i - 1].segment, all[i - 1]);
+    all.erase(all.begin() + std::ptrdiff_t(i) - 1);
   }
+  return superseded;
 }
 
 std::map<SegmentId, std::string> digests_in(const std::string& listing) {
@@ -127,7 +131,7 @@ Result<> Pair::set_cut(HostId id, bool cut) const {
 
 void Pair::judge(const std::deque<OriginLog>& logs, const SourceStream& source, Record& record) const {
   std::vector<Publication> published = merge(logs, source, record.facts.duration);
-  drop_superseded(published);
+  record.superseded = take_superseded(published);
   for (const Publication& segment : published) record.publications.add(segment);
   judge_archives(logs, source, record);
   for (const auto& [at, action] : changes_) {

@@ -65,6 +65,16 @@ TEST_F(Exact, CatchesASegmentThatWasNeverPublished) {
   EXPECT_EQ(broken(), "exact");
 }
 
+TEST_F(Exact, JudgesASupersededSegmentLikeAnyOther) {
+  superseded[600] = {.segment = 600, .born = born(600), .size = 188, .fingerprint = output(600).fingerprint};
+  add(61s, output(600));
+  EXPECT_EQ(broken(), "");
+  superseded[600].born = 50s;
+  EXPECT_EQ(broken(), "order");
+  ++superseded[600].fingerprint;
+  EXPECT_EQ(broken(), "exact order");
+}
+
 TEST_F(Exact, CatchesASkipThatIsNotReportedBeforeTheNextPlay) {
   omit(50, 50);
   add(6150ms, Skipped{50, 50});

@@ -60,6 +60,7 @@ class Story {
   [[nodiscard]] Json report() const {
     Record record(facts, 1);
     for (const Publication& segment : published) record.publications.add(segment);
+    record.superseded = superseded;
     record.archives = archives;
     ViewerJudge judge(record, viewer, 0s);
     for (const auto& [at, observation] : seen) judge.observe(record.tallies[0], at, observation);
@@ -84,6 +85,7 @@ class Story {
   RunFacts facts{.mode = Mode::kProcesses, .viewers = 1, .duration = 60s, .delay = 1s};
   ViewerFacts viewer;
   std::vector<Publication> published;
+  std::map<SegmentId, Publication> superseded;
   std::multimap<Duration, Observation> seen;
   std::vector<ArchiveListing> archives;
 };
