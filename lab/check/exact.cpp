@@ -49,7 +49,7 @@ void check_run(const Record& record, Span run, Violations& violations) {
 }  // namespace
 
 void ExactChecker::skipped(const Skipped& skip) {
-  if (!last_played_) return;
+  if (last_ == nullptr) return;
   if (!skips_.empty() && skips_.back().to + 1 == skip.from) {
     skips_.back().to = skip.to;
   } else {
@@ -68,10 +68,10 @@ void ExactChecker::played(const Moment& now, const Output& output, const Publica
   if (last_ != nullptr && is_new_term(last_->segment, original.segment) &&
       original.offset < last_->offset + last_->size)
     now.broke(Promise::kExact, "played a moment again, as segment {}", output.segment);
+  const std::size_t place = index ? *index : now.record.publications.count_below(original.segment);
+  if (last_ != nullptr) check_gap(now, next_, place);
   if (last_ == nullptr || original.segment > last_->segment) last_ = &original;
-  if (!index) return;
-  if (last_played_) check_gap(now, *last_played_ + 1, *index);
-  last_played_ = std::max(last_played_, index);
+  next_ = std::max(next_, index ? place + 1 : place);
   skips_.clear();
 }
 

@@ -16,8 +16,8 @@ class ExactChecker {
   void check_gap(const Moment& now, std::size_t from, std::size_t to) const;
 
   const Publication* last_ = nullptr;
-  std::optional<std::size_t> last_played_;  // The last that has an index.
-  std::vector<Skipped> skips_;              // Since then.
+  std::size_t next_ = 0;        // The index of the first publication after that one.
+  std::vector<Skipped> skips_;  // Since then.
 };
 
 // Promise 1, the origin's half: while it runs, it publishes all of its input and nothing else.

@@ -42,6 +42,10 @@ class Publications {
   }
 
   [[nodiscard]] std::span<const Publication> all() const { return {entries_.data(), count_}; }
+  [[nodiscard]] std::size_t count_below(SegmentId segment) const {
+    const auto known = all();
+    return std::ranges::lower_bound(known, segment, {}, &Publication::segment) - known.begin();
+  }
   // Its index in all().
   [[nodiscard]] std::optional<std::size_t> find(SegmentId segment) const {
     const auto known = all();

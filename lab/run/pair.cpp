@@ -10,7 +10,7 @@
 namespace mixcast::lab {
 namespace {
 
-// What a replaced origin published this long into its successor's time, is not owed to viewers.
+// What a replaced origin published this long into its successor's time is not owed to viewers.
 constexpr Duration kInFlight = 500ms;
 
 Address address_of(HostId id) { return Address::v4(private_ip(id), kListenPort); }

@@ -81,9 +81,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   } else if (election.gives_way() && !status.partner_acts) {
     status.no_fit_server =
         "No fit server is left, so nothing is being published: only this one's partner has some of the "
-        "input, "
-        "and is still copying the recording. The show waits for that, two minutes at most. `mixcast handover "
-        "--force` puts this server on air at once, and gives up that input.";
+        "input, and is still copying the recording. The show waits for that, two minutes at most. `mixcast "
+        "handover --force` puts this server on air at once, and gives up that input.";
   }
   return status;
 }

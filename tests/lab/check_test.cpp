@@ -75,6 +75,14 @@ TEST_F(Exact, JudgesASupersededSegmentLikeAnyOther) {
   EXPECT_EQ(broken(), "exact order");
 }
 
+TEST_F(Exact, CatchesAnUnreportedSkipAfterAFirstSegmentThatIsSuperseded) {
+  superseded[0] = published.front();
+  published.erase(published.begin());
+  EXPECT_EQ(broken(), "");
+  omit(1, 1);
+  EXPECT_EQ(broken(), "exact");
+}
+
 TEST_F(Exact, CatchesASkipThatIsNotReportedBeforeTheNextPlay) {
   omit(50, 50);
   add(6150ms, Skipped{50, 50});
