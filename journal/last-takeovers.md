@@ -64,7 +64,7 @@ and no viewer played such a segment in the last three runs.
 A second reader made it happen: 30 real viewers for 75 s, and seven `origin_cut`s of 0.8 to 2.5 s. A lab from before the change counted 175 plays as never published. In a second run viewers played
 such segments 49 times, each with its origin's `published` line, and the new check found bytes, order and skips right. The old check was wrong, since promise 1 asks only for that line. The new one is as strict,
 after one mend: it missed an unreported skip that follows a viewer's first segment, if that was superseded. Neither asks that superseded numbers be reported as skipped.
-The seven tests that moved to `marks_test.cpp` are unchanged, and the handover's clip is a harder one.
+The seven tests that moved to `marks_test.cpp` are unchanged, and the handover's clip is a harder one. The test of the wait for the mark passed without that wait, and now fails.
 
 **The 583 MB** of an earlier run was most likely the lab's own memory: `vfork` returns just before the child has left it. A viewer that is told to leave in the instant of its start
 was measured then, and died of a SIGTERM for which it had no handler yet. Tests show both, and both are mended. These runs read 12.0 to 12.8 MB.

@@ -33,8 +33,9 @@ TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
   show.machine(kA).unfed = show.machine(kB).unfed = 0;
   show.run_for(2s);
   show.machine(kA).frozen = show.machine(kB).frozen = 0;
-  while (disk.segments.size() == before) show.run_for(kStep);
-  EXPECT_TRUE(disk.incomplete);
+  while (!disk.incomplete && disk.segments.size() == before) show.run_for(kStep);
+  show.run_for(show.setup.disk_time - kStep);
+  EXPECT_EQ(disk.segments.size(), before) << "it was on its way to the disk beside the mark";
   show.heal_and_check();
 }
 
