@@ -100,6 +100,24 @@ TEST(ServerRate, OneReceiverOfThreeThatSeesNoLimitClearsTheLine) {
   EXPECT_EQ(server.uplink.capacity(), kTold);
 }
 
+// A keyframe overfills their downlinks before the line has carried anything.
+TEST(ServerRate, ComesBackWithinSecondsFromItsFirstReceiversSlowDownlinks) {
+  Server server;
+  server.peers.assign(3, {.losing = 7});
+  server.run_for(1500ms);
+  ASSERT_LT(server.uplink.capacity(), kTold * 0.5);
+  server.peers.assign(3, {});
+  server.run_for(5s);
+  EXPECT_EQ(server.uplink.capacity(), kTold);
+}
+
+TEST(ServerRate, ABareMajorityOfSlowDownlinksCutsNothing) {
+  Server server;
+  std::fill_n(server.peers.begin(), 8, Server::Peer{.losing = 7});
+  server.run_for(1500ms);
+  EXPECT_EQ(server.uplink.capacity(), kTold);
+}
+
 TEST(ServerRate, FollowsALineThatShrinksWithinMinutes) {
   Server server;
   server.run_for(5s);
