@@ -57,7 +57,7 @@ std::size_t played_after_silence(Duration silence, bool held_up, Duration after 
   screen.trackers_answer = false;
   screen.run_until(4200ms + silence);
   screen.trackers_answer = true;
-  if (held_up) screen.joiner.note_held_up(screen.now() - silence + after);
+  if (held_up) screen.joiner.note_datagram(screen.now(), silence - after);
   screen.run_until(screen.time + 800ms);
   screen.deliver(100, 400);
   screen.run_until(22s);
@@ -68,6 +68,23 @@ TEST(Joiner, TellsAHiccupFromACutByADatagramThatWasHeldUp) {
   EXPECT_EQ(played_after_silence(1800ms, true), 375);
   EXPECT_EQ(played_after_silence(2800ms, true), 375);
   EXPECT_LT(played_after_silence(1800ms, false), 375);
+}
+
+// A few datagrams get through between the two, and are no sign of the stream.
+TEST(Joiner, TakesTwoHiccupsInARowForOne) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = false;
+  for (const Duration hiccup : {900ms, 1400ms}) {
+    screen.run_until(screen.time + hiccup + 100ms);
+    screen.joiner.note_datagram(screen.now(), hiccup);
+  }
+  screen.trackers_answer = true;
+  screen.run_until(screen.time + 800ms);
+  screen.deliver(100, 400);
+  screen.run_until(22s);
+  EXPECT_EQ(screen.ages.size(), 375);
 }
 
 TEST(Joiner, DoesNotTakeALongCutForAHiccupBecauseOneEndedIt) {

@@ -36,6 +36,7 @@ class FailureDetector {
   // When the newest datagram came, or would have come but for a long queue.
   [[nodiscard]] Instant fresh() const { return fresh_; }
   [[nodiscard]] Duration silence(Instant clock) const { return clock - fresh_; }
+  [[nodiscard]] Duration queued() const { return queued_; }
   [[nodiscard]] Duration jitter() const { return jitter_; }
   // A delay with an exponential tail exceeds this once in several thousand datagrams.
   [[nodiscard]] Duration margin() const { return std::min<Duration>(7 * jitter_, kWidestMargin); }
