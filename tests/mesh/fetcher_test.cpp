@@ -58,6 +58,16 @@ TEST_F(Fetching, OrdersTheOldestOfAHoleFirstHoweverOldItIs) {
   EXPECT_FALSE(fetcher_.ordered(kNewest, other_.id));
 }
 
+// Its repairs keep the stream flowing, two seconds behind its neighbors.
+TEST_F(Fetching, HeedsAdvertsWhileItCatchesUp) {
+  const wire::SegmentHeader header{.id = kNewest - 151, .size = 9000};
+  HeldSegment& last = *store_.add(now_, channel_, header, now_ - 151 * 16ms);
+  last.set_body(Body::sign(channel_, channel_.crypto.event_key({}), header, {.id = header.id}, {}));
+  store_.note_verified(now_, last);
+  hear_advert();
+  EXPECT_FALSE(plan().empty());
+}
+
 TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   situation_.live_edge = kNewest + 1;
   situation_.playing = false;

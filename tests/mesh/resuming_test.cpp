@@ -159,6 +159,23 @@ TEST(Joiner, WithALongDelayPlaysAllThatItHoldsThroughAHiccup) {
   EXPECT_TRUE(screen.skips.empty());
 }
 
+TEST(Joiner, WithALongDelayDoesNotWaitForWhatACutHasLeftAHoleIn) {
+  Screen screen;
+  screen.deliver(25, 990);
+  screen.deliver(991, 1000);
+  screen.run_until(2s);
+  screen.playback.jitter_buffer().note_decoded(screen.now(), 4s);
+  screen.run_until(40'200ms);
+  const Duration delay = screen.playback.delay();
+  ASSERT_GT(delay, 2500ms);
+  screen.trackers_answer = false;
+  screen.run_until(45s);
+  screen.trackers_answer = true;
+  screen.deliver(1100, 1300);
+  screen.run_until(52s);
+  for (const auto& [id, age] : screen.ages) EXPECT_TRUE(id < 990 || age <= delay) << id;
+}
+
 TEST(Joiner, ThatIsSlowToFindNeighborsAfterACutStillWantsAllThatWasBornSince) {
   Screen screen;
   screen.deliver(25, 100);

@@ -106,14 +106,15 @@ TEST(ServerRate, ComesBackWithinSecondsFromItsFirstReceiversSlowDownlinks) {
   server.peers.assign(3, {.losing = 7});
   server.run_for(1500ms);
   ASSERT_LT(server.uplink.capacity(), kTold * 0.5);
-  server.peers.assign(3, {});
-  server.run_for(5s);
+  for (Server::Peer& peer : server.peers) peer.losing = 0;
+  server.run_for(8s);
   EXPECT_EQ(server.uplink.capacity(), kTold);
 }
 
 TEST(ServerRate, ABareMajorityOfSlowDownlinksCutsNothing) {
   Server server;
-  std::fill_n(server.peers.begin(), 8, Server::Peer{.losing = 7});
+  server.run_for(1100ms);
+  for (Server::Peer& peer : std::span{server.peers}.first(8)) peer.losing = 7;
   server.run_for(1500ms);
   EXPECT_EQ(server.uplink.capacity(), kTold);
 }

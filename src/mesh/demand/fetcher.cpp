@@ -14,7 +14,7 @@ constexpr Duration kWindow = 700ms;
 constexpr Duration kFullQueue = 250ms;
 constexpr double kUsualLoss = 0.04;
 constexpr double kFullLoss = 0.16;
-constexpr Duration kLeastWindow = 100ms;
+constexpr Duration kLeastWindow = 250ms;  // Less would leave a short buffer idle for part of a round trip.
 constexpr int kLeastPackets = 16;
 // Packets for which the window must have room, and which any neighbor is asked for if the picture waits.
 constexpr int kBatch = 4;
@@ -73,8 +73,10 @@ Fetcher::Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver s
 
 void Fetcher::note_holdings(Instant now, const Neighbor& from, const Situation& situation) {
   const SegmentId newest = from.holdings.newest;
-  // While the stream flows, anything far ahead of it is made up.
-  if (newest - store_.holdings().newest > store_.segments_in(1s) && store_.flowing(now)) return;
+  // While the stream flows, anything that cannot have been born yet is made up.
+  const HeldSegment* ours = store_.find(store_.holdings().newest);
+  const Duration since = ours != nullptr ? now - ours->born() : 0ms;
+  if (newest - store_.holdings().newest > store_.segments_in(since + 1s) && store_.flowing(now)) return;
 
   const Duration age = from.path.one_way() + from.offer.decode_age;
   const Duration reach = useful_for(situation.first_wanted, situation) - tuning::kTwoTries - age;
@@ -230,7 +232,10 @@ int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
   const bool keyframe = !situation.playing && id == situation.first_wanted;
   if (!keyframe && store_.find(id + 1) != nullptr) return 2;
-  return std::min(packets_in(store_.interval()) * (keyframe ? kKeyframeSize : 1), coding::kMaxBlocks);
+  const int mean = packets_in(store_.interval());
+  // Most frames are smaller than the mean, and a full downlink has no room for a guess that is too high.
+  if (!keyframe && neighbors_.full()) return std::clamp(mean * 3 / 10, 1, coding::kMaxBlocks);
+  return std::min(mean * (keyframe ? kKeyframeSize : 1), coding::kMaxBlocks);
 }
 
 int Fetcher::packets_in(Duration span) const {
