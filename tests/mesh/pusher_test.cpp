@@ -66,6 +66,23 @@ std::pair<int, int> repairs_at(bool is_origin, Duration waiting) {
   return {offer.repair_room, std::ranges::count(host.drain(now), kOld)};
 }
 
+// Its roots have failed, and it is behind. A second asker is left to get the segment from the first.
+TEST(Pusher, AnOriginSendsWhatNobodyHoldsAtOnceButOnlyOnce) {
+  const auto served = [](bool held_by_a_neighbor) {
+    Sender host{true};
+    const Neighbor& second = meet_stranger(kNow, host.neighbors);
+    if (held_by_a_neighbor) host.neighbors.note_status_heard(kNow, second, {.holdings = {kOld, 1}}, {});
+    host.pusher.release(kNow + 900ms, host.verify(kLive, 9000));
+    const Instant now = kNow + 1s;
+    host.pusher.tick(now);
+    for (const Neighbor* asker : {&host.asker, &second})
+      host.pusher.handle_repair(now, *asker, {.segment = kOld, .count = 3, .slack = 1s});
+    return host.drain(now);
+  };
+  EXPECT_THAT(served(false), ElementsAre(kOld, kOld, kOld, kLive, kLive));
+  EXPECT_THAT(served(true), ElementsAre(kLive, kLive));
+}
+
 // An origin that served them kept its lanes late, and so kept everyone asking for more.
 TEST(Pusher, AHostThatIsBehindTakesNoRepairs) {
   EXPECT_EQ(repairs_at(true, 10ms).second, 3);

@@ -20,7 +20,8 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
               .reserve_price = tuning::kRelayBid,
               .bookable = 0.81,
               .behind = 50ms,
-              .pressing_share = 0.02}),
+              .pressing_share = 0.02,
+              .seeds = true}),
       neighbors_(neighbors),
       roots_(neighbors.max_links()) {}
 

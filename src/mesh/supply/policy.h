@@ -20,6 +20,7 @@ class Policy {
     double bookable = tuning::kBookable;
     Duration behind = 120ms;       // With live packets this late, it offers no repairs.
     double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
+    bool seeds = false;            // See Seeder.
   };
   // How many lanes the whole uplink could carry, with the fraction.
   struct Capacity {

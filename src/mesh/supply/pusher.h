@@ -2,6 +2,7 @@
 
 #include "mesh/supply/allowance.h"
 #include "mesh/supply/push_queue.h"
+#include "mesh/supply/seeder.h"
 #include "mesh/supply/supplier.h"
 
 namespace mixcast {
@@ -42,6 +43,10 @@ class Pusher {
   [[nodiscard]] Duration spare_spacing() const;
   [[nodiscard]] int repair_room(Instant now, const Neighbor& to, bool has_deadline) const;
   [[nodiscard]] int pressing_room(Instant now) const;
+  [[nodiscard]] Duration time_for(int packets) const;
+  // Offers them room for a rare segment, which goes ahead of live packets.
+  void invite_roots(Instant now);
+  [[nodiscard]] bool seed(Instant now, const Neighbor& to, const HeldSegment& segment, int count);
   [[nodiscard]] bool allow_extras(Instant now, const Neighbor& to, int packets);
   // Pushes as much of the waiting orders for this segment as is sure to be new to their receivers.
   void serve_waiting(Instant now, const HeldSegment& segment);
@@ -53,6 +58,8 @@ class Pusher {
   Policy& policy_;
   PushQueue queue_;
   PerNeighbor<Allowance> allowances_;
+  Seeder seeder_;
+  Instant invited_ = kLongAgo;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
   std::vector<Push> parked_;
   int waiting_packets_ = 0;
