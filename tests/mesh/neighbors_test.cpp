@@ -147,5 +147,13 @@ TEST(Seats, DoNotCoolDuringOurOwnHiccup) {
   EXPECT_EQ(take_all(seats, kStart + 2400ms, SeatUse::kBrokenLane, 20), 0);
 }
 
+TEST(Seats, AnOutageHandsBackNoSeatThatHasGoneToAnother) {
+  Seats seats{1, 2};
+  ASSERT_TRUE(seats.take(kStart, {0}, SeatUse::kBrokenLane, 500ms));
+  ASSERT_TRUE(seats.take(kStart + 600ms, {1}, SeatUse::kBrokenLane, 5s));
+  seats.note_outage(kStart, kStart + 1s);
+  EXPECT_FALSE(seats.take(kStart + 1s, {0}, SeatUse::kBrokenLane, 5s));
+}
+
 }  // namespace
 }  // namespace mixcast
