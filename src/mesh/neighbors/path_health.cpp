@@ -48,6 +48,7 @@ void PathHealth::note_echo(Instant arrived, const wire::Echo& echo) {
   round_trip_ += round_trip_ == 0ms || change < -50ms ? change
                  : change < 0ms                       ? change / 2
                                                       : std::min<Duration>(change / 8, 30ms);
+  least_round_trip_ = least_round_trip();
 }
 
 void PathHealth::note_delivery() {

@@ -42,6 +42,7 @@ class PathHealth {
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const std::optional<wire::Echo>& echo() const { return echo_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration least_round_trip() const { return std::min(least_round_trip_, round_trip_); }
   [[nodiscard]] Duration one_way() const { return round_trip_ / 2; }
   [[nodiscard]] const FailureDetector& liveness() const { return liveness_; }
   // How many of its datagrams have not come, ever.
@@ -56,6 +57,7 @@ class PathHealth {
  private:
   Instant heard_;
   Duration round_trip_{};
+  Duration least_round_trip_ = Duration::max();
   std::optional<wire::Echo> echo_;
   FailureDetector liveness_;
   LossDetector losses_;

@@ -19,6 +19,7 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
               .cadence = Cadence::kKeepalive,
               .reserve_price = tuning::kRelayBid,
               .bookable = 0.81,
+              .with_grace = 0.8,
               .behind = 50ms,
               .pressing_share = 0.02,
               .seeds = true}),
@@ -49,7 +50,8 @@ int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::L
     return UINT8_MAX;
   // It has no tree to add its distance to, and nobody else to turn to.
   if (bidder.offer.captive && bidder.offer.isolated) return 0;
-  return static_cast<int>(to_ms(bidder.path.round_trip()) * kFarHandicap);
+  // Being a root lengthens its queues. If that counted as distance, every root would soon be outbid.
+  return static_cast<int>(to_ms(bidder.path.least_round_trip()) * kFarHandicap);
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

@@ -18,6 +18,7 @@ class Policy {
     Cadence cadence = Cadence::kStatus;
     wire::Bid reserve_price = 1;
     double bookable = tuning::kBookable;
+    double with_grace = 1;         // The same, with those who are on their way out.
     Duration behind = 120ms;       // With live packets this late, it offers no repairs.
     double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
     bool seeds = false;            // See Seeder.
