@@ -8,8 +8,8 @@
 namespace mixcast {
 
 enum class Rule { kStandbys, kHeadroom, kSpares, kEarlyRepair, kPausing, kRescue, kSeeding };
-inline constexpr std::array<std::string_view, 7> kRuleNames{"standbys",     "headroom", "spares",
-                                                            "early_repair", "pausing",  "rescue", "seeding"};
+inline constexpr std::array<std::string_view, 7> kRuleNames{"standbys", "headroom", "spares", "early_repair",
+                                                            "pausing",  "rescue",   "seeding"};
 
 // Only `mixcast-lab sim --without` writes it, before any host runs.
 inline constinit std::bitset<kRuleNames.size()> rules_off;

@@ -72,8 +72,10 @@ TEST(Pusher, AnOriginSendsWhatNobodyHoldsAtOnceButOnlyOnce) {
     Sender host{true};
     const Neighbor& second = meet_stranger(kNow, host.neighbors);
     if (held_by_a_neighbor) host.neighbors.note_status_heard(kNow, second, {.holdings = {kOld, 1}}, {});
-    host.pusher.release(kNow + 900ms, host.verify(kLive, 9000));
-    const Instant now = kNow + 1s;
+    const Instant now = kNow + 700ms;
+    for (const Neighbor* each : host.neighbors.all())
+      std::ignore = host.neighbors.take_seat(now, *each, SeatUse::kLane);
+    host.pusher.release(now - 60ms, host.verify(kLive, 9000));
     host.pusher.tick(now);
     for (const Neighbor* asker : {&host.asker, &second})
       host.pusher.handle_repair(now, *asker, {.segment = kOld, .count = 3, .slack = 1s});

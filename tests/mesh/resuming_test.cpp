@@ -189,6 +189,22 @@ TEST(Joiner, ThatIsSlowToFindNeighborsAfterACutStillWantsAllThatWasBornSince) {
   EXPECT_LE(screen.joiner.first_wanted(), 250);
 }
 
+TEST(Joiner, BackFromAPartitionOrWithNoTrackerAllowsForHavingNoticedLate) {
+  for (const bool partition : {true, false}) {
+    Screen screen;
+    screen.deliver(25, 100);
+    screen.run_until(4200ms);
+    screen.trackers_answer = false;
+    screen.run_until(8s);
+    if (partition) screen.joiner.note_datagram(screen.now(), 0ms);
+    screen.run_until(11s);
+    screen.neighbor.opened = screen.now();
+    if (partition) screen.joiner.note_tracker(screen.now());
+    screen.advertise();
+    EXPECT_LE(screen.joiner.first_wanted(), 250) << partition;
+  }
+}
+
 TEST(Joiner, WantsAllThatWasBornInAHiccupThatFollowedACut) {
   Screen screen;
   screen.deliver(25, 100);
