@@ -43,7 +43,7 @@ TEST(Allowance, AReceiverThatReportsEverythingLostGetsAQuarterAgain) {
   int replaced = 0;
   for (int fresh = 0; fresh < 1000; ++fresh) {
     allowance.note_fresh_packet();
-    while (allowance.take_replacement()) ++replaced;
+    while (allowance.take_replacement({})) ++replaced;
   }
   EXPECT_NEAR(replaced, 250, 5);
 }

@@ -85,6 +85,21 @@ TEST(Pusher, AnOriginSendsWhatNobodyHoldsAtOnceButOnlyOnce) {
   EXPECT_THAT(served(true), ElementsAre(kLive, kLive));
 }
 
+TEST(Pusher, PacesAReceiverThatLosesMoreThanCanBeReplaced) {
+  Sender host;
+  const Neighbor& receiver = *host.neighbors.find(host.supplier.auction(0).places()[0].neighbor);
+  host.pusher.release(kNow, host.verify(kLive, 60'000));
+  std::uint8_t sent = 0;
+  while (const auto push = host.pusher.take(kNow)) host.pusher.note_sent(receiver, *push, sent++);
+  host.pusher.handle_missing(kNow, receiver, {0, sent});
+  for (const SegmentId id : {12, 13}) host.pusher.release(kNow, host.verify(id, 60'000));
+
+  const std::size_t at_once = host.drain(kNow).size();
+  EXPECT_LE(at_once, 12);
+  host.pusher.tick(kNow + tuning::kTick);
+  EXPECT_THAT(host.drain(kNow + tuning::kTick).size(), testing::AllOf(testing::Gt(0), testing::Le(8)));
+}
+
 // An origin that served them kept its lanes late, and so kept everyone asking for more.
 TEST(Pusher, AHostThatIsBehindTakesNoRepairs) {
   EXPECT_EQ(repairs_at(true, 10ms).second, 3);

@@ -16,18 +16,32 @@ class Allowance {
   // A retry budget, as in gRPC: each fresh packet earns a part of one replacement. A line that loses more
   // than that is full, and replacements would only make it worse.
   void note_fresh_packet() { replacements_ = std::min(replacements_ + kReplacedShare, kLongestBurst); }
-  [[nodiscard]] bool take_replacement() {
-    if (replacements_ < 1) return false;
+  [[nodiscard]] bool take_replacement(Instant now) {
+    if (replacements_ < 1) {
+      paced_until_ = now + kPacedFor;
+      return false;
+    }
     --replacements_;
     return true;
+  }
+  // Its buffer cannot hold our bursts, so for a while it gets little more than the stream's pace. The packet
+  // carries so much of the stream.
+  [[nodiscard]] bool take_turn(Instant now, Duration stream_time) {
+    return now >= paced_until_ ||
+           pace_.take(now, to_seconds(stream_time), kPace, std::max(kPacedBurst, 2 * stream_time));
   }
 
  private:
   static constexpr double kExtraShare = 1.0 / 3;
   static constexpr double kReplacedShare = 0.25;
   static constexpr double kLongestBurst = 16;
+  static constexpr Duration kPacedFor = 5s;
+  static constexpr Duration kPacedBurst = 30ms;
+  static constexpr double kPace = 1.5;
 
   TokenBucket extras_;
+  TokenBucket pace_;
+  Instant paced_until_ = kLongAgo;
   double replacements_ = kLongestBurst / 4;
 };
 

@@ -24,7 +24,7 @@ class Pusher {
 
   // The next to leave.
   [[nodiscard]] std::optional<Push> take(Instant now);
-  // Queues again what has waited for a browser's channel to run empty.
+  // Queues again what has waited for its receiver: for a browser's channel to run empty, or for its pace.
   void unpark(Instant now);
   // `counter` is that of the datagram that it leaves in.
   void note_sent(const Neighbor& to, const Push& push, std::uint16_t counter);
@@ -47,6 +47,7 @@ class Pusher {
   // Offers them room for a rare segment, which goes ahead of live packets.
   void invite_roots(Instant now);
   [[nodiscard]] bool seed(Instant now, const Neighbor& to, const HeldSegment& segment, int count);
+  [[nodiscard]] bool take_turn(Instant now, const Neighbor& to, const Push& push);
   [[nodiscard]] bool allow_extras(Instant now, const Neighbor& to, int packets);
   // Pushes as much of the waiting orders for this segment as is sure to be new to their receivers.
   void serve_waiting(Instant now, const HeldSegment& segment);
