@@ -68,6 +68,21 @@ TEST_F(Fetching, HeedsAdvertsWhileItCatchesUp) {
   EXPECT_FALSE(plan().empty());
 }
 
+TEST_F(Fetching, BehindAFullDownlinkGuessesLowAndKeepsAQuarterOfASecondOnOrder) {
+  for (int i = 0; i < 200; ++i) stranger_.send_keepalive(now_ += 1ms, i % 2 == 0);
+  ASSERT_TRUE(neighbors_.full());
+  hear_advert();
+  int packets = 0;
+  // One datagram does not hold all the orders.
+  for (int round = 0; round < 4; ++round) {
+    for (const wire::RepairOrder& order : plan()) {
+      EXPECT_EQ(order.count, 1);
+      packets += order.count;
+    }
+  }
+  EXPECT_GT(packets, Rate::kbps(2500).bytes_in(150ms) / kPacketBytes);
+}
+
 TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   situation_.live_edge = kNewest + 1;
   situation_.playing = false;

@@ -34,6 +34,14 @@ struct Sender {
     segment.set_body(Body::sign(channel, key, header, {}, {}));
     return segment;
   }
+  // The lane's receiver reports all of it missing.
+  void lose_a_segment() {
+    const Neighbor& receiver = *neighbors.find(supplier.auction(0).places()[0].neighbor);
+    pusher.release(kNow, verify(kLive, 60'000));
+    std::uint8_t sent = 0;
+    while (const auto push = pusher.take(kNow)) pusher.note_sent(receiver, *push, sent++);
+    pusher.handle_missing(kNow, receiver, {0, sent});
+  }
   // The segments of all that leaves, in order.
   std::vector<SegmentId> drain(Instant now) {
     std::vector<SegmentId> segments;
@@ -85,13 +93,32 @@ TEST(Pusher, AnOriginSendsWhatNobodyHoldsAtOnceButOnlyOnce) {
   EXPECT_THAT(served(true), ElementsAre(kLive, kLive));
 }
 
+// Or a stranger could spend all that there is for seeds on one segment, while all others are refused.
+TEST(Pusher, AnOriginSeedsNoMoreThanTwoCopiesInATurn) {
+  Sender host{true};
+  const Instant now = kNow + 700ms;
+  const int blocks = host.verify(kLive, 9000).blocks();
+  host.pusher.tick(now);
+  for (int i = 0; i < 20; ++i)
+    host.pusher.handle_repair(now, host.asker, {.segment = kLive, .count = 4, .slack = 1s});
+  EXPECT_THAT(host.drain(now).size(), testing::AllOf(testing::Ge(blocks), testing::Le(2 * blocks)));
+}
+
+TEST(Pusher, APacedReceiverKeepsNobodyElseFromRepairs) {
+  Sender host;
+  host.lose_a_segment();
+  for (const SegmentId id : {12, 13}) host.pusher.release(kNow, host.verify(id, 60'000));
+  std::ignore = host.drain(kNow);
+  host.pusher.tick(kNow + 200ms);
+  wire::Offer offer;
+  host.pusher.describe(kNow + 200ms, host.asker, offer);
+  EXPECT_GT(offer.repair_room, 0);
+  EXPECT_THAT(host.drain(kNow + 200ms), testing::Not(testing::IsEmpty()));
+}
+
 TEST(Pusher, PacesAReceiverThatLosesMoreThanCanBeReplaced) {
   Sender host;
-  const Neighbor& receiver = *host.neighbors.find(host.supplier.auction(0).places()[0].neighbor);
-  host.pusher.release(kNow, host.verify(kLive, 60'000));
-  std::uint8_t sent = 0;
-  while (const auto push = host.pusher.take(kNow)) host.pusher.note_sent(receiver, *push, sent++);
-  host.pusher.handle_missing(kNow, receiver, {0, sent});
+  host.lose_a_segment();
   for (const SegmentId id : {12, 13}) host.pusher.release(kNow, host.verify(id, 60'000));
 
   const std::size_t at_once = host.drain(kNow).size();

@@ -54,6 +54,25 @@ TEST_F(OriginSupplier, OrdersThatNameADistantEndDoNotOverbookTheUplink) {
   EXPECT_LE(supplier_.booked(), supplier_.lanes() + 1);
 }
 
+TEST_F(OriginSupplier, RootsOnTheirWayOutLeaveAFifthOfTheUplinkFree) {
+  for (int i = 0; i < 60; ++i, now_ += 10ms) call_with({.lane = 0, .bid = 1, .until = 1'000'000});
+  EXPECT_LE(supplier_.booked(), supplier_.lanes() * 0.8 + 1);
+}
+
+TEST(OriginPolicy, ARootsQueueDoesNotCountAsDistance) {
+  const Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, INT_MAX, {}};
+  const OriginPolicy policy{neighbors};
+  Neighbor root{.path = {kNow, 40ms, 0ms}};
+  const auto handicap_at = [&](Duration round_trip) {
+    const wire::Stamp stamp = wire::stamp_of(kNow);
+    std::ignore = root.path.note_datagram(kNow + round_trip, round_trip / 1ms, stamp);
+    root.path.note_echo(kNow + round_trip, {stamp, stamp});
+    return policy.handicap(root, {.ceiling = wire::kHighestBid}, 0, {});
+  };
+  const int idle = handicap_at(40ms);
+  EXPECT_EQ(handicap_at(300ms), idle);
+}
+
 // After an origin's restart, viewers on slow lines evicted their receivers for the statuses that it caused.
 TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
   const auto offer_beside = [](Rate control, Duration lasting = 0s) {

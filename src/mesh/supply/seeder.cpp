@@ -9,6 +9,7 @@ constexpr Duration kSpreading = 600ms;
 constexpr Duration kOldest = 4500ms;
 constexpr Duration kTurn = 400ms;  // Beyond a round trip.
 constexpr double kShare = 0.4;     // Of the uplink.
+constexpr int kCopies = 2;         // In a turn, so that its taker can order again what is lost.
 
 }  // namespace
 
@@ -30,14 +31,17 @@ bool Seeder::overdue(Instant now, const HeldSegment& segment) const {
   return now - segment.born() > kSpreading + lag_;
 }
 
-bool Seeder::take(Instant now, const Neighbor& asker, const HeldSegment& segment, Duration time) {
+bool Seeder::take(Instant now, const Neighbor& asker, const HeldSegment& segment, int packets,
+                  Duration time) {
   const SegmentId id = segment.header().id;
   const auto seed = std::ranges::find(seeds_, id, &Seed::segment);
   const bool fresh = seed == seeds_.end();
   const bool its_turn =
-      fresh ? overdue(now, segment) && now - segment.born() < kOldest && rare(id) : seed->taker == asker.id;
+      fresh ? overdue(now, segment) && now - segment.born() < kOldest && rare(id)
+            : seed->taker == asker.id && seed->packets + packets <= kCopies * segment.blocks();
   if (!its_turn || !budget_.take(now, to_seconds(time), kShare)) return false;
   if (fresh) seeds_.push_back({id, asker.id, now + asker.path.round_trip() + kTurn});
+  (fresh ? seeds_.back() : *seed).packets += packets;
   return true;
 }
 

@@ -22,13 +22,15 @@ class Seeder {
   // Whether the lanes should have brought it by now.
   [[nodiscard]] bool overdue(Instant now, const HeldSegment& segment) const;
   // Whether this order, which takes so much of the uplink's time, is the one to be served.
-  [[nodiscard]] bool take(Instant now, const Neighbor& asker, const HeldSegment& segment, Duration time);
+  [[nodiscard]] bool take(Instant now, const Neighbor& asker, const HeldSegment& segment, int packets,
+                          Duration time);
 
  private:
   struct Seed {
     SegmentId segment = 0;
     NeighborId taker;
     Instant until;  // By then it has said that it holds the segment, or another gets a turn.
+    int packets = 0;
   };
 
   [[nodiscard]] bool rare(SegmentId id) const;
