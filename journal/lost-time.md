@@ -65,3 +65,9 @@ a second, still breaks on all.
 
 After a stall of its own line a viewer holds its seats for longer. That also brought back seats that had lapsed and gone to others, and new orders then kept them.
 They now count, but cannot be used. One run in 3,000 showed 21 even so, as a hiccup ended, and we did not find why.
+
+## A second reader
+
+The helper in `resuming_test.cpp` and one call in `push_queue_test.cpp` changed with their interfaces, and are as strict. Every new test failed with its fix undone.
+Two faults were mended: a paced receiver's wait counted as its supplier's lag, so that no other was offered repairs; and a seed's taker could order it without end.
+Left: a stranger who always asks first can take every turn at a hole. While that empties the budget for seeds, the origin repairs nothing else that is overdue.

@@ -71,6 +71,7 @@ TEST_F(Fetching, HeedsAdvertsWhileItCatchesUp) {
 TEST_F(Fetching, BehindAFullDownlinkGuessesLowAndKeepsAQuarterOfASecondOnOrder) {
   for (int i = 0; i < 200; ++i) stranger_.send_keepalive(now_ += 1ms, i % 2 == 0);
   ASSERT_TRUE(neighbors_.full());
+  neighbors_.note_delivery(other_);
   hear_advert();
   int packets = 0;
   // One datagram does not hold all the orders.
