@@ -43,5 +43,26 @@ TEST(Idle, AViewerWithNobodyToServeSendsLittle) {
   EXPECT_LT(Rate::of(sent, 60s).to_kbps(), 50);
 }
 
+// Each of these frames is large enough to get a spare, and on lines that lose nothing a spare is redundant.
+TEST(Spares, MeteredViewersGetNone) {
+  Mesh mesh({.viewers = 12, .toml = R"(stream = {fps = 6, keyframe_weight = 1}
+    audience.class = [{name = 'home', share = 0.75, loss = 0, upload_kbps = [8000, 8000]},
+                      {name = 'metered', share = 0.25, loss = 0, client = 'phone'}])"});
+  const auto redundant = [&](bool metered) {
+    std::uint64_t packets = 0;
+    for (int viewer = 0; viewer < 12; ++viewer)
+      packets += (mesh.stats(viewer).uplink == Rate{}) == metered ? mesh.stats(viewer).coded_redundant : 0;
+    return packets / (metered ? 3 : 9);
+  };
+  mesh.run_for(10s);
+  const auto metered = redundant(true);
+  const auto others = redundant(false);
+
+  mesh.run_for(10s);
+
+  EXPECT_GT(redundant(false) - others, 40);
+  EXPECT_LT(redundant(true) - metered, 10);
+}
+
 }  // namespace
 }  // namespace mixcast::lab
