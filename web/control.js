@@ -64,6 +64,8 @@ function addressRow({ label, text, secret }) {
   return row;
 }
 
+const adviceRow = (text, className) => Object.assign(element("li", text), { className });
+
 function noticeRow({ time_s, text }) {
   return element("li", element("small", new Date(time_s * 1000).toLocaleTimeString([], { hourCycle: "h23" })), text);
 }
@@ -92,7 +94,10 @@ poll("status.json", 1000, (status) => {
   show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
   if (!status) return;
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
-  byId("warnings").replaceChildren(...status.warnings.map((text) => Object.assign(element("li", text), { className: status.faults.includes(text) ? "fault" : "" })));
+  byId("warnings").replaceChildren(
+    ...status.warnings.map((text) => adviceRow(text, status.faults.includes(text) ? "fault" : "")),
+    ...status.tips.map((text) => adviceRow(text, "tip")),
+  );
   byId("notices").replaceChildren(...status.notices.map(noticeRow).reverse());
   if (status.standby) showStandby(status.standby);
   showFigures(status, status.samples.at(-1));

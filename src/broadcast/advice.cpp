@@ -20,6 +20,10 @@ constexpr Rate kHighestRate = Rate::kbps(9000);
 constexpr double kPromisedOnTime = 0.99;
 constexpr double kUsuallyPlaying = 0.9;  // Some are always joining.
 constexpr Duration kTimeToFreeDisk = 1h;
+// An encoder's buffer that holds so much of the stream still gives a good picture, and bursts of this length.
+constexpr Duration kSmallBuffer = 250ms;
+constexpr Duration kSmallBurst = 200ms;
+constexpr Duration kWorthSaying = 100ms;
 
 // A round figure, with room for audio and MPEG-TS.
 int encoder_kbps(Rate stream) { return std::max(100, static_cast<int>(stream.to_kbps() * 0.85 / 100) * 100); }
@@ -61,6 +65,19 @@ Finding about_keyframes(const Conditions& now) {
           "Keyframes are {:.1f} s or more apart, so viewers may wait over 4 s for a picture. "
           "Set the keyframe interval to 1 s (OBS: Settings, Output, Output Mode: Advanced; FFmpeg: -g).",
           to_seconds(now.keyframe_interval))};
+}
+
+// Viewers play late enough for the longest burst, so they gain about as much as it shrinks: docs/encoder.md.
+Finding about_buffer(const Conditions& now) {
+  const Duration gain = now.burst - kSmallBurst;
+  if (gain < kWorthSaying) return std::nullopt;
+  const std::int64_t kbit = now.stream.bytes_in(kSmallBuffer) * 8 / 1000;
+  return Advice{
+      kBuffer, kTip, "Large keyframes",
+      fmt::format("A smaller encoder buffer would bring a large audience up to {} ms closer to live. "
+                  "Try {} kbit, if the picture stays good enough "
+                  "(OBS: Settings, Output, Use Custom Buffer Size; FFmpeg: -maxrate and -bufsize).",
+                  gain / 50ms * 50, std::max<std::int64_t>(kbit / 50, 1) * 50)};
 }
 
 Finding about_codecs(const Conditions& now) {
@@ -196,8 +213,8 @@ std::vector<Advice> advise(const Conditions& conditions) {
                  conditions.rival->to_string())}};
   }
   std::vector<Advice> advice;
-  for (const auto about : {about_door, about_codecs, about_bitrate, about_keyframes, about_relays,
-                           about_trackers, about_standby, about_disk, about_audience}) {
+  for (const auto about : {about_door, about_codecs, about_bitrate, about_keyframes, about_buffer,
+                           about_relays, about_trackers, about_standby, about_disk, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));

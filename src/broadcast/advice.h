@@ -27,7 +27,8 @@ struct Conditions {
 
   Rate stream;
   Duration keyframe_interval{};
-  Rate uplink;  // The origin's.
+  Duration burst{};  // How long its largest frames take to pass a viewer's uplink.
+  Rate uplink;       // The origin's.
   std::int64_t viewers = 0;
   std::int64_t shed = 0;         // Those who wait for a place.
   Rate viewers_upload;           // All of theirs together, and the relays'.
@@ -62,6 +63,7 @@ struct Advice {
   enum class Topic {
     kBitrate,
     kKeyframes,
+    kBuffer,
     kRival,
     kCodec,
     kAudience,
@@ -73,6 +75,7 @@ struct Advice {
     kNoFitServer
   };
   enum class Severity {
+    kTip,      // Nothing is wrong, but something could be better.
     kWarning,  // Viewers get the show, or nearly all of it.
     kDoubt,    // Nothing shows that anybody can.
     kFault,    // Many do not.

@@ -70,6 +70,7 @@ Result<ControlRoom> ControlRoom::open(Config config) {
                        {"delay_ms", config.delay_ms},
                        {"uplink_kbps", config.uplink_kbps},
                        {"warnings", json::array()},
+                       {"tips", json::array()},
                        {"notices", json::array()},
                        {"samples", json::array()}};
   const std::shared_ptr<Site> site{new Site{.folder = "/" + config.token + "/", .status = status}};
@@ -84,9 +85,9 @@ void ControlRoom::update(Verdict verdict, Sample sample) {
   server_.post([site = site_, verdict = std::move(verdict), sample] {
     site->status["state"] = verdict.state;
     site->status["badge"] = verdict.badge;
-    site->status["warnings"] = site->status["faults"] = json::array();
+    site->status["warnings"] = site->status["faults"] = site->status["tips"] = json::array();
     for (const Advice& advice : verdict.advice) {
-      site->status["warnings"].push_back(advice.text);
+      site->status[advice.severity == Advice::Severity::kTip ? "tips" : "warnings"].push_back(advice.text);
       if (advice.severity == Advice::Severity::kFault) site->status["faults"].push_back(advice.text);
     }
     append(site->status["samples"], sample, kMaxSamples);

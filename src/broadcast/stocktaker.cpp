@@ -52,6 +52,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
   for (const Address& partner : options_.origin.standby.partners) std::erase(silent_trackers, partner);
   return {.stream = gauge_.input().rate(now),
           .keyframe_interval = gauge_.input().keyframe_interval(now),
+          .burst = gauge_.input().burst(now),
           .uplink = options_.config.uplink,
           .viewers = audience.viewers,
           .shed = audience.shed,

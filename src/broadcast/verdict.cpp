@@ -25,7 +25,7 @@ Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input, bool sta
   const auto worst = std::ranges::max_element(verdict.advice, {}, &Advice::severity);
   if (!has_input && !stands_by) {
     verdict.ailment = "nothing is being published";
-  } else if (worst == verdict.advice.end()) {
+  } else if (worst == verdict.advice.end() || worst->severity == kTip) {
     verdict.state = stands_by ? "standby" : "live";
     verdict.badge = stands_by ? "Standing by" : "On air";
   } else {
@@ -47,7 +47,7 @@ std::vector<Advice> Judge::confirm(const std::vector<Advice>& advice) {
         (standing.told->headline == each.headline || each.topic == Advice::Topic::kAudience))
       continue;
     standing.told = each;
-    news_.push_back({true, each.text});
+    news_.push_back({each.severity != kTip, each.text});
   }
   for (const auto& [topic, over] : earlier) {
     if (!over.told) continue;

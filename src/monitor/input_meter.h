@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/segments/burst.h"
 #include "monitor/input_format.h"
 #include "monitor/rate_meter.h"
 
@@ -11,21 +12,33 @@ class InputMeter {
   void add(Instant now, const Segment& segment);
 
   [[nodiscard]] bool live(Instant now) const;
-  // Both are zero while there is no input, or too little to tell.
+  // These are zero while there is no input, or too little to tell.
   [[nodiscard]] Rate rate(Instant now) const;
   [[nodiscard]] Duration keyframe_interval(Instant now) const;
+  // How long the largest frames of late take to pass a booked uplink.
+  [[nodiscard]] Duration burst(Instant now) const { return live(now) ? longest_burst_.value : Duration{}; }
   [[nodiscard]] InputFormat format(Instant now) const {
     return live(now) ? sniffer_.format() : InputFormat{};
   }
 
  private:
+  // Scene cuts bring extra keyframes, so the latest value alone would make advice flicker.
+  struct Peak {
+    Duration value{};
+    Instant seen = kLongAgo;
+
+    void note(Instant now, Duration latest);
+  };
+
   FormatSniffer sniffer_;
   RateMeter rate_;
   std::uint64_t bytes_ = 0;
   Instant last_input_ = kLongAgo;
   Instant last_keyframe_ = kLongAgo;
-  Duration longest_interval_{};
-  Instant longest_ended_ = kLongAgo;
+  EventTime last_born_;
+  Burst burst_;
+  Peak longest_interval_;
+  Peak longest_burst_;
 };
 
 }  // namespace mixcast

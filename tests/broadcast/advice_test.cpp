@@ -41,6 +41,13 @@ TEST_F(AdviceTest, NamesTheKeyframeSetting) {
   EXPECT_THAT(advise(now), one_that_says("8.3 s", "keyframe interval to 1 s"));
 }
 
+TEST_F(AdviceTest, SaysWhatASmallerEncoderBufferWouldGain) {
+  now.burst = 250ms;
+  EXPECT_THAT(advise(now), IsEmpty());
+  now.burst = 560ms;
+  EXPECT_THAT(advise(now), one_that_says("up to 350 ms closer", "Try 600 kbit"));
+}
+
 void add(InputMeter& meter, Instant now, std::size_t size, bool keyframe, Duration age = {}) {
   meter.add(now, {.born = EventTime{now.time_since_epoch() - age}, .keyframe = keyframe, .size = size});
 }
@@ -51,6 +58,20 @@ TEST(InputMeter, AnEncoderThatCatchesUpIsNoFaster) {
   for (Duration age = 8s; age > 0s; age -= 100ms) add(meter, caught_up, 12'500, false, age);
   for (Duration time = 0s; time <= 2s; time += 100ms) add(meter, caught_up + time, 12'500, false);
   EXPECT_EQ(meter.rate(caught_up + 2s), Rate::kbps(1000));
+}
+
+TEST(InputMeter, ABurstSpansTheSegmentsOfAFrameAndLapsesWhenKeyframesShrink) {
+  InputMeter meter;
+  // At 2,000 kbit/s: a keyframe in two segments, which hold half of each second.
+  for (int frame = 0; frame < 250; ++frame) {
+    const bool keyframe = frame % 25 == 0;
+    add(meter, Instant{frame * 40ms}, keyframe ? 62'000 : 5250, keyframe);
+    if (keyframe) add(meter, Instant{frame * 40ms}, 62'000, false);
+  }
+  EXPECT_NEAR(meter.burst(Instant{10s}) / 1ms, 500 * tuning::kBookable, 50);
+
+  for (int frame = 250; frame < 800; ++frame) add(meter, Instant{frame * 40ms}, 10'000, frame % 25 == 0);
+  EXPECT_LT(meter.burst(Instant{32s}), 50ms);
 }
 
 TEST(InputMeter, MeasuresTheEncoderAndForgetsItWhenItDrops) {

@@ -56,6 +56,14 @@ TEST_F(Judging, WhatViewersDoNotFeelIsAmberButHealthy) {
   EXPECT_EQ(verdict.ailment, std::nullopt);
 }
 
+TEST_F(Judging, ATipLeavesTheBadgeGreen) {
+  now.burst = 600ms;
+  const Verdict verdict = after(5);
+  EXPECT_EQ(verdict.advice.size(), 1);
+  EXPECT_EQ(verdict.badge, "On air");
+  EXPECT_FALSE(judge.take_news().back().bad);
+}
+
 TEST_F(Judging, ItIsNeverGreenUntilSomebodyHasComeIn) {
   now.viewers = 0;
   now.door.state = Door::State::kNeverReached;
