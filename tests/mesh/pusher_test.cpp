@@ -96,6 +96,7 @@ TEST(Pusher, ARepairPassesLivePacketsOnlyOnceItIsNearlyDue) {
     return host.drain(kNow + 20ms);
   };
   EXPECT_THAT(order_with(100ms), ElementsAre(kOld, kLive));
+  EXPECT_THAT(order_with(200ms), ElementsAre(kLive, kOld));
   EXPECT_THAT(order_with(600ms), ElementsAre(kLive, kOld));
   EXPECT_THAT(order_with(std::nullopt), ElementsAre(kLive, kOld));
 }
