@@ -49,6 +49,18 @@ TEST_F(OriginSupplier, KeepsNoRoomForUrgentOrders) {
   EXPECT_EQ(supplier_.booked(), room);
 }
 
+TEST_F(OriginSupplier, HeadroomTakesPlacesOneByOneAndNotARootFromEveryLane) {
+  const auto places_with = [&](std::uint8_t steps) {
+    int places = 0;
+    for (int lane = 0; lane < wire::kLanes; ++lane)
+      places += policy_.rooms(now_, lane, {.lanes = 22.3, .headroom = {steps}}).normal.places;
+    return places;
+  };
+  EXPECT_EQ(places_with(0), 18);
+  EXPECT_EQ(places_with(5), 16);
+  EXPECT_EQ(places_with(15), 13);
+}
+
 TEST_F(OriginSupplier, OrdersThatNameADistantEndDoNotOverbookTheUplink) {
   for (int i = 0; i < 60; ++i, now_ += 10ms) call_with({.lane = 0, .bid = 1, .until = 1'000'000});
   EXPECT_LE(supplier_.booked(), supplier_.lanes() + 1);

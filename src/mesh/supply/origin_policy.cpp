@@ -1,13 +1,9 @@
 #include "mesh/supply/origin_policy.h"
 
-#include <cmath>
-
 namespace mixcast {
 namespace {
 
 constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
-// How far it may overbook, to give every lane the same number of roots.
-constexpr double kRoundingUp = 1.05;
 // Or a root could fall silent for a moment, and then order its past again and again.
 constexpr Duration kHurryRest = 2s;
 
@@ -28,13 +24,8 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
 // slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
   const auto share_of = [&](double lanes) {
-    int places = (static_cast<int>(lanes * terms.bookable) + auction) / wire::kLanes;
-    // A segment waits for its slowest lane, so with upload to spare, an odd place would only lengthen the
-    // queue.
-    const double each = lanes * terms.bookable / wire::kLanes;
-    if (capacity.headroom.steps > 0)
-      places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * kRoundingUp);
-    return Room{std::max(places, 1), INT_MAX};
+    const auto all = static_cast<int>(lanes * terms.bookable / capacity.headroom.factor());
+    return Room{std::max((all + auction) / wire::kLanes, 1), INT_MAX};
   };
   // A crowd of callers must not cost any root its place: its whole tree would join the crowd.
   return {share_of(capacity.lanes), share_of(std::max(capacity.lanes, capacity.lanes_when_calm))};
