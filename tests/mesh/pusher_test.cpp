@@ -101,6 +101,20 @@ TEST(Pusher, ARepairPassesLivePacketsOnlyOnceItIsNearlyDue) {
   EXPECT_THAT(order_with(std::nullopt), ElementsAre(kLive, kOld));
 }
 
+TEST(Pusher, TheOriginGivesEveryRootAPacketOfAKeyframeBeforeAnyGetsASecond) {
+  Sender host{true};
+  for (const wire::Bid bid : {90, 80}) {
+    const Neighbor& root = meet_stranger(kNow, host.neighbors);
+    host.neighbors.note_status_heard(kNow, root, {}, {});
+    std::ignore = host.supplier.handle_orders(kNow, root, {{.lane = 0, .bid = bid, .from = kLive}});
+  }
+  ASSERT_GT(host.supplier.receivers(0), 1);
+  host.pusher.release(kNow, host.verify(kLive, 45'000));
+  std::vector<int> rounds;
+  while (const auto push = host.pusher.take(kNow)) rounds.push_back(push->index);
+  EXPECT_TRUE(std::ranges::is_sorted(rounds));
+}
+
 TEST(Pusher, RepairsThatAreDueHoldLivePacketsUpOnlyBriefly) {
   Sender host;
   host.pusher.release(kNow, host.verify(kLive, 3000));

@@ -9,12 +9,14 @@ constexpr Duration kHurryRest = 2s;
 
 }  // namespace
 
-// Everybody pays for a queue here, so it takes fewer repairs than a viewer does.
+// Everybody pays for a queue here, so it takes fewer repairs than a viewer does. It has all of a
+// keyframe at once, and serves its roots round by round: one that began late would finish late.
 OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
     : Policy({.auctions = wire::kLanes,
               .cadence = Cadence::kKeepalive,
               .reserve_price = tuning::kRelayBid,
               .bookable = 0.81,
+              .head_start = 3ms,
               .behind = 50ms,
               .pressing_share = 0.02}),
       neighbors_(neighbors),

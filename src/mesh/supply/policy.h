@@ -18,6 +18,7 @@ class Policy {
     Cadence cadence = Cadence::kStatus;
     wire::Bid reserve_price = 1;
     double bookable = tuning::kBookable;
+    Duration head_start = 12ms;    // Of the highest bidder over the lowest, in the send queue.
     Duration behind = 120ms;       // With live packets this late, it offers no repairs.
     double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
   };
