@@ -85,13 +85,15 @@ const Neighbor* Succession::origin_in(wire::Lane lane) const {
   return lanes_[lane].from_origin() ? neighbors_.find(lanes_[lane].current()->supplier) : nullptr;
 }
 
-// The one that would be the best root. None in a small audience, which has room at the top and no uplink to
-// leave idle.
+// The one that would be the best root. None while the audience is small or just arriving, and has no uplink
+// to leave idle. That shows in our receivers: only competition makes most of them nearly as strong as we are.
 const Neighbor* Succession::choose(wire::Lane lane) const {
   const Neighbor* best = nullptr;
   double best_merit = 0;
   int receivers = 0;
   int relaying = 0;
+  int strong = 0;
+  const int own_bid = std::min<int>(lanes_.bid(lane), kStrongEnough);
   for (const Auction::Place& place : supplier_.auction(lane).places()) {
     const Neighbor* neighbor = neighbors_.find(place.neighbor);
     if (place.order.lane != lane || neighbor == nullptr) continue;
@@ -99,6 +101,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     if (place.order.bid < tuning::kRelayBid || place.silent || place.standing == wire::Standing::kEvicted)
       continue;
     ++relaying;
+    if (standby_ || place.order.bid >= own_bid * 3 / 4) ++strong;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
                          to_ms(neighbor->path.round_trip()) * kStandbyDistance +
                          (neighbor->id == standby_ ? kStandbyLoyalty : 0);
@@ -106,7 +109,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     best = neighbor;
     best_merit = merit;
   }
-  return is_on(Rule::kStandbys) && relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
+  return is_on(Rule::kStandbys) && relaying >= 3 && strong * 2 >= receivers ? best : nullptr;
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {
