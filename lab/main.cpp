@@ -62,6 +62,10 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
       ->expected(1, kRuleNames.size())
       ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
       ->each(switch_off);
+  sim.add_option_function<double>(
+         "--spares", [](double percent) { spare_share = percent / 100; },
+         "The percentage of packets that the origin adds as spares while it is hedging")
+      ->check(CLI::Range(0, 100));
   sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
       ->delimiter(',');
   return sim;

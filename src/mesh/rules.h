@@ -7,12 +7,15 @@
 // Rules that the lab can switch off by name, so that tools/scoreboard can say what each is worth.
 namespace mixcast {
 
-enum class Rule { kStandbys, kHeadroom, kSpares, kEarlyRepair, kPausing, kRescue };
-inline constexpr std::array<std::string_view, 6> kRuleNames{"standbys",     "headroom", "spares",
-                                                            "early_repair", "pausing",  "rescue"};
+enum class Rule { kStandbys, kHeadroom, kEarlyRepair, kPausing, kRescue };
+inline constexpr std::array<std::string_view, 5> kRuleNames{"standbys", "headroom", "early_repair", "pausing",
+                                                            "rescue"};
 
 // Only `mixcast-lab sim --without` writes it, before any host runs.
 inline constinit std::bitset<kRuleNames.size()> rules_off;
+
+// The share of packets that an origin adds as spares while it is hedging. Only `--spares` writes it.
+inline constinit double spare_share = 0.05;
 
 inline bool is_on(Rule rule) { return !rules_off[static_cast<std::size_t>(rule)]; }
 

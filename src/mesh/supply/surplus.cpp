@@ -16,10 +16,7 @@ constexpr Duration kLongBurst = 500ms;
 constexpr Duration kBurstMemory = 60s;
 // Rising headroom evicts, so it rises slowly. It falls at once.
 constexpr double kStepsPerSecond = 2;
-// Spares are at most this share of all packets, and go to segments with this share of the longest burst.
-constexpr double kSpareShare = 0.055;
-constexpr double kSparedBurst = 0.3;
-constexpr double kMostSaved = 16;
+constexpr double kMostSaved = 16;  // Spares.
 // An audience that typically decodes later than this is held up by something else than loss.
 constexpr Duration kSteadyAge = 300ms;
 
@@ -56,11 +53,10 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes,
 }
 
 bool Surplus::take_spare(const Burst& burst, int blocks) {
-  spares_ = std::min(spares_ + blocks * kSpareShare, kMostSaved);
-  const bool pays = hedging_ && burst.total() >= peak_burst_ * kSparedBurst;
-  if (!pays || spares_ < 1 || !is_on(Rule::kSpares)) return false;
-  --spares_;
-  return true;
+  spares_ = std::min(spares_ + blocks * spare_share, kMostSaved);
+  spending_ = hedging_ && spares_ >= 1 && (spending_ || burst.total() >= peak_burst_ / 2);
+  if (spending_) --spares_;
+  return spending_;
 }
 
 }  // namespace mixcast

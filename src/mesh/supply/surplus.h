@@ -31,7 +31,8 @@ class Surplus {
   Duration peak_burst_{};
   double steps_ = 0;
   bool hedging_ = false;
-  double spares_ = 0;  // That may be dealt now.
+  bool spending_ = false;  // From a burst on, until the spares that were saved up are gone.
+  double spares_ = 0;      // That may be dealt now.
 };
 
 }  // namespace mixcast
