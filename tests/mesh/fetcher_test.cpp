@@ -83,6 +83,17 @@ TEST_F(Fetching, AsksANeighborWithoutRoomOnlyForWhatThePictureWaitsFor) {
   EXPECT_FALSE(plan().empty());
 }
 
+TEST_F(Fetching, AsksASlowerNeighborRatherThanAStrongOneThatIsBookedUp) {
+  situation_.first_wanted = kNewest;
+  hear_advert(200, 1ms);
+  Stranger slower{now_, neighbors_};
+  neighbors_.note_status_heard(now_, slower.neighbor(), {.holdings = other_.holdings},
+                               {.repair_room = 200, .packet_time = 3ms});
+  plan();
+  EXPECT_TRUE(fetcher_.ordered(kNewest, slower.neighbor().id));
+  EXPECT_FALSE(fetcher_.ordered(kNewest, other_.id));
+}
+
 TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {
   situation_ = {.deadline = 1800ms, .playout = 1800ms, .first_wanted = kNewest - 200, .live_edge = kNewest};
   hear_advert();
