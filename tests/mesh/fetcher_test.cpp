@@ -83,7 +83,12 @@ TEST_F(Fetching, AsksANeighborWithoutRoomOnlyForWhatThePictureWaitsFor) {
   EXPECT_FALSE(plan().empty());
 }
 
-TEST_F(Fetching, AsksASlowerNeighborRatherThanAStrongOneThatIsBookedUp) {
+TEST_F(Fetching, WithHeadroomAsksASlowerNeighborRatherThanAStrongOneThatIsBookedUp) {
+  const wire::SegmentHeader header{.id = kNewest - 1, .size = 5000};
+  HeldSegment& last = *store_.add(now_, channel_, header, now_);
+  last.set_body(Body::sign(channel_, channel_.crypto.event_key({}), header, {},
+                           {.stream_rate = Rate::kbps(2500), .headroom = {.steps = 5}}));
+  store_.note_verified(now_, last);
   situation_.first_wanted = kNewest;
   hear_advert(200, 1ms);
   Stranger slower{now_, neighbors_};

@@ -32,7 +32,7 @@ constexpr Duration kUnsure = 20ms;
 constexpr Duration kBusy = 50ms;
 constexpr Duration kUnlikely = 120ms;
 // A *hub* uploads more than so many streams, and is booked up. Frames are late mostly behind a keyframe, and
-// just then a repair waits there behind the lanes of many.
+// just then a repair waits there behind the lanes of many. Only with headroom do others have upload for it.
 constexpr int kHubStreams = 2;
 constexpr Duration kHubQueue = 100ms;
 // Each order counts against a neighbor that has never delivered, until it does.
@@ -291,7 +291,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   }
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
-  const bool hub = neighbor.offer.room == 0 &&
+  const bool hub = store_.headroom().steps > 0 && neighbor.offer.room == 0 &&
                    store_.stream_rate().bytes_in(neighbor.offer.packet_time * kHubStreams) < kPacketBytes;
   return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
          (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms);
