@@ -65,7 +65,7 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
   sim.add_option_function<double>(
          "--spares", [](double percent) { spare_share = percent / 100; },
          "The percentage of packets that the origin adds as spares while it is hedging")
-      ->check(CLI::Range(0, 100));
+      ->check(CLI::Range(0.0, 100.0));
   sim.add_option("--dump-at-s", options.dump_at_s, "Writes a table of all viewers at these seconds")
       ->delimiter(',');
   return sim;
