@@ -43,4 +43,4 @@ and a spare that the origin deals flows down the whole tree ahead of time.
 ## The bottleneck now
 
 Of the slowest 1%, about 60% is in the farthest region, 46% in the event's first 30 s, and a quarter among joiners. So it is placement: the trees are deep while the crowd arrives, and
-cross the ocean more than once. Every local nudge above made that worse. Planned placement was not built, nor a keyframe that snowballs, nor the curve with `unmixed` and `greedy` on it.
+cross the ocean more than once. Every local nudge above made that worse. [The next entry](placement.md) found that this reading was wrong.
