@@ -2,14 +2,15 @@
 
 namespace mixcast {
 
-HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born)
+HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born, wire::LaneSet lean)
     : header_(header),
       born_(born),
       shape_(channel.stored_shape(header)),
       omitted_bytes_(shape_of(header).block_bytes - shape_.block_bytes) {
-  const int dealt = shape_.blocks + header.spares;
   for (int turn = 0; turn < wire::kLanes; ++turn) {
-    quota_[(header.first_lane + turn) % wire::kLanes] = (dealt - turn + wire::kLanes - 1) / wire::kLanes;
+    const wire::Lane lane = (header.first_lane + turn) % wire::kLanes;
+    const int dealt = shape_.blocks + (wire::contains(lean, lane) ? 0 : header.spares);
+    quota_[lane] = (dealt - turn + wire::kLanes - 1) / wire::kLanes;
   }
 }
 

@@ -24,7 +24,8 @@ class HeldSegment {
     Bytes row;
   };
 
-  HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born);
+  // The `lean` lanes are ordered without spares.
+  HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born, wire::LaneSet lean = 0);
 
   // Whether the packet raised the rank. Its header must match, and any seal must lead to the signed root.
   bool add(const wire::Coded& packet, PeerId sender);
@@ -41,6 +42,10 @@ class HeldSegment {
   // Fills in a packet with the lane's `index`th sealed row, if it is here.
   bool sealed(wire::Lane lane, int index, wire::Coded& packet) const;
 
+  // Whether the lane's `index`th packet is dealt beyond the segment's blocks.
+  [[nodiscard]] bool is_spare(wire::Lane lane, int index) const {
+    return (lane + wire::kLanes - header_.first_lane) % wire::kLanes + index * wire::kLanes >= blocks();
+  }
   // Packets that may leave through the lane's gate, and how many of them have been queued.
   [[nodiscard]] int gate(wire::Lane lane, bool sealed) const;
   [[nodiscard]] std::uint8_t& released(wire::Lane lane, bool sealed) {

@@ -48,6 +48,7 @@ void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder
 void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, int handicap) {
   Place& place = *std::ranges::find_if(places_, held_by(holder, order.lane));
   place.order.bid = order.bid;
+  place.order.lean = order.lean;
   place.order.until = order.until;
   place.handicap = handicap;
 }

@@ -31,6 +31,9 @@ class Uplink {
   }
   [[nodiscard]] bool unmeasured() const { return capacity() == Rate{} && cap_ > Rate{}; }
 
+  // It may upload nothing, which is how a fan says that bytes cost money.
+  [[nodiscard]] bool metered() const { return cap_ == Rate{}; }
+
   [[nodiscard]] bool may_send(Instant now) const { return pacer().may_send(now); }
   // When to go on after may_send() has turned false.
   [[nodiscard]] Instant resume_at() const { return pacer().resume_at(); }
