@@ -26,6 +26,10 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
                              .small_rows = dealing.small_rows};
   header.spares =
       std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0, wire::kMaxSpares);
+  if (segment.keyframe && dealing.headroom.hedging)
+    header.spares = std::max<int>(header.spares, trial::kKeysp);
+  if (trial::kShort && segment.keyframe && segment.id % 1000000 != 0 && dealing.headroom.steps > 0)
+    header.spares = 2;
   return header;
 }
 

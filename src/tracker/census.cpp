@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/trials.h"
 
 namespace mixcast::tracking {
 namespace {

@@ -1,6 +1,7 @@
 #include "tracker/roster.h"
 
 #include "base/guest.h"
+#include "base/trials.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -237,6 +238,13 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
   std::size_t position = random_.below(size);
   for (std::size_t tries = std::min(size, kLeastNeighborhood); tries > 0 && drawn.size() < total; --tries) {
     position = size <= kLeastNeighborhood ? (position + 1) % size : random_.below(size);
+    // Placement: of several, the strongest.
+    for (int i = 0; i < trial::kBest && size > kLeastNeighborhood && drawn.size() % 2 == 0; ++i) {
+      const std::size_t other = random_.below(size);
+      if (member_at(choice, other).presence.upload_capacity >
+          member_at(choice, position).presence.upload_capacity)
+        position = other;
+    }
     Entry& entry = member_at(choice, position);
     if (now > entry.overdue) {
       leave_pool(entry);

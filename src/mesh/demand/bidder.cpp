@@ -53,8 +53,13 @@ void Bidder::set_bids(const Situation& situation) {
   const double giving =
       leaf_bid(static_cast<int>(std::max(bookable, overdue ? kGuessedLanes : 0))) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
-    const double use = std::max({worth, 10.0 * receivers_[lane], giving});
+    const double place = trial::kFar * std::clamp(to_ms(situation.distance) - 40, 0.0, 100.0) / 100 -
+                         trial::kAccess * (to_ms(situation.nearest) - 42) / 100;
+    const double worth =
+        policy_.at_home_in(lane)
+            ? (10 * fan_out + std::min(bookable - fan_out, 20.0)) * (1 + place) + trial::kHomeb
+            : 0;
+    const double use = std::max({worth, trial::kOffb * receivers_[lane], giving});
     const double bid = std::max(seniority + use, situation.captive ? kCaptiveBid + giving / 2 : 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));

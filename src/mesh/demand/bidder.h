@@ -17,6 +17,7 @@ class Bidder {
 
   void tick(const Situation& situation);
 
+  void set_home(wire::Lane lane) { home_ = lane; }
   [[nodiscard]] wire::Lane home() const { return home_; }
   [[nodiscard]] wire::Bid bid(wire::Lane lane) const { return bids_[lane]; }
   [[nodiscard]] int receivers(wire::Lane lane) const { return receivers_[lane]; }

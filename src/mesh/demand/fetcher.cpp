@@ -247,6 +247,9 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) {
   const Duration age = std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised);
   const Instant due = std::max(want.born + std::min(age, tuning::kStillLive), answered);
   const HeldSegment* segment = store_.find(want.id);
+  // Snowball: the tail of a keyframe comes from whichever neighbor has time, beside the lanes.
+  if (trial::kSnow && segment != nullptr && segment->header().keyframe && clock > due + from_ms(trial::kSnow))
+    return false;
   if (clock <
       timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
     return true;
@@ -268,6 +271,7 @@ Fetcher::Shortfall Fetcher::shortfall(Instant clock, Want& want, const Situation
     else
       result.late_lanes |= wire::only(lane);
   }
+  if (segment != nullptr && segment->is_short() && clock - want.born < 450ms) result.late_lanes = kAllLanes;
   result.mixes = segment != nullptr && !situation.wary && result.late_lanes != 0;
   return result;
 }
@@ -288,7 +292,18 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   const auto more = neighbor.holdings.has(want.id) ? 0ms : guess_wait(now, neighbor, shortfall);
   if (!more) return std::nullopt;
   return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
-         (busy ? kBusy : 0ms);
+         (busy ? kBusy : 0ms) + [&] {
+           const wire::Offer& o = neighbor.offer;
+           const double free = std::clamp((o.repair_room - 8) * to_ms(o.packet_time) / 200, 0.0, 1.0);
+           const int mode = trial::kRmode;
+           const double share =
+               mode == 0   ? o.room == 0 && o.packet_time < 2500us
+               : mode == 1 ? o.room == 0
+               : mode == 2 ? 1 - free
+               : mode == 3 ? std::min((1 - free) * 2.5 / to_ms(o.packet_time), 1.0)
+                           : o.room == 0 && o.packet_time < store_.stream_rate().time_for(kPacketBytes);
+           return from_ms(trial::kRfull * share);
+         }();
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has
@@ -298,6 +313,19 @@ std::optional<Duration> Fetcher::guess_wait(Instant now, const Neighbor& neighbo
   const HeldSegment* segment = store_.find(shortfall.want->id);
   if (segment == nullptr || now - segment->born() > tuning::kLiveAge + segment->burst().total())
     return std::nullopt;
+  if (segment->is_short() && now - segment->born() < 450ms) {
+    std::array<Duration, wire::kLanes> ages;
+    int shared = 0;
+    for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+      ages[lane] = neighbor.offer.lanes[lane].age.value_or(1s);
+      shared += lanes_[lane].uses(neighbor.id);
+    }
+    std::ranges::sort(ages);
+    const Duration left = segment->born() + ages[2] - now - neighbor.path.one_way();
+    if (left > 100ms) return std::nullopt;
+    return std::max<Duration>(left, 0ms) + (neighbor.offer.room > 0 ? 0ms : from_ms(trial::kSbusy)) +
+           shared * 10ms;
+  }
   const Instant paced = segment->born() + segment->burst().total() * 3 / 4;
   const Instant decodes = paced + neighbor.offer.decode_age;
   bool unlikely = *neighbor.status_heard - neighbor.path.one_way() > decodes + kOrderMargin;
@@ -352,6 +380,7 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
     // Orders that are still open may bring the same packets.
     message.held =
         std::min(segment->arrived_in(shortfall.late_lanes) + want.on_order(now), coding::kMaxBlocks);
+    if (segment->is_short() && now - want.born < 450ms) message.held = trial::kSheld;
   }
   if (!neighbors_.take_seat(now, supplier, shortfall.seat_use()) || !neighbors_.post(supplier, message))
     return;

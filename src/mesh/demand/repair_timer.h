@@ -29,7 +29,8 @@ class RepairTimer {
   }
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
-    const Instant stopped = std::max(lane.due + (early_ ? kStill : kLate), lane.moved + kStill);
+    const Instant stopped =
+        std::max(lane.due + (early_ ? from_ms(trial::kDue) : kLate), lane.moved + from_ms(trial::kStill));
     return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
   }
   // Whether a lane that is overdue has stopped, rather than lost a packet.

@@ -18,6 +18,8 @@ struct Situation {
   SegmentId live_edge = 0;         // Where the lanes begin.
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
+  Duration distance{};
+  Duration nearest{};
   Admission::State admission = Admission::State::kWatching;
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }

@@ -92,6 +92,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
   double best_merit = 0;
   int receivers = 0;
   int relaying = 0;
+  int busy = 0;
   for (const Auction::Place& place : supplier_.auction(lane).places()) {
     const Neighbor* neighbor = neighbors_.find(place.neighbor);
     if (place.order.lane != lane || neighbor == nullptr) continue;
@@ -99,6 +100,7 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     if (place.order.bid < tuning::kRelayBid || place.silent || place.standing == wire::Standing::kEvicted)
       continue;
     ++relaying;
+    busy += place.order.bid >= trial::kSbbid;
     const double merit = std::min<int>(place.order.bid, kStrongEnough) -
                          to_ms(neighbor->path.round_trip()) * kStandbyDistance +
                          (neighbor->id == standby_ ? kStandbyLoyalty : 0);
@@ -106,7 +108,10 @@ const Neighbor* Succession::choose(wire::Lane lane) const {
     best = neighbor;
     best_merit = merit;
   }
-  return is_on(Rule::kStandbys) && relaying >= 3 && relaying * 2 >= receivers ? best : nullptr;
+  return is_on(Rule::kStandbys) && relaying >= 3 && relaying * 2 >= receivers &&
+                 busy >= trial::kSbf * receivers * (standby_ ? 0.6 : 1)
+             ? best
+             : nullptr;
 }
 
 void Succession::announce(wire::Lane lane, const Neighbor& standby, const Neighbor& origin) {

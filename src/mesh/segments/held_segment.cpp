@@ -2,14 +2,16 @@
 
 namespace mixcast {
 
-HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born, wire::LaneSet lean)
+HeldSegment::HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born,
+                         wire::LaneSet lean)
     : header_(header),
       born_(born),
       shape_(channel.stored_shape(header)),
       omitted_bytes_(shape_of(header).block_bytes - shape_.block_bytes) {
   for (int turn = 0; turn < wire::kLanes; ++turn) {
     const wire::Lane lane = (header.first_lane + turn) % wire::kLanes;
-    const int dealt = shape_.blocks + (wire::contains(lean, lane) ? 0 : header.spares);
+    const int dealt = shape_.blocks + (wire::contains(lean, lane) ? 0 : header.spares) -
+                      (is_short() ? int(trial::kShort) : 0);
     quota_[lane] = (dealt - turn + wire::kLanes - 1) / wire::kLanes;
   }
 }

@@ -25,7 +25,8 @@ class HeldSegment {
   };
 
   // The `lean` lanes are ordered without spares.
-  HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born, wire::LaneSet lean = 0);
+  HeldSegment(const Channel& channel, const wire::SegmentHeader& header, Instant born,
+              wire::LaneSet lean = 0);
 
   // Whether the packet raised the rank. Its header must match, and any seal must lead to the signed root.
   bool add(const wire::Coded& packet, PeerId sender);
@@ -46,6 +47,8 @@ class HeldSegment {
   [[nodiscard]] bool is_spare(wire::Lane lane, int index) const {
     return (lane + wire::kLanes - header_.first_lane) % wire::kLanes + index * wire::kLanes >= blocks();
   }
+  // The lanes bring only most of it. Neighbors under other roots hold other rows, and bring the rest.
+  [[nodiscard]] bool is_short() const { return trial::kShort && header_.keyframe && header_.spares > 1; }
   // Packets that may leave through the lane's gate, and how many of them have been queued.
   [[nodiscard]] int gate(wire::Lane lane, bool sealed) const;
   [[nodiscard]] std::uint8_t& released(wire::Lane lane, bool sealed) {

@@ -98,7 +98,12 @@ void Auction::settle(Instant now) {
     taken_ = needed;
     if (new_host) hosts.push_back(place.neighbor);
     if (standing == Standing::kGranted)
-      to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
+      to_beat_ = place.score() +
+                 static_cast<int>(place.order.bid * ((reserve_ > 1           ? trial::kOout
+                                                      : place.order.bid > 40 ? trial::kOutbid
+                                                                             : 1.45) -
+                                                     1)) +
+                 4;
   }
   note_contest(now);
 }

@@ -5,7 +5,7 @@
 namespace mixcast {
 namespace {
 
-constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
+// Off a bid, for each ms of round trip.
 // How far it may overbook, to give every lane the same number of roots.
 constexpr double kRoundingUp = 1.05;
 // Or a root could fall silent for a moment, and then order its past again and again.
@@ -34,6 +34,12 @@ Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity
     const double each = lanes * terms.bookable / wire::kLanes;
     if (capacity.headroom.steps > 0)
       places = std::min<int>(std::lround(each / capacity.headroom.factor()), each * kRoundingUp);
+    if (trial::kOdd)
+      places = (static_cast<int>(lanes * terms.bookable / capacity.headroom.factor() /
+                                 (capacity.headroom.hedging ? trial::kOdd : 1)) +
+                auction) /
+               6;
+    if (trial::kRoots) places = (trial::kRoots + auction) / 6;
     return Room{std::max(places, 1), INT_MAX};
   };
   // A crowd of callers must not cost any root its place: its whole tree would join the crowd.
@@ -48,7 +54,7 @@ int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::L
     return UINT8_MAX;
   // It has no tree to add its distance to, and nobody else to turn to.
   if (bidder.offer.captive && bidder.offer.isolated) return 0;
-  return static_cast<int>(to_ms(bidder.path.round_trip()) * kFarHandicap);
+  return static_cast<int>(to_ms(bidder.path.round_trip()) * trial::kFarh);
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

@@ -17,8 +17,7 @@ constexpr Duration kBurstMemory = 60s;
 // Rising headroom evicts, so it rises slowly. It falls at once.
 constexpr double kStepsPerSecond = 2;
 // Spares are at most this share of all packets, and go to segments with this share of the longest burst.
-constexpr double kSpareShare = 0.055;
-constexpr double kSparedBurst = 0.3;
+
 constexpr double kMostSaved = 16;
 // An audience that typically decodes later than this is held up by something else than loss.
 constexpr Duration kSteadyAge = 300ms;
@@ -40,24 +39,27 @@ void Surplus::update(Instant now, const Burst& burst, Rate lanes,
   const Duration elapsed = std::min<Duration>(now - std::min(std::exchange(updated_, now), now), 1s);
   peak_burst_ = std::max(peak_burst_ - peak_burst_ * elapsed.count() / kBurstMemory.count(), burst.total());
 
-  const double supply = audience && is_on(Rule::kHeadroom) ? supply_of(*audience, lanes) : 0;
-  const double affordable = std::max((supply / kNeeded - 1) / Headroom::kStep, 0.0);
-  const double useful = Headroom::kMostSteps * to_ms(peak_burst_) / to_ms(kLongBurst);
+  double supply = audience && is_on(Rule::kHeadroom) ? supply_of(*audience, lanes) : 0;
+  if (trial::kSup && supply > 0) supply = trial::kSup;
+  const double affordable = std::max((supply / trial::kNeed - 1) / Headroom::kStep, 0.0);
+  const double useful = Headroom::kMostSteps * to_ms(peak_burst_) / to_ms(kLongBurst) * trial::kHead;
   const double wanted = std::min(affordable, std::clamp<double>(useful, 1, Headroom::kMostSteps));
   // With a dead band, or the last place of every uplink would come and go.
   const int before = headroom().steps;
   if (wanted < before - 1 || wanted == 0) steps_ = wanted;
   if (wanted >= before + 1) steps_ = std::min(steps_ + to_seconds(elapsed) * kStepsPerSecond, wanted);
-  hedging_ = headroom().steps > 0 && peak_burst_ < kLongBurst / 2 &&
+  hedging_ = (trial::kHsup ? supply > trial::kHsup : headroom().steps > 0) && peak_burst_ < kLongBurst / 2 &&
              audience->decode_age_p50 < (hedging_ ? kSteadyAge * 5 / 4 : kSteadyAge);
+  if (trial::kEarlyh) hedging_ = true;
   if (headroom().steps != before)
     MIXCAST_TRACE("headroom.changed", {"factor", headroom().factor()}, {"supply", supply},
                   {"burst_ms", peak_burst_});
 }
 
 bool Surplus::take_spare(const Burst& burst, int blocks) {
-  spares_ = std::min(spares_ + blocks * kSpareShare, kMostSaved);
-  const bool pays = hedging_ && burst.total() >= peak_burst_ * kSparedBurst;
+  spares_ = std::min(spares_ + blocks * trial::kSpare, kMostSaved);
+  spending_ = spares_ >= 1 && (spending_ || burst.total() >= peak_burst_ / 2);
+  const bool pays = hedging_ && (trial::kRun ? spending_ : burst.total() >= peak_burst_ * trial::kSpared);
   if (!pays || spares_ < 1 || !is_on(Rule::kSpares)) return false;
   --spares_;
   return true;

@@ -31,6 +31,7 @@ class Surplus {
   Duration peak_burst_{};
   double steps_ = 0;
   bool hedging_ = false;
+  bool spending_ = false;
   double spares_ = 0;  // That may be dealt now.
 };
 

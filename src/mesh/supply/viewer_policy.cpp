@@ -3,7 +3,6 @@
 namespace mixcast {
 namespace {
 
-constexpr int kOffLaneHandicap = 12;
 // Time for a standby to notice by itself that its root has failed.
 constexpr Duration kCall = 300ms;
 constexpr int kCaptiveBonus = wire::kHighestBid / 2;
@@ -12,10 +11,12 @@ constexpr int kCaptiveBonus = wire::kHighestBid / 2;
 
 Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity) const {
   if (retired_ || (standing_by_ && now - called_ > kCall)) return {};
-  const double normal = capacity.lanes * terms.bookable / capacity.headroom.factor();
+  const double normal = capacity.lanes * trial::kBook / capacity.headroom.factor();
   // A burst of control traffic only crowds receivers. Evicting them would make more of it.
-  const double urgent = capacity.lanes_when_calm * tuning::kUrgentBookable / capacity.headroom.factor();
-  return {{static_cast<int>(normal), relay_ ? INT_MAX : tuning::kReceivers},
+  const double urgent = capacity.lanes_when_calm *
+                        (capacity.headroom.hedging ? trial::kHubook : trial::kUbook) /
+                        capacity.headroom.factor();
+  return {{static_cast<int>(normal), relay_ ? INT_MAX : int(trial::kRecv)},
           {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
 }
 
@@ -23,7 +24,7 @@ int ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wir
                            const Feed& feed) const {
   // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
   if (bidder.offer.captive && feed.path.size() > 1) return -kCaptiveBonus;
-  return at_home_in(lane) ? 0 : kOffLaneHandicap;
+  return at_home_in(lane) ? 0 : trial::kOffh;
 }
 
 Policy::Ruling ViewerPolicy::rule_on(Instant now, const Neighbor& /*bidder*/,
