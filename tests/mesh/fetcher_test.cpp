@@ -109,6 +109,22 @@ TEST_F(Fetching, AsksANeighborWithoutRoomOnlyForWhatThePictureWaitsFor) {
   EXPECT_FALSE(plan().empty());
 }
 
+TEST_F(Fetching, WithHeadroomAsksASlowerNeighborRatherThanAStrongOneThatIsBookedUp) {
+  const wire::SegmentHeader header{.id = kNewest - 1, .size = 5000};
+  HeldSegment& last = *store_.add(now_, channel_, header, now_);
+  last.set_body(Body::sign(channel_, channel_.crypto.event_key({}), header, {},
+                           {.stream_rate = Rate::kbps(2500), .headroom = {.steps = 5}}));
+  store_.note_verified(now_, last);
+  situation_.first_wanted = kNewest;
+  hear_advert(200, 1ms);
+  Stranger slower{now_, neighbors_};
+  neighbors_.note_status_heard(now_, slower.neighbor(), {.holdings = other_.holdings},
+                               {.repair_room = 200, .packet_time = 3ms});
+  plan();
+  EXPECT_TRUE(fetcher_.ordered(kNewest, slower.neighbor().id));
+  EXPECT_FALSE(fetcher_.ordered(kNewest, other_.id));
+}
+
 TEST_F(Fetching, AJoinersKeyframeMayBeOlderThanTheEventsDelay) {
   situation_ = {.deadline = 1800ms, .playout = 1800ms, .first_wanted = kNewest - 200, .live_edge = kNewest};
   hear_advert();
