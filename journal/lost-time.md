@@ -37,6 +37,10 @@ at an age of 4.5 s, though the origin had by then sent six times the hole. Ten s
 Our first form was worse than nothing: every host seeded, and by age alone. A late lane then made its segments rare, whose seeds made it later. Overhead on hard events
 went from 40% to 92 and 298%. So only the origin seeds, and its own queue does not count toward a segment's age.
 
+Seeding then broke hard seed 516 on 6 shuffles of 8, where 239 viewers have an origin of 2 Mbit/s. Its callers' refusals, leads and pings already filled the line. A server whose
+control traffic passes a tenth of its uplink now ignores all but the statuses of those whom it does not serve: none of 7. Fewer links did nearly as well, but would keep a
+successor out. Ignoring all but their repair orders did nothing.
+
 We expected longer adverts, prompt news of a late segment and more head-of-line wants to speed the spread. None moved the result beyond its noise, nor did a search for
 neighbors that hold the segment, nor sending each lane's first root before the others.
 
