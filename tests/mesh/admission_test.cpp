@@ -41,6 +41,15 @@ TEST(Admission, ShortBreaksDoNotAddUp) {
   }
 }
 
+// It may have been shed in a partition, and is owed every segment from that one's end.
+TEST(Admission, OneThatWaitsTriesAtOnceAfterAnOutage) {
+  Viewer viewer;
+  viewer.stay(kStarved);
+  ASSERT_EQ(viewer.admission.state(), kWaiting);
+  viewer.admission.excuse();
+  EXPECT_EQ(viewer.stay({}), tuning::kTick);
+}
+
 TEST(Admission, WhatLackedBeforeAnOutageIsForgottenAfterIt) {
   Viewer viewer;
   for (int tick = 0; tick < 70; ++tick) viewer.admission.update(viewer.now += tuning::kTick, kStarved);

@@ -36,9 +36,10 @@ class Admission {
 
   // Only while the stream is in reach: an outage is no shortage.
   void update(Instant now, const Outlook& outlook);
-  // Otherwise. What was lacking as the outage began showed no shortage either.
+  // Otherwise. What was lacking before showed no shortage either, so one that waits tries as soon as it can.
   void excuse() {
     if (state_ == State::kWatching) pressure_ = 0ms;
+    if (state_ == State::kWaiting) pressure_ = 1h;
   }
 
   [[nodiscard]] State state() const { return state_; }
