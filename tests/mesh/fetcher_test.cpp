@@ -160,6 +160,14 @@ TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
   EXPECT_EQ(packets, 10);
 }
 
+TEST_F(Fetching, OrdersToAnUntriedNeighborDoNotRunOutAtOnce) {
+  hear_advert();
+  const auto first = plan();
+  ASSERT_GT(first.size(), 10U);
+  now_ += tuning::kTick;
+  EXPECT_LT(plan().size(), 3U);
+}
+
 TEST_F(Fetching, OrdersAgainWhatWasRefusedButNotAtOnce) {
   situation_.first_wanted = kNewest;
   hear_advert();

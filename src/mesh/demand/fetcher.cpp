@@ -167,6 +167,9 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   if (snapshot.options.empty()) return false;
 
   snapshot.neighbors = rooms(clock, blocked);
+  // Penalties steer the choice, but delay nothing. They are noted now, since an order may raise them.
+  std::vector<Duration> penalties;
+  for (const Neighbor* neighbor : neighbors) penalties.push_back(neighbor->path.penalty());
   for (const schedule::Share& share : schedule::plan_repairs(snapshot, solver_)) {
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
@@ -175,7 +178,8 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
     supplier.queued += share.units;
     // A supplier drops a push that has waited longer, whatever pace it claims.
     const Duration queue = std::min(supplier.packet_time * supplier.queued, tuning::kLiveAge);
-    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units, option->wait + queue);
+    order(now, *neighbors[share.supplier], shortfalls[share.need], share.units,
+          option->wait - penalties[share.supplier] + queue);
   }
   return true;
 }
@@ -369,7 +373,7 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
   MIXCAST_TRACE("repair.ordered", {"segment", want.id}, {"peer", supplier.peer}, {"count", count},
                 {"age_ms", now - want.born}, {"lanes", shortfall.late_lanes}, {"wait_ms", wait});
 
-  const Instant expires = now + wait - supplier.path.penalty() + kOrderMargin + timer_.margin();
+  const Instant expires = now + wait + kOrderMargin + timer_.margin();
   const auto earlier = std::ranges::find_if(want.orders, open);
   Order& order =
       earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});
