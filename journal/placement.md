@@ -74,6 +74,6 @@ Over 145 runs, 250, 175 and 100 ms gave 443, 420 and 399.
 one in twenty to one in seven. Two rules share that: a lane with two roots loses half its audience at once (flash: −1.9 ± 0.9 points of clean share), and repairs press later.
 
 Since frames come sooner, viewers also chose shorter delays. On 20 other seeds, a margin of 70 ms in the jitter buffer, not 30, took the clean share from 98.1 to 99.8% and `play_p50_ms` from 489 to 530.
-We chose 55. A second reader read this branch, and found the two changed tests as strict as before.
+We chose 50. A second reader read this branch, and found the two changed tests as strict as before.
 
 **The bottleneck now** is upload. A far viewer's keyframe is 100 ms of queue and 180 of path, and to shorten the queue all hosts must book less, which lengthens the path. 250 ms needs smaller keyframes.

@@ -160,12 +160,14 @@ TEST_F(Fetching, OrdersNoMoreThanTheNeighborHasRoomForUntilThatHasCome) {
   EXPECT_EQ(packets, 10);
 }
 
-TEST_F(Fetching, OrdersToAnUntriedNeighborDoNotRunOutAtOnce) {
+TEST_F(Fetching, OrdersToAnUntriedNeighborDoNotEscapeTheWindow) {
+  situation_.playing = false;
   hear_advert();
-  const auto first = plan();
-  ASSERT_GT(first.size(), 10U);
-  now_ += tuning::kTick;
-  EXPECT_LT(plan().size(), 3U);
+  int packets = 0;
+  for (int round = 0; round < 3; ++round) {
+    for (const wire::RepairOrder& order : plan()) packets += order.count;
+  }
+  EXPECT_LE(packets, Rate::kbps(2500).bytes_in(450ms) / kPacketBytes);
 }
 
 TEST_F(Fetching, OrdersAgainWhatWasRefusedButNotAtOnce) {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kMemory = 60s;
 constexpr double kHeadroom = 1.3;
-constexpr Duration kMargin = 55ms;
+constexpr Duration kMargin = 50ms;
 // More headroom at first, when its lanes are still changing hands. It fades away over that time.
 constexpr double kEarlyHeadroom = 0.5;
 constexpr Duration kEarly = 5s;
