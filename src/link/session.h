@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "base/replay_window.h"
 #include "link/datagrams.h"
-#include "link/replay_window.h"
 
 namespace mixcast::linking {
 

@@ -1,4 +1,4 @@
-#include "link/replay_window.h"
+#include "base/replay_window.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/random.h"
 
-namespace mixcast::linking {
+namespace mixcast {
 namespace {
 
 TEST(ReplayWindow, AgreesWithASetOfAllCounters) {
@@ -27,4 +27,4 @@ TEST(ReplayWindow, AgreesWithASetOfAllCounters) {
 }
 
 }  // namespace
-}  // namespace mixcast::linking
+}  // namespace mixcast

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace mixcast::linking {
+namespace mixcast {
 
 // Lets each counter through once, if it is at most 63 behind the newest.
 class ReplayWindow {
@@ -39,4 +39,4 @@ class ReplayWindow {
   std::uint64_t seen_ = 0;  // Bit n stands for counter next_ - 1 - n.
 };
 
-}  // namespace mixcast::linking
+}  // namespace mixcast
