@@ -1,6 +1,7 @@
 #include "rtc/dtls.h"
 
 #include <openssl/err.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <utility>
@@ -24,7 +25,7 @@ constexpr long kMaxHandshakeMessage = 16'384;
 // records and many hellos. An honest caller's only sealed record ends the handshake.
 constexpr std::size_t kHandshakeAllowance = 48'000;
 constexpr std::size_t kReadBuffer = 17'000;
-constexpr std::size_t kRecordHeader = 13;
+constexpr std::size_t kRecordHeader = Records::kHeader;
 
 // What OpenSSL reads and writes during one call.
 struct Wire {
@@ -123,6 +124,28 @@ std::size_t bytes_kept_of(ByteView datagram) {
   return kept;
 }
 
+// RFC 5246, section 6.3.
+Records::KeyBlock key_block_of(const SSL* ssl) {
+  std::array<std::uint8_t, SSL_MAX_MASTER_KEY_LENGTH> master;
+  std::array<std::uint8_t, 2 * SSL3_RANDOM_SIZE> randoms;
+  SSL_SESSION_get_master_key(SSL_get_session(ssl), master.data(), master.size());
+  SSL_get_server_random(ssl, randoms.data(), SSL3_RANDOM_SIZE);
+  SSL_get_client_random(ssl, randoms.data() + SSL3_RANDOM_SIZE, SSL3_RANDOM_SIZE);
+  const ByteView label = bytes_of("key expansion");
+
+  const std::unique_ptr<EVP_PKEY_CTX, Freed<EVP_PKEY_CTX_free>> prf{
+      EVP_PKEY_CTX_new_id(EVP_PKEY_TLS1_PRF, nullptr)};
+  Records::KeyBlock keys;
+  std::size_t size = keys.size();
+  MIXCAST_CHECK(
+      EVP_PKEY_derive_init(prf.get()) == 1 && EVP_PKEY_CTX_set_tls1_prf_md(prf.get(), EVP_sha256()) == 1 &&
+      EVP_PKEY_CTX_set1_tls1_prf_secret(prf.get(), master.data(), master.size()) == 1 &&
+      EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), label.data(), static_cast<int>(label.size())) == 1 &&
+      EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), randoms.data(), randoms.size()) == 1 &&
+      EVP_PKEY_derive(prf.get(), keys.data(), &size) == 1);
+  return keys;
+}
+
 }  // namespace
 
 struct DtlsSession::State {
@@ -138,7 +161,6 @@ struct DtlsSession::State {
 
   Wire wire;
   std::unique_ptr<SSL, Freed<SSL_free>> ssl;
-  bool ended = false;
   std::size_t allowance = kHandshakeAllowance;
 };
 
@@ -149,41 +171,50 @@ DtlsSession::~DtlsSession() = default;
 
 void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
                           const std::function<void(ByteSpan)>& deliver) {
-  if (established() && !is_well_formed(datagram)) return;
+  if (ended_ || (established() && !is_well_formed(datagram))) return;
+  if (!established()) return advance_handshake(datagram, send);
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  for (ByteView rest = datagram; !rest.empty() && !ended_;) {
+    const ByteView record = rest.first(kRecordHeader + (rest[11] << 8 | rest[12]));
+    rest = rest.subspan(record.size());
+    const std::uint8_t type = record[0];
+    if (type != Records::kApplicationData && type != Records::kAlert) {
+      if (state_) advance_handshake(record, send);
+    } else if (const auto plaintext = records_->open(record, buffer)) {
+      state_.reset();
+      ended_ = type == Records::kAlert;  // A browser sends one only to close.
+      if (!ended_) deliver(*plaintext);
+    }
+  }
+}
+
+// Once the handshake has ended, it only repeats our last flight for a caller that repeats its own.
+void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send) {
   const std::size_t kept = established() ? 0 : bytes_kept_of(datagram);
   if (kept > state_->allowance) return;
   state_->allowance -= kept;
+  SSL* const ssl = state_->ssl.get();
   state_->wire.incoming = datagram;
-  std::array<std::uint8_t, kMaxDatagram> plaintext;
-  while (!state_->ended) {
-    state_->wire.send = &send;
-    const int size = SSL_read(state_->ssl.get(), plaintext.data(), plaintext.size());
-    if (size <= 0) {
-      state_->ended = SSL_get_error(state_->ssl.get(), size) != SSL_ERROR_WANT_READ;
-      break;
-    }
-    deliver(ByteSpan{plaintext}.first(size));
-  }
+  state_->wire.send = &send;
+  std::uint8_t early_data = 0;  // No honest caller sends any before it has our last flight.
+  ended_ = SSL_get_error(ssl, SSL_read(ssl, &early_data, 1)) != SSL_ERROR_WANT_READ;
   state_->wire.incoming = {};
+  if (!established() && SSL_is_init_finished(ssl) != 0) records_.emplace(key_block_of(ssl));
   // What is left in the thread's queue would be taken for the next session's failure.
   if (ERR_peek_error() != 0) ERR_clear_error();
 }
 
 void DtlsSession::write(ByteView plaintext, const DatagramSink& send) {
-  if (state_->ended || !established()) return;
-  state_->wire.send = &send;
-  state_->ended = SSL_write(state_->ssl.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0;
-  if (state_->ended) ERR_clear_error();
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  if (!ended_ && established()) send(records_->seal(plaintext, buffer));
 }
 
 void DtlsSession::resend(const DatagramSink& send) {
+  if (established()) return;
   state_->wire.send = &send;
-  state_->ended = state_->ended || DTLSv1_handle_timeout(state_->ssl.get()) < 0;
+  ended_ = ended_ || DTLSv1_handle_timeout(state_->ssl.get()) < 0;
   ERR_clear_error();
 }
-
-bool DtlsSession::established() const { return SSL_is_init_finished(state_->ssl.get()) != 0; }
-bool DtlsSession::ended() const { return state_->ended; }
 
 struct DtlsListener::Context {
   std::unique_ptr<SSL_CTX, Freed<SSL_CTX_free>> ssl{SSL_CTX_new(DTLS_server_method())};

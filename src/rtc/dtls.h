@@ -5,8 +5,9 @@
 
 #include "base/node.h"
 #include "crypto/crypto.h"
+#include "rtc/records.h"
 
-// The server's side of DTLS 1.2, by OpenSSL, without a socket.
+// The server's side of DTLS 1.2, without a socket. OpenSSL makes the handshake, and Records takes over.
 namespace mixcast::rtc {
 
 constexpr bool is_dtls(ByteView datagram) {
@@ -33,15 +34,20 @@ class DtlsSession {
   // Repeats the handshake's last flight, if its answer is overdue by OpenSSL's own clock.
   void resend(const DatagramSink& send);
 
-  [[nodiscard]] bool established() const;
-  [[nodiscard]] bool ended() const;
+  [[nodiscard]] bool established() const { return records_.has_value(); }
+  [[nodiscard]] bool ended() const { return ended_; }
 
  private:
   friend class DtlsListener;
   struct State;
   explicit DtlsSession(std::unique_ptr<State> state);
 
+  void advance_handshake(ByteView datagram, const DatagramSink& send);
+
+  // Until the caller's first data shows that it has our last flight.
   std::unique_ptr<State> state_;
+  std::optional<Records> records_;
+  bool ended_ = false;
 };
 
 // Keeps nothing for a caller until it has returned a cookie, and the cookie is shorter than the hello.

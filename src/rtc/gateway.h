@@ -60,6 +60,7 @@ class Gateway final : public Node {
   void handle_hello(Instant now, const Datagram& datagram);
   void handle_record(Instant now, const Datagram& datagram, Channels::iterator channel);
   void handle_message(Instant now, const Datagram& message, Channel& channel);
+  void note_fragments(const Address& address, const Sctp& sctp);
   [[nodiscard]] bool admit(Instant now, const Address& caller);
   void take_in(Instant now, const Address& browser, ByteView message);
   [[nodiscard]] Tag cookie_for(Instant now, const Address& caller) const;
@@ -86,7 +87,8 @@ class Gateway final : public Node {
   std::unordered_map<Address, Household, AddressHash> households_;  // With port 0.
   FairTable<Address> strangers_;                                    // Each channel is in one of these two.
   FairTable<Address> members_;
-  std::set<Address> unsettled_;  // Channels that the next tick looks at.
+  FairTable<Address> reassembling_;  // Channels that hold parts of a message.
+  std::set<Address> unsettled_;      // Channels that the next tick looks at.
   Instant next_sweep_ = kLongAgo;
 };
 

@@ -32,6 +32,9 @@ class Sctp {
 
   // DATA chunks that have come since the last acknowledgement.
   [[nodiscard]] int unacknowledged() const { return unacknowledged_; }
+  // Whether it holds parts of a message, of up to 8 kB together.
+  [[nodiscard]] bool has_fragments() const { return !fragments_.empty(); }
+  void drop_fragments() { fragments_.clear(); }
   [[nodiscard]] bool ended() const { return ended_; }
 
  private:

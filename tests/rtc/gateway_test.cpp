@@ -213,6 +213,39 @@ TEST_F(GatewayTest, AForgedHelloOrRecordEndsNoChannel) {
   EXPECT_THAT(caller.messages, ElementsAre(datagram));
 }
 
+TEST_F(GatewayTest, ARecordCountsOnceAndOnlyAsItWasSealed) {
+  Caller& caller = connect(Address::v4(1, 1));
+  const Bytes packet = data_packet(caller.tsn++, datagram);
+  SSL_write(caller.ssl.get(), packet.data(), static_cast<int>(packet.size()));
+  const Bytes record = caller.take_output();
+  for (std::size_t bit = 0; bit < 8 * record.size(); ++bit) {
+    Bytes forged = record;
+    forged[bit / 8] ^= 1 << bit % 8;
+    inject(caller.address, forged);
+  }
+  EXPECT_THAT(caller.messages, IsEmpty());
+  for (int n = 0; n < 2; ++n) inject(caller.address, record);
+  EXPECT_THAT(caller.messages, ElementsAre(datagram));
+
+  SSL_shutdown(caller.ssl.get());
+  flush(caller);
+  EXPECT_EQ(gateway.channels(), 0);
+}
+
+TEST_F(GatewayTest, OurLastFlightIsRepeatedIfItWasLost) {
+  Caller& caller = callers.emplace(Address::v4(1, 1), Address::v4(1, 1)).first->second;
+  DTLS_set_timer_cb(caller.ssl.get(), [](SSL*, unsigned) { return 200'000u; });
+  for (int flight = 0; flight < 2; ++flight) inject(caller.address, caller.take_output());
+  Bytes last = caller.take_output();
+  gateway.handle_datagram(now, {caller.address, last, now});
+  for (std::array<std::uint8_t, kMaxDatagram> buffer; gateway.poll_transmit(now, buffer);) continue;
+
+  while (DTLSv1_handle_timeout(caller.ssl.get()) == 0) continue;
+  flush(caller);
+  write(caller, init_packet(1));
+  EXPECT_TRUE(is_served(caller));
+}
+
 TEST_F(GatewayTest, APortMayBeUsedAgain) {
   connect(Address::v4(1, 1));
   Caller& second = connect(Address::v4(1, 1));
@@ -339,6 +372,26 @@ TEST_F(TrackersGateway, ACarriersFansGetInWhileSixteenSitesLeaveHandshakesUnfini
     ASSERT_TRUE(is_served(join(Address::v4(99, port)))) << port;
   }
   EXPECT_LE(gateway.channels(), kFans + 512);
+}
+
+// Sixteen sites may have 16,000, and each begins messages that it never ends.
+TEST_F(TrackersGateway, SixteenSitesOfMembersHoldLessThan64Megabytes) {
+  constexpr std::size_t kBatch = 1024;
+  std::uint16_t port = 0;
+  const auto held_after_a_batch = [&] {
+    for (std::size_t n = 0; n < kBatch; ++n, now += 1ms) {
+      const Address from = Address::v4(1 + n % 16, ++port);
+      Caller& caller = join(from);
+      for (int piece = 0; piece < 6; ++piece)
+        write(caller, data_packet(caller.tsn++, Bytes(1100), kFirstPiece));
+      callers.erase(from);
+    }
+    return mallinfo2().uordblks;
+  };
+  const std::size_t before = mallinfo2().uordblks, first = held_after_a_batch(),
+                    second = held_after_a_batch();
+  ASSERT_EQ(gateway.channels(), 2 * kBatch);
+  EXPECT_LE(first - before + 15 * (second - first), 32'000'000);  // The rest is for the node.
 }
 
 // Far away, a join takes a second, so a second's joiners are all strangers at once.
