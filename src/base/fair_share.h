@@ -50,6 +50,24 @@ class FairTable {
     if (ranking_.empty()) return std::nullopt;
     return sites_.at(std::get<Address>(*ranking_.begin())).begin()->second;
   }
+  // The same among the places that `may_go`, and only of sites that hold at least two more than `from`.
+  [[nodiscard]] std::optional<Key> next_to_go_for(const Address& from, const auto& may_go) const {
+    for (const Rank& rank : ranking_) {
+      const Address& site = std::get<Address>(rank);
+      if (held_by(site) <= held_by(from) + 1) break;
+      if (const auto key = next_to_go_at(site, may_go)) return key;
+    }
+    return std::nullopt;
+  }
+  // And of the site of `from` itself.
+  [[nodiscard]] std::optional<Key> next_to_go_at(const Address& from, const auto& may_go) const {
+    const auto site = sites_.find(site_of(from));
+    if (site == sites_.end()) return std::nullopt;
+    for (const auto& [turn, key] : site->second) {
+      if (may_go(key)) return key;
+    }
+    return std::nullopt;
+  }
   // Whether a place is free, or another site holds at least two more. Ask before add() where a place is
   // worth as much to its holder as to a newcomer: equals would otherwise push each other out in turn.
   [[nodiscard]] bool has_room_for(const Address& from) const {
@@ -136,6 +154,57 @@ class FairRate {
   TokenBucket bucket_;
   std::map<Address, Use> uses_;
   Instant next_sweep_ = kLongAgo;
+};
+
+// Turns at an uplink, for senders that can wait. Sites get equal parts of its rate, by self-clocked fair
+// queueing (Golestani). But a download is of no use until it is whole, so a site that has had little lately
+// goes first, until it has had `head_start` bytes.
+template <typename Key>
+class FairQueue {
+ public:
+  FairQueue(Rate rate, std::int64_t head_start) : rate_(rate), head_start_(head_start) {}
+
+  void set_rate(Rate rate) { rate_ = rate; }
+  // A key waits for one turn at a time.
+  void push(const Address& from, const Key& key, std::int64_t bytes) {
+    if (finishes_.size() > kMostSites + 2 * waiting_.size()) finishes_.clear();
+    std::int64_t& finish = finishes_[site_of(from)];
+    finish = std::max(finish, clock_ - head_start_) + bytes;
+    turns_.emplace(key, waiting_.emplace(finish, Turn{key, bytes}));
+  }
+  void remove(const Key& key) {
+    if (const auto turn = turns_.extract(key)) waiting_.erase(turn.mapped());
+  }
+
+  // kNever if nobody waits.
+  [[nodiscard]] Instant next_turn() const { return waiting_.empty() ? kNever : paid_until_; }
+  // Whose turn it is.
+  [[nodiscard]] std::optional<Key> poll(Instant now) {
+    if (now < next_turn()) return std::nullopt;
+    const auto [finish, turn] = *waiting_.begin();
+    remove(turn.key);
+    clock_ = std::max(clock_, finish);
+    paid_until_ = std::max(paid_until_, now - kLateness) + rate_.time_for(turn.bytes);
+    return turn.key;
+  }
+
+ private:
+  static constexpr Duration kLateness = 10ms;      // A poll may be so late, and lose none of the rate.
+  static constexpr std::size_t kMostSites = 4096;  // Then all begin afresh.
+
+  struct Turn {
+    Key key;
+    std::int64_t bytes;
+  };
+  using Waiting = std::multimap<std::int64_t, Turn>;  // By its site's finish.
+
+  Rate rate_;
+  std::int64_t head_start_;
+  Instant paid_until_ = kLongAgo;
+  std::int64_t clock_ = head_start_;          // In bytes: what a site has had that always wants more.
+  std::map<Address, std::int64_t> finishes_;  // By that clock, when a site's last turn ends.
+  Waiting waiting_;
+  std::map<Key, typename Waiting::iterator> turns_;
 };
 
 }  // namespace mixcast

@@ -71,5 +71,47 @@ TEST(FairRate, ForgedAddressesLeaveLittleBehind) {
   }
 }
 
+// Downloads over an uplink of 1 MB a second, in turns of 10 kB. A key is its site times 1,000, plus any
+// number.
+struct Downloads : testing::Test {
+  static constexpr std::int64_t kPage = 500'000, kTurn = 10'000;
+
+  void ask(std::uint32_t key) { queue.push(host(key / 1000), key, kTurn); }
+  // Until the site has had so much in all. Whoever has had a turn asks again.
+  Duration serve(std::uint32_t site, std::int64_t bytes) {
+    const Instant began = now;
+    while (served[site] < bytes) {
+      now = std::max(now, queue.next_turn());
+      const std::uint32_t key = queue.poll(now).value();
+      served[key / 1000] += kTurn;
+      ask(key);
+    }
+    return now - began;
+  }
+
+  Instant now{1h};
+  FairQueue<std::uint32_t> queue{Rate::kbps(8000), kPage};
+  std::map<std::uint32_t, std::int64_t> served;
+};
+
+TEST_F(Downloads, GoAtTheRateFromTheFirstByte) {
+  ask(1000);
+  EXPECT_EQ(serve(1, 2 * kPage), 980ms);  // Two turns go at once.
+}
+
+TEST_F(Downloads, SitesGetEqualPartsHoweverManyConnectionsTheyHave) {
+  for (std::uint32_t key = 1000; key < 1100; ++key) ask(key);
+  ask(2000);
+  serve(1, 20 * kPage);
+  EXPECT_NEAR(served[2], served[1], kTurn);
+}
+
+TEST_F(Downloads, ANewcomersPageGoesBeforeSixteenGreedySites) {
+  for (std::uint32_t n = 0; n < 160; ++n) ask(1000 * (1 + n % 16) + n);
+  serve(1, 2 * kPage);
+  ask(99'000);
+  EXPECT_LE(serve(99, kPage - kTurn), 500ms);
+}
+
 }  // namespace
 }  // namespace mixcast
