@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/amplification.h"
 #include "crypto/crypto.h"
 
 namespace mixcast::browser {
@@ -27,9 +28,8 @@ constexpr Duration kPingAfter = 600ms;
 constexpr double kConnectionsPerSecond = 2;
 constexpr Duration kConnectionBurst = 12s;
 constexpr std::size_t kMaxChannels = 56;
-// A browser sends a candidate up to 4.5 kB of checks before it gives up. An introducer that is no tracker may
-// have made the address up, so it must first have sent us a third of that, as in RFC 9000, section 8.
-constexpr std::size_t kCreditPerCall = 1500;
+// An introducer that is no tracker may have made the address up, so it must first have sent us this much.
+constexpr std::size_t kCreditPerCall = kIceCheckBytes / kAmplification;
 
 // The first letter of a signal's text. Only a call is answered.
 constexpr char kCall = 'C';

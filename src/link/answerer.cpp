@@ -62,7 +62,7 @@ const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, con
   if (unfinished_.held_by(caller.address) >= kMaxPerSite || !gate_.admit_hello(now, caller.address))
     return nullptr;
   if (table_.is_full()) make_room_for(now, caller.address);
-  const auto route = table_.reserve(caller);
+  const auto route = table_.reserve(now, caller);
   if (!route) return nullptr;
   const auto agreed = noise_.answer(hello.greeting, *route);
   if (!agreed) {

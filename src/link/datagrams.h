@@ -57,6 +57,8 @@ using Reply =
     std::array<std::uint8_t, 99>;  // Noise's second: e, then s and the answerer's route, each sealed.
 
 struct Knock {
+  static constexpr int kBytes = 18;  // On the wire.
+
   Token token{};
   PeerId callee{};
 };
@@ -67,6 +69,8 @@ struct Challenge {
 };
 
 struct Hello {
+  static constexpr int kBytes = 18 + sizeof(Greeting);
+
   Token token{};
   Cookie cookie{};
   Greeting greeting{};
@@ -78,6 +82,8 @@ struct Welcome {
 };
 
 struct Punch {
+  static constexpr int kBytes = 10;
+
   PeerId sender{};
 };
 

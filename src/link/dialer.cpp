@@ -9,6 +9,8 @@ namespace {
 
 // In all, not at a time: others suggest addresses, and could otherwise keep us dialing for ever.
 constexpr int kMaxAddressesPerPeer = 3;
+// At an address that only a punch has named. Together they are less than three times its size.
+constexpr int kKnocksPerPunch = 2;
 
 }  // namespace
 
@@ -29,13 +31,13 @@ void Dialer::end_if(Predicate is_over) {
   if (dials_.empty()) dials_.shrink_to_fit();
 }
 
-void Dialer::dial(Instant now, const Contact& peer) {
+void Dialer::dial(Instant now, const Contact& peer, int knocks) {
   if (table_.is_linked(peer.id) || std::ranges::count(dials_, peer, &Dial::peer) > 0) return;
   const auto sibling = std::ranges::find(dials_, peer.id, [](const Dial& dial) { return dial.peer.id; });
   const int tried = sibling == dials_.end() ? 0 : sibling->addresses_tried;
-  const auto route = tried < kMaxAddressesPerPeer ? table_.reserve(peer) : std::nullopt;
+  const auto route = tried < kMaxAddressesPerPeer ? table_.reserve(now, peer) : std::nullopt;
   if (!route) return;
-  dials_.push_back({.peer = peer, .route = *route, .token = next_token()});
+  dials_.push_back({.peer = peer, .route = *route, .token = next_token(), .knocks_left = knocks});
   for (Dial& dial : dials_) {
     if (dial.peer.id == peer.id) dial.addresses_tried = tried + 1;
   }
@@ -86,7 +88,7 @@ void Dialer::handle_punch(Instant now, const Address& from, const Punch& punch) 
   });
   if (knocking == dials_.end()) return;
   if (knocking->peer.address != from) {
-    dial(now, {.address = from, .id = punch.sender});
+    dial(now, {.address = from, .id = punch.sender}, kKnocksPerPunch);
   } else if (!std::exchange(knocking->punched, true)) {
     send(now, *knocking);
   }
@@ -115,7 +117,8 @@ void Dialer::send(Instant now, Dial& dial) {
   dial.resend_at = now + kResendInterval;
   switch (dial.step) {
     case Step::kKnock:
-      return outbox_.send(dial.peer.address, Knock{dial.token, dial.peer.id});
+      if (dial.knocks_left-- > 0) outbox_.send(dial.peer.address, Knock{dial.token, dial.peer.id});
+      return;
     case Step::kHello:
       return outbox_.send(dial.peer.address, Hello{dial.token, dial.cookie, dial.offer.greeting});
     case Step::kProbe:

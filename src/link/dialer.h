@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <vector>
 
 #include "link/noise.h"
@@ -22,7 +23,7 @@ class Dialer {
   Dialer(const Crypto& crypto, const Seed& seed, Noise& noise, Table& table, Outbox& outbox);
 
   // Each address of a peer gets a dial of its own, so that a false one cannot spoil the true one.
-  void dial(Instant now, const Contact& peer);
+  void dial(Instant now, const Contact& peer, int knocks = INT_MAX);
   void cancel(int slot);
   [[nodiscard]] bool is_dialing(PeerId peer) const;
 
@@ -47,6 +48,7 @@ class Dialer {
     Instant step_began;
     Instant resend_at;
     int addresses_tried = 0;  // By all dials to this peer.
+    int knocks_left = 0;
     bool punched = false;
     Cookie cookie{};
     Noise::Offer offer;

@@ -1,5 +1,6 @@
 #include "link/links.h"
 
+#include "base/amplification.h"
 #include "link/timing.h"
 
 namespace mixcast {
@@ -14,6 +15,7 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
     : crypto_(crypto),
       table_(config.max_links),
       outbox_(crypto, config.max_links),
+      in_browser_(config.in_browser),
       noise_(crypto, config.channel, seed, config.secret),
       gate_(crypto, seed, config.max_links),
       dialer_(crypto, seed, noise_, table_, outbox_),
@@ -32,6 +34,14 @@ void Links::punch(Instant now, const Contact& peer) {
   update_next_wakeup();
 }
 
+bool Links::pay_for_dial(LinkId payer, const Address& to) {
+  return pay(payer, to, linking::kKnocks, linking::Knock::kBytes);
+}
+
+bool Links::pay_for_punch(LinkId payer, const Address& to) {
+  return pay(payer, to, linking::kPunches, linking::Punch::kBytes);
+}
+
 void Links::close(LinkId link) {
   if (table_[link].awaits_peer) end_dials(link);
   table_.close(link);
@@ -43,6 +53,12 @@ Transmit Links::seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size) {
   MIXCAST_CHECK(slot.open && size <= std::min(buffer.size(), kMaxDatagram));
   slot.session.seal(crypto_, linking::Content::kMessage, buffer.first(size));
   return {.to = slot.peer.address, .size = size};
+}
+
+std::optional<LinkId> Links::poll_displaced() {
+  const std::optional<LinkId> link = table_.displaced();
+  if (link) answerer_.cancel(*link);  // Its peer could keep the slot by dialing again.
+  return link;
 }
 
 std::optional<Welcomed> Links::poll_welcomed() {
@@ -67,9 +83,10 @@ std::optional<LinkMessage> Links::handle_datagram(Instant now, const Datagram& d
   }
   const LinkId link = header->route.slot;
   Slot& slot = table_[link];
+  slot.credit += kAmplification * (std::ssize(datagram.bytes) + datagram.from.header_bytes());
   if (slot.awaits_peer) end_dials(link);
   if (header->content == linking::Content::kProbe) {
-    if (!handle_probe(now, datagram.from, slot, unsealed->plaintext)) ++dropped_;
+    if (!handle_probe(now, datagram.from, link, unsealed->plaintext)) ++dropped_;
     return std::nullopt;
   }
   if (datagram.from != slot.peer.address && unsealed->newest) probe_new_address(now, datagram.from, slot);
@@ -132,17 +149,15 @@ bool Links::handle(Instant now, const Address& from, const linking::Punch& punch
 
 // A link moves only to an address that has returned our cookie. Otherwise a peer could forge its source
 // address and aim the stream at a stranger.
-bool Links::handle_probe(Instant now, const Address& from, Slot& slot, ByteView plaintext) {
+bool Links::handle_probe(Instant now, const Address& from, LinkId link, ByteView plaintext) {
+  Slot& slot = table_[link];
   const auto probe = linking::parse_probe(plaintext);
   if (!probe) return false;
   if (!probe->echo) {
     if (!gate_.admit_reply(now, from)) return false;
     outbox_.send(from, slot.session, {.echo = true, .cookie = probe->cookie});
   } else if (from != slot.peer.address) {
-    const Contact moved{.address = from, .id = slot.peer.id};
-    if (!gate_.honors(now, from, token_of(moved.id), probe->cookie) || !table_.has_room_at_site(moved))
-      return false;
-    slot.peer = moved;
+    return gate_.honors(now, from, token_of(slot.peer.id), probe->cookie) && table_.move(link, from);
   }
   return true;
 }
@@ -170,6 +185,17 @@ void Links::probe_new_address(Instant now, const Address& address, Slot& slot) {
   if (now < slot.next_probe) return;
   slot.next_probe = now + linking::kResendInterval;
   outbox_.send(address, slot.session, {.cookie = gate_.cookie(now, address, token_of(slot.peer.id))});
+}
+
+// A browser is sent nothing unless it has agreed to a channel.
+bool Links::pay(LinkId payer, const Address& to, int datagrams, int bytes_each) {
+  const int price = to.browser    ? 0
+                    : in_browser_ ? kIceCheckBytes
+                                  : datagrams * (bytes_each + to.header_bytes());
+  std::int64_t& credit = table_[payer].credit;
+  if (credit < price) return false;
+  credit -= price;
+  return true;
 }
 
 void Links::end_dials(LinkId link) {

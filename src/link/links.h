@@ -11,7 +11,7 @@
 
 namespace mixcast {
 
-// A slot in the table of links: below LinkConfig::max_links, and used again after close().
+// A slot in the table of links: below Links::slots(), and used again after close().
 using LinkId = int;
 
 // A sealed datagram is a header, the plaintext and a tag.
@@ -23,6 +23,7 @@ struct LinkConfig {
   ChannelId channel{};
   int max_links = 0;
   std::optional<Key> secret;  // Of the static key. By default it follows from the seed.
+  bool in_browser = false;
 };
 
 struct LinkOpened {
@@ -51,13 +52,22 @@ class Links {
   Links(const Links&) = delete;  // Its parts refer to each other.
 
   [[nodiscard]] PeerId self() const { return noise_.self(); }
+  [[nodiscard]] int slots() const { return table_.size(); }
 
   // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer,
-  // or if the table is full. A handshake holds a slot while it lasts.
+  // or if there is no room. A handshake holds a slot while it lasts.
   void dial(Instant now, const Contact& peer);
   // After an introduction: opens our NAT toward a peer that is dialing us, and shows it the port that we use.
   void punch(Instant now, const Contact& peer);
+  // A peer that names an address first pays for all that we may send there: see kAmplification. False if it
+  // has sent us too little.
+  [[nodiscard]] bool pay_for_dial(LinkId payer, const Address& to);
+  [[nodiscard]] bool pay_for_punch(LinkId payer, const Address& to);
   void close(LinkId link);
+  // From then on the link has no use, so it may have to give way to a newcomer. A new link never does.
+  void set_idle_from(LinkId link, Instant from) { table_[link].idle_from = from; }
+  // A link that has given way. Close it before polling again.
+  [[nodiscard]] std::optional<LinkId> poll_displaced();
 
   // A message, if the datagram holds an authentic and fresh one. Handshakes and junk yield nothing.
   [[nodiscard]] std::optional<LinkMessage> handle_datagram(Instant now, const Datagram& datagram);
@@ -96,12 +106,13 @@ class Links {
   bool handle(Instant now, const Address& from, const linking::Hello& hello);
   bool handle(Instant now, const Address& from, const linking::Welcome& welcome);
   bool handle(Instant now, const Address& from, const linking::Punch& punch);
-  bool handle_probe(Instant now, const Address& from, Slot& slot, ByteView plaintext);
+  bool handle_probe(Instant now, const Address& from, LinkId link, ByteView plaintext);
 
   std::optional<linking::Unsealed> unseal(Instant now, const linking::Header& header, ByteSpan datagram);
   std::optional<linking::Unsealed> unseal_first(Instant now, const linking::Header& header,
                                                 ByteSpan datagram);
   void probe_new_address(Instant now, const Address& address, Slot& slot);
+  [[nodiscard]] bool pay(LinkId payer, const Address& to, int datagrams, int bytes_each);
   void end_dials(LinkId link);
   void update_next_wakeup();
   // When two hosts dial each other at once, the dial of the one with the lower id prevails.
@@ -114,6 +125,7 @@ class Links {
   linking::Outbox outbox_;
   std::optional<LinkOpened> opened_;
   std::uint64_t dropped_ = 0;
+  bool in_browser_;
   linking::Noise noise_;
   linking::Gate gate_;
   linking::Dialer dialer_;

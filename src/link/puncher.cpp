@@ -5,7 +5,6 @@
 namespace mixcast::linking {
 namespace {
 
-constexpr int kPunches = 3;
 constexpr std::size_t kMaxSeries = 64;
 
 }  // namespace

@@ -126,6 +126,40 @@ TEST_F(Attacks, AFloodOfKnocksTakesLittleUplink) {
   EXPECT_TRUE(net.can_talk(ann, bob));
 }
 
+// Ann names the victim in messages of the least size, and forges punches from its other ports.
+TEST_F(Attacks, FalseLeadsAndIntroductionsDrawAtMostThreeTimesTheirSize) {
+  const auto size_of = [](const Packet& packet) { return packet.to.header_bytes() + packet.bytes.size(); };
+  std::size_t spent = size_of(first_hello()), drawn = 0;
+  const auto attack = [&](const Packet& packet) {
+    spent += size_of(packet);
+    net.deliver(packet);
+  };
+  for (std::uint16_t port = 100; port < 160; ++port) {
+    const Contact named{{victim.ip, port}, PeerId{port}};
+    attack(net.seal(ann, std::string(15, 'x')));
+    if (port % 4 == 0 && bob.links.pay_for_punch(bob.last_link(), named.address))
+      bob.links.punch(net.now, named);
+    if (!bob.links.pay_for_dial(bob.last_link(), named.address)) continue;
+    bob.links.dial(net.now, named);
+    for (const std::uint16_t other : {1, 2})
+      attack(packet_of({victim.ip, other}, bob.address, Punch{named.id}));
+    net.run_for(1500ms);
+  }
+  for (const Packet& packet : net.sent) drawn += packet.to.ip == victim.ip ? size_of(packet) : 0;
+  EXPECT_GT(drawn, 2 * spent);
+  EXPECT_LE(drawn, 3 * spent);
+}
+
+TEST_F(Attacks, ABrowsersNeighborPaysForItsChecksToo) {
+  Host& fan = net.add(at("192.0.2.3:7000"), {.max_links = 8, .in_browser = true});
+  net.connect(ann, fan);
+  net.deliver(net.seal(ann, std::string(1000, 'x')));
+  EXPECT_FALSE(fan.links.pay_for_dial(fan.last_link(), victim));
+  net.deliver(net.seal(ann, std::string(500, 'x')));
+  EXPECT_TRUE(fan.links.pay_for_dial(fan.last_link(), victim));
+  EXPECT_FALSE(fan.links.pay_for_punch(fan.last_link(), victim));
+}
+
 TEST_F(Attacks, AFloodOfKnocksFromSixteenSitesKeepsNobodyElseOut) {
   for (std::uint32_t caller = 100; caller < 110; ++caller) {
     Host& cat = net.add(Address::v4(caller, 1));

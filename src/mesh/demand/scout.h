@@ -26,7 +26,6 @@ class Scout {
   void search(Instant now);
   void call_for_help(Instant now);
   [[nodiscard]] bool is_idle(Instant now, const Neighbor& neighbor) const;
-  void make_way(Instant now);
   void prune(Instant now);
 
   Neighborhood& neighbors_;
@@ -41,7 +40,6 @@ class Scout {
   Instant referred_ = kLongAgo;
   Instant content_ = kLongAgo;  // When all lanes last had a supplier worth keeping.
   Instant redialed_ = kLongAgo;
-  Instant made_way_ = kLongAgo;
   Instant stood_by_ = kLongAgo;
   int searches_ = 0;
   int fruitless_batches_ = 0;           // Of candidates, since there were last a handful of neighbors.

@@ -30,6 +30,7 @@ void Succession::handle_standby(Instant now, const Neighbor& from, const wire::S
   const Contact fallback = chosen ? *trackers_.origin() : standby.contact;
   lanes_.set_fallback(standby.lane, {fallback.id, now + kTerm, standby.leaving});
   if (neighbors_.find(fallback.id) != nullptr || !neighbors_.grant_favor(now, from)) return;
+  if (!neighbors_.pay_for_dial(from, fallback)) return;
   if (!chosen) neighbors_.post(from, wire::Introduce{fallback.id});
   neighbors_.dial(now, fallback);
 }
