@@ -37,6 +37,6 @@ browser's only neighbor, and answers its tracker requests from its own beacon an
 
 ## What it costs, at 9cda584, one run each
 
-- A channel takes 41 kB at a tracker (200 opened from one Chromium). Most of that should go if the keys were taken out of OpenSSL after the handshake; not tried.
+- A channel takes 41 kB at a tracker (200 opened from one Chromium). It now takes 1 kB: see [strangers.md](strangers.md#attackers-who-have-the-link).
 - `mixcast view` peaked at 10.7 MB, and at 14.4 MB once a browser had called it and OpenSSL had started.
 - Chromium refused a page's 501st connection, although all were closed. With a large buffer allocated after every 50, as `peer.js` does, it made 1,500.

@@ -17,6 +17,8 @@ using Freed = decltype([](auto* pointer) { kFree(pointer); });
 
 // What every browser has (RFC 8827).
 constexpr const char* kCipher = "ECDHE-ECDSA-AES128-GCM-SHA256";
+// The caller chooses, and a larger curve would cost us ten times as much.
+constexpr const char* kCurves = "X25519:P-256";
 constexpr unsigned kFirstResendUs = 300'000;
 // A hello with a post-quantum key share takes a tenth of this.
 constexpr long kMaxHandshakeMessage = 16'384;
@@ -198,6 +200,8 @@ void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send)
   state_->wire.send = &send;
   std::uint8_t early_data = 0;  // No honest caller sends any before it has our last flight.
   ended_ = SSL_get_error(ssl, SSL_read(ssl, &early_data, 1)) != SSL_ERROR_WANT_READ;
+  // A caller that begins another handshake could make OpenSSL keep all that the allowance has kept out.
+  if (established() && SSL_is_init_finished(ssl) == 0) ended_ = true;
   state_->wire.incoming = {};
   if (!established() && SSL_is_init_finished(ssl) != 0) records_.emplace(key_block_of(ssl));
   // What is left in the thread's queue would be taken for the next session's failure.
@@ -224,6 +228,7 @@ struct DtlsListener::Context {
 DtlsListener::DtlsListener() : context_(std::make_unique<Context>()) {
   SSL_CTX* context = context_->ssl.get();
   MIXCAST_CHECK(context != nullptr && SSL_CTX_set_cipher_list(context, kCipher) == 1);
+  MIXCAST_CHECK(SSL_CTX_set1_groups_list(context, kCurves) == 1);
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -9,7 +9,7 @@
 
 #include "rtc/host_identity.h"
 #include "rtc/signals.h"
-#include "tests/rtc/packets.h"
+#include "tests/rtc/caller.h"
 
 namespace mixcast::rtc {
 namespace {
@@ -44,39 +44,6 @@ class Echo final : public Node {
 
  private:
   std::deque<std::pair<Address, Bytes>> replies_;
-};
-
-// A DTLS client in a browser's place.
-struct Caller {
-  explicit Caller(const Address& from) : address(from) {
-    SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-    SSL_set_options(ssl.get(), SSL_OP_NO_QUERY_MTU);
-    SSL_set_mtu(ssl.get(), 1200);
-    SSL_set_connect_state(ssl.get());
-    SSL_do_handshake(ssl.get());
-  }
-
-  Bytes take_output() {
-    Bytes datagram(BIO_pending(SSL_get_wbio(ssl.get())));
-    BIO_read(SSL_get_wbio(ssl.get()), datagram.data(), static_cast<int>(datagram.size()));
-    return datagram;
-  }
-  void receive(ByteView datagram) {
-    BIO_write(SSL_get_rbio(ssl.get()), datagram.data(), static_cast<int>(datagram.size()));
-    Bytes packet(kMaxDatagram);
-    const int size = SSL_read(ssl.get(), packet.data(), kMaxDatagram);
-    if (size <= 0) return;
-    for (const TestChunk& chunk : chunks_of(ByteView{packet}.first(size))) {
-      if (chunk.type == kDataChunk) messages.emplace_back(chunk.value.begin() + 12, chunk.value.end());
-    }
-  }
-  [[nodiscard]] Address as_browser() const { return {address.ip, address.port, true}; }
-
-  Address address;
-  std::shared_ptr<SSL_CTX> context{SSL_CTX_new(DTLS_client_method()), SSL_CTX_free};
-  std::shared_ptr<SSL> ssl{SSL_new(context.get()), SSL_free};
-  std::uint32_t tsn = 1;
-  std::vector<Bytes> messages;
 };
 
 class GatewayTest : public testing::Test {
@@ -246,6 +213,30 @@ TEST_F(GatewayTest, OurLastFlightIsRepeatedIfItWasLost) {
   EXPECT_TRUE(is_served(caller));
 }
 
+TEST_F(GatewayTest, ACallerThatBeginsASecondHandshakeLosesItsChannel) {
+  Caller& caller = callers.emplace(Address::v4(1, 1), Address::v4(1, 1)).first->second;
+  flush(caller);
+  ASSERT_EQ(gateway.channels(), 1);
+  SSL_set_mtu(caller.ssl.get(), 256);
+  SSL_set_tlsext_host_name(caller.ssl.get(), std::string(200, 'x').c_str());
+  SSL_renegotiate(caller.ssl.get());
+  SSL_do_handshake(caller.ssl.get());
+  Bytes hello = caller.take_output();
+  hello.resize(Records::kHeader + (hello[11] << 8 | hello[12]));  // Its first fragment.
+  inject(caller.address, hello);
+  EXPECT_EQ(gateway.channels(), 0);
+}
+
+TEST_F(GatewayTest, ACallerCannotChooseACostlyCurve) {
+  const Address from = Address::v4(1, 1);
+  Caller& caller = callers.emplace(from, Caller{from, "P-521:P-384:P-256"}).first->second;
+  flush(caller);
+  EVP_PKEY* share = nullptr;
+  ASSERT_EQ(SSL_get_peer_tmp_key(caller.ssl.get(), &share), 1);
+  EXPECT_EQ(EVP_PKEY_bits(share), 256);
+  EVP_PKEY_free(share);
+}
+
 TEST_F(GatewayTest, APortMayBeUsedAgain) {
   connect(Address::v4(1, 1));
   Caller& second = connect(Address::v4(1, 1));
@@ -371,7 +362,7 @@ TEST_F(TrackersGateway, ACarriersFansGetInWhileSixteenSitesLeaveHandshakesUnfini
     half_open(Address::v4(1 + port % 16, 100 + port));
     ASSERT_TRUE(is_served(join(Address::v4(99, port)))) << port;
   }
-  EXPECT_LE(gateway.channels(), kFans + 512);
+  EXPECT_LE(gateway.channels(), kFans + 384);
 }
 
 // Sixteen sites may have 16,000, and each begins messages that it never ends.
