@@ -123,6 +123,12 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
 
 TunnelMail& WatchPage::connect_mail() { return site_->sockets.connect_mail(server_); }
 
+// The rest is for keyframes and repairs. Without a floor, nobody could join an event that is full.
+void WatchPage::share_uplink(Rate uplink, Rate used) {
+  const Rate unused{uplink.bits_per_second - used.bits_per_second};
+  server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
+}
+
 void WatchPage::update(const News& news) {
   server_.post([site = site_, news] { site->note(news); });
 }

@@ -35,6 +35,8 @@ class WatchPage {
   // For the origin's loop, which must end before this object moves or goes.
   [[nodiscard]] TunnelMail& connect_mail();
   void update(const News& news);
+  // Holds the page's downloads to what the mesh, which now sends at `used`, can spare of `uplink`.
+  void share_uplink(Rate uplink, Rate used);
   [[nodiscard]] const std::string& link() const { return link_; }
 
  private:

@@ -36,6 +36,7 @@ constexpr int kMaxConnections = 64;
 constexpr int kMaxPublicConnections = 512;
 // Each takes up to a millisecond.
 constexpr double kTlsHandshakesPerSecond = 500;
+constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
 constexpr auto kRequestLimit = 5s;
 constexpr auto kResponseLimit = 20s;
 // Together they bound how old the video is that a stalled player finds when it wakes.
@@ -85,17 +86,19 @@ class Place {
   }
 
   Place(Table& table, const Address& caller, beast::tcp_stream& connection)
-      : from(caller), carrier(&connection), table_(table) {
+      : from(caller), carrier(&connection), bell(connection.get_executor()), table_(table) {
     if (const auto evicted = table.add(from, this)) (*evicted)->hang_up();
   }
   Place(const Place&) = delete;
   ~Place() { table_.remove(this); }
 
   void note_use() { table_.touch(this); }
+  void ring() { bell.expires_after(0s); }
   [[nodiscard]] bool is_held() { return table_.contains(this); }
 
   Address from;
   beast::tcp_stream* carrier;
+  asio::steady_timer bell;  // Ends a wait for the uplink.
   bool lasting = false;
 
  private:
@@ -104,9 +107,59 @@ class Place {
     boost::system::error_code ignored;
     carrier->socket().set_option(tcp::socket::linger{true, 0}, ignored);
     carrier->socket().shutdown(tcp::socket::shutdown_both, ignored);
+    ring();
   }
 
   Table& table_;
+};
+
+Instant steady_now() {
+  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+}
+
+// Has connections wait for their turns at the uplink, once it has been given a rate.
+class Pacer {
+ public:
+  void set_rate(Rate rate) {
+    if (!queue_) queue_.emplace(rate, kPageBytes);
+    queue_->set_rate(rate);
+  }
+  // The most that one turn is for.
+  [[nodiscard]] std::size_t slice() const { return queue_ ? kSliceBytes : SIZE_MAX; }
+
+  // Until so many bytes may be sent, or the connection has given way.
+  Task wait_for_turn(Place& place, std::size_t bytes) {
+    if (!queue_ || !place.is_held()) co_return;
+    place.bell.expires_at(asio::steady_timer::time_point::max());
+    queue_->push(place.from, &place,
+                 static_cast<std::int64_t>(bytes + kPacketHeaders * (1 + bytes / kPacketBytes)));
+    if (!std::exchange(serving_, true)) asio::co_spawn(place.bell.get_executor(), serve(), asio::detached);
+    boost::system::error_code rung;
+    co_await place.bell.async_wait(asio::redirect_error(use_awaitable, rung));
+    queue_->remove(&place);
+  }
+
+ private:
+  static constexpr std::int64_t kPageBytes = 900'000;  // The watch page with a poster.
+  static constexpr std::size_t kSliceBytes = 8192;
+  static constexpr std::size_t kPacketBytes = 1400;
+  static constexpr std::size_t kPacketHeaders = 72;  // Of IPv6 and TCP.
+
+  Task serve() {
+    asio::steady_timer rest{co_await asio::this_coro::executor};
+    while (queue_->next_turn() != kNever) {
+      if (const auto place = queue_->poll(steady_now())) {
+        (*place)->ring();
+        continue;
+      }
+      rest.expires_after(queue_->next_turn() - steady_now());
+      co_await rest.async_wait(use_awaitable);
+    }
+    serving_ = false;
+  }
+
+  std::optional<FairQueue<Place*>> queue_;
+  bool serving_ = false;
 };
 
 class ChunkQueue final : public Stream {
@@ -170,10 +223,6 @@ class ChunkQueue final : public Stream {
 
 using BeastRequest = beast::http::request<beast::http::empty_body>;
 using BeastResponse = beast::http::response<beast::http::span_body<const char>>;
-
-Instant steady_now() {
-  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
-}
 
 // Until the socket fails, closes or gives way: one that has been shut down still yields what it had received.
 // A site that has had its share of `messages` is left waiting, so that its flood stays off our thread.
@@ -281,7 +330,8 @@ class Server::Worker {
     });
   }
 
-  Place::Table places;  // It outlasts the connections, which end with `context`.
+  Place::Table places;  // These outlast the connections, which end with `context`.
+  Pacer pacer;
   Address address;
   asio::io_context context;
 
@@ -323,6 +373,7 @@ class Server::Worker {
     setsockopt(connection.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kSendBufferBytes,
                sizeof kSendBufferBytes);
     if (!tls_) co_return co_await converse(connection, place);
+    co_await pacer.wait_for_turn(place, kTlsHandshakeBytes);
     connection.expires_after(kRequestLimit);
     // Not Beast's ssl_stream, whose teardown clang finds ambiguous in Boost 1.81.
     asio::ssl::stream<beast::tcp_stream> secured{std::move(connection), *tls_};
@@ -342,13 +393,29 @@ class Server::Worker {
       place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
       BeastResponse message = to_beast(response, headers(), request.keep_alive());
-      beast::get_lowest_layer(connection).expires_after(is_public_ ? kResponseLimit : kRequestLimit);
-      co_await beast::http::async_write(connection, message, use_awaitable);
+      co_await write(connection, place, message);
       more = message.keep_alive();
       if (!response.stream) continue;
       const auto queue = std::make_shared<ChunkQueue>(context.get_executor());
       response.stream(queue);
       co_await queue->write_to(connection);
+    }
+  }
+
+  // The client's time runs only while it is the client that we wait for.
+  Task write(auto& connection, Place& place, const BeastResponse& message) {
+    beast::http::response_serializer<BeastResponse::body_type> slices{message};
+    slices.limit(pacer.slice());
+    for (Duration left = is_public_ ? kResponseLimit : kRequestLimit; !slices.is_done();) {
+      std::size_t size = 0;
+      beast::error_code error;
+      slices.next(error, [&](beast::error_code&, const auto& slice) { size = asio::buffer_size(slice); });
+      co_await pacer.wait_for_turn(place, size);
+      const Instant began = steady_now();
+      beast::get_lowest_layer(connection).expires_after(left);
+      co_await beast::http::async_write_some(connection, slices, use_awaitable);
+      left -= steady_now() - began;
+      place.note_use();
     }
   }
 
@@ -393,6 +460,10 @@ Server::Server(Server&&) noexcept = default;
 Server::~Server() = default;
 
 void Server::post(std::function<void()> task) { asio::post(worker_->context, std::move(task)); }
+
+void Server::limit_rate(Rate rate) {
+  post([worker = worker_.get(), rate] { worker->pacer.set_rate(rate); });
+}
 
 Address Server::address() const { return worker_->address; }
 

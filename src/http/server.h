@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/address.h"
+#include "base/units.h"
 #include "http/message.h"
 
 namespace mixcast::http {
@@ -38,6 +39,8 @@ class Server {
   ~Server();
 
   void post(std::function<void()> task);
+  // What all sites together may draw, in answers and TLS handshakes. Streams and WebSockets are apart.
+  void limit_rate(Rate rate);
   [[nodiscard]] Address address() const;
 
  private:

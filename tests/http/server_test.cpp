@@ -139,6 +139,26 @@ TEST_F(Crowded, ButNotThatOfItsViewer) {
   EXPECT_TRUE(is_open(*held.front()));
 }
 
+// More clients than there are places, so some give way while they wait for the uplink.
+TEST(Downloads, TakeNoMoreThanTheirRate) {
+  constexpr Rate kRate = Rate::kbps(8000);
+  constexpr std::int64_t kBurst = 20'000;
+  const std::string page(20'000, 'x');
+  Server server =
+      *Server::start(Address::loopback(0), [&](const Request&) { return Response{.body = page}; });
+  server.limit_rate(kRate);
+  const Instant began = host_now();
+  std::vector<Fd> clients;
+  for (std::uint32_t n = 0; n < Crowded::kPlaces + 30; ++n)
+    clients.push_back(
+        ask(server, "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n", 1 + n % 16));
+
+  std::int64_t drawn = 0;
+  for (const Fd& client : clients) drawn += std::ssize(read_to_end(client));
+  EXPECT_GE(drawn, Crowded::kPlaces * page.size());
+  EXPECT_LE(drawn, kBurst + kRate.bytes_in(host_now() - began));
+}
+
 // Together they have sent more than the server reads in half a minute.
 TEST(WebSocket, OneThatHasGivenWayIsGoneWhateverItHasSent) {
   struct Counted final : Receiver {
