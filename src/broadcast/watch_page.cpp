@@ -76,7 +76,7 @@ struct WatchPage::Site {
   std::uint16_t last_guest = 0;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(next_guest());
+    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(request, next_guest());
     if (request.path == folder + "poster") return poster;
     if (request.path == folder + "event.json") {
       return {.type = "application/json",

@@ -13,7 +13,7 @@ struct RelaySite::Site {
   TunnelSockets sockets;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket") return sockets.accept({request.from.ip, request.from.port, true});
+    if (request.path == "/socket") return sockets.accept(request, {request.from.ip, request.from.port, true});
     return hls.respond(host_now(), wall_clock(), request);
   }
 };

@@ -14,26 +14,28 @@ constexpr double kMessagesPerSecond = 500;
 // It lasts as long as its WebSocket.
 class TunnelSockets::Tunnel final : public http::Receiver {
  public:
-  Tunnel(TunnelSockets& owner, const Address& guest) : owner_(owner), guest_(guest) {}
+  Tunnel(TunnelSockets& owner, const Address& guest, const Address& caller)
+      : owner_(owner), guest_(guest), caller_(caller) {}
   ~Tunnel() override {
     owner_.sockets_.erase(guest_);
-    owner_.mail_.deliver(guest_, {});
+    owner_.mail_.deliver(guest_, caller_, {});
   }
   void receive(Bytes message) override {
     if (!message.empty() && allowance_.take(host_now(), 1, kMessagesPerSecond))
-      owner_.mail_.deliver(guest_, std::move(message));
+      owner_.mail_.deliver(guest_, caller_, std::move(message));
   }
 
  private:
   TunnelSockets& owner_;
   Address guest_;
+  Address caller_;
   TokenBucket allowance_;
 };
 
-http::Response TunnelSockets::accept(const Address& guest) {
-  return {.socket = [this, guest](std::weak_ptr<http::Stream> socket) {
+http::Response TunnelSockets::accept(const http::Request& request, const Address& guest) {
+  return {.socket = [this, guest, caller = Address{request.from.ip}](std::weak_ptr<http::Stream> socket) {
     sockets_[guest] = std::move(socket);
-    return std::make_unique<Tunnel>(*this, guest);
+    return std::make_unique<Tunnel>(*this, guest, caller);
   }};
 }
 

@@ -11,7 +11,7 @@ namespace mixcast {
 class TunnelSockets {
  public:
   // The answer to a request for one. The host will know that browser as `guest`.
-  [[nodiscard]] http::Response accept(const Address& guest);
+  [[nodiscard]] http::Response accept(const http::Request& request, const Address& guest);
   [[nodiscard]] bool has(const Address& guest) const { return sockets_.contains(guest); }
 
   // For the host's loop, which must end before `server` moves or goes.

@@ -21,16 +21,26 @@ constexpr Duration kWaitWhenFull = 3s;
 
 }  // namespace
 
+OriginTunnels::OriginTunnels(Node& host, const ChannelId& channel, TunnelMail& mail, Rate uplink)
+    : Tunnels(host, channel, mail),
+      host_(host),
+      channel_(channel),
+      uplink_(uplink),
+      strangers_(kStrangersPerSecond) {}
+
 void OriginTunnels::set_stream_rate(Rate stream) {
   stream_ = stream;
-  while (!admitted_.empty() && !keeps(admitted_.size())) admitted_.pop_back();
+  while (!admitted_.empty() && !keeps(admitted_.size())) {
+    free_place(admitted_.back());
+    admitted_.pop_back();
+  }
 }
 
 void OriginTunnels::handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) {
   const Address& guest = datagram.from;
   if (request.leaving) return release(now, guest);
-  if (!may_link(guest) && !strangers_.take(now, 1, kStrangersPerSecond)) return;
-  if (may_link(guest) || has_place(now)) return host_.handle_datagram(now, datagram);
+  if (!may_link(guest) && !strangers_.take(now, caller_of(guest))) return;
+  if (may_link(guest) || has_place(now, guest)) return host_.handle_datagram(now, datagram);
   send_reply(guest, {.token = request.token,
                      .sent_us = request.sent_us,
                      .refusal = tracking::Refusal::kBusy,
@@ -44,8 +54,8 @@ void OriginTunnels::handle_reply(Instant now, const Address& guest, tracking::Re
   if (reply.refusal == tracking::Refusal::kTicket) release(now, guest);
   cookies_[guest] = reply.cookie;
   if (reply.proven && reply.refusal == tracking::Refusal::kNone && !may_link(guest)) {
-    if (!has_place(now)) return release(now, guest);
-    admitted_.push_back(guest);
+    if (!has_place(now, guest)) return release(now, guest);
+    admit(now, guest);
   }
   if (reply.origin) reply.origin = rtc::tunnel_end();
   if (reply.batch) reply.batch = tracking::Batch{};
@@ -63,7 +73,7 @@ bool OriginTunnels::may_link(const Address& guest) const { return std::ranges::c
 // It says goodbye in the guest's name. Otherwise one stranger, by coming again and again, could fill the
 // tracker's table.
 void OriginTunnels::release(Instant now, const Address& guest) {
-  if (std::erase(admitted_, guest) > 0) vacated_.push_back(now);
+  if (std::erase(admitted_, guest) > 0) vacated_[guest] = now;
   const auto cookie = cookies_.find(guest);
   if (cookie == cookies_.end()) return;
   Bytes bytes(kMaxDatagram);
@@ -72,9 +82,30 @@ void OriginTunnels::release(Instant now, const Address& guest) {
   host_.handle_datagram(now, {guest, bytes, now});
 }
 
-bool OriginTunnels::has_place(Instant now) {
-  while (!vacated_.empty() && now - vacated_.front() > tuning::kLease) vacated_.pop_front();
-  return admits(admitted_.size() + vacated_.size() + 1);
+// One who has given way is served for a lease more, so only one may do so in that time.
+bool OriginTunnels::has_place(Instant now, const Address& guest) {
+  std::erase_if(vacated_, [&](const auto& gone) {
+    return now - gone.second > tuning::kLease && places_.remove(gone.first);
+  });
+  return admits(places_.size() + 1) ||
+         (places_.most_held() > places_.held_by(caller_of(guest)) + 1 && now - displaced_ > tuning::kLease);
+}
+
+void OriginTunnels::admit(Instant now, const Address& guest) {
+  if (!admits(places_.size() + 1)) {
+    const Address in_the_way = *places_.next_to_go();
+    release(now, in_the_way);
+    free_place(in_the_way);
+    displaced_ = now;
+  }
+  free_place(guest);  // It may have had one before.
+  std::ignore = places_.add(caller_of(guest), guest);
+  admitted_.push_back(guest);
+}
+
+void OriginTunnels::free_place(const Address& guest) {
+  places_.remove(guest);
+  vacated_.erase(guest);
 }
 
 bool OriginTunnels::admits(std::size_t guests) const {

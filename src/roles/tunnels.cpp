@@ -10,10 +10,10 @@ constexpr std::size_t kMaxLetters = 4096;
 
 }  // namespace
 
-void TunnelMail::deliver(const Address& from, Bytes message) {
+void TunnelMail::deliver(const Address& from, const Address& caller, Bytes message) {
   const std::lock_guard lock{mutex_};
   if (letters_.size() < kMaxLetters || message.empty())
-    letters_.push_back({from, std::move(message), host_now()});
+    letters_.push_back({from, caller, std::move(message), host_now()});
 }
 
 std::vector<TunnelMail::Letter> TunnelMail::take() {
@@ -44,7 +44,7 @@ void Tunnels::handle_letter(Instant now, TunnelMail::Letter& letter) {
     open_.erase(from);
     return handle_close(now, from);
   }
-  open_.insert(from);
+  open_.emplace(from, letter.caller);
   const Datagram datagram{from, letter.message, std::min(letter.arrived, now)};
   if (rtc::is_signal(letter.message)) {
     auto errand = rtc::serve_signal(from, letter.message);

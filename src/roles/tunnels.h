@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <mutex>
-#include <set>
 
 #include "base/node.h"
 #include "tracker/messages.h"
@@ -14,14 +14,15 @@ class TunnelMail {
  public:
   struct Letter {
     Address from;
-    Bytes message;  // Empty: its tunnel has closed.
+    Address caller;  // Where its WebSocket comes from.
+    Bytes message;   // Empty: its tunnel has closed.
     Instant arrived;
   };
 
   // Called on the loop's thread. It must not block.
   std::function<void(const Address& to, Bytes message)> send;
 
-  void deliver(const Address& from, Bytes message);
+  void deliver(const Address& from, const Address& caller, Bytes message);
   [[nodiscard]] std::vector<Letter> take();
 
  private:
@@ -50,6 +51,7 @@ class Tunnels : public Node {
       : host_(host), mail_(mail), channel_(channel) {}
 
   void send_reply(const Address& guest, const tracking::Reply& reply);
+  [[nodiscard]] const Address& caller_of(const Address& guest) const { return open_.at(guest); }
 
  private:
   // `datagram` is the request as it came.
@@ -67,7 +69,7 @@ class Tunnels : public Node {
   Node& host_;
   TunnelMail& mail_;
   ChannelId channel_;
-  std::set<Address> open_;
+  std::map<Address, Address> open_;  // Each guest's caller.
   Instant mail_read_;
 };
 

@@ -58,12 +58,14 @@ class OriginTunnelsTest : public testing::Test {
   }
 
   std::vector<int> who_gets_through() {
-    deliver({1, 2, 3, 4}, Bytes(30, 0x40));
+    deliver({1, 2, 3, 4, 100, 101}, Bytes(30, 0x40));
     return std::exchange(host.linked, {});
   }
 
+  // Guests below 100 come from one site, and all others from one each.
   void deliver(std::initializer_list<int> guests, const Bytes& message) {
-    for (const int guest : guests) mail.deliver(guest_address(guest), message);
+    for (const int guest : guests)
+      mail.deliver(guest_address(guest), Address::v4(guest < 100 ? 1 : guest, 0), message);
     Bytes buffer(kMaxDatagram);
     EXPECT_FALSE(tunnels.poll_transmit(now += 10ms, buffer));
   }
@@ -85,6 +87,17 @@ TEST_F(OriginTunnelsTest, AThirdOfTheUplinkIsAllThatGuestsGetEvenIfTheyComeAtOnc
   now += tuning::kLease;
   join({3});
   EXPECT_THAT(who_gets_through(), ElementsAre(2, 3));
+}
+
+TEST_F(OriginTunnelsTest, ASiteThatHoldsEveryPlaceAndKeepsAskingGivesOneUpToAnother) {
+  join({1, 2});
+  for (int n = 0; n < 50; ++n) join({3, 3, 3, 3, 4, 4, 4, 4});
+  join({3, 4, 100});
+  EXPECT_THAT(who_gets_through(), ElementsAre(2, 100));
+
+  now += 2 * tuning::kLease;
+  join({1, 3, 101});
+  EXPECT_THAT(who_gets_through(), ElementsAre(2, 100));
 }
 
 TEST_F(OriginTunnelsTest, APlaceStaysTakenForAsLongAsTheOriginServesItsLastHolder) {
