@@ -3,6 +3,7 @@
 #include <map>
 #include <thread>
 
+#include "base/fair_share.h"
 #include "ingest/flv_remuxer.h"
 #include "ingest/listeners.h"
 #include "ingest/rtmp_session.h"
@@ -12,6 +13,7 @@ namespace mixcast::ingest {
 namespace {
 
 constexpr std::size_t kMaxStrangers = 128;
+constexpr double kCallsPerSecond = 100;  // Each takes a thread.
 // An encoder shows its key within six round trips.
 constexpr Duration kKeyLimit = 10s;
 
@@ -76,11 +78,12 @@ void serve(Fd caller, const std::string& who, const std::string& stream_key, Sta
 
 [[noreturn]] void accept_encoders(const Fd& listening, const std::string& stream_key, Stage& stage) {
   limit_silence(listening, 1s);
+  FairRate calls{kCallsPerSecond};
   for (Strangers strangers;; strangers.hang_up_on_the_late()) {
     SocketAddress from{};
     socklen_t from_size = sizeof from;
     Fd caller{accept4(listening.get(), &from.any, &from_size, SOCK_CLOEXEC)};
-    if (caller.get() < 0 || !stage.hears(to_address(from))) continue;
+    if (caller.get() < 0 || !calls.take(host_now(), {to_address(from).ip})) continue;
     limit_silence(caller, kDropAfterSilence);
     strangers.add(to_address(from), caller.get());
     std::thread{serve,      std::move(caller), "RTMP from " + to_address(from).to_string(),

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/fair_share.h"
 #include "ingest/handshake_filter.h"
 #include "ingest/listeners.h"
 #include "ingest/socket.h"
@@ -11,11 +12,25 @@
 namespace mixcast::ingest {
 namespace {
 
+// As many as libsrt's receive buffer holds. Its lists of losses are sized by this, and made for each caller
+// before the passphrase is checked.
+constexpr int kPacketsInFlight = 8192;
+// Even so it holds 550 kB of each for two seconds.
+constexpr double kCallsPerSecond = 20;
+
 struct Door {
   Door(Stage& shared, std::vector<Fd> sockets) : stage(shared), filter(std::move(sockets)) {}
 
+  // Whether a caller is worth a key derivation. Each of our addresses asks on a thread of its own.
+  bool hears(const Address& caller) {
+    const std::lock_guard lock{mutex};
+    return calls.take(host_now(), {caller.ip});
+  }
+
   Stage& stage;
   HandshakeFilter filter;
+  std::mutex mutex;
+  FairRate calls{kCallsPerSecond, 2s};
 };
 
 std::string describe(const sockaddr* caller) { return "SRT from " + to_address(caller).to_string(); }
@@ -24,7 +39,7 @@ std::string describe(const sockaddr* caller) { return "SRT from " + to_address(c
 // returned its cookie, and before it derives a key from the passphrase.
 int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, const char*) {
   Door& door = *static_cast<Door*>(context);
-  const bool heard = door.stage.hears(to_address(caller));
+  const bool heard = door.hears(to_address(caller));
   if (!heard) door.filter.mute(to_address(caller));
   if (heard && !door.stage.turns_away(describe(caller))) return 0;
   srt_setrejectreason(socket, heard ? SRT_REJX_CONFLICT : SRT_REJX_OVERLOAD);
@@ -67,6 +82,7 @@ Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& 
   const bool listening =
       srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
       srt_setsockflag(port, SRTO_RCVTIMEO, &silence_ms, sizeof silence_ms) == 0 &&
+      srt_setsockflag(port, SRTO_FC, &kPacketsInFlight, sizeof kPacketsInFlight) == 0 &&
       srt_listen_callback(port, screen_caller, &door) == 0 &&
       srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
   if (!listening) return fail("{}", srt_getlasterror_str());

@@ -53,11 +53,6 @@ void Stage::Turn::write(ByteView bytes) {
 
 Duration Stage::Turn::silence() const { return host_now() - heard_.load(); }
 
-bool Stage::hears(const Address& caller) {
-  const std::lock_guard lock{mutex_};
-  return calls_.take(host_now(), {caller.ip});
-}
-
 void Stage::wait_while_faltering() {
   std::unique_lock lock{mutex_};
   while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/fair_share.h"
+#include "base/units.h"
 
 namespace mixcast::ingest {
 
@@ -48,8 +48,6 @@ class Stage {
     Bytes partial_;
   };
 
-  // Whether a caller that has shown no key yet is worth a thread or a key derivation.
-  [[nodiscard]] bool hears(const Address& caller);
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
   // must make the turn end soon.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
@@ -63,7 +61,6 @@ class Stage {
   std::mutex mutex_;
   std::condition_variable freed_;
   Turn* turn_ = nullptr;
-  FairRate calls_{100};
 };
 
 }  // namespace mixcast::ingest
