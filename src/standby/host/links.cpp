@@ -18,6 +18,7 @@
 
 #include "base/fair_share.h"
 #include "net/socket_address.h"
+#include "os/system.h"
 
 namespace mixcast::standby {
 namespace {
@@ -29,6 +30,8 @@ using Task = asio::awaitable<void>;
 
 constexpr std::string_view kIdentity = "mixcast partner";
 constexpr std::size_t kLengthBytes = 4;
+// Each takes up to a millisecond of the thread that also carries the partners' copies.
+constexpr double kHandshakesPerSecond = 300;
 constexpr Duration kPauseAfterError = 100ms;
 
 tcp::endpoint to_endpoint(const Address& address) {
@@ -158,8 +161,10 @@ class Links::Switch {
         co_await asio::steady_timer{context, kPauseAfterError}.async_wait(use_awaitable);
         continue;
       }
+      const Address caller{to_address(from.data()).ip};
+      if (!handshakes_.take(host_now(), caller)) continue;
       const Shared link = add(LinkId{2 * count}, std::move(socket));
-      if (const auto evicted = strangers_.add({to_address(from.data()).ip}, link->id)) close(*evicted);
+      if (const auto evicted = strangers_.add(caller, link->id)) close(*evicted);
       link->deadline.async_wait([this, id = link->id](boost::system::error_code) {
         if (strangers_.contains(id)) close(id);
       });
@@ -206,6 +211,7 @@ class Links::Switch {
   tcp::acceptor acceptor_;
   std::map<LinkId, Shared> links_;
   FairTable<LinkId> strangers_{kMostStrangers};
+  FairRate handshakes_{kHandshakesPerSecond};
   std::jthread thread_;
 };
 
