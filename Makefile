@@ -52,7 +52,7 @@ audit: all
 # Attacks every open port of a running event, for about four minutes. ATTACKS picks some by name.
 siege: all
 	@tools/install-packages test
-	cmake --build $(BUILD) -j $(JOBS) --target delay_line
+	cmake --build $(BUILD) -j $(JOBS) --target delay_line insider
 	SIEGE="$(or $(ATTACKS),all)" tests/product/run $(BUILD) tests/product/strangers_test.mjs
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.

@@ -29,9 +29,11 @@ set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE
 
 add_dependencies(system_tests mixcast mixcast-ingest)
 add_executable(delay_line EXCLUDE_FROM_ALL product/delay_line.cpp)
-set_target_properties(delay_line PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_executable(insider EXCLUDE_FROM_ALL product/insider.cpp)
+set_target_properties(delay_line insider PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(delay_line PRIVATE mixcast_os)
-add_dependencies(tests delay_line)
+target_link_libraries(insider PRIVATE mixcast_roles)
+add_dependencies(tests delay_line insider)
 # Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
 file(GLOB scripts CONFIGURE_DEPENDS product/*_test.mjs)
 foreach(script IN LISTS scripts)

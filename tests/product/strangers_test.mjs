@@ -1,7 +1,7 @@
 // Strangers attack every open port of a running event, and the show goes on (docs/security.md).
-// `make siege` runs each attack by itself, from one address and then from sixteen. `make test` runs them at once.
+// `make siege` runs each attack by itself, from one address and then from sixteen. `make test` runs most, in two groups.
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
+import { execFileSync, execSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { readFileSync } from "node:fs";
 import { get } from "node:http";
@@ -18,40 +18,81 @@ if (!hasWasm) skip("the viewer for browsers is not built; `make` builds it");
 isolate();
 
 const ATTACKS = ["dtls", "stun", "idlers", "hoarders", "websockets", "rtmp", "srt"];
+const INSIDERS = ["links", "leads", "channels", "calls"]; // insider.cpp has these, and attacks.mjs all others.
+// What an attack needs of the event.
+const NARROW = { uplinkKbps: 10_000 };
+const SETTINGS = { downloaders: NARROW, crowd: NARROW, tickets: { tickets: true }, partners: { standby: true } };
 const DELAY_MS = 2500;
 const MOST_GROWTH_MB = 64;
-const [RELAY, CARRIER, THIRD_PARTY] = ["198.51.100.2", "198.51.100.3", "198.51.100.4"];
-const VIEWERS = [10, 11, 12, 13].map((n) => `198.51.100.${n}`);
+const [RELAY, CARRIER, THIRD_PARTY, STANDBY] = [2, 3, 4, 5].map((n) => `198.51.100.${n}`);
+const [LATECOMER, ...VIEWERS] = [9, 10, 11, 12, 13].map((n) => `198.51.100.${n}`);
 // AddressSanitizer holds freed memory back.
 const measuresMemory = !readFileSync(MIXCAST).includes("__asan_init");
 
+const ATTACKER = fileURLToPath(new URL("attacks.mjs", import.meta.url));
+const addresses = (count) => Array.from({ length: count }, (_, n) => `203.0.113.${n + 1}`);
 const megabytes = (pid, field) => readFileSync(`/proc/${pid}/status`, "utf8").match(`${field}:\\s+(\\d+)`)[1] / 1024;
 const isLive = (page) => until("the page plays", async () => (await page.getAttribute("body", "data-state")) === "live");
 
 // An event with a real encoder that is 40 ms away, a relay and native viewers.
 class Event {
-  static async open(show) {
+  static async open(show, { uplinkKbps, tickets = false, standby = false } = {}) {
     const internet = new Internet(show, { roundTripMs: 40, loss: 0 });
     execSync("for net in 198.51.100 203.0.113; do ip route replace local $net.0/24 dev lo; done");
-    const server = await internet.home({ nat: "none" });
-    Object.assign(show, { origin: server.ip, enter: server.enter });
+    const server = await internet.home({ nat: "none", uplinkKbps });
     await show.makeClip("clip.ts", 10);
-    const event = Object.assign(new Event(), { show, internet, studio: await internet.home(), record: recordEvents(show, "origin") });
-    const inputs = ["--input", `rtmp://${server.ip}:1935`, "--input", `srt://${server.ip}:8890`];
-    event.origin = await show.broadcast(...inputs, "--delay-ms", DELAY_MS, "--events", event.record.path);
+    const event = Object.assign(new Event(), { show, internet, tickets, studio: await internet.home(), record: recordEvents(show, "origin") });
+    const flags = ["--input", `rtmp://${server.ip}:1935`, "--input", `srt://${server.ip}:8890`, "--delay-ms", DELAY_MS];
+    if (uplinkKbps) flags.push("--upload-kbps", uplinkKbps);
+    if (tickets) flags.push("--tickets");
+    if (standby) flags.push(...(await event.#prepareStandby()), "--partner", `${STANDBY}:7700`);
+    Object.assign(show, { origin: server.ip, enter: server.enter });
+    event.origin = await show.broadcast(...flags, "--events", event.record.path);
     await event.reconnectEncoder("rtmp");
     show.enter = [];
-    event.relay = show.mixcast("relay", show.link, "--listen", `${RELAY}:7000`, "--upload-kbps", 20_000, "--web", `${RELAY}:8080`);
-    event.viewers = VIEWERS.map((ip) => event.#join(ip));
+    const relay = ["--listen", `${RELAY}:7000`, "--upload-kbps", 20_000, "--web", `${RELAY}:8080`];
+    event.relay = show.mixcast("relay", show.link, ...relay, ...(await event.#ticketFlags("--relay")));
+    event.viewers = await Promise.all(VIEWERS.map((ip) => event.join(ip)));
     await until("all play", () => event.viewers.every((viewer) => viewer.of("played").length > 30));
     return event;
   }
 
-  #join(ip) {
+  get channel() {
+    return this.show.link.match(/[0-9a-f]{64}/)[0];
+  }
+
+  async #ticketFlags(...flags) {
+    return this.tickets ? ["--ticket", await this.show.ticket(...flags)] : [];
+  }
+
+  async join(ip) {
+    const event = ["--channel", this.channel, "--tracker", `${this.show.origin}:7700`, ...(await this.#ticketFlags())];
     const viewer = Object.assign(recordEvents(this.show, ip), { output: join(this.show.folder, `${ip}.ts`) });
-    const event = ["--channel", this.show.link.match(/[0-9a-f]{64}/)[0], "--tracker", `${this.show.origin}:7700`];
     viewer.program = this.show.mixcast("view", ...event, "--listen", `${ip}:7000`, "--output", viewer.output, "--events", viewer.path);
     return viewer;
+  }
+
+  // Returns the flags that both partners have.
+  async #prepareStandby() {
+    const etcd = `http://${STANDBY}:2379`;
+    this.show.run("etcd", ["--data-dir", "etcd", "--listen-client-urls", etcd, "--advertise-client-urls", etcd]);
+    await this.show.mixcast("keygen", "--out", "key").exited;
+    return (this.partnerFlags = ["--key", "key", "--etcd", etcd]);
+  }
+
+  async assertStandbyCopies() {
+    const own = ["--data", "copy", "--listen", `${STANDBY}:7700`, "--control", `${STANDBY}:8701`, "--input", `udp://${STANDBY}:5000`];
+    this.show.mixcast("broadcast", ...own, ...this.partnerFlags, "--delay-ms", DELAY_MS, "--partner", `${this.show.origin}:7700`);
+    const wanted = this.record.of("published");
+    await until("the standby has a copy", () => {
+      const copy = execFileSync(MIXCAST, ["archive", "list", "--data", "copy"], { cwd: this.show.folder, stdio: "pipe" });
+      return wanted.every(({ sha256 }) => copy.includes(sha256));
+    });
+  }
+
+  insider(name, ...sites) {
+    const program = join(process.env.MIXCAST_BUILD, "tests/insider");
+    return this.show.run(program, [name, this.channel, `${this.show.origin}:7700`, `198.51.100.${100 + INSIDERS.indexOf(name)}`, ...sites]);
   }
 
   // It has one try.
@@ -74,9 +115,10 @@ class Event {
   }
 
   async newFan() {
-    const page = await openPage(this.show, this.show.page, { home: await this.internet.home() });
+    const link = this.tickets ? await this.show.ticket("--link", this.show.page) : this.show.page;
+    const page = await openPage(this.show, link, { home: await this.internet.home() });
     await isLive(page);
-    return page;
+    return Object.assign(page, { liveAfterMs: Math.round(await page.evaluate(() => performance.now())) });
   }
 }
 
@@ -99,42 +141,61 @@ async function assertAnswersChecks(host, port) {
   socket.close();
 }
 
+async function assertGetIn(event, who, ...sites) {
+  const fans = event.insider(who, ...sites);
+  assert.equal(await fans.exited, 0, fans.out + fans.err);
+}
+
+async function assertTicketOpensPlaylist(show) {
+  assert.equal((await fetch(`http://${RELAY}:8080/live.m3u8?ticket=${await show.ticket()}`)).status, 200);
+}
+
 // Returns what it measured.
 async function besiege(event, attacks, siteCount) {
   const { show } = event;
-  const sites = Array.from({ length: siteCount }, (_, n) => `203.0.113.${n + 1}`);
-  const targets = JSON.stringify({ origin: show.origin, relay: RELAY, viewer: VIEWERS[0] });
-  const script = fileURLToPath(new URL("attacks.mjs", import.meta.url));
-  const attackers = attacks.map((name) => show.run("node", [script, name, targets, ...sites]));
-  const began = Date.now();
+  const sites = addresses(siteCount);
+  const targets = JSON.stringify({ origin: show.origin, relay: RELAY, viewer: VIEWERS[0], ticket: event.tickets && (await show.ticket()) });
+  const attackers = [];
+  const report = ({ out }) => JSON.parse(out.trim().split("\n").at(-1));
+  const doneBy = (name) => report(attackers[attacks.indexOf(name)]).done;
+  for (const name of attacks) {
+    attackers.push(INSIDERS.includes(name) ? event.insider(name, ...sites) : show.run("node", [ATTACKER, name, targets, ...sites]));
+    if (name === "channels") await until("all channels are taken", () => doneBy(name) === 1000 * siteCount, 200);
+  }
   await sleep(4000);
 
+  const began = Date.now();
+  event.viewers.push(await event.join(LATECOMER));
   const [fan] = await Promise.all([
     event.newFan(),
     event.reconnectEncoder(attacks.includes("rtmp") ? "rtmp" : "srt"),
     assertCarrierLoads(`http://${show.origin}:7700/`),
-    assertCarrierLoads(`http://${RELAY}:8080/live.m3u8`),
+    ...(event.tickets ? [assertTicketOpensPlaylist(show)] : [assertCarrierLoads(`http://${RELAY}:8080/live.m3u8`), assertGetIn(event, "carrier", CARRIER)]),
+    attacks.includes("links") && assertGetIn(event, "newcomers", ...Array.from({ length: 10 }, (_, n) => `198.51.100.${20 + n}`)),
     ...[[show.origin, 7700], [RELAY, 7000], [VIEWERS[0], 7000]].map((target) => assertAnswersChecks(...target)),
+    event.partnerFlags && event.assertStandbyCopies(),
   ]);
-  await sleep(Math.max(0, began + 12_000 - Date.now()));
+  if (attacks.includes("calls")) await until("the fan has answered a call", () => doneBy("calls") > 0);
+  await sleep(Math.max(0, began + 8000 - Date.now()));
   await fan.context().browser().close();
 
   for (const attacker of attackers) assert.equal(await attacker.stop(), "SIGTERM", attacker.err);
-  return attackers.map(({ out }) => JSON.parse(out.trim().split("\n").at(-1)));
+  return { traffic: attackers.map(report), liveAfterMs: fan.liveAfterMs };
 }
 
-function siege(rounds, siteCount) {
+function siege(attacks, siteCount) {
   return (t) =>
     Show.of(async (show) => {
-      const event = await Event.open(show);
+      const event = await Event.open(show, Object.assign({}, ...attacks.map((name) => SETTINGS[name])));
       const processes = Object.entries(event.processes).map(([name, pid]) => ({ name, pid, before: megabytes(pid, "VmRSS") }));
-      for (const attacks of rounds) {
-        const traffic = await besiege(event, attacks, siteCount);
-        const growth = processes.map(({ name, pid, before }) => [name, Math.round(megabytes(pid, "VmHWM") - before)]);
-        t.diagnostic(`after ${attacks}: most growth so far in MB ${growth.join(" ")}`);
-        for (const [name, grown] of measuresMemory ? growth : []) assert.ok(grown <= MOST_GROWTH_MB, `${name} grew by ${grown} MB`);
-        for (const { sent, got } of traffic) assert.ok(got <= 3 * sent, `${sent} bytes drew ${got}`);
-      }
+      const { traffic, liveAfterMs } = await besiege(event, attacks, siteCount);
+      const growth = processes.map(({ name, pid, before }) => [name, Math.round(megabytes(pid, "VmHWM") - before)]);
+      const [{ began, of }] = event.viewers.slice(-1);
+      t.diagnostic(`growth in MB: ${growth.join(" ")}; traffic: ${JSON.stringify(traffic)}`);
+      t.diagnostic(`a new page played after ${liveAfterMs} ms, a native viewer after ${of("played")[0]?.at - began}`);
+      for (const [name, grown] of measuresMemory ? growth : []) assert.ok(grown <= MOST_GROWTH_MB, `${name} grew by ${grown} MB`);
+      for (const { sent, got, done } of traffic) assert.ok(got <= 3 * sent && done !== 0, `${sent} bytes drew ${got}, with ${done} successes`);
+
       const end = Date.now() + 6000; // So that all that was published under attack is due.
       await sleep(7000);
       const shares = event.viewers.map((viewer) => assertPromisesTo(viewer, event.record, DELAY_MS, end));
@@ -145,11 +206,31 @@ function siege(rounds, siteCount) {
 }
 
 if (process.env.SIEGE) {
-  const rounds = process.env.SIEGE === "all" ? ATTACKS : process.env.SIEGE.split(" ");
-  for (const sites of [1, 16]) test(`each attack from ${sites} of the strangers' addresses`, siege(rounds.map((name) => [name]), sites));
+  const all = [...ATTACKS, ...INSIDERS, ...Object.keys(SETTINGS), "channels+dtls"];
+  for (const name of process.env.SIEGE === "all" ? all : process.env.SIEGE.split(" ")) {
+    for (const sites of [1, 16]) test(`${name} from ${sites} of the strangers' addresses`, siege(name.split("+"), sites));
+  }
 } else {
-  test("all attacks at once, from sixteen addresses", siege([ATTACKS], 16));
+  test("strangers attack all ports at once, from sixteen addresses", siege(ATTACKS, 16));
+  test("so do hosts that have the link, while others download the page", siege(["links", "leads", "crowd"], 16));
 }
+
+// With nobody on stage, each caller gets as far as the check of its passphrase.
+test("SRT callers before the show hold little, and the encoder gets in", (t) =>
+  Show.of(async (show) => {
+    execSync("ip link set lo up; ip route replace local 203.0.113.0/24 dev lo");
+    await show.makeClip("clip.ts", 10);
+    const origin = await show.broadcast("--input", `srt://${show.origin}:8890`, "--events", "events");
+    const ingest = execSync(`pgrep -P ${origin.child.pid}`).toString().trim();
+    const before = megabytes(ingest, "VmRSS");
+    show.run("node", [ATTACKER, "srt", JSON.stringify({ origin: show.origin }), ...addresses(16)]);
+    await sleep(5000);
+    show.ffmpeg(`-re -i clip.ts -c copy -f mpegts ${await origin.printed("SRT address")}`);
+    await until("the encoder is on", () => readFileSync(join(show.folder, "events")).includes("published"));
+    const grown = Math.round(megabytes(ingest, "VmHWM") - before);
+    t.diagnostic(`growth in MB: ${grown}`);
+    assert.ok(!measuresMemory || grown <= MOST_GROWTH_MB);
+  }));
 
 test("a page whose calls name a third party makes no fan send anything there", () =>
   Show.of(async (show) => {
