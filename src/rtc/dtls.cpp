@@ -179,18 +179,20 @@ void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
   for (ByteView rest = datagram; !rest.empty() && !ended_;) {
     const ByteView record = rest.first(kRecordHeader + (rest[11] << 8 | rest[12]));
     rest = rest.subspan(record.size());
-    const std::uint8_t type = record[0];
-    if (type != Records::kApplicationData && type != Records::kAlert) {
+    const auto plaintext = records_->open(record, buffer);
+    if (!plaintext) continue;
+    // OpenSSL sees nothing else: a second handshake could make it keep all that the allowance has kept out.
+    if (record[0] == SSL3_RT_HANDSHAKE && !plaintext->empty() && plaintext->front() == SSL3_MT_FINISHED) {
       if (state_) advance_handshake(record, send);
-    } else if (const auto plaintext = records_->open(record, buffer)) {
-      state_.reset();
-      ended_ = type == Records::kAlert;  // A browser sends one only to close.
-      if (!ended_) deliver(*plaintext);
+      continue;
     }
+    state_.reset();
+    ended_ = record[0] != Records::kApplicationData;  // A browser sends an alert only to close.
+    if (!ended_) deliver(*plaintext);
   }
 }
 
-// Once the handshake has ended, it only repeats our last flight for a caller that repeats its own.
+// Once the handshake has ended, it only repeats our last flight for a caller that repeats its Finished.
 void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send) {
   const std::size_t kept = established() ? 0 : bytes_kept_of(datagram);
   if (kept > state_->allowance) return;
@@ -200,8 +202,6 @@ void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send)
   state_->wire.send = &send;
   std::uint8_t early_data = 0;  // No honest caller sends any before it has our last flight.
   ended_ = SSL_get_error(ssl, SSL_read(ssl, &early_data, 1)) != SSL_ERROR_WANT_READ;
-  // A caller that begins another handshake could make OpenSSL keep all that the allowance has kept out.
-  if (established() && SSL_is_init_finished(ssl) == 0) ended_ = true;
   state_->wire.incoming = {};
   if (!established() && SSL_is_init_finished(ssl) != 0) records_.emplace(key_block_of(ssl));
   // What is left in the thread's queue would be taken for the next session's failure.

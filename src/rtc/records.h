@@ -14,7 +14,7 @@ class Records {
   static constexpr std::size_t kHeader = 13;
   // The header, the explicit nonce and the tag.
   static constexpr std::size_t kOverhead = kHeader + 8 + 16;
-  static constexpr std::uint8_t kAlert = 21, kApplicationData = 23;
+  static constexpr std::uint8_t kApplicationData = 23;
   // Both keys and both implicit nonces, as RFC 5246, section 6.3, lays them out.
   using KeyBlock = std::array<std::uint8_t, 2 * 16 + 2 * 4>;
 

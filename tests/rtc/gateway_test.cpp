@@ -227,6 +227,18 @@ TEST_F(GatewayTest, ACallerThatBeginsASecondHandshakeLosesItsChannel) {
   EXPECT_EQ(gateway.channels(), 0);
 }
 
+// OpenSSL would only decline it, and keep whatever fragments had come along.
+TEST_F(GatewayTest, AWholeSecondHelloEndsTheChannelToo) {
+  Caller& caller = callers.emplace(Address::v4(1, 1), Address::v4(1, 1)).first->second;
+  flush(caller);
+  ASSERT_EQ(gateway.channels(), 1);
+  SSL_renegotiate(caller.ssl.get());
+  SSL_do_handshake(caller.ssl.get());
+  Bytes hello = caller.take_output();
+  gateway.handle_datagram(now, {caller.address, hello, now});
+  EXPECT_EQ(gateway.channels(), 0);
+}
+
 TEST_F(GatewayTest, ACallerCannotChooseACostlyCurve) {
   const Address from = Address::v4(1, 1);
   Caller& caller = callers.emplace(from, Caller{from, "P-521:P-384:P-256"}).first->second;
