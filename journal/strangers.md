@@ -72,7 +72,8 @@ needs its slot. That also replaced a viewer's second pruning pass, which kept a 
 
 **Downloads of the page** could fill the origin's uplink. They now take turns within what the mesh leaves (`FairQueue`). A fixed 15% would slow a crowd that comes before
 the show for nothing. Equal shares would keep a new fan waiting behind sixteen sites, so a site's first page goes first. That does not help in an attack's first half minute, while
-the attackers are new too. The price: with the default 10 Mbit/s a page takes 0.7 s before the show, and 2.6 s once the mesh uses three quarters (computed).
+the attackers are new too. The price: at 10 Mbit/s a page takes 0.7 s before the show, and 2.6 s once the mesh uses three quarters (computed).
+So an uplink that is only assumed is not paced: with the defaults and twelve viewers on loopback, the page's largest file took 1.7 s.
 *Wrong guess:* that one page may pass at the line's own rate. That burst overran a 200 ms buffer, and viewers lost up to 2% of their segments in 3 runs of 6.
 
 **SRT with nobody on stage.** The siege's encoder was nearly always on, and so callers were refused early. One run caught its reconnection: 110 MB. With no encoder it was 173 MB,

@@ -106,7 +106,9 @@ class Director {
       tell(relays_ < before,
            fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
     page_.update({.viewers = stock.sample.viewers, .on_air = stock.has_input, .tunnels_full = tunnels_full_});
-    page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps));
+    // Held to a guess, the page would take seconds on a line that has room.
+    if (!options_.uplink_assumed)
+      page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps));
     room_.update(verdict, stock.sample);
     stock.vitals.ailment = verdict.ailment;
     report_(std::move(stock.vitals));
