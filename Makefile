@@ -49,7 +49,7 @@ audit: all
 	@tools/install-packages audit
 	audit/audit.py $(BUILD)/bin out/audit $(STORIES)
 
-# Attacks every open port of a running event, for about four minutes. ATTACKS picks some by name.
+# Attacks every open port of a running event, each attack for half a minute. ATTACKS picks some by name.
 siege: all
 	@tools/install-packages test
 	cmake --build $(BUILD) -j $(JOBS) --target delay_line insider
