@@ -105,6 +105,10 @@ Figures are for 1 / 16 addresses. A page took 2 to 4 s to play under every attac
 | `downloaders`: six connections a site, at 10 Mbit/s. The new page played after 2.7 / 13 s | 7 / 8 | | 6.6 s / never |
 | `crowd`: 500 connections. 2.7 / 3.5 s, and 6.8 in the worst run | 10 / 10 | | The page did not load |
 
+A second reader found that a whole second hello was only declined, so its channel lived on with OpenSSL's session. Now OpenSSL sees nothing after the handshake but an authentic Finished.
+The keys are not wiped, since the host's key is public. The restructured siege and the gateway's bound of 384 are stricter than before, though attacks no longer follow each other in one event.
+The tests of `FairQueue` and of the WebSocket's places failed for each of six faults that were put in.
+
 The attacks on the ledger are in [ledger.md](ledger.md).
 
 **What it costs the mesh.** Simulated, `tools/scoreboard --seed 55310001` and `66410001`, against 9add3ac:
