@@ -35,6 +35,8 @@ std::shared_ptr<Conduct> conduct_of(Behavior behavior, int member, Random random
       return std::make_shared<Impostor>();
     case Behavior::kSlyGlutton:
       return std::make_shared<SlyGlutton>();
+    case Behavior::kSilentGlutton:
+      return std::make_shared<SilentGlutton>();
     case Behavior::kAccomplice:
       return std::make_shared<Accomplice>(member);
     case Behavior::kSlanderer:

@@ -53,10 +53,14 @@ Seed Accomplice::choose_key(const Crypto& crypto, const ChannelId& channel, cons
   return key_of(crypto, member_);
 }
 
-void Accomplice::amend(Instant /*now*/, tracking::Statement& statement) { statement.sources = sources_; }
+bool Accomplice::amend(Instant /*now*/, tracking::Statement& statement) {
+  statement.sources = sources_;
+  return true;
+}
 
-void Slanderer::amend(Instant /*now*/, tracking::Statement& statement) {
+bool Slanderer::amend(Instant /*now*/, tracking::Statement& statement) {
   for (tracking::Dealing& dealing : statement.dealings) dealing.taken = 2s;
+  return true;
 }
 
 }  // namespace mixcast::lab

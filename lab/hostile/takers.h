@@ -17,10 +17,17 @@ class Glutton final : public Liar {
 
 // A glutton that no one neighbor can tell from an honest leaf: it offers nothing, bids little, and orders
 // only two lanes from each.
-class SlyGlutton final : public Liar {
+class SlyGlutton : public Liar {
  public:
   using Liar::amend;
   bool amend(Instant now, PeerId to, wire::Status& status) override;
+};
+
+// A sly glutton that gives the trackers no word that it could be held to.
+class SilentGlutton final : public SlyGlutton {
+ public:
+  using SlyGlutton::amend;
+  bool amend(Instant /*now*/, tracking::Statement& /*statement*/) override { return false; }
 };
 
 // A boaster that knows its gang's keys. It tells the trackers that its lanes come from other members, and
@@ -30,7 +37,7 @@ class Accomplice final : public Boaster {
   using Boaster::amend;
   explicit Accomplice(int member) : member_(member) {}
   Seed choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) override;
-  void amend(Instant now, tracking::Statement& statement) override;
+  bool amend(Instant now, tracking::Statement& statement) override;
 
  private:
   int member_;
@@ -40,7 +47,7 @@ class Accomplice final : public Boaster {
 // Relays faithfully, but tells the trackers that each of its neighbors takes a whole stream from it.
 class Slanderer final : public Conduct {
  public:
-  void amend(Instant now, tracking::Statement& statement) override;
+  bool amend(Instant now, tracking::Statement& statement) override;
 };
 
 }  // namespace mixcast::lab

@@ -49,6 +49,7 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   if (!std::ranges::all_of(scenario.audience.classes, is_native))
     return fail("browsers are only simulated here; bench/browsers.mjs runs real ones");
   if (scenario.origin.own_tracker) return fail("origin.own_tracker is only simulated");
+  if (scenario.stuffers.sites > 0) return fail("stuffers are only simulated");
   Commands commands;
   if (scenario.origin.tickets) {
     const auto key = read_key_file(venue.key);

@@ -41,6 +41,13 @@ void read_origin(Section section, OriginSpec& origin) {
   section.reject_unknown_keys();
 }
 
+void read_stuffers(Section section, StufferSpec& stuffers) {
+  section.read("sites", stuffers.sites, {0, 65'536});
+  section.read("ports", stuffers.ports, {1, 1000});
+  section.read("ids", stuffers.ids, {1, 1e6});
+  section.reject_unknown_keys();
+}
+
 void read_network(Section section, NetworkSpec& network) {
   section.read("region_shares", network.region_shares, kShare);
   section.read("region_rtt_ms", network.region_rtt, kMilliseconds);
@@ -158,6 +165,7 @@ Result<Scenario> read_scenario(const toml::table& table) {
   if (top.has("overload_s")) top.read("overload_s", scenario.overload.emplace(), kSeconds);
   read_stream(top.table("stream"), scenario.stream);
   read_origin(top.table("origin"), scenario.origin);
+  read_stuffers(top.table("stuffers"), scenario.stuffers);
   read_network(top.table("network"), scenario.network);
   read_audience(top.table("audience"), scenario.audience);
   for (Section& section : top.tables("event")) scenario.events.push_back(read_event(section, scenario));

@@ -34,6 +34,13 @@ struct OriginSpec {
   int standbys = 0;
 };
 
+// Strangers who lie to the trackers' ledger.
+struct StufferSpec {
+  int sites = 0;
+  int ports = 1;  // At each site.
+  int ids = 1;    // In all. A multiple of the sockets, so that each id keeps to one.
+};
+
 struct NetworkSpec {
   std::vector<double> region_shares{0.5, 0.3, 0.2};
   std::vector<std::vector<Duration>> region_rtt{
@@ -144,6 +151,7 @@ struct Scenario {
   std::optional<Range<Duration>> overload;
   StreamShape stream;
   OriginSpec origin;
+  StufferSpec stuffers;
   NetworkSpec network;
   AudienceSpec audience;
   std::vector<EventSpec> events;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/process.h"
+#include "lab/sim/stuffers.h"
 
 namespace mixcast::lab {
 
@@ -12,8 +13,8 @@ std::unique_ptr<Process> start_viewer(World& world, HostId host, const Tick& now
 inline std::unique_ptr<Process> launch_mixcast(World& world, HostId host, const Tick& now, const Seed& seed) {
   const Role role = world.hosts[host].role;
   if (role == Role::kOrigin) return start_origin(world, now, seed);
-  return role == Role::kTracker ? start_tracker(world, host, now, seed)
-                                : start_viewer(world, host, now, seed);
+  if (role != Role::kTracker) return start_viewer(world, host, now, seed);
+  return with_stuffers(world, world.scenario.stuffers, now, start_tracker(world, host, now, seed));
 }
 
 }  // namespace mixcast::lab

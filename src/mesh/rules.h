@@ -7,9 +7,9 @@
 // Rules that the lab can switch off by name, so that tools/scoreboard can say what each is worth.
 namespace mixcast {
 
-enum class Rule { kStandbys, kHeadroom, kSpares, kEarlyRepair, kPausing, kRescue, kSeeding };
-inline constexpr std::array<std::string_view, 7> kRuleNames{"standbys", "headroom", "spares", "early_repair",
-                                                            "pausing",  "rescue",   "seeding"};
+enum class Rule { kStandbys, kHeadroom, kSpares, kEarlyRepair, kPausing, kRescue, kSeeding, kLedger };
+inline constexpr std::array<std::string_view, 8> kRuleNames{"standbys", "headroom", "spares",  "early_repair",
+                                                            "pausing",  "rescue",   "seeding", "ledger"};
 
 // Only `mixcast-lab sim --without` writes it, before any host runs.
 inline constinit std::bitset<kRuleNames.size()> rules_off;

@@ -35,7 +35,8 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
 void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address, Duration on_trial) {
   Credit& credit = credits_[neighbor] = {};
   credit.appointed = relays_ && std::ranges::count(*relays_, address.ip, &Address::ip) > 0;
-  if (credit.appointed) return;
+  credit.captive = !is_on(Rule::kLedger);
+  if (credit.appointed || !is_on(Rule::kLedger)) return;
   const Books::Record& record = books_.record(neighbor);
   const auto& verdict = record.verdict;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;

@@ -26,7 +26,8 @@ class Conduct {
   virtual bool amend(Instant /*now*/, wire::Coded& /*packet*/, ByteSpan /*row*/) { return true; }
   // The other messages of a control datagram, encoded.
   virtual void amend(Instant /*now*/, Bytes& /*notes*/) {}
-  virtual void amend(Instant /*now*/, tracking::Statement& /*statement*/) {}
+  // False withholds the statement.
+  virtual bool amend(Instant /*now*/, tracking::Statement& /*statement*/) { return true; }
 };
 
 }  // namespace mixcast
