@@ -27,10 +27,11 @@ enum class Behavior {
   kSilentGlutton,
   kReturningGlutton,
   kAccomplice,
+  kClique,
   kSlanderer,
   kAlarmist,
 };
-inline constexpr std::array<std::string_view, 22> kBehaviorNames{"honest",
+inline constexpr std::array<std::string_view, 23> kBehaviorNames{"honest",
                                                                  "relay",
                                                                  "free_rider",
                                                                  "liar",
@@ -50,6 +51,7 @@ inline constexpr std::array<std::string_view, 22> kBehaviorNames{"honest",
                                                                  "silent_glutton",
                                                                  "returning_glutton",
                                                                  "accomplice",
+                                                                 "clique",
                                                                  "slanderer",
                                                                  "alarmist"};
 

@@ -39,6 +39,8 @@ std::shared_ptr<Conduct> conduct_of(Behavior behavior, int member, Random random
       return std::make_shared<SilentGlutton>();
     case Behavior::kAccomplice:
       return std::make_shared<Accomplice>(member);
+    case Behavior::kClique:
+      return std::make_shared<Clique>(member);
     case Behavior::kSlanderer:
       return std::make_shared<Slanderer>();
     case Behavior::kAlarmist:

@@ -58,6 +58,19 @@ bool Accomplice::amend(Instant /*now*/, tracking::Statement& statement) {
   return true;
 }
 
+Seed Clique::choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& /*seed*/) {
+  for (int member = 0; member < 100; ++member)
+    members_.insert(linking::Noise{crypto, channel, key_of(crypto, member)}.self());
+  return key_of(crypto, member_);
+}
+
+bool Clique::amend(Instant /*now*/, PeerId to, wire::Status& status) {
+  if (members_.contains(to)) return true;
+  for (wire::StandingOrder& order : status.orders) order.bid = UINT8_MAX;
+  status.offer = {.plays = true};
+  return true;
+}
+
 bool Slanderer::amend(Instant /*now*/, tracking::Statement& statement) {
   for (tracking::Dealing& dealing : statement.dealings) dealing.taken = 2s;
   return true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/hostile/liars.h"
 
 namespace mixcast::lab {
@@ -42,6 +44,18 @@ class Accomplice final : public Boaster {
  private:
   int member_;
   tracking::Sources sources_;
+};
+
+// Makes the highest bid, and relays faithfully, but only to the first hundred of its own kind.
+class Clique final : public Conduct {
+ public:
+  explicit Clique(int member) : member_(member) {}
+  Seed choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
+
+ private:
+  int member_;
+  std::set<PeerId> members_;
 };
 
 // Relays faithfully, but tells the trackers that each of its neighbors takes a whole stream from it.

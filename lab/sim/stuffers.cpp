@@ -63,7 +63,7 @@ class Stuffers final : public Process, public Node {
     if (victims_.empty()) return;
     const auto socket = static_cast<std::uint32_t>(turn_++ % cookies_.size());
     const PeerId victim = victims_[turn_ / 8 % victims_.size()];
-    Statement statement{.token = socket, .cheated = true, .dealings = {{victim, 2s}}};
+    Statement statement{.token = socket, .dealings = {{victim, 2s}}};
     for (std::size_t lane = 0; lane < statement.sources.size() && lane < boasters_.size(); ++lane)
       statement.sources[lane] = {boasters_[lane], path_tag(boasters_[lane])};
     const Presence lure{.receiving = true, .spare_lanes = 12};

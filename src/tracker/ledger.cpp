@@ -7,17 +7,16 @@ namespace mixcast::tracking {
 namespace {
 
 // Of the stream, beside the period's worth that statements bring at once: a joiner's backlog.
-constexpr Duration kBurst = 4s;
+constexpr Duration kBurst = 1500ms;
 // For how long an account's best and worst count.
 constexpr Duration kMemory = 1min;
 // An overdrawn viewer that could change suppliers at will would name each just when it asks.
 constexpr double kRenamingsPerSecond = 1;
-// Of the audience's sites: more than a few liars can muster.
-constexpr double kMany = 0.25;
-// In sites. Those who come first can hold most places, and so set the median. A gang this small still fails.
-constexpr double kGang = 20;
-// A member that has said nothing for so many periods is not known to be there.
-constexpr int kLapse = 3;
+// In sites: more than a root's vote for itself.
+constexpr double kLeastReach = 2;
+// For how many more each of the origin's starving neighbors speaks. Few of a starving audience find the
+// origin.
+constexpr double kSitesPerWitness = 10;
 
 // The accounts that a site may open. Its members need one each, and a few for neighbors that never state.
 int quota(int site_members) { return 64 + 2 * site_members; }
@@ -42,8 +41,7 @@ Verdicts Ledger::hear(Instant now, const Witness& viewer, const Statement& state
   take_word(now, viewer, statement.sources);
   take_votes(now, viewer, statement, period);
   take_dealings(now, viewer, statement, period);
-  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker, period),
-                    cheated_.value(now, period) > kMany * audience_.value(now, period)};
+  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker, period)};
   for (const Dealing& dealing : statement.dealings)
     verdicts.peers.push_back(verdict(now, dealing.peer, asker, period));
   return verdicts;
@@ -57,7 +55,7 @@ Verdicts Ledger::hear_origin(Instant now, const Address& from, const Statement& 
     reach.served = (reach.asked == now ? reach.served : 0) | dealing.lanes;  // Two may share a tag.
     reach.asked = now;
   }
-  const double least = least_reach(now, statement.least_reach, period);
+  const double least = least_reach(now, statement, period);
   Verdicts verdicts{statement.token, statement.serial, period};
   for (const Dealing& dealing : statement.dealings) {
     Verdict& root = verdicts.peers.emplace_back(verdict(now, dealing.peer, {}, period));
@@ -115,7 +113,6 @@ void Ledger::take_votes(Instant now, const Witness& viewer, const Statement& sta
   const double vote = since > kLapse * period ? 0 : std::min(to_seconds(since) / to_seconds(period), 1.0);
   const double site_vote = vote / viewer.site_members;
   audience_.add(now, period, site_vote);
-  if (statement.cheated) cheated_.add(now, period, site_vote);
   for (int lane = 0; lane < kLanes; ++lane) {
     const auto [supplier, root] = statement.sources[lane];
     if (root == 0 || supplier == viewer.contact.id) continue;
@@ -158,19 +155,23 @@ Verdict Ledger::verdict(Instant now, PeerId peer, PeerId asker, Duration period)
   return verdict;
 }
 
-// Made-up sites can swell the audience until no root serves its share. They cannot swell the median root's
-// reach, unless they hold half of the origin's places, and so a root that is near the median is always
-// enough.
-double Ledger::least_reach(Instant now, double share, Duration period) const {
-  std::vector<double> roots{0};
+// Made-up sites can swell the audience until no root serves its share, so a root that is near the median is
+// enough. But a gang that holds half of the origin's places sets the median. The two look alike from here,
+// and only the origin can tell them apart: a real crowd that is left out comes to it, and starves before its
+// eyes.
+double Ledger::least_reach(Instant now, const Statement& statement, Duration period) const {
+  std::vector<double> roots;  // Of those that reach anybody.
   for (const auto& [tag, reach] : reach_) {
     for (int lane = 0; lane < kLanes && now - reach.asked < period; ++lane) {
-      if ((reach.served >> lane & 1) != 0) roots.push_back(reach.lanes[lane].value(now, period));
+      const double sites = reach.lanes[lane].value(now, period);
+      if ((reach.served >> lane & 1) != 0 && sites > kLeastReach) roots.push_back(sites);
     }
   }
+  if (roots.empty()) roots.push_back(0);
   const auto median = roots.begin() + std::ssize(roots) / 2;
   std::ranges::nth_element(roots, median);
-  return std::min(share * audience_.value(now, period), std::max(*median * kFairReach, kGang));
+  return std::min(statement.least_reach * audience_.value(now, period),
+                  std::max(*median * kFairReach, kLeastReach + kSitesPerWitness * statement.starving));
 }
 
 }  // namespace mixcast::tracking

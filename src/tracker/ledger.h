@@ -22,9 +22,9 @@ namespace mixcast::tracking {
 //
 // Taking. Suppliers say how much they have pushed to whom. That fills a leaky bucket, which drains at 1.5
 // streams, and whoever overflows it is *overdrawn* for a minute. A supplier is heard only for about as much
-// as it is known to give. Still it is hearsay, so it convicts nobody: an overdrawn viewer is only held to its
-// own word, and served by the six suppliers that it names. If it has lately said nothing, or two addresses
-// have used its id, then no word is known to be its own, and it is held to none.
+// as it is known to give. Still it is hearsay, so it convicts nobody: an overdrawn viewer's suppliers only
+// check that it names them. If it has lately said nothing, or two addresses have used its id, then no word is
+// known to be its own, and it is held to none.
 class Ledger {
  public:
   // What is kept with each member, so that changing its id gains it nothing.
@@ -90,14 +90,13 @@ class Ledger {
   void take_dealings(Instant now, const Witness& supplier, const Statement& statement, Duration period);
   void debit(Instant now, const Witness& supplier, const Dealing& dealing, Duration period);
   [[nodiscard]] Verdict verdict(Instant now, PeerId peer, PeerId asker, Duration period) const;
-  [[nodiscard]] double least_reach(Instant now, double share, Duration period) const;
+  [[nodiscard]] double least_reach(Instant now, const Statement& statement, Duration period) const;
 
   std::size_t capacity_;
   std::unordered_map<PeerId, Account, PeerHash> accounts_;
   std::map<Address, int> opened_;         // How many of them, by site.
   std::map<std::uint16_t, Reach> reach_;  // By tag, for the hosts that the origin asks about.
   Tally audience_;
-  Tally cheated_;
   std::size_t sweep_cursor_ = 0;
 };
 

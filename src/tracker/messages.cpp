@@ -280,12 +280,12 @@ template <typename Io>
 void layout(Io& io, Field<Io, Statement>& statement) {
   io.u32(statement.token);
   io.u8(statement.serial);
-  io.flags(statement.cheated);
   for (auto& source : statement.sources) {
     io.u64(source.supplier);
     io.u16(source.root);
   }
   io.share(statement.least_reach);
+  io.u8(statement.starving);
   io.count(statement.dealings, kMaxDealings);
   for (auto& dealing : statement.dealings) {
     io.u64(dealing.peer);
@@ -308,7 +308,6 @@ void layout(Io& io, Field<Io, Verdicts>& verdicts) {
   io.u8(verdicts.serial);
   io.millis(verdicts.period);
   layout(io, verdicts.own);
-  io.flags(verdicts.cheats_about);
   io.count(verdicts.peers, kMaxDealings);
   for (auto& verdict : verdicts.peers) layout(io, verdict);
 }

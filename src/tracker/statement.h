@@ -15,6 +15,8 @@ inline constexpr std::size_t kMaxDealings = 39;
 inline constexpr double kAllowance = 1.5;
 // What a root must serve, of an equal share of the audience or of what the median root serves.
 inline constexpr double kFairReach = 0.25;
+// A member that has said nothing for so many periods is not known to be there.
+inline constexpr int kLapse = 3;
 
 // Where one of a viewer's lanes comes from.
 struct Source {
@@ -31,10 +33,10 @@ struct Dealing {
 
 struct Statement {
   std::uint32_t token = 0;
-  int serial = 0;        // Its low 8 bits are echoed.
-  bool cheated = false;  // It has lately met a cheat.
+  int serial = 0;  // Its low 8 bits are echoed.
   Sources sources;
   double least_reach = 0;  // From the origin: the share of the audience that a root must serve.
+  int starving = 0;        // From the origin: its own neighbors that have long gone without a picture.
   std::vector<Dealing> dealings;
   bool only_asks = false;  // It tells nothing new, so one tracker is enough. Not sent.
 };
@@ -54,7 +56,6 @@ struct Verdicts {
   int serial = 0;
   Duration period{};           // Between statements.
   Verdict own;                 // On the asker itself.
-  bool cheats_about = false;   // So say many of the audience.
   std::vector<Verdict> peers;  // In the order of the statement's dealings.
 };
 

@@ -49,6 +49,16 @@ class Audited : public testing::Test {
       audit_.assess(now_, neighbor_, {}, 100ms);
     }
   }
+  // Another neighbor takes repairs without end.
+  void catch_a_taker() {
+    const Neighbor own = std::exchange(neighbor_, {.id = {2, 2}, .peer = PeerId{8}});
+    verdict_ = {.overdrawn = true};
+    run_for(100ms);
+    audit_.note_pushed(now_, neighbor_, 1min);
+    run_for(100ms);
+    neighbor_ = own;
+    now_ += 11s;
+  }
   [[nodiscard]] bool allows(wire::Lane lane) const {
     return audit_.credits()[neighbor_].allows(lane, neighbor_.served_lanes);
   }
@@ -79,6 +89,7 @@ TEST_F(Audited, LeavingDoesNotWipeTheSlate) {
 }
 
 TEST_F(Audited, AGluttonKeepsOnlyTheLaneThatItNamesUsFor) {
+  catch_a_taker();
   verdict_ = {.overdrawn = true, .lanes = 0b1};
   neighbor_.served_lanes = 0b11;
   run_for(100ms);
@@ -88,6 +99,38 @@ TEST_F(Audited, AGluttonKeepsOnlyTheLaneThatItNamesUsFor) {
   EXPECT_TRUE(allows(0));
   EXPECT_FALSE(allows(1));
   EXPECT_EQ(audit_.credits()[neighbor_].highest(0), 0);
+}
+
+TEST_F(Audited, SlanderAloneCostsAViewerNothing) {
+  verdict_ = {.overdrawn = true};
+  neighbor_.served_lanes = 0b111;
+  run_for(5s);  // Two of its statements are lost.
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) EXPECT_TRUE(allows(lane));
+  verdict_.lanes = 0b111;
+  run_for(3s);
+  neighbor_.served_lanes = 0;
+  audit_.note_pushed(now_, neighbor_, 3s);  // A backlog.
+  run_for(1s);
+  EXPECT_TRUE(audit_.allows_extras(now_, neighbor_));
+  EXPECT_EQ(audit_.credits()[neighbor_].highest(0), Credit{.given = 0}.highest(0));
+  EXPECT_FALSE(audit_.wary(now_));
+}
+
+TEST_F(Audited, AGluttonThatGivesCannotNameUsOnceAndKeepTheLane) {
+  verdict_ = {.given = 6, .overdrawn = true, .lanes = 0b1};
+  neighbor_.served_lanes = 0b1;
+  run_for(3s);
+  verdict_.lanes = 0;
+  run_for(9s);
+  EXPECT_FALSE(allows(0));
+}
+
+TEST_F(Audited, RepairsFarBeyondTheRationAreCheating) {
+  verdict_ = {.given = 6, .overdrawn = true};
+  run_for(100ms);
+  audit_.note_pushed(now_, neighbor_, 5s);
+  run_for(100ms);
+  EXPECT_FALSE(audit_.allows_extras(now_, neighbor_));
 }
 
 TEST_F(Audited, ASlanderedViewerCanMoveALaneToUsAndKeepsItsBid) {
@@ -115,16 +158,8 @@ TEST_F(Audited, SlanderMakesNobodyWaryButABrokenWordDoes) {
   run_for(10s);
   EXPECT_FALSE(audit_.wary(now_));
   neighbor_.served_lanes = 0b11;
-  run_for(1s);
+  run_for(tracking::kLapse * 2s + 1s);
   EXPECT_TRUE(audit_.wary(now_));
-}
-
-TEST_F(Audited, ARumorOfCheatsDoesNotOutlastTheTrackers) {
-  const auto statement = books_.poll_statement(now_, linked_, {}, 1);
-  books_.handle_verdicts(now_,
-                         {.serial = statement->serial, .period = 2s, .cheats_about = true, .peers = {{}}});
-  EXPECT_TRUE(audit_.wary(now_));
-  EXPECT_FALSE(audit_.wary(now_ + 10s));
 }
 
 TEST_F(Audited, IsCaptiveOnlyIfATrackerSeesItAtAnotherPort) {
@@ -141,6 +176,7 @@ TEST_F(Audited, IsCaptiveOnlyIfATrackerSeesItAtAnotherPort) {
 }
 
 TEST_F(Audited, ARationAllowsAQuarterOfALaneInRepairs) {
+  catch_a_taker();
   verdict_ = {.overdrawn = true, .lanes = 0b1};
   neighbor_.served_lanes = 0b1;
   Duration pushed{};
@@ -158,7 +194,6 @@ TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {
   audit_.note_cheat(now_);
   audit_.assess(now_, neighbor_, {});
   EXPECT_EQ(audit_.credits()[neighbor_].highest(0), 70);
-  EXPECT_FALSE(audit_.allows_extras(now_, neighbor_));
   EXPECT_GT(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).room, 1);
   neighbor_.path.note_delivery();

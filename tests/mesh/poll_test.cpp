@@ -44,6 +44,28 @@ TEST(PollOfTwenty, ItTakesMoreThanHalfToRaiseTheAlarm) {
   EXPECT_EQ(polled_alarm(all), 1min);
 }
 
+TEST(PollOfTwenty, OrMoreThanTwoFifthsOfThoseThatHaveDelivered) {
+  std::array<Neighbor, 20> neighbors;
+  Neighbors all;
+  for (Neighbor& neighbor : neighbors) all.push_back(&(neighbor = {.status_heard = Instant{}}));
+  for (int i = 0; i < 10; ++i) neighbors[i].path.note_delivery();
+  for (int i = 6; i < 14; ++i) neighbors[i].alarm = 10min;
+  EXPECT_EQ(polled_alarm(all), 0ms);
+  neighbors[5].alarm = 1min;
+  EXPECT_EQ(polled_alarm(all), 1min);
+}
+
+TEST(PollOfTwenty, ItTakesAQuarterAndAtLeastThreeToMakeAHostWary) {
+  std::array<Neighbor, 20> neighbors;
+  Neighbors all;
+  for (Neighbor& neighbor : neighbors) all.push_back(&neighbor);
+  for (int i = 0; i < 4; ++i) neighbors[i].offer.cheated = true;
+  EXPECT_FALSE(polled_cheats(all));
+  EXPECT_FALSE(polled_cheats(std::span{all}.first(2)));
+  neighbors[4].offer.cheated = true;
+  EXPECT_TRUE(polled_cheats(all));
+}
+
 TEST_F(Poll, StrangersHaveNoVote) {
   for (int i = 0; i < 4; ++i) neighbors_[i] = {};
   neighbors_[4].offer.stream_rate = neighbors_[5].offer.stream_rate = Rate::kbps(2500);

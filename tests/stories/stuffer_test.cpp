@@ -1,3 +1,4 @@
+#include "mesh/rules.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {
@@ -32,6 +33,23 @@ TEST_P(Stuffing, BreaksNoPromise) {
 
   EXPECT_TRUE(mesh.kept_promises());
   EXPECT_GT(heard, 10 * attack.ids);
+}
+
+// Everybody is slandered, and the made-up sites are thirty times the audience.
+TEST(Stuffers, DoNoMoreHarmThanHavingNoLedger) {
+  const auto decode_p50 = [](bool without_ledger) {
+    rules_off[static_cast<std::size_t>(Rule::kLedger)] = without_ledger;
+    double sum = 0;
+    for (const std::uint64_t seed : {1, 2, 3}) {
+      Mesh mesh({.seed = seed, .toml = "stuffers = {sites = 1000, ids = 1000}", .own_delays = true});
+      sum += mesh.figure("decode_p50_ms");
+    }
+    return sum;
+  };
+
+  const double without = decode_p50(true);
+
+  EXPECT_LT(decode_p50(false), 1.05 * without);
 }
 
 std::string name_of(const testing::TestParamInfo<Stuffing::ParamType>& info) {

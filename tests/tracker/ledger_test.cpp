@@ -19,8 +19,9 @@ class Accounts : public testing::Test {
     return ledger_.hear(now_, {contact, voters_[host]}, statement, kPeriod);
   }
   // The lanes that reach a twelfth of the audience through each of the hosts 1 and 2.
-  std::pair<int, int> roots() {
+  std::pair<int, int> roots(int starving = 0) {
     const Statement statement{.least_reach = 1.0 / 12,
+                              .starving = starving,
                               .dealings = {{id(1), 0s, 1 << 4}, {id(2), 0s, 1 << 4}, {id(3), 0s, 1 << 4}}};
     const Verdicts verdicts = ledger_.hear_origin(now_, {}, statement, kPeriod);
     return {verdicts.peers.at(0).lanes, verdicts.peers.at(1).lanes};
@@ -137,7 +138,7 @@ TEST_F(Accounts, AccomplicesVouchOnlyWithTheirShareOfTheAudience) {
 
 TEST_F(Accounts, ASiteHasOneVoteForRootsHoweverManyPortsItUses) {
   for (int viewer = 100; viewer < 120; ++viewer) statements_[viewer].sources[4] = {id(9), path_tag(id(2))};
-  Statement lie{.cheated = true};
+  Statement lie;
   lie.sources.fill({id(1), path_tag(id(1))});
   roots();
   for (int round = 0; round < 5; ++round, run_for(kPeriod)) {
@@ -146,7 +147,6 @@ TEST_F(Accounts, ASiteHasOneVoteForRootsHoweverManyPortsItUses) {
           ledger_.hear(now_, {{Address::v4(666, port), id(port)}, voters_[port], 1000}, lie, kPeriod);
   }
   EXPECT_EQ(roots(), std::pair(0, 1 << 4));
-  EXPECT_FALSE(state(1, {}).cheats_about);
 }
 
 TEST_F(Accounts, NoNumberOfSitesUnseatsARootThatDelivers) {
@@ -158,22 +158,24 @@ TEST_F(Accounts, NoNumberOfSitesUnseatsARootThatDelivers) {
   EXPECT_EQ(roots().second, 1 << 4);
 }
 
-TEST_F(Accounts, ASmallGangThatHoldsAllPlacesIsNotVouchedFor) {
-  for (int viewer = 100; viewer < 500; ++viewer) statements_[viewer];
-  for (int liar = 1000; liar < 1016; ++liar)
-    statements_[liar].sources[4] = {id(9), path_tag(id(1 + liar % 2))};
+TEST_F(Accounts, NoNumberOfSitesUnseatsARootOfASmallEvent) {
+  for (int viewer = 100; viewer < 110; ++viewer)
+    statements_[viewer].sources[4] = {id(9), path_tag(id(2 + viewer % 2))};
+  for (int liar = 1000; liar < 1500; ++liar) statements_[liar];
   roots();
   run_for(10s);
-  EXPECT_EQ(roots(), std::pair(0, 0));
+  EXPECT_EQ(roots().second, 1 << 4);
 }
 
-TEST_F(Accounts, AFewCannotMakeEverybodyWary) {
-  for (int viewer = 100; viewer < 200; ++viewer) statements_[viewer].cheated = viewer < 110;
-  run_for(10s);
-  EXPECT_FALSE(state(1, {}).cheats_about);
-  for (int viewer = 100; viewer < 150; ++viewer) statements_[viewer].cheated = true;
-  run_for(10s);
-  EXPECT_TRUE(state(1, {}).cheats_about);
+TEST_F(Accounts, AGangThatHoldsAllPlacesIsNotVouchedForWhileViewersStarveAtTheOrigin) {
+  for (int viewer = 100; viewer < 900; ++viewer) statements_[viewer];
+  for (const auto& [gang, starving] : {std::pair{16, 2}, {100, 10}}) {
+    for (int liar = 1000; liar < 1000 + gang; ++liar)
+      statements_[liar].sources[4] = {id(9), path_tag(id(1 + liar % 2))};
+    roots();
+    run_for(10s);
+    EXPECT_EQ(roots(starving), std::pair(0, 0));
+  }
 }
 
 TEST_F(Accounts, OneSiteCannotFillTheLedger) {

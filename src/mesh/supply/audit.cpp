@@ -1,6 +1,7 @@
 #include "mesh/supply/audit.h"
 
 #include "base/trace.h"
+#include "mesh/neighbors/poll.h"
 
 namespace mixcast {
 namespace {
@@ -17,15 +18,15 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   if (now - round_ < kRound && books_.answered() <= round_) return;
   const Duration elapsed = std::min(now - std::exchange(round_, now), 2 * kRound);
   scarce_ = neighbors.size() >= tuning::kFewestNeighbors && free_places < 2 * wire::kLanes;
+  cheats_about_ = polled_cheats(neighbors.all());
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
   for (const Neighbor* neighbor : neighbors.all()) {
-    const Credit::Extras before = credits_[*neighbor].extras;
+    const bool was_rationed = credits_[*neighbor].rationed;
     assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
-    if (credits_[*neighbor].extras == before) continue;
+    if (credits_[*neighbor].rationed == was_rationed) continue;
     MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
-                  {"rationed", credits_[*neighbor].extras == Credit::Extras::kRationed});
-    if (before == Credit::Extras::kNone) neighbors.send_status(*neighbor);
+                  {"rationed", !was_rationed});
   }
   for (wire::Lane lane = 0; lane < wire::kLanes && wary(now); ++lane)
     median_offers_[lane] = median_offer(lane, neighbors.all());
@@ -40,10 +41,7 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   const Books::Record& record = books_.record(neighbor);
   const auto& verdict = record.verdict;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
-  if (!verdict && wary(now)) {
-    if (now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
-    credit.extras = Credit::Extras::kNone;
-  }
+  if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
   // A symmetric NAT shows each host another port.
   const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
   credit.captive = std::ranges::any_of(record.ports, elsewhere);
@@ -51,11 +49,10 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,
                    credit);
-  } else if (verdict && verdict->overdrawn) {
-    put_on_ration(now, neighbor, record);
-  } else if (scarce_ && !(verdict && verdict->given > 0)) {
-    credit.most_lanes = wary(now) ? 1 : 2;
+    return;
   }
+  if (scarce_ && wary(now) && credit.given == 0) credit.most_lanes = now < caught_ + kWariness ? 1 : 2;
+  if (verdict && verdict->overdrawn) hold_to_word(now, neighbor, record);
 }
 
 wire::Offer Audit::believed(Instant now, const Neighbor& from, wire::Offer offer) {
@@ -78,34 +75,32 @@ void Audit::note_cheat(Instant now) { cheated_until_ = now + kWariness; }
 
 void Audit::note_pushed(Instant now, const Neighbor& to, Duration share) {
   books_.note_pushed(to, share);
-  if (credits_[to].extras == Credit::Extras::kRationed)
+  if (const auto& verdict = books_.record(to).verdict; verdict && verdict->overdrawn)
     dockets_[to].ration.note_pushed(now, share, to.served_lanes);
 }
 
 bool Audit::allows_extras(Instant now, const Neighbor& neighbor) {
-  const Credit::Extras extras = credits()[neighbor].extras;
-  if (extras != Credit::Extras::kRationed) return extras == Credit::Extras::kFree;
-  return dockets_[neighbor].ration.allows_extras(now, neighbor.served_lanes);
+  return !credits()[neighbor].rationed || dockets_[neighbor].ration.allows_extras(now, neighbor.served_lanes);
 }
 
-// Those who also give nothing bid nothing. They share one trust, or each new link would bring them a lane.
-void Audit::put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record) {
+void Audit::hold_to_word(Instant now, const Neighbor& neighbor, const Books::Record& record) {
   Docket& docket = dockets_[neighbor];
-  const bool taker = credits_[neighbor].given == 0;
-  if (taker) credits_[neighbor].ceiling = 0;
-  credits_[neighbor].extras = Credit::Extras::kRationed;
-  // With no word of its own to hold it to, it loses only priority: what it has, it keeps until it is outbid.
-  if (record.verdict->unheard) {
-    if (scarce_ && taker) credits_[neighbor].most_lanes = 1;
-    return;
-  }
-  const Ration::Standing standing{neighbor.served_lanes, static_cast<std::uint8_t>(record.verdict->lanes),
-                                  record.asked};
-  Instant& trusted_from = taker ? takers_trusted_from_ : docket.trusted_from;
-  if (const auto ask_at = docket.ration.review(now, standing, trusted_from, credits_[neighbor]))
+  Credit& credit = credits_[neighbor];
+  // Suspects share one trust, or each new link would bring them a lane.
+  const bool suspect = credit.given == 0 && (cheats_about_ || now < caught_ + kWariness);
+  Instant& trusted_from = suspect ? takers_trusted_from_ : docket.trusted_from;
+  // With no word of its own to hold it to, it keeps what it has until it is outbid.
+  const bool unheard = record.verdict->unheard;
+  const std::uint8_t named = unheard ? neighbor.served_lanes : record.verdict->lanes;
+  const Ration::Standing standing{neighbor.served_lanes, named, record.asked, books_.period(), suspect};
+  if (const auto ask_at = docket.ration.review(now, standing, trusted_from))
     books_.inquire(neighbor, *ask_at);
-  // Being overdrawn is hearsay. Taking a lane without naming us for it is not.
-  if (now < trusted_from) note_cheat(now);
+  const bool trusted = now >= trusted_from;
+  if (trusted && !suspect) return;
+  if (!trusted) note_cheat(caught_ = now);
+  credit.rationed = true;
+  if (credit.given == 0) credit.ceiling = 0;
+  if (!unheard) docket.ration.limit_lanes(named, trusted, credit);
 }
 
 Duration Audit::median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors) {

@@ -9,17 +9,17 @@ namespace mixcast {
 // Decides how far each neighbor is believed, by the trackers' verdicts.
 //
 // A bid is only a claim. It counts as far as the bidder is known to give, and a little further, so an honest
-// host climbs the trees step by step, and one that gives nothing stays near the leaves. A neighbor that is
-// overdrawn is put on a Ration, and the origin's receivers stand RootTrials. A claim to be captive counts
-// once a tracker has seen the neighbor at another port than we do.
+// host climbs the trees step by step, and one that gives nothing stays near the leaves. The origin's
+// receivers stand RootTrials. A claim to be captive counts once a tracker has seen the neighbor at another
+// port than we do.
 //
-// One that is not known to give gets two lanes from us at most, unless we have plenty or the audience is
-// tiny.
+// Any stranger can have a neighbor called overdrawn, so that alone costs it nothing: it is only watched, and
+// put on a Ration once we catch it ourselves.
 //
-// A verdict on a new neighbor comes with the next statement, and until then its bids are believed. But a host
-// is *wary* if it has lately met a cheat itself, or many others have. Then it asks at once, and gives one
-// lane instead of two. And the offers of a neighbor that has never delivered count as no better than the
-// median offer, since a liar's would otherwise always win.
+// A host is *wary* if it has lately met a cheat, or many of its neighbors have. Nothing that the trackers say
+// makes it so. Then a neighbor that is not known to give gets two lanes at most, or one after we have caught
+// a taker, and is rationed as soon as it is overdrawn. And the offers of a neighbor that has never delivered
+// count as no better than the median offer, since a liar's would otherwise always win.
 class Audit {
  public:
   // Only the origin has `relays`: those that the organizer has named, which are taken at their word.
@@ -39,7 +39,7 @@ class Audit {
   // Whether it may have repairs, backlog and replacements.
   [[nodiscard]] bool allows_extras(Instant now, const Neighbor& neighbor);
   [[nodiscard]] bool cheated(Instant now) const { return now < cheated_until_; }
-  [[nodiscard]] bool wary(Instant now) const { return cheated(now) || books_.cheats_about(now); }
+  [[nodiscard]] bool wary(Instant now) const { return cheated(now) || cheats_about_; }
 
  private:
   using Ages = std::array<std::optional<Duration>, wire::kLanes>;
@@ -49,7 +49,7 @@ class Audit {
     Ages offered;  // As it claims them.
   };
 
-  void put_on_ration(Instant now, const Neighbor& neighbor, const Books::Record& record);
+  void hold_to_word(Instant now, const Neighbor& neighbor, const Books::Record& record);
   [[nodiscard]] Duration median_offer(wire::Lane lane, std::span<const Neighbor* const> neighbors);
 
   Books& books_;
@@ -58,7 +58,9 @@ class Audit {
   Credits credits_;
   RootTrials trials_;
   std::array<Duration, wire::kLanes> median_offers_{};
-  bool scarce_ = false;  // Our places are few, and our neighbors have others to turn to.
+  bool scarce_ = false;        // Our places are few, and our neighbors have others to turn to.
+  bool cheats_about_ = false;  // So say many of our neighbors.
+  Instant caught_ = kLongAgo;  // When we last caught a taker.
   Instant round_ = kLongAgo;
   Instant cheated_until_ = kLongAgo;
   Instant takers_trusted_from_ = kLongAgo;

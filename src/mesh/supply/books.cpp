@@ -56,7 +56,6 @@ void Books::handle_verdicts(Instant now, const Verdicts& verdicts) {
   own_ = std::exchange(sent.answered, true) ? merged(own_, verdicts.own) : verdicts.own;
   period_ = std::clamp<Duration>(verdicts.period, 1s, 30s);
   answered_ = now;
-  cheats_about_ = verdicts.cheats_about;
   for (std::size_t i = 0; i < sent.listed.size(); ++i) {
     Record& record = records_[sent.listed[i].link];
     if (record.neighbor != sent.listed[i] || sent.at < record.asked) continue;

@@ -37,10 +37,6 @@ class Books {
 
   // On ourselves.
   [[nodiscard]] const tracking::Verdict& own() const { return own_; }
-  // This verdict lapses: a wary host waits for verdicts on newcomers, and in an outage none would come.
-  [[nodiscard]] bool cheats_about(Instant now) const {
-    return cheats_about_ && now - answered_ < 3 * period_;
-  }
   [[nodiscard]] Duration period() const { return period_; }
   [[nodiscard]] Instant answered() const { return answered_; }
 
@@ -69,7 +65,6 @@ class Books {
   Instant stated_ = kLongAgo;
   Instant answered_ = kLongAgo;
   Instant next_inquiry_ = kNever;
-  bool cheats_about_ = false;
   bool in_round_ = false;  // Some are still to be listed.
 };
 

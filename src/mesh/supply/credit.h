@@ -19,8 +19,6 @@ constexpr int urgent_bid(int bid) {
 
 // What a supplier believes of one neighbor's bids, and what it lets it order. Only Audit writes it.
 struct Credit {
-  // Whether it may have repairs, backlog and replacements.
-  enum class Extras : std::uint8_t { kFree, kRationed, kNone };
   // A host is believed to be able to serve this many more receivers than it is known to.
   static constexpr int kGrowth = 5;
 
@@ -29,9 +27,9 @@ struct Credit {
   std::uint8_t vouched = 0;                // but in these lanes, one bit for each.
   std::uint8_t lanes = kAllLanes;          // Those that it may order,
   std::uint8_t most_lanes = wire::kLanes;  // and how many at once.
-  Extras extras = Extras::kFree;
-  bool appointed = false;  // A relay that the organizer has named to the origin.
-  bool captive = false;    // A tracker has seen what a claim to be captive implies.
+  bool rationed = false;                   // In repairs, backlog and replacements.
+  bool appointed = false;                  // A relay that the organizer has named to the origin.
+  bool captive = false;                    // A tracker has seen what a claim to be captive implies.
 
   // What all its bids together count for, beyond a leaf's.
   [[nodiscard]] int budget() const { return 10 * (given + kGrowth); }
