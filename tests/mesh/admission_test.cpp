@@ -56,6 +56,18 @@ TEST(Admission, GiversAreTheLastOutAndTheFirstIn) {
   EXPECT_LT(giver.stay(kStarved), taker.stay(kStarved));
 }
 
+TEST(Admission, AWeakViewerYieldsSoonerWhileOthersStarveButAJoinerDoesNot) {
+  const auto patience = [](double giving, int starving, bool watched) {
+    Viewer viewer{.giving = giving};
+    if (watched) viewer.stay({});
+    return viewer.stay({.served = false, .sold_out = true, .whole = false, .starving = starving});
+  };
+  EXPECT_LT(patience(0, 2, true), 2s);
+  EXPECT_GE(patience(0, 1, true), 2500ms);
+  EXPECT_GE(patience(0, 2, false), 2500ms);
+  EXPECT_GE(patience(1, 2, true), 2500ms);
+}
+
 TEST(Admission, AViewerThatWaitsSoonTriesAndIsLetInIfThereIsRoom) {
   Viewer viewer;
   viewer.stay(kStarved);

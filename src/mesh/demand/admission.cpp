@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kLeastPatience = 2500ms;
 // Viewers leave and come back over this time, so that the rest feel the relief before all have gone.
 constexpr Duration kSpread = 3s;
+// While others starve too, the shortage is real, and one that has just been displaced in a lane should go
+// soon if it takes much more than it gives. Its other five places then mend those who were displaced beside
+// it.
+constexpr int kWitnesses = 2;
+constexpr double kWeak = 0.6;
+constexpr double kHaste = 0.3;
 // Time to search for six lanes, and to order them.
 constexpr Duration kTry = 1500ms;
 
@@ -18,6 +24,7 @@ constexpr Duration kTry = 1500ms;
 void Admission::update(Instant now, const Outlook& outlook) {
   const Duration step = std::min(now - std::exchange(updated_, now), 2 * tuning::kTick);
   if (state_ == State::kTrying && outlook.served) return enter(State::kWatching);
+  has_watched_ = has_watched_ || outlook.whole;
   const bool content = state_ == State::kWatching && (outlook.whole || !outlook.sold_out);
   pressure_ = std::max<Duration>(pressure_ + (content ? -step : step), 0ms);
   if (pressure_ > dwell(outlook)) enter(state_ == State::kWaiting ? State::kTrying : State::kWaiting);
@@ -25,7 +32,9 @@ void Admission::update(Instant now, const Outlook& outlook) {
 
 Duration Admission::dwell(const Outlook& outlook) const {
   const double merit = (2 * std::min(outlook.giving, 1.0) + luck_) / 3;
-  if (state_ == State::kWatching) return kLeastPatience + from_ms(to_ms(kSpread) * merit);
+  const bool yields = has_watched_ && outlook.starving >= kWitnesses && outlook.giving < kWeak;
+  if (state_ == State::kWatching)
+    return from_ms((to_ms(kLeastPatience) + to_ms(kSpread) * merit) * (yields ? kHaste : 1));
   if (state_ == State::kWaiting) return kTry + from_ms(to_ms(kSpread) * (1 - merit));
   return kTry;
 }

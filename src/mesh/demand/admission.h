@@ -19,8 +19,9 @@ namespace mixcast {
 //
 // A waiting viewer takes only the lanes that it passes on to several others. The more a viewer gives, the
 // longer its patience and the sooner its turn, so givers are the last out and the first in. A viewer that is
-// trying displaces nobody who plays. It needs free places in all lanes at once in order to come in, but must
-// lack a lane for seconds in order to go. That gap is the hysteresis which keeps it from flapping.
+// trying displaces nobody who plays, unless it has never played itself. It needs free places in all lanes at
+// once in order to come in, but must lack a lane for seconds in order to go. That gap is the hysteresis which
+// keeps it from flapping.
 class Admission {
  public:
   enum class State { kWatching, kWaiting, kTrying };
@@ -30,6 +31,7 @@ class Admission {
     bool sold_out = false;  // A lane that it lacks is on offer, but nobody has room.
     bool whole = true;      // Segments are being decoded.
     double giving = 0;      // The streams that its uplink could pass on.
+    int starving = 0;       // Neighbors that have no picture, though the stream flows.
   };
 
   explicit Admission(Random& random) : random_(random) {}
@@ -50,7 +52,8 @@ class Admission {
 
   Random& random_;
   State state_ = State::kWatching;
-  Duration pressure_{};  // Time in this state. While it watches: time in want, less time without.
+  Duration pressure_{};       // Time in this state. While it watches: time in want, less time without.
+  bool has_watched_ = false;  // A joiner needs all its patience to get a first picture.
   double luck_ = 0.5;
   Instant updated_ = kLongAgo;
 };

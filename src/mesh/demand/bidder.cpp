@@ -12,10 +12,9 @@ constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
 
 // Those who play come first. A joiner that is kept waiting catches up with them, and sooner if it would give
 // more than it takes.
-bool is_senior(const Situation& situation, double bookable) {
+bool is_senior(const Situation& situation, bool entitled, double bookable) {
   const Duration patience = bookable >= wire::kLanes ? tuning::kLongWait / 3 : tuning::kLongWait;
-  return situation.playing ||
-         (situation.admission == Admission::State::kWatching && situation.waited > patience);
+  return situation.playing || (entitled && situation.waited > patience);
 }
 
 }  // namespace
@@ -47,9 +46,14 @@ void Bidder::set_bids(const Situation& situation) {
 
   const double fan_out = std::min<double>(bookable, tuning::kUrgentReceivers);
 
-  const int seniority = is_senior(situation, bookable) ? tuning::kPlayingBid : 0;
+  // One that was shed tries for free places only, unless it has never had a picture: while an audience grows,
+  // each newcomer would outbid it.
+  has_played_ = has_played_ || situation.playing;
+  const bool entitled = situation.admission == Admission::State::kWatching ||
+                        (situation.admission == Admission::State::kTrying && !has_played_);
+  const int seniority = is_senior(situation, entitled, bookable) ? tuning::kPlayingBid : 0;
   // A joiner that is kept waiting bids as an ordinary viewer, or a shortage would shed a weak one unserved.
-  const bool overdue = situation.admission == Admission::State::kWatching && situation.overdue() > 0ms;
+  const bool overdue = entitled && situation.overdue() > 0ms;
   const double giving =
       leaf_bid(static_cast<int>(std::max(bookable, overdue ? kGuessedLanes : 0))) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {

@@ -30,6 +30,7 @@ class Bidder {
   std::array<wire::Bid, wire::kLanes> bids_{};
   std::array<int, wire::kLanes> receivers_{};
   wire::Lane home_;
+  bool has_played_ = false;
 };
 
 }  // namespace mixcast

@@ -1,5 +1,7 @@
 #include "mesh/demand/outlook.h"
 
+#include "mesh/neighbors/poll.h"
+
 namespace mixcast {
 namespace {
 
@@ -52,7 +54,8 @@ Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const 
   return {.served = served,
           .sold_out = sold_out,
           .whole = served || decodes(now, store),
-          .giving = supplier.bookable_lanes() / wire::kLanes};
+          .giving = supplier.bookable_lanes() / wire::kLanes,
+          .starving = store.flowing(now) ? count_starving(now, neighbors.all()) : 0};
 }
 
 }  // namespace mixcast
