@@ -10,7 +10,7 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Upload | [uplink](uplink.md), [the surplus](surplus.md), [a server's line](server-line.md), [shedding](shedding.md), [shed with room to spare](shed-with-room.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md) |
 | Watching | [start](start.md), [the cold start](cold-start.md), [playout](playout.md), [repeats](repeats.md), [delay](delay.md), [player](player.md) |
 | Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [simulated browsers](simulated-browsers.md), [a crowd at the trackers](browser-crowd.md), [spreading them](spreading.md), [what a fan expects](fans.md) |
-| Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
+| Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [hearsay](hearsay.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [fit servers](fit-servers.md), [rarer takeovers](last-takeovers.md), [the badge](verdict.md) |
 | Plumbing | [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md) |
 | The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [tuning](tuning.md) |
