@@ -194,6 +194,7 @@ TEST_F(Audited, AWaryHostGivesAStrangerLittleAndDoubtsItsOffers) {
   audit_.note_cheat(now_);
   audit_.assess(now_, neighbor_, {});
   EXPECT_EQ(audit_.credits()[neighbor_].highest(0), 70);
+  EXPECT_TRUE(audit_.allows_extras(now_, neighbor_));  // Or whoever makes us wary would delay every joiner.
   EXPECT_GT(audit_.believed(now_, neighbor_, offer).lanes[0].age, 8ms);
   EXPECT_EQ(audit_.believed(now_, neighbor_, offer).room, 1);
   neighbor_.path.note_delivery();

@@ -16,7 +16,7 @@ namespace mixcast {
 // convinces everybody.
 [[nodiscard]] Duration polled_alarm(std::span<const Neighbor* const> neighbors);
 
-// Whether a quarter of them, and at least three, have met a cheat themselves. Nobody passes that on.
+// Whether a quarter of them, and at least three, say that they have met a cheat themselves.
 [[nodiscard]] bool polled_cheats(std::span<const Neighbor* const> neighbors);
 
 // How many have no picture, though they have been our neighbors for longer than a joiner should wait.
