@@ -67,3 +67,9 @@ Decode p99 in ms, shortly before the last change to shedding. With 1,000 viewers
 | Accomplices | 494, **collapse**, 510 | 478, **collapse**, 521 | 509 |
 
 Promises held in all other runs, but up to 17% of joiners were told to retry. **Seed 2 of the accomplices collapses, as it did before**, from 49 s on, and we have not found why. Without the ledger nobody plays at all.
+
+## A second reader
+
+The changed tests are as strict for the states that they now set up, and new ones cover the state before a catch. Seven broken fixes each turned a new test red.
+The tests of the trackers' flag went with the flag; `PollOfTwenty` has their quorum. The later catch, and repairs before a verdict, are meant. The gang's test is weaker: it
+now needs witnesses, as the rule does. The poison story is unchanged. **The title is not yet true:** in stuffed `homes` with 30 viewers, honest ones are caught.
