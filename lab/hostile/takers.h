@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/hostile/liars.h"
 
 namespace mixcast::lab {
@@ -17,10 +19,17 @@ class Glutton final : public Liar {
 
 // A glutton that no one neighbor can tell from an honest leaf: it offers nothing, bids little, and orders
 // only two lanes from each.
-class SlyGlutton final : public Liar {
+class SlyGlutton : public Liar {
  public:
   using Liar::amend;
   bool amend(Instant now, PeerId to, wire::Status& status) override;
+};
+
+// A sly glutton that gives the trackers no word that it could be held to.
+class SilentGlutton final : public SlyGlutton {
+ public:
+  using SlyGlutton::amend;
+  bool amend(Instant /*now*/, tracking::Statement& /*statement*/) override { return false; }
 };
 
 // A boaster that knows its gang's keys. It tells the trackers that its lanes come from other members, and
@@ -30,17 +39,29 @@ class Accomplice final : public Boaster {
   using Boaster::amend;
   explicit Accomplice(int member) : member_(member) {}
   Seed choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) override;
-  void amend(Instant now, tracking::Statement& statement) override;
+  bool amend(Instant now, tracking::Statement& statement) override;
 
  private:
   int member_;
   tracking::Sources sources_;
 };
 
+// Makes the highest bid, and relays faithfully, but only to the first hundred of its own kind.
+class Clique final : public Conduct {
+ public:
+  explicit Clique(int member) : member_(member) {}
+  Seed choose_key(const Crypto& crypto, const ChannelId& channel, const Seed& seed) override;
+  bool amend(Instant now, PeerId to, wire::Status& status) override;
+
+ private:
+  int member_;
+  std::set<PeerId> members_;
+};
+
 // Relays faithfully, but tells the trackers that each of its neighbors takes a whole stream from it.
 class Slanderer final : public Conduct {
  public:
-  void amend(Instant now, tracking::Statement& statement) override;
+  bool amend(Instant now, tracking::Statement& statement) override;
 };
 
 }  // namespace mixcast::lab

@@ -76,7 +76,7 @@ struct WatchPage::Site {
   std::uint16_t last_guest = 0;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(next_guest());
+    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(request, next_guest());
     if (request.path == folder + "poster") return poster;
     if (request.path == folder + "event.json") {
       return {.type = "application/json",
@@ -122,6 +122,12 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
 }
 
 TunnelMail& WatchPage::connect_mail() { return site_->sockets.connect_mail(server_); }
+
+// The rest is for keyframes and repairs. Without a floor, nobody could join an event that is full.
+void WatchPage::share_uplink(Rate uplink, Rate used) {
+  const Rate unused{uplink.bits_per_second - used.bits_per_second};
+  server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
+}
 
 void WatchPage::update(const News& news) {
   server_.post([site = site_, news] { site->note(news); });

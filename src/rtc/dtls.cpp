@@ -1,6 +1,7 @@
 #include "rtc/dtls.h"
 
 #include <openssl/err.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <utility>
@@ -16,6 +17,8 @@ using Freed = decltype([](auto* pointer) { kFree(pointer); });
 
 // What every browser has (RFC 8827).
 constexpr const char* kCipher = "ECDHE-ECDSA-AES128-GCM-SHA256";
+// The caller chooses, and a larger curve would cost us ten times as much.
+constexpr const char* kCurves = "X25519:P-256";
 constexpr unsigned kFirstResendUs = 300'000;
 // A hello with a post-quantum key share takes a tenth of this.
 constexpr long kMaxHandshakeMessage = 16'384;
@@ -24,7 +27,7 @@ constexpr long kMaxHandshakeMessage = 16'384;
 // records and many hellos. An honest caller's only sealed record ends the handshake.
 constexpr std::size_t kHandshakeAllowance = 48'000;
 constexpr std::size_t kReadBuffer = 17'000;
-constexpr std::size_t kRecordHeader = 13;
+constexpr std::size_t kRecordHeader = Records::kHeader;
 
 // What OpenSSL reads and writes during one call.
 struct Wire {
@@ -123,6 +126,28 @@ std::size_t bytes_kept_of(ByteView datagram) {
   return kept;
 }
 
+// RFC 5246, section 6.3.
+Records::KeyBlock key_block_of(const SSL* ssl) {
+  std::array<std::uint8_t, SSL_MAX_MASTER_KEY_LENGTH> master;
+  std::array<std::uint8_t, 2 * SSL3_RANDOM_SIZE> randoms;
+  SSL_SESSION_get_master_key(SSL_get_session(ssl), master.data(), master.size());
+  SSL_get_server_random(ssl, randoms.data(), SSL3_RANDOM_SIZE);
+  SSL_get_client_random(ssl, randoms.data() + SSL3_RANDOM_SIZE, SSL3_RANDOM_SIZE);
+  const ByteView label = bytes_of("key expansion");
+
+  const std::unique_ptr<EVP_PKEY_CTX, Freed<EVP_PKEY_CTX_free>> prf{
+      EVP_PKEY_CTX_new_id(EVP_PKEY_TLS1_PRF, nullptr)};
+  Records::KeyBlock keys;
+  std::size_t size = keys.size();
+  MIXCAST_CHECK(
+      EVP_PKEY_derive_init(prf.get()) == 1 && EVP_PKEY_CTX_set_tls1_prf_md(prf.get(), EVP_sha256()) == 1 &&
+      EVP_PKEY_CTX_set1_tls1_prf_secret(prf.get(), master.data(), master.size()) == 1 &&
+      EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), label.data(), static_cast<int>(label.size())) == 1 &&
+      EVP_PKEY_CTX_add1_tls1_prf_seed(prf.get(), randoms.data(), randoms.size()) == 1 &&
+      EVP_PKEY_derive(prf.get(), keys.data(), &size) == 1);
+  return keys;
+}
+
 }  // namespace
 
 struct DtlsSession::State {
@@ -138,7 +163,6 @@ struct DtlsSession::State {
 
   Wire wire;
   std::unique_ptr<SSL, Freed<SSL_free>> ssl;
-  bool ended = false;
   std::size_t allowance = kHandshakeAllowance;
 };
 
@@ -149,41 +173,52 @@ DtlsSession::~DtlsSession() = default;
 
 void DtlsSession::receive(ByteView datagram, const DatagramSink& send,
                           const std::function<void(ByteSpan)>& deliver) {
-  if (established() && !is_well_formed(datagram)) return;
+  if (ended_ || (established() && !is_well_formed(datagram))) return;
+  if (!established()) return advance_handshake(datagram, send);
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  for (ByteView rest = datagram; !rest.empty() && !ended_;) {
+    const ByteView record = rest.first(kRecordHeader + (rest[11] << 8 | rest[12]));
+    rest = rest.subspan(record.size());
+    const auto plaintext = records_->open(record, buffer);
+    if (!plaintext) continue;
+    // OpenSSL sees nothing else: a second handshake could make it keep all that the allowance has kept out.
+    if (record[0] == SSL3_RT_HANDSHAKE && !plaintext->empty() && plaintext->front() == SSL3_MT_FINISHED) {
+      if (state_) advance_handshake(record, send);
+      continue;
+    }
+    state_.reset();
+    ended_ = record[0] != Records::kApplicationData;  // A browser sends an alert only to close.
+    if (!ended_) deliver(*plaintext);
+  }
+}
+
+// Once the handshake has ended, it only repeats our last flight for a caller that repeats its Finished.
+void DtlsSession::advance_handshake(ByteView datagram, const DatagramSink& send) {
   const std::size_t kept = established() ? 0 : bytes_kept_of(datagram);
   if (kept > state_->allowance) return;
   state_->allowance -= kept;
+  SSL* const ssl = state_->ssl.get();
   state_->wire.incoming = datagram;
-  std::array<std::uint8_t, kMaxDatagram> plaintext;
-  while (!state_->ended) {
-    state_->wire.send = &send;
-    const int size = SSL_read(state_->ssl.get(), plaintext.data(), plaintext.size());
-    if (size <= 0) {
-      state_->ended = SSL_get_error(state_->ssl.get(), size) != SSL_ERROR_WANT_READ;
-      break;
-    }
-    deliver(ByteSpan{plaintext}.first(size));
-  }
+  state_->wire.send = &send;
+  std::uint8_t early_data = 0;  // No honest caller sends any before it has our last flight.
+  ended_ = SSL_get_error(ssl, SSL_read(ssl, &early_data, 1)) != SSL_ERROR_WANT_READ;
   state_->wire.incoming = {};
+  if (!established() && SSL_is_init_finished(ssl) != 0) records_.emplace(key_block_of(ssl));
   // What is left in the thread's queue would be taken for the next session's failure.
   if (ERR_peek_error() != 0) ERR_clear_error();
 }
 
 void DtlsSession::write(ByteView plaintext, const DatagramSink& send) {
-  if (state_->ended || !established()) return;
-  state_->wire.send = &send;
-  state_->ended = SSL_write(state_->ssl.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0;
-  if (state_->ended) ERR_clear_error();
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  if (!ended_ && established()) send(records_->seal(plaintext, buffer));
 }
 
 void DtlsSession::resend(const DatagramSink& send) {
+  if (established()) return;
   state_->wire.send = &send;
-  state_->ended = state_->ended || DTLSv1_handle_timeout(state_->ssl.get()) < 0;
+  ended_ = ended_ || DTLSv1_handle_timeout(state_->ssl.get()) < 0;
   ERR_clear_error();
 }
-
-bool DtlsSession::established() const { return SSL_is_init_finished(state_->ssl.get()) != 0; }
-bool DtlsSession::ended() const { return state_->ended; }
 
 struct DtlsListener::Context {
   std::unique_ptr<SSL_CTX, Freed<SSL_CTX_free>> ssl{SSL_CTX_new(DTLS_server_method())};
@@ -193,6 +228,7 @@ struct DtlsListener::Context {
 DtlsListener::DtlsListener() : context_(std::make_unique<Context>()) {
   SSL_CTX* context = context_->ssl.get();
   MIXCAST_CHECK(context != nullptr && SSL_CTX_set_cipher_list(context, kCipher) == 1);
+  MIXCAST_CHECK(SSL_CTX_set1_groups_list(context, kCurves) == 1);
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
