@@ -264,7 +264,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
   }
   if (!roster_.find(from)) {
     if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
-    if (!from.browser) newest_member_ = from;
+    if (!from.browser) newest_members_ = {from, newest_members_[0]};
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
@@ -317,13 +317,14 @@ Batch Tracker::first_batch(Instant now, const Address& from) {
       std::clamp<std::size_t>(std::lround(2 * room * roster_.open_share()), kLeastOpenHosts, room);
   for (const Member* member : roster_.draw(now, {.address = from}, count))
     batch.candidates.push_back(member->contact);
-  const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
-  for (const Member* member : roster_.draw(now, untested, kMaxStrangers - 1)) {
-    batch.strangers.push_back(member->contact.address);
+  // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
+  for (const auto& address : newest_members_) {
+    if (const Member* member = address && address != from ? roster_.find(*address) : nullptr)
+      batch.strangers.push_back(member->contact.address);
   }
-  if (const Member* newest =
-          newest_member_ && newest_member_ != from ? roster_.find(*newest_member_) : nullptr)
-    batch.strangers.push_back(newest->contact.address);
+  const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers - batch.strangers.size()))
+    batch.strangers.push_back(member->contact.address);
   return batch;
 }
 

@@ -120,7 +120,7 @@ class Tracker final : public Node {
   tracking::Outbox outbox_;
   tracking::Load load_;
   FairRate copies_;
-  std::optional<Address> newest_member_;
+  std::array<std::optional<Address>, 2> newest_members_;
   TrackerStats stats_;
   Instant first_announced_ = kNever;
   Instant viewer_reached_ = kLongAgo;

@@ -256,8 +256,9 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
   }
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
-  // The echo of a new cookie asks for the batch that comes with introductions.
-  if (!reply.proven && wanting_ && !echo_asks_) {
+  // The echo of a new cookie asks for the batch that comes with introductions. A symmetric NAT shows only in
+  // the second tracker's answer, and then the batch that the first echo asked for is out of reach.
+  if (!reply.proven && wanting_ && (!echo_asks_ || reach() == Reach::kSymmetric)) {
     session.ask_for_candidates();
     echo_asks_ = true;
     last_ask_ = now;
@@ -312,7 +313,8 @@ void TrackerClient::note_knock(PeerId caller) {
   const bool was_open = nat_.open();
   nat_.note_knock(caller);
   if (was_open == nat_.open()) return;
-  for (TrackerSession& session : sessions_) session.report_soon();
+  // Viewers that can reach only open hosts are waiting for this news.
+  for (TrackerSession& session : sessions_) session.report_now();
 }
 
 void TrackerClient::note_version(const Datagram& datagram) {

@@ -151,6 +151,33 @@ TEST_F(MixedHomes, ViewersFindOutTheirNat) {
   EXPECT_EQ(share_believing(NatKind::kSymmetric, Reach::kSymmetric), 1);
 }
 
+// In a crowd, all who could reach only open hosts piled up at the few that were known.
+TEST(Candidates, AnOpenHostIsOfferedAsSuchOnceTwoOthersHaveJoined) {
+  World world;
+  world.start_event();
+  world.add_audience(100, {.nat = NatKind::kPortRestricted});
+  const Host& open = *world.add_audience(1)[0];
+  for (int i = 0; i < 2; ++i) {
+    world.run_for(100ms);
+    world.add_viewer({.nat = NatKind::kPortRestricted});
+  }
+  world.run_for(100ms);
+  const Host& joiner = world.add_viewer();
+  world.run_for(50ms);
+  EXPECT_THAT(joiner.batches.at(0).contacts, Contains(open.contact));
+}
+
+// Its first echo leaves before it knows, and brings hosts that it cannot reach.
+TEST_F(MixedHomes, ASymmetricJoinerAsksForOpenHostsAsSoonAsItKnows) {
+  world.tracker(1).line.delay += 5ms;
+  const Host& joiner = world.add_viewer({.nat = NatKind::kSymmetric});
+  world.run_for(150ms);
+  const auto is_open = [&](const Contact& each) {
+    return world.host_at(each.address).line.nat == NatKind::kNone;
+  };
+  EXPECT_EQ(std::ranges::count_if(joiner.batches.back().contacts, is_open), tracking::kMaxCandidates);
+}
+
 TEST_F(MixedHomes, OnlyReachablePairsAreMade) {
   const auto has_nat = [](const Host& host) { return host.line.nat != NatKind::kNone; };
   const auto symmetric = [](const Host& host) { return host.line.nat == NatKind::kSymmetric; };
