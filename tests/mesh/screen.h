@@ -25,6 +25,12 @@ class Screen {
     arrivals_.emplace(born + age, Segment{.id = id, .born = EventTime{born}, .media = std::move(media)});
   }
 
+  // A first packet of it has come.
+  void begin(SegmentId id) {
+    const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
+    store.add(now(), {lab::stand_in_crypto(), {}, true}, header, now() - time + id * frame_);
+  }
+
   // A neighbor says that it has decoded all that is 200 ms old.
   void advertise() {
     const SegmentId newest = (time - 200ms) / frame_;
