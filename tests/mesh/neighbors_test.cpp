@@ -43,6 +43,12 @@ TEST(FailureDetector, WaitsOutJitterAndStillFindsTheDead) {
   EXPECT_TRUE(path.detector.suspect(path.last + 500ms, Cadence::kKeepalive));
 }
 
+TEST(FailureDetector, LearnsAPathsJitterFromItsFirstFewDatagrams) {
+  FailureDetector detector{kStart, 0ms};
+  for (const Duration queued : {0ms, 30ms, 0ms, 30ms}) detector.note_arrival(kStart, queued);
+  EXPECT_GT(detector.jitter(), 15ms);
+}
+
 TEST(FailureDetector, TakesAChokedSupplierForSilent) {
   FailureDetector detector{kStart, 0ms};
   Instant now = kStart;

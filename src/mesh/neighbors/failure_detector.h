@@ -29,7 +29,10 @@ class FailureDetector {
 
   // The datagram took `queued` longer than the fastest on this path.
   void note_arrival(Instant arrived, Duration queued) {
-    jitter_ += (std::chrono::abs(queued - std::exchange(queued_, queued)) - jitter_) / 16;
+    const Duration change = std::chrono::abs(queued - std::exchange(queued_, queued));
+    // A plain mean at first, or a joiner would take a busy radio for a calm line for seconds.
+    if (arrivals_ > 0) jitter_ += (change - jitter_) / (arrivals_ + kGuessWeight);
+    arrivals_ = std::min(arrivals_ + 1, kJitterSamples - kGuessWeight);
     fresh_ = std::max(fresh_, arrived - std::max<Duration>(queued - kChoked, 0ms));
   }
 
@@ -54,7 +57,11 @@ class FailureDetector {
   // The neighbor writes the stamps that the jitter is measured by.
   static constexpr Duration kWidestMargin = 400ms;
 
+  static constexpr int kJitterSamples = 16;
+  static constexpr int kGuessWeight = 2;
+
   Instant fresh_;
+  int arrivals_ = 0;
   Duration queued_{};
   Duration jitter_{};
 };
