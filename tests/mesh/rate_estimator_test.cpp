@@ -30,7 +30,7 @@ TEST(Probe, TakesTheMedianOfWhatItsWitnessesSaw) {
 
   ASSERT_TRUE(probe.over(now));
   RateEstimator estimator;
-  estimator.note_probe(probe.result(0).value());
+  estimator.note_probe(probe.result(0).value(), Rate::kbps(1'250));
   EXPECT_NEAR(estimator.rate().to_kbps(), 3'850, 150);
 }
 
@@ -48,6 +48,31 @@ TEST(Probe, IsRepeatedEverMoreSeldomIfNobodyAnswers) {
   EXPECT_LT(probes, 15);
 }
 
+// The bytes that a viewer's first probe sends, with no lead-in.
+double first_load(Rate stream, const ProbePaths& paths) {
+  Uplink uplink(std::nullopt, std::nullopt);
+  uplink.set_stream_rate(stream);
+  const Instant now{1h};
+  uplink.start_probe(now, std::array{NeighborId{0, 1}}, paths);
+  while (!uplink.poll_ping(now)) uplink.note_sent(now, 100);
+  double bytes = 0;
+  for (; uplink.wants_load(); bytes += 100) uplink.note_sent(now, 100);
+  return bytes;
+}
+
+// One that drowned in the noise was followed by others that were sized by its result.
+TEST(Probe, TheFirstIsSizedForTheJitterAndTheStream) {
+  const double calm = first_load(Rate::kbps(2'500), {.sinks = 6});
+  EXPECT_LT(calm, 7'000);
+  EXPECT_GT(first_load(Rate::kbps(2'500), {.sinks = 6, .jitter = 20ms}), 4 * calm);
+  EXPECT_GT(first_load(Rate::kbps(8'000), {.sinks = 6}), 3 * calm);
+}
+
+TEST(Probe, DoesNotFloodItsOnlySink) {
+  const Rate stream = Rate::kbps(1'000);
+  EXPECT_LE(first_load(stream, {.sinks = 1, .jitter = 20ms}), stream.bytes_in(150ms));
+}
+
 // A line of 4 Mbit/s whose buffer overflows, and three neighbors.
 class ShortQueue : public ::testing::Test {
  protected:
@@ -62,7 +87,8 @@ class ShortQueue : public ::testing::Test {
     estimator.note_probe({.bytes = bytes,
                           .sending = sending.time_for(bytes),
                           .growth = 40ms - sending.time_for(bytes),
-                          .witnesses = 3});
+                          .witnesses = 3},
+                         Rate::kbps(1'250));
   }
   // It has lost 8 of 40.
   void hear_from(std::uint16_t link, Duration queued) {

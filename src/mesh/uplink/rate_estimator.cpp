@@ -9,8 +9,6 @@ namespace mixcast {
 namespace {
 
 constexpr Rate kLeast = Rate::kbps(200);
-// What the first probe is sized for.
-constexpr Rate kModest = Rate::kbps(1'250);
 constexpr double kHeadroom = 0.97;
 // The standard error that an estimate may have.
 constexpr double kPrecision = 0.05;
@@ -52,11 +50,11 @@ bool RateEstimator::congested() const {
   return state_ == State::kYielding ? !diminished() : state_ == State::kDraining || anchor_.has_value();
 }
 
-void RateEstimator::note_probe(const Probe::Result& result) {
+void RateEstimator::note_probe(const Probe::Result& result, Rate expected) {
   const Duration span = std::max(result.sending + std::max<Duration>(result.growth, 0ms), wire::kStampStep);
-  // A probe is sized for the rate that we believe. Far beyond that, it shows noise, a burst allowance or a
+  // A probe is sized for the rate that we expect. Far beyond that, it shows noise, a burst allowance or a
   // lie.
-  const Rate credible = std::min(std::max(rate_, kModest) * (result.witnesses > 2 ? 4 : 1.5), ceiling());
+  const Rate credible = std::min(std::max(rate_, expected) * (result.witnesses > 2 ? 4 : 1.5), ceiling());
   const auto rate_over = [&](Duration time) {
     return std::clamp(Rate::of(result.bytes - result.lost_bytes, time) * kHeadroom, kLeast, credible);
   };
@@ -64,7 +62,7 @@ void RateEstimator::note_probe(const Probe::Result& result) {
   const double precision = kPrecision * to_ms(span) / to_ms(std::max(result.error, wire::kStampStep));
   evidence_ += std::max(precision * precision, 0.2);
   grew_ = rate_over(span) > rate_ * kClearly;
-  grew_ ? replace(std::max(rate_, rate_over(span + result.error))) : add_result(rate_over(span));
+  grew_ ? replace(rate_over(span)) : add_result(rate_over(span));
   MIXCAST_TRACE("uplink.probed", {"rate_kbps", rate_}, {"bytes", result.bytes},
                 {"lost_bytes", result.lost_bytes}, {"growth_ms", result.growth}, {"error_ms", result.error},
                 {"witnesses", result.witnesses});

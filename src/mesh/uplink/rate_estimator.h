@@ -40,7 +40,7 @@ class RateEstimator {
   // A probe would now measure a queue that it did not make.
   [[nodiscard]] bool congested() const;
 
-  void note_probe(const Probe::Result& result);
+  void note_probe(const Probe::Result& result, Rate expected);
   // If the modem's buffer needs a pause: when it will have drained.
   [[nodiscard]] std::optional<Instant> note_reading(Instant now, const QueueGauge::Reading& reading,
                                                     const QueueGauge& gauge, const SendHistory& history);

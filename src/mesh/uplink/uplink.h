@@ -9,13 +9,20 @@
 
 namespace mixcast {
 
+// What is known of the paths that a probe will take.
+struct ProbePaths {
+  int sinks = 1;      // How many of its witnesses may be sent the load.
+  Duration jitter{};  // Of the noisiest.
+};
+
 // One pacer for all neighbors, and the rate that it runs at. It connects the parts, and decides when to
 // probe:
 //
 //   echoes -> QueueGauge --readings--> RateEstimator --rate--> Pacer
 //   pings  -> Probe ------results---->
 //
-// A probe is sized by the noise that the last one met, so a clean line is measured in a few dozen packets.
+// A probe is sized by the noise that the last one met, so a clean line is measured in a few dozen packets. It
+// is also bounded by the stream's rate, which is all that a neighbor's downlink is known to carry.
 // While the estimate is in doubt, probes follow each other, padded as needed. After that they ride on bursts
 // of coded packets, which cost nothing, and padding is held to a few kbit/s.
 class Uplink {
@@ -36,6 +43,7 @@ class Uplink {
   [[nodiscard]] Instant resume_at() const { return pacer().resume_at(); }
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
+  void set_stream_rate(Rate rate) { stream_ = rate; }
   void note_sent(Instant now, std::size_t bytes);
   // Bytes that left without waiting for the pacer, on another's behalf.
   void note_overhead(Instant now, std::size_t bytes);
@@ -46,7 +54,7 @@ class Uplink {
 
   [[nodiscard]] bool probe_due(Instant now) const;
   // The witnesses begin with those who may be sent the load. There is at least one.
-  void start_probe(Instant now, std::span<const NeighborId> witnesses);
+  void start_probe(Instant now, std::span<const NeighborId> witnesses, const ProbePaths& paths = {});
   // It is to be sent at once.
   [[nodiscard]] std::optional<Probe::Ping> poll_ping(Instant now);
   void note_ping_sent(std::uint16_t link_counter) { probe_->note_ping_sent(link_counter); }
@@ -60,11 +68,13 @@ class Uplink {
  private:
   [[nodiscard]] const Pacer& pacer() const { return wants_load() ? probe_pacer_ : pacer_; }
   [[nodiscard]] Rate probe_pace() const;
-  [[nodiscard]] std::int64_t probe_load() const;
+  [[nodiscard]] std::int64_t probe_load(Duration error) const;
+  [[nodiscard]] Rate expected() const;
   [[nodiscard]] Duration rest(bool riding) const;
   void end_probe(Instant now);
 
   Rate cap_;
+  Rate stream_;  // Zero until it is known.
   Pacer pacer_;
   SendHistory history_;
   QueueGauge gauge_;
