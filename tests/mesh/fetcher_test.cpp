@@ -96,6 +96,21 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   EXPECT_NE(plan().at(0).slack, std::nullopt);
 }
 
+TEST_F(Fetching, AJoinerOrdersLessAtOnceThanAViewerThatPlays) {
+  const auto packets_ordered = [&](bool playing) {
+    situation_.playing = playing;
+    situation_.first_wanted = kNewest - 60;
+    fetcher_.clear();
+    hear_advert();
+    int packets = 0;
+    for (int round = 0; round < 10; ++round) {
+      for (const wire::RepairOrder& order : plan()) packets += order.count;
+    }
+    return packets;
+  };
+  EXPECT_LT(packets_ordered(false), packets_ordered(true) * 2 / 3);
+}
+
 TEST_F(Fetching, ALiveSegmentIsDueAtTheLiveAgeThoughItPlaysLater) {
   situation_.first_wanted = kNewest - 25;
   hear_advert();

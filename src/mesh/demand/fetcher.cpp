@@ -10,11 +10,17 @@ constexpr std::size_t kMaxWants = 1024;
 constexpr int kKeyframeSize = 4;
 
 // So much of the stream may be on order. The window closes as our downlink's queue or its loss nears these.
-constexpr Duration kWindow = 700ms;
-constexpr Duration kFullQueue = 250ms;
+struct Window {
+  Duration most;
+  Duration least;
+  Duration full_queue;
+};
+// A smaller least would leave a short buffer idle for part of each round trip.
+constexpr Window kWindow{700ms, 250ms, 250ms};
+// A joiner has no picture to save, and its queue would hold up the lanes that bring the next keyframe.
+constexpr Window kJoinersWindow{400ms, 0ms, 60ms};
 constexpr double kUsualLoss = 0.04;
 constexpr double kFullLoss = 0.16;
-constexpr Duration kLeastWindow = 250ms;  // Less would leave a short buffer idle for part of a round trip.
 constexpr int kLeastPackets = 16;
 // Packets for which the window must have room, and which any neighbor is asked for if the picture waits.
 constexpr int kBatch = 4;
@@ -135,7 +141,7 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
   const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, tuning::kLiveAge);
   int may_block = picture_waits(situation) && is_on(Rule::kRescue) ? kMostBlocking : 0;
-  int room = window(now, clock);
+  int room = window(now, clock, situation.playing);
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;
   bool blocked = false;
@@ -218,11 +224,12 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
 }
 
 // How many more packets may be ordered.
-int Fetcher::window(Instant now, Instant clock) const {
-  const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(kFullQueue),
+int Fetcher::window(Instant now, Instant clock, bool playing) const {
+  const Window& limits = playing ? kWindow : kJoinersWindow;
+  const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(limits.full_queue),
                                    (neighbors_.inbound_loss() - kUsualLoss) / (kFullLoss - kUsualLoss));
-  int room =
-      std::max(packets_in(std::max(from_ms(to_ms(kWindow) * (1 - fullness)), kLeastWindow)), kLeastPackets);
+  int room = std::max(packets_in(std::max(from_ms(to_ms(limits.most) * (1 - fullness)), limits.least)),
+                      kLeastPackets);
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }

@@ -67,7 +67,7 @@ class Fetcher {
   [[nodiscard]] Want* find(SegmentId id);
   Want* add(SegmentId id, Instant born);
   void close(Instant now, Want& want, const HeldSegment& segment);
-  [[nodiscard]] int window(Instant now, Instant clock) const;
+  [[nodiscard]] int window(Instant now, Instant clock, bool playing) const;
   [[nodiscard]] int deficit(SegmentId id, const Situation& situation) const;
   [[nodiscard]] int packets_in(Duration span) const;
   [[nodiscard]] bool counts_on(Instant clock, const Want& want, wire::Lane lane);
