@@ -177,6 +177,23 @@ TEST_F(Fetching, AnOrderRunsOutHoweverSlowItsSupplierClaimsToBe) {
   EXPECT_EQ(plan().size(), 4U);
 }
 
+TEST_F(Fetching, ANewcomerTakesUrgentRoomOnlyForItsHomeLane) {
+  wire::Offer offer{.urgent_room = wire::kLanes};
+  offer.lanes.fill({100ms, UINT8_MAX});
+  neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest}}, offer);
+  const auto lanes_ordered = [&](Duration waited) {
+    situation_ = {.waited = waited};
+    lanes_.tick(now_, situation_);
+    lanes_.plan(now_, situation_);
+    wire::Status status;
+    lanes_.add_orders(other_.id, status);
+    return status.orders;
+  };
+  EXPECT_THAT(lanes_ordered(0s),
+              testing::ElementsAre(testing::Field(&wire::StandingOrder::lane, lanes_.home())));
+  EXPECT_GT(lanes_ordered(2s).size(), 1U);
+}
+
 // Such an order would be granted, owe nothing, and so never be moved.
 TEST_F(Fetching, NoLaneBeginsAtAMadeUpNumber) {
   hear_advert();

@@ -71,6 +71,7 @@ class Lanes {
   std::array<Instant, wire::kLanes> sealed_until_{};
   std::array<Instant, wire::kLanes> content_{};  // When each was last not urgent.
   bool waiting_ = false;
+  bool newcomer_ = false;
 
   Instant moved_until_ = kLongAgo;  // Paces the moves that are only for the better.
   Instant next_plan_ = kLongAgo;
