@@ -73,6 +73,23 @@ TEST(OriginPolicy, ARootsQueueDoesNotCountAsDistance) {
   EXPECT_EQ(handicap_at(300ms), idle);
 }
 
+TEST(Supplier, OffersItsLastSeatOnlyToACaptiveViewer) {
+  const auto room_for = [](bool captive) {
+    Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, 1, {}};
+    Store store;
+    ViewerPolicy policy{false};
+    const Credits credits{8};
+    Supplier supplier{neighbors, store, credits, policy};
+    store.hear_pace(Rate::kbps(2500), 33ms);
+    supplier.tick(kNow, Rate::kbps(5000), ControlLoad::kCalm);
+    wire::Status status;
+    supplier.describe(kNow, Neighbor{.offer = {.captive = captive}}, status);
+    return status.offer.room;
+  };
+  EXPECT_EQ(room_for(false), 0);
+  EXPECT_GT(room_for(true), 0);
+}
+
 // After an origin's restart, viewers on slow lines evicted their receivers for the statuses that it caused.
 TEST(Supplier, ABurstOfControlTrafficCrowdsPlacesButTakesNoneAway) {
   const auto offer_beside = [](Rate control, Duration lasting = 0s) {
