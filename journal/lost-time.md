@@ -6,7 +6,7 @@ for every design below, and the traces.
 
 | Cause | Runs | Mended by |
 | --- | --- | --- |
-| A joiner never played | 16 | [The cold start](cold-start.md), and the origin's rate |
+| A joiner never played | 16 | [A quicker start](quick-start.md), and the origin's rate |
 | Only the origin held a segment, for seconds | about 9 | Seeding |
 | A narrow downlink never caught up | about 8 | The window, and what is waited for after a cut |
 | Two hiccups were taken for a cut | 4 | Joining them |

@@ -64,3 +64,8 @@ We guessed that joiners were too meek. Every rule that let them push harder made
   by an age of 4.8 s. So they wait for the second, and `start_p99_ms` is 9.0 to 10.6 s on six seeds, where it was 9.2 to 15.5.
 - **Finals' p99** is made of the first 4 s too: six lanes after 0.7 s, no upload for a backlog, and up to 1 s until a keyframe.
 - **The larger table of links costs a shortage.** On `overload.toml` (200 viewers, 1,800 ms, 24 seeds) `patchy_share` rose from 3.9 to 5.4%. With that change alone it is 6.7%, and 5.3% with 39 links.
+
+## A second reader
+
+Two calls in `rate_estimator_test.cpp` now pass the rate that was a constant, and are as strict. The new tests failed with their fixes undone.
+The guarded stranger can be one of the two newest members, which wastes a knock.
