@@ -68,4 +68,4 @@ We guessed that joiners were too meek. Every rule that let them push harder made
 ## A second reader
 
 Two calls in `rate_estimator_test.cpp` now pass the rate that was a constant, and are as strict. The new tests failed with their fixes undone.
-The guarded stranger can be one of the two newest members, which wastes a knock.
+One fault was mended: the guarded stranger could be one of the two newest members, which wasted a knock.

@@ -323,8 +323,11 @@ Batch Tracker::first_batch(Instant now, const Address& from) {
       batch.strangers.push_back(member->contact.address);
   }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
-  for (const Member* member : roster_.draw(now, untested, kMaxStrangers - batch.strangers.size()))
-    batch.strangers.push_back(member->contact.address);
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers)) {
+    const Address& address = member->contact.address;
+    if (batch.strangers.size() < kMaxStrangers && std::ranges::count(batch.strangers, address) == 0)
+      batch.strangers.push_back(address);
+  }
   return batch;
 }
 

@@ -167,6 +167,18 @@ TEST(Candidates, AnOpenHostIsOfferedAsSuchOnceTwoOthersHaveJoined) {
   EXPECT_THAT(joiner.batches.at(0).contacts, Contains(open.contact));
 }
 
+TEST(Candidates, AJoinerKnocksAtThreeDifferentStrangers) {
+  World world{1};  // Each tracker names its own.
+  world.start_event();
+  world.add_audience(3, {.nat = NatKind::kPortRestricted});
+  std::map<Address, std::set<Address>> sent_to;
+  world.wiretap = [&](const Packet& packet) { sent_to[packet.from].insert(packet.to); };
+  for (const Host* joiner : world.add_audience(10, {.nat = NatKind::kPortRestricted})) {
+    const auto is_viewer = [&](const Address& to) { return world.host_at(to).viewer != nullptr; };
+    EXPECT_EQ(std::ranges::count_if(sent_to[joiner->contact.address], is_viewer), 3);
+  }
+}
+
 // Its first echo leaves before it knows, and brings hosts that it cannot reach.
 TEST_F(MixedHomes, ASymmetricJoinerAsksForOpenHostsAsSoonAsItKnows) {
   world.tracker(1).line.delay += 5ms;
