@@ -96,6 +96,21 @@ TEST_F(Fetching, AJoinersBacklogHasNoDeadline) {
   EXPECT_NE(plan().at(0).slack, std::nullopt);
 }
 
+TEST_F(Fetching, AJoinerOrdersLessAtOnceThanAViewerThatPlays) {
+  const auto packets_ordered = [&](bool playing) {
+    situation_.playing = playing;
+    situation_.first_wanted = kNewest - 60;
+    fetcher_.clear();
+    hear_advert();
+    int packets = 0;
+    for (int round = 0; round < 10; ++round) {
+      for (const wire::RepairOrder& order : plan()) packets += order.count;
+    }
+    return packets;
+  };
+  EXPECT_LT(packets_ordered(false), packets_ordered(true) * 2 / 3);
+}
+
 TEST_F(Fetching, ALiveSegmentIsDueAtTheLiveAgeThoughItPlaysLater) {
   situation_.first_wanted = kNewest - 25;
   hear_advert();
@@ -186,6 +201,23 @@ TEST_F(Fetching, AnOrderRunsOutHoweverSlowItsSupplierClaimsToBe) {
   ASSERT_EQ(plan().size(), 4U);
   now_ += 1500ms;
   EXPECT_EQ(plan().size(), 4U);
+}
+
+TEST_F(Fetching, ANewcomerTakesUrgentRoomOnlyForItsHomeLane) {
+  wire::Offer offer{.urgent_room = wire::kLanes};
+  offer.lanes.fill({100ms, UINT8_MAX});
+  neighbors_.note_status_heard(now_, other_, {.holdings = {kNewest}}, offer);
+  const auto lanes_ordered = [&](Duration waited) {
+    situation_ = {.waited = waited};
+    lanes_.tick(now_, situation_);
+    lanes_.plan(now_, situation_);
+    wire::Status status;
+    lanes_.add_orders(other_.id, status);
+    return status.orders;
+  };
+  EXPECT_THAT(lanes_ordered(0s),
+              testing::ElementsAre(testing::Field(&wire::StandingOrder::lane, lanes_.home())));
+  EXPECT_GT(lanes_ordered(2s).size(), 1U);
 }
 
 // Such an order would be granted, owe nothing, and so never be moved.
