@@ -1,6 +1,7 @@
 """Stories with a standby origin. Viewers are killed, paused and cut off all the while."""
 
 import asyncio
+import json
 from signal import SIGKILL
 from time import monotonic as now
 
@@ -96,12 +97,21 @@ async def standby_blackout(s):
 
 @both_ways
 async def standby_half_filled(s):
-    """The acting origin dies 1.5 s after its partner came back with an empty disk. Later both fill up, and the event ends."""
+    """The acting origin dies 1.5 s after its partner came back with an empty disk. That one must wait, and fill up before it acts."""
     await open_under_churn(s)
     await s.at(30.3)
     await s.crash(s.failing(), 3, "empty")
     await asyncio.sleep(1.5)
+    killed = now()
     await s.crash(s.failing(), 6)
+    s.record.excused.append((killed - 2, now() + 2))  # No fit server was left, so the contract's rule for a lone origin applies.
+    owed = {line["segment"] for life in s.record.origins for time, line in life.lines("published") if time < killed}
+    while not any(origin.life.lines("published") for origin in s.origins.values()):
+        assert now() < killed + 15, "nobody took over"
+        await asyncio.sleep(0.01)
+    listing = await asyncio.to_thread(s.run, "archive", "list", "--data", s.acting().life.disk / "data")
+    lacking = owed - {json.loads(line)["segment"] for line in listing.splitlines()}
+    assert not lacking, f"{s.acting().life.name} acts while it lacks {len(lacking)} of {len(owed)} published segments"
     await s.at(66)
     await s.end_input()
     await s.at(82)
