@@ -18,6 +18,8 @@ constexpr Duration kCopyWait = 300ms;
 constexpr Duration kOverlap = 250ms;
 // The roots take some round trips to come, and what waits for them holds up the live segments.
 constexpr Duration kLongestBacklog = 100ms;
+// After a gap this long, as when no server was fit, to wait for the next keyframe would be worse than that.
+constexpr Duration kLongGap = 2s;
 // Roots that have let go of their orders take this long to come back. A lane without one would leave the
 // first segments short for everybody.
 constexpr Duration kRootWait = 1500ms;
@@ -136,7 +138,9 @@ void Partnership::splice(Instant now) {
                           : reserve_.next() != nullptr ? reserve_.next()->born
                                                        : now;
   const Instant heard = takeover_->predecessor_heard;
-  origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - kLongestBacklog), now);
+  const bool overdue = last != nullptr && now - earliest_birth_ > kLongGap;
+  const Duration backlog = overdue ? tuning::kStillLive : kLongestBacklog;
+  origin_.start_afresh(std::max(std::max(heard, reached) + kOverlap, now - backlog), now);
 }
 
 // What follows the break waits for the mark, or a crash could leave an archive that passes for whole.

@@ -166,6 +166,27 @@ TEST(Failover, ARestartedOriginWaitsForAsLongAsAPartnerWithMoreInputIsCatchingUp
   }
 }
 
+// The election takes most of the 2 s that a restart is excused, so the next keyframe may come too late.
+TEST(Failover, AfterBothWereDownThePictureIsBackWithinTwoSecondsOfTheRestart) {
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    Show show{{.copy_rate = Rate::kbps(250)}};
+    show.open();
+    show.run_for(phase);
+    show.restart(kB, {});
+    show.run_for(200ms);
+    show.kill(kA);
+    show.run_for(1s);
+    show.cut(kA, {kB}, Paths::kTcp);
+    show.start(kA);
+    show.run_for(1200ms);
+    ASSERT_FALSE(show.acts(kA) || show.acts(kB));
+    show.paths = {};
+    show.run_for(800ms);
+    EXPECT_LT(show.pause_in(2s), 2 * kFrameTime) << to_ms(phase);
+    show.heal_and_check();
+  }
+}
+
 TEST(Failover, APartnerThatCannotCatchUpIsWaitedForOnlyWhileItKeepsItsInput) {
   Show show{{.length = 4min}};
   show.open();
