@@ -73,6 +73,12 @@ std::uint64_t Secrets::tag_of(const Crypto& crypto, std::string_view seat) const
   return Reader{digest}.u64();
 }
 
+Tag Secrets::net_folder(const Crypto& crypto, EventTime issued) const {
+  std::array<std::uint8_t, 8> period;
+  Writer{period}.u64(issued.time_since_epoch() / kFolderPeriod);
+  return crypto.mac(crypto.derive(seed_, "safety net"), period);
+}
+
 EventKey own_issuer(const Crypto& crypto, const EventKey& event) {
   return crypto.event_key(crypto.derive(seed_of(event), "ticket issuer"));
 }

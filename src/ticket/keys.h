@@ -30,6 +30,8 @@ struct Envelope {
 [[nodiscard]] std::optional<Bytes> open(const Crypto& crypto, const Key& secret, std::uint64_t nonce,
                                         const Envelope& envelope);
 
+inline constexpr Duration kFolderPeriod = 1min;
+
 // All that it takes to check tickets and to issue passes.
 class Secrets {
  public:
@@ -46,6 +48,8 @@ class Secrets {
   [[nodiscard]] const PublicKeys& public_keys() const { return public_keys_; }
   // Tells seats apart without naming them.
   [[nodiscard]] std::uint64_t tag_of(const Crypto& crypto, std::string_view seat) const;
+  // Where the safety net serves those whose pass was issued then. It changes every kFolderPeriod.
+  [[nodiscard]] Tag net_folder(const Crypto& crypto, EventTime issued) const;
 
  private:
   Secrets(const Crypto& crypto, const Seed& seed, const Key& issuer);

@@ -1,5 +1,7 @@
 #include "ticket/pass.h"
 
+#include <functional>
+
 namespace mixcast::ticket {
 namespace {
 
@@ -35,6 +37,11 @@ bool is_authentic(const Crypto& crypto, const Key& key, PeerId holder, const Sig
 Pass read_pass(const SignedPass& held) {
   Reader in{held};
   return {.seat = in.u64(), .issued = EventTime{in.u48() * 1ms}, .expires = EventTime{in.u48() * 1ms}};
+}
+
+Tag mask_folder(const Crypto& crypto, const Digest& ticket, const SignedPass& held, Tag folder) {
+  std::ranges::transform(folder, crypto.mac(ticket, held), folder.begin(), std::bit_xor{});
+  return folder;
 }
 
 }  // namespace mixcast::ticket

@@ -25,4 +25,8 @@ using SignedPass = std::array<std::uint8_t, 8 + 6 + 6 + sizeof(Signature)>;
 // Unproven.
 [[nodiscard]] Pass read_pass(const SignedPass& held);
 
+// Hides or shows the name of the safety net's folder, which travels beside a pass. The ticket is the secret
+// that its holder and the tracker share, and the pass is never the same for two names.
+[[nodiscard]] Tag mask_folder(const Crypto& crypto, const Digest& ticket, const SignedPass& held, Tag folder);
+
 }  // namespace mixcast::ticket

@@ -341,7 +341,8 @@ Announce Announcer::announcement(Instant now, Session& session) {
                                         .token = announce.token,
                                         .spare_lanes = spare_lanes_,
                                         .beacon = *beacon_,
-                                        .siblings = siblings_of(session.address)});
+                                        .siblings = siblings_of(session.address),
+                                        .net_cap = config_.net_cap});
   }
   return announce;
 }

@@ -26,6 +26,7 @@ struct AnnouncerConfig {
   bool elected = false;                  // It begins only when it is appointed.
   std::optional<Key> ticket_issuer;      // Watching needs a ticket that this key has signed,
   bool own_tickets = false;              // or else one from ticket::own_issuer().
+  Rate net_cap;                          // See Claim.
 };
 
 // The outcome of an election.

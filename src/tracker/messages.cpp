@@ -39,6 +39,10 @@ class Encoder {
     ((bits |= (flag ? 1 : 0) << place++), ...);
     out_.u8(bits);
   }
+  // Unless it is set, the datagram ends here. So an event without a safety net spends nothing on one.
+  void last_flag(bool flag) {
+    if (flag) out_.u8(1);
+  }
   void count(const auto& list, std::size_t limit) {
     MIXCAST_CHECK(list.size() <= limit);
     out_.u8(list.size());
@@ -90,6 +94,10 @@ class Decoder {
     int bits = in_.u8();
     ((set(flag, bits & 1), bits >>= 1), ...);
     require(bits == 0);
+  }
+  void last_flag(bool& flag) {
+    flag = in_.remaining() > 0;
+    if (flag) require(in_.u8() == 1);
   }
   void count(auto& list, std::size_t limit) {
     const std::size_t size = in_.u8();
@@ -158,13 +166,15 @@ void layout(Io& io, Field<Io, Request>& request) {
            request.mapped_port, request.wants_pass, request.ticket);
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
-  io.flags(presence.waiting, presence.relay, presence.shed);
+  bool on_net = presence.net_rate != Rate{};
+  io.flags(presence.waiting, presence.relay, presence.shed, on_net);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
   io.millis(presence.decode_age);
   io.millis(presence.play_age);
   io.share(presence.on_time_share);
+  if (on_net) io.kbps(presence.net_rate);
   if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {
     layout(io, request.retelling->beacon);
@@ -200,10 +210,12 @@ void layout(Io& io, Field<Io, Reply>& reply) {
   if (reply.batch) layout(io, *reply.batch);
   if (reply.pass) {
     io.bytes(*reply.pass);
+    io.bytes(reply.net_folder);
     io.flags(reply.secrets);
     if (reply.secrets) layout(io, *reply.secrets);
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
+  io.last_flag(reply.net_closed);
 }
 
 template <typename Io>
@@ -228,6 +240,7 @@ void layout(Io& io, Field<Io, Claim>& claim) {
   io.u64(claim.siblings.secret);
   io.count(claim.siblings.addresses, kMaxSiblings);
   for (auto& address : claim.siblings.addresses) io.address(address);
+  io.kbps(claim.net_cap);
 }
 
 template <typename Io>
@@ -274,6 +287,10 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.retold_clock) io.time(*status.retold_clock);
   if (status.audience) layout(io, *status.audience);
   if (status.key) io.bytes(*status.key);
+  if (!status.audience) return;
+  bool on_net = status.audience->net_rate != Rate{};
+  io.last_flag(on_net);
+  if (on_net) io.kbps(status.audience->net_rate);
 }
 
 template <typename Io>

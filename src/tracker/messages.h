@@ -71,6 +71,7 @@ struct Reply {
   Edition edition = 0;
   bool proven = false;  // The request's cookie was good.
   Refusal refusal = Refusal::kNone;
+  bool net_closed = false;  // The request's `net_rate` does not fit under the cap.
   Duration heartbeat{};
   Duration wait{};  // Before the next request if refused, else before asking for candidates again.
   std::optional<EventTime> time;
@@ -79,6 +80,7 @@ struct Reply {
   std::optional<Address> origin;
   std::optional<Batch> batch;
   std::optional<ticket::SignedPass> pass;
+  Tag net_folder{};                         // With a pass, and masked: see ticket::mask_folder().
   std::optional<ticket::Envelope> secrets;  // With a relay's pass.
   std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
 };
@@ -110,6 +112,7 @@ struct Claim {
   int spare_lanes = 0;
   SignedBeacon beacon;
   Siblings siblings;
+  Rate net_cap;  // On what all viewers take from the safety net. Zero: none.
 };
 
 struct SignedClaim {

@@ -15,8 +15,9 @@ struct Presence {
   double on_time_share = 1;
   bool waiting = false;  // It has no picture yet, or has been told to wait.
   bool relay = false;
-  Duration play_age{};
   bool shed = false;  // It waits for a place, since upload is short.
+  Duration play_age{};
+  Rate net_rate;  // What it takes from the safety net, or would if it were let.
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.
@@ -44,6 +45,7 @@ struct AudienceSummary {
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
   int browsers = 0;  // Among the viewers.
+  Rate net_rate;     // From the safety net, in all.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };

@@ -5,6 +5,7 @@
 namespace mixcast::tracking {
 namespace {
 
+constexpr Rate kHighestBelievedNetRate = Rate::kbps(20'000);
 constexpr Duration kBandWidth = 16ms;
 // A neighborhood widens until it holds this many, so that its few members are not offered to everybody.
 constexpr std::size_t kLeastNeighborhood = 20;
@@ -59,6 +60,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.token = request.token;
   entry.reach = reach_of(from, request);
   entry.presence = request.presence;
+  if (!sibling) entry.presence.net_rate = book_net(request.presence.net_rate);
   count_in(entry, +1);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
@@ -130,12 +132,20 @@ int Roster::band_of(Duration round_trip) {
   return static_cast<int>(std::min<std::int64_t>(round_trip / kBandWidth, kBands - 1));
 }
 
+// All or nothing, so that a full net gives some viewers a whole stream, and not all of them a broken one.
+Rate Roster::book_net(Rate claim) const {
+  claim = std::min(claim, kHighestBelievedNetRate);
+  return net_cap_ == Rate{} || Rate{net_rate_.bits_per_second + claim.bits_per_second} <= net_cap_ ? claim
+                                                                                                   : Rate{};
+}
+
 std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const {
   return index_.hash_function()({browser.ip}) ^ token;
 }
 
 void Roster::count_in(const Entry& entry, int sign) {
   shed_ += sign * entry.presence.shed;
+  net_rate_.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   elsewhere_ += sign * entry.sibling.has_value();
   if (entry.address.browser) {
     browsers_ += sign;

@@ -83,6 +83,9 @@ class Roster {
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
   [[nodiscard]] int shed() const { return shed_; }
+  // What members take from the safety net. One that does not fit under the cap is entered with nothing.
+  [[nodiscard]] Rate net_rate() const { return net_rate_; }
+  void set_net_cap(Rate cap) { net_cap_ = cap; }
   [[nodiscard]] const Census& census() const { return census_; }
 
  private:
@@ -120,6 +123,7 @@ class Roster {
   static int pool_of(Supply supply, int reach, int band) {
     return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
   }
+  [[nodiscard]] Rate book_net(Rate claim) const;
   [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
   void count_in(const Entry& entry, int sign);
   void list(Index index);
@@ -141,6 +145,8 @@ class Roster {
   std::unordered_map<std::uint64_t, Address> browsers_by_name_;
   std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
+  Rate net_rate_;
+  Rate net_cap_;
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
   int open_ = 0;

@@ -58,6 +58,9 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
   (*seat)->second.held_until = now + kMissedHeartbeats * reply.heartbeat;
   if (!request.wants_pass) return Refusal::kNone;
   reply.pass = pass_for(now, *event.time, *seat);
+  reply.net_folder =
+      ticket::mask_folder(crypto_, (*seat)->second.ticket, *reply.pass,
+                          secrets_->net_folder(crypto_, ticket::read_pass(*reply.pass).issued));
   if (const auto& relay = (*seat)->second.relay) reply.secrets = secrets_->wrap(crypto_, *relay);
   return Refusal::kNone;
 }
@@ -131,6 +134,7 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   seat = {.holder = request.id,
           .address = from,
           .expires = now + (valid->expires - wall_clock),
+          .ticket = crypto_.hash(*text, {}),
           .handovers = seat.handovers};
   if (valid->relay) seat.relay = request.ticket->sender;
   by_address_[from] = found;

@@ -48,6 +48,7 @@ class TicketDesk {
     Instant expires = kLongAgo;  // Until the holder has shown its ticket here.
     Instant signed_at = kLongAgo;
     ticket::SignedPass pass{};
+    Digest ticket{};
     TokenBucket handovers;
     std::optional<Key> relay;  // To seal the secrets to.
   };

@@ -109,6 +109,7 @@ AudienceSummary Tracker::audience() const {
   AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
   summary.shed = roster_.shed();
   summary.browsers = roster_.browsers();
+  summary.net_rate = roster_.net_rate();
   // Most of those are not listed, and so unknown to the census.
   if (summary.shed > 0)
     summary.playing_share *= 1 - static_cast<double>(summary.shed) / std::max(summary.viewers, summary.shed);
@@ -130,6 +131,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
     if (accepted) first_announced_ = std::min(first_announced_, now);
+    if (accepted) roster_.set_net_cap(held->claim.net_cap);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
       desk_.take_secrets(*keys, *announce.secrets);
   }
@@ -268,13 +270,15 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     ++stats_.joins;
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
+  reply.net_closed = member.presence.net_rate == Rate{} && request.presence.net_rate > Rate{};
   reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
   count_report(request.presence);
-  if (from.browser)
-    tell_siblings(now, {.browser = from,
-                        .request = report_in(request),
-                        .heartbeat = reply.heartbeat,
-                        .seat = desk_.seat_of(from)});
+  if (from.browser) {
+    Request report = report_in(request);
+    report.presence = member.presence;  // With what it has been granted of the safety net.
+    tell_siblings(
+        now, {.browser = from, .request = report, .heartbeat = reply.heartbeat, .seat = desk_.seat_of(from)});
+  }
 
   if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
     const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;

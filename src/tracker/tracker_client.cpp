@@ -254,6 +254,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
     return true;
   }
+  if (reply.proven) net_closed_ = reply.net_closed;
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
   // The echo of a new cookie asks for the batch that comes with introductions. A symmetric NAT shows only in

@@ -81,6 +81,8 @@ class TrackerClient {
   [[nodiscard]] std::optional<Contact> origin() const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] const tracking::Wallet& wallet() const { return wallet_; }
+  // Whether a tracker has found no room for our `net_rate` under the organizer's cap.
+  [[nodiscard]] bool net_closed() const { return net_closed_; }
   [[nodiscard]] Reach reach() const;
   [[nodiscard]] Duration last_round_trip() const { return last_round_trip_; }
   // In plain words, if the last answer was in another version of the protocol.
@@ -142,6 +144,7 @@ class TrackerClient {
   Instant patience_ends_;
   bool leaving_ = false;
   bool asking_origin_ = false;
+  bool net_closed_ = false;
   std::optional<bool> reaches_browsers_;
 
   std::vector<TrackerNews> news_;

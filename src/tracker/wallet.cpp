@@ -31,6 +31,8 @@ void Wallet::handle_reply(Instant now, const Reply& reply) {
       !ticket::is_authentic(*crypto_, entry_->keys.passes, self_, *reply.pass))
     return;
   entry_->pass = reply.pass;
+  entry_->net_folder =
+      ticket::mask_folder(*crypto_, crypto_->hash(bytes_of(ticket_), {}), *reply.pass, reply.net_folder);
   if (reply.secrets)
     entry_->secrets = ticket::Secrets::unwrap(*crypto_, secret_, *reply.secrets, entry_->keys);
   entry_->renew_at = now + ticket::kRenewal;

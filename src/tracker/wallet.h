@@ -25,6 +25,8 @@ class Wallet {
 
   // Null in an event without tickets, too.
   [[nodiscard]] const ticket::SignedPass* pass() const;
+  // Only with a pass.
+  [[nodiscard]] const Tag& net_folder() const { return entry_->net_folder; }
   // Null unless the ticket is a relay's.
   [[nodiscard]] const ticket::Secrets* secrets() const {
     return entry_ && entry_->secrets ? &*entry_->secrets : nullptr;
@@ -39,6 +41,7 @@ class Wallet {
   struct Entry {
     ticket::PublicKeys keys;
     std::optional<ticket::SignedPass> pass;
+    Tag net_folder{};
     Instant renew_at = kLongAgo;
     std::optional<ticket::Flaw> flaw;
     bool standing_back = false;

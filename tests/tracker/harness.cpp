@@ -84,7 +84,8 @@ void World::restart_origin(Host& host, OriginOptions options) {
                                .wall_clock = kEpoch + now_ + options.wall_clock_error,
                                .last_stored = options.last_stored,
                                .key_is_new = options.key_is_new,
-                               .own_tickets = options.tickets};
+                               .own_tickets = options.tickets,
+                               .net_cap = options.net_cap};
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

@@ -59,6 +59,7 @@ struct OriginOptions {
   std::optional<EventTime> last_stored;
   bool key_is_new = false;
   bool tickets = false;
+  Rate net_cap;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

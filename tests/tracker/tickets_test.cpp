@@ -41,6 +41,23 @@ TEST_F(Tickets, ThePassComesWithTheAnswerToTheEcho) {
   EXPECT_FALSE(ticket::is_authentic(real_crypto(), key, PeerId{1}, *viewer.viewer->wallet().pass()));
 }
 
+TEST_F(Tickets, TheSafetyNetsFolderComesWithThePassAndNobodyOnThePathCanReadIt) {
+  Bytes seen;
+  world.wiretap = [&](const Packet& packet) {
+    seen.insert(seen.end(), packet.bytes.begin(), packet.bytes.end());
+  };
+  Host& viewer = join(ticket_of("ada"));
+  const auto secrets = ticket::Secrets::of_event(real_crypto(), world.key(),
+                                                 ticket::own_issuer(real_crypto(), world.key()).channel);
+  const Tag first = secrets.net_folder(real_crypto(), issued(viewer));
+  EXPECT_EQ(viewer.viewer->wallet().net_folder(), first);
+  EXPECT_TRUE(std::ranges::search(seen, first).empty());
+
+  world.run_for(100s);
+  EXPECT_NE(viewer.viewer->wallet().net_folder(), first);
+  EXPECT_EQ(viewer.viewer->wallet().net_folder(), secrets.net_folder(real_crypto(), issued(viewer)));
+}
+
 TEST_F(Tickets, NobodyOnThePathCanReadOrReplayOne) {
   const std::string ticket = ticket_of("ada");
   std::vector<Packet> seen;
