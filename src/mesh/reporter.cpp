@@ -13,7 +13,7 @@ Reporter::Reporter(Instant now, const Neighborhood& neighbors, const Store& stor
       relay_(relay),
       reported_(now) {}
 
-void Reporter::tick(Instant now, bool shed) {
+void Reporter::tick(Instant now, bool shed, Rate net_rate) {
   if (auto statement = exchange_.poll_statement(now, sources(now))) trackers_.state(std::move(*statement));
   const bool receiving = store_.flowing(now) || now - store_.last_verified() < 1s;
   if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
@@ -26,8 +26,9 @@ void Reporter::tick(Instant now, bool shed) {
                           .on_time_share = playback_.on_time_share(),
                           .waiting = !playback_.playing(),
                           .relay = relay_,
+                          .shed = shed,
                           .play_age = playback_.delay(),
-                          .shed = shed});
+                          .net_rate = net_rate});
   reported_ = now;
   reported_bytes_ = exchange_.counters().bytes_sent;
 }

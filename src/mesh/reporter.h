@@ -12,7 +12,7 @@ class Reporter {
   Reporter(Instant now, const Neighborhood& neighbors, const Store& store, Exchange& exchange,
            const Lanes& lanes, const Playback& playback, TrackerClient& trackers, bool relay);
 
-  void tick(Instant now, bool shed);
+  void tick(Instant now, bool shed, Rate net_rate);
 
  private:
   [[nodiscard]] tracking::Sources sources(Instant now) const;

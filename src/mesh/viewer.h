@@ -30,6 +30,13 @@ class Viewer final : public Node {
   // Replaces the `max_upload` of its config.
   void limit_upload(std::optional<Rate> most) { exchange_.limit_upload(most); }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
+
+  // The door for a safety net.
+  void handle_whole(Instant now, Body body);
+  void set_backing(const Backing& backing) { playback_.set_range((backing_ = backing).delay); }
+  [[nodiscard]] SegmentId first_wanted() const { return joiner_.first_wanted(); }
+  [[nodiscard]] const Playback& playback() const { return playback_; }
+
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
   [[nodiscard]] const Neighborhood& neighbors() const { return neighbors_; }
@@ -78,6 +85,7 @@ class Viewer final : public Node {
   Joiner joiner_;
   Reporter reporter_;
   Introducers introducers_;
+  Backing backing_;
 
   ViewerStats stats_;
   Instant next_tick_;

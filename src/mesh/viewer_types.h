@@ -31,6 +31,19 @@ struct ViewerConfig {
   std::optional<Key> link_secret;
 };
 
+struct DelayRange {
+  Duration least{};
+  Duration most = kMaxDelay;
+};
+
+// What a source of whole segments beside the mesh, a safety net, does for a viewer.
+struct Backing {
+  bool works = false;    // So a viewer that is shed plays on.
+  bool carries = false;  // It brings much of the stream, so a picture says nothing of the lanes.
+  DelayRange delay;      // At which it can bring a segment in time.
+  Rate claim;            // On the organizer's cap.
+};
+
 struct Decoded {
   SegmentId segment = 0;
   // Of the packet that completed it: its age when all is well, and what it owes the rest of its age to.

@@ -14,7 +14,8 @@ constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
 // more than it takes.
 bool is_senior(const Situation& situation, bool entitled, double bookable) {
   const Duration patience = bookable >= wire::kLanes ? tuning::kLongWait / 3 : tuning::kLongWait;
-  return situation.playing || (entitled && situation.waited > patience);
+  if (situation.playing) return situation.admission == Admission::State::kWatching;  // Or the net carries it.
+  return entitled && situation.waited > patience;
 }
 
 }  // namespace

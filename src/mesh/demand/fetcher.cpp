@@ -115,7 +115,11 @@ void Fetcher::note_packet(Instant now, NeighborId from, const wire::Coded& packe
     }
     if (!outcome.useful) timer_.note_needless();
   }
-  if (outcome.verified && want != nullptr) close(now, *want, *outcome.segment);
+  if (outcome.verified) note_verified(now, *outcome.segment);
+}
+
+void Fetcher::note_verified(Instant now, const HeldSegment& segment) {
+  if (Want* want = find(segment.header().id)) close(now, *want, segment);
 }
 
 void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segment) {

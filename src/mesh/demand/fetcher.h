@@ -27,6 +27,7 @@ class Fetcher {
   void note_holdings(Instant now, const Neighbor& from, const Situation& situation);
   void note_packet(Instant now, NeighborId from, const wire::Coded& packet,
                    const Assembler::Outcome& outcome);
+  void note_verified(Instant now, const HeldSegment& segment);
   void handle_refusal(Instant now, const Neighbor& from, SegmentId segment);
   void clear() { wants_.clear(); }
   // Whether it ran the solver.

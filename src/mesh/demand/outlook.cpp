@@ -43,7 +43,7 @@ bool is_sold_out(wire::Lane lane, wire::Bid bid, const Neighborhood& neighbors) 
 }  // namespace
 
 Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store,
-                              const Supplier& supplier, const Lanes& lanes) {
+                              const Supplier& supplier, const Lanes& lanes, bool carried) {
   bool served = true;
   bool sold_out = false;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
@@ -53,7 +53,7 @@ Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const 
   }
   return {.served = served,
           .sold_out = sold_out,
-          .whole = served || decodes(now, store),
+          .whole = served || (!carried && decodes(now, store)),
           .giving = supplier.bookable_lanes() / wire::kLanes,
           .starving = store.flowing(now) ? count_starving(now, neighbors.all()) : 0};
 }

@@ -6,7 +6,8 @@
 namespace mixcast {
 
 // Reads from a viewer's lanes, segments and neighbors what its Admission decides by.
+// `carried`: what it decodes is the safety net's doing.
 [[nodiscard]] Admission::Outlook outlook_of(Instant now, const Neighborhood& neighbors, const Store& store,
-                                            const Supplier& supplier, const Lanes& lanes);
+                                            const Supplier& supplier, const Lanes& lanes, bool carried);
 
 }  // namespace mixcast

@@ -39,6 +39,18 @@ Assembler::Outcome Assembler::take(Instant now, const wire::Coded& packet, const
   return trusted || arrival.from_origin ? add(now, packet, arrival, std::nullopt) : Outcome{};
 }
 
+Assembler::Outcome Assembler::take_whole(Instant now, Body body, Instant born) {
+  const wire::SegmentHeader header = body.header();
+  HeldSegment* held = store_.find(header.id);
+  if (held != nullptr && held->body()) return {};
+  if (held == nullptr || held->header() != header) held = store_.add(now, channel_, header, born);
+  if (held == nullptr) return {};
+  held->set_body(std::move(body));
+  Outcome outcome{.segment = held, .verified = true};
+  settle(now, *held, outcome);
+  return outcome;
+}
+
 Assembler::Outcome Assembler::take_sealed(Instant now, const wire::Coded& sealed, const Arrival& arrival) {
   std::array<std::uint8_t, kMaxRowBytes> row;
   const auto packet = with_coefficients(channel_, sealed, row);
@@ -118,8 +130,12 @@ void Assembler::check(Instant now, HeldSegment& segment, Outcome& outcome) {
   const std::vector<PeerId> claimers = alarm_.on(now) ? segment.claimers() : std::vector<PeerId>{};
   outcome.verified = segment.verify(channel_);
   if (!outcome.verified) return handle_failure(now, segment, outcome);
-  store_.note_verified(now, segment);
   for (const PeerId peer : claimers) disputes_.note_truthful(peer);
+  settle(now, segment, outcome);
+}
+
+void Assembler::settle(Instant now, const HeldSegment& segment, Outcome& outcome) {
+  store_.note_verified(now, segment);
   for (const PeerId liar : disputes_.settle(segment)) convict(liar, outcome);
   drop_made_up(now, segment, outcome);
 }

@@ -30,6 +30,7 @@ class Assembler {
   Assembler(const Channel& channel, Store& store) : channel_(channel), store_(store) {}
 
   Outcome take(Instant now, const wire::Coded& packet, const Arrival& arrival);
+  Outcome take_whole(Instant now, Body body, Instant born);
   void hear_alarm(Instant now, Duration left);
   void tick() { disputes_.drop_all_but(store_); }
 
@@ -53,6 +54,7 @@ class Assembler {
   [[nodiscard]] bool may_replace(Instant now, HeldSegment& held, const wire::Coded& packet, PeerId sender,
                                  bool proven, Outcome& outcome);
   void check(Instant now, HeldSegment& segment, Outcome& outcome);
+  void settle(Instant now, const HeldSegment& segment, Outcome& outcome);
   void handle_failure(Instant now, HeldSegment& segment, Outcome& outcome);
   void convict(PeerId culprit, Outcome& outcome);
   void drop_made_up(Instant now, const HeldSegment& truth, Outcome& outcome);

@@ -77,7 +77,12 @@ class Body {
                    const Segment& segment, const Dealing& dealing);
   static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
                                     const coding::Generation& rows);
+  // Reads what whole() gave.
+  static std::optional<Body> read(const Channel& channel, Reader& in);
 
+  // The header and the blocks. The header tells their length.
+  [[nodiscard]] ByteView whole() const;
+  [[nodiscard]] wire::SegmentHeader header() const;
   [[nodiscard]] EventTime born() const;
   [[nodiscard]] Rate stream_rate() const;
   [[nodiscard]] Headroom headroom() const;
@@ -88,6 +93,7 @@ class Body {
 
  private:
   Body(const Channel& channel, const wire::SegmentHeader& header);
+  [[nodiscard]] bool is_signed(const Channel& channel) const;
   [[nodiscard]] std::uint32_t rate_field() const;
   [[nodiscard]] ByteSpan blocks();
   [[nodiscard]] ByteView signed_part() const;
