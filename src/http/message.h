@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/units.h"
 
 namespace mixcast::http {
 
@@ -51,6 +52,8 @@ struct Response {
   bool gzipped = false;
   std::string location;  // Of a redirection.
   std::string cache;     // Replaces the server's Cache-Control.
+  // A better answer may come. For so long the request is held, and handled anew at each Server::ask_again().
+  Duration hold{};
   // If set, it is given the body to write. That expires when the client is gone.
   std::function<void(std::weak_ptr<Stream>)> stream;
   // If set, the request must be for a WebSocket. Each chunk is a binary message, and none may be long.

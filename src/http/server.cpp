@@ -17,6 +17,7 @@
 #include <boost/beast/websocket/ssl.hpp>
 #include <csignal>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "base/fair_share.h"
@@ -333,6 +334,7 @@ class Server::Worker {
   Place::Table places;  // These outlast the connections, which end with `context`.
   Pacer pacer;
   Address address;
+  std::set<asio::steady_timer*> held;  // Of requests that wait for a better answer.
   asio::io_context context;
 
  private:
@@ -388,7 +390,8 @@ class Server::Worker {
       BeastRequest request;
       beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
-      const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
+      const Request asked = from_beast(request, beast::get_lowest_layer(connection).socket());
+      const Response response = co_await respond_in_time(asked);
       place.note_use();
       place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
@@ -417,6 +420,20 @@ class Server::Worker {
       left -= steady_now() - began;
       place.note_use();
     }
+  }
+
+  asio::awaitable<Response> respond_in_time(const Request& request) {
+    Response response = respond(request);
+    asio::steady_timer limit{context, response.hold};
+    // A wait that is cancelled ends with an error.
+    for (boost::system::error_code cancelled = asio::error::operation_aborted;
+         cancelled && response.hold > 0ms;) {
+      held.insert(&limit);
+      co_await limit.async_wait(asio::redirect_error(use_awaitable, cancelled));
+      held.erase(&limit);
+      response = respond(request);
+    }
+    co_return response;
   }
 
   Response respond(const Request& request) {
@@ -463,6 +480,12 @@ void Server::post(std::function<void()> task) { asio::post(worker_->context, std
 
 void Server::limit_rate(Rate rate) {
   post([worker = worker_.get(), rate] { worker->pacer.set_rate(rate); });
+}
+
+void Server::ask_again() {
+  post([worker = worker_.get()] {
+    for (asio::steady_timer* limit : worker->held) limit->cancel();
+  });
 }
 
 Address Server::address() const { return worker_->address; }

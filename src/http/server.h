@@ -41,6 +41,8 @@ class Server {
   void post(std::function<void()> task);
   // What all sites together may draw, in answers and TLS handshakes. Streams and WebSockets are apart.
   void limit_rate(Rate rate);
+  // After what has been posted: see Response::hold.
+  void ask_again();
   [[nodiscard]] Address address() const;
 
  private:

@@ -67,6 +67,21 @@ TEST_F(ServerTest, AStreamEndsAfterAllThatWasSentWhateverOthersSend) {
   EXPECT_THAT(answer, EndsWith("\r\n\r\nab"));
 }
 
+TEST(Server, AHeldRequestGetsTheBetterAnswerOrAtLastTheFirst) {
+  bool ready = false;
+  Server server = *Server::start(Address::loopback(0), [&](const Request& request) {
+    if (request.path == "/never") return Response{.status = 404, .hold = 50ms};
+    return ready ? Response{.body = "here"} : Response{.status = 404, .hold = 1h};
+  });
+  const Fd patient = ask(server, "GET /soon HTTP/1.0\r\nHost: localhost\r\n\r\n");
+  EXPECT_THAT(read_to_end(ask(server, "GET /never HTTP/1.0\r\nHost: localhost\r\n\r\n")),
+              StartsWith("HTTP/1.1 404"));
+  server.ask_again();
+  server.post([&] { ready = true; });
+  server.ask_again();
+  EXPECT_THAT(read_to_end(patient), EndsWith("here"));
+}
+
 TEST_F(ServerTest, APlayerThatStopsReadingIsDroppedInsteadOfGettingOldVideo) {
   const Fd client = ask(server, kRequest);
   const auto chunk = std::make_shared<Bytes>(60'000);
