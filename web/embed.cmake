@@ -36,8 +36,11 @@ set(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page)
 file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
 file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg ${web}/index.html
      ${modules}/mpegts.js/dist/mpegts.js
-     ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js)
+     ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js ${web}/../build-wasm/index.js)
 list(FILTER page_files EXCLUDE REGEX "/(charts|control|preview|watch)\\.js$")
+if(EXISTS ${web}/../build-wasm/index.js)
+  list(REMOVE_ITEM page_files ${web}/index.js)
+endif()
 foreach(path IN LISTS page_files)
   string(REGEX MATCH "(player/)?[^/]+$" name ${path})
   if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)

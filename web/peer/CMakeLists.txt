@@ -34,3 +34,11 @@ add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
   COMMAND NODE_PATH=node_modules node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/worker.js --bundle --minify
           --format=esm --charset=utf8 --log-level=warning --outfile=worker.js)
 add_custom_target(worker ALL DEPENDS worker.js)
+
+# The page's own modules as one file. One by one, they take a joiner six round trips.
+file(GLOB modules CONFIGURE_DEPENDS ../*.js ../player/*.js)
+add_custom_command(OUTPUT index.js DEPENDS ${modules}
+  COMMAND node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/../index.js --bundle --minify --format=esm --charset=utf8
+          --log-level=warning --outfile=index.js)
+add_custom_target(page ALL DEPENDS index.js)
+add_dependencies(page worker)
