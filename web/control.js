@@ -44,9 +44,12 @@ function showFigures(status, now) {
     "supply-note": `${rate(now.supply_kbps)} for ${rate(now.need_kbps)}`,
     load: `${Math.round((100 * now.origin_kbps) / status.uplink_kbps)}%`,
     "load-note": `${rate(now.origin_kbps)} of ${rate(status.uplink_kbps)}`,
+    net: ifReported(`${((100 * now.net_kbps) / Math.max(now.playing * now.stream_kbps, now.net_kbps, 1)).toFixed(1)}%`),
+    "net-note": `of the video: ${rate(now.net_kbps)}${status.net_cap_kbps ? `, at most ${rate(status.net_cap_kbps)}` : ""}`,
     disk: now.disk_lasts_s < 0 ? size(now.disk_free_mb) : span(now.disk_lasts_s),
     "disk-note": now.disk_lasts_s < 0 ? "free" : `left, in ${size(now.disk_free_mb)}`,
   });
+  byId("net-figure").hidden = status.net_cap_kbps === null;
   const flag = (id, bad) => byId(id).classList.toggle("bad", bad);
   flag("audience-note", status.state === "failing" && now.playing < now.viewers);
   flag("on-time", now.playing > 0 && now.on_time < 0.99);

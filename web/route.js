@@ -45,7 +45,7 @@ export class Route {
     if (peer === this.#mesh && this.relay && connected) this.#move(undefined);
     if (peer !== this.peer) return;
     const now = performance.now();
-    if (this.#since === null || neighbors > 0 || state === "ended" || state === "refused") this.#since = now;
+    if (this.#since === null || neighbors > 0 || ["live", "ended", "refused"].includes(state)) this.#since = now;
     this.#meshUnsupported ||= state === "unsupported";
     const limit = connected ? NEIGHBOR_LIMIT_MS : this.relay ? TUNNEL_LIMIT_MS : MESH_HEAD_START_MS;
     const givenUp = state === "unsupported" || now - this.#since > limit;

@@ -172,7 +172,10 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
                                  .token = identity->control_token,
                                  .handouts = handouts,
                                  .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
-                                 .uplink_kbps = kbps(options.config.uplink)});
+                                 .uplink_kbps = kbps(options.config.uplink),
+                                 .net_cap_kbps = options.page.safety_net.empty()
+                                                     ? std::nullopt
+                                                     : std::optional{kbps(options.config.event.net_cap)}});
   if (!room) return fail("--control: {}", room.error());
   handouts.push_back({"Control room", room->url(), identity->control_token});
   return Intake::start(options.sources, identity->stream_key).and_then([&](Intake intake) {

@@ -28,7 +28,7 @@ void append(json& list, json item, std::size_t limit) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
                                    decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
-                                   disk_free_mb, disk_lasts_s)
+                                   disk_free_mb, disk_lasts_s, net_kbps)
 
 struct ControlRoom::Site {
   const std::string folder;
@@ -69,6 +69,7 @@ Result<ControlRoom> ControlRoom::open(Config config) {
                        {"addresses", config.handouts},
                        {"delay_ms", config.delay_ms},
                        {"uplink_kbps", config.uplink_kbps},
+                       {"net_cap_kbps", config.net_cap_kbps ? json(*config.net_cap_kbps) : json()},
                        {"warnings", json::array()},
                        {"notices", json::array()},
                        {"samples", json::array()}};

@@ -33,6 +33,7 @@ struct Sample {
   std::int64_t stream_kbps = 0;
   std::int64_t disk_free_mb = 0;
   std::int64_t disk_lasts_s = -1;  // Negative if it will not fill.
+  std::int64_t net_kbps = 0;       // From the safety net.
 };
 
 // The organizer's page. It lies under a secret path, even on loopback, which other users of the machine
@@ -45,6 +46,7 @@ class ControlRoom {
     std::vector<Handout> handouts;
     std::int64_t delay_ms = 0;  // Zero: each viewer chooses its own.
     std::int64_t uplink_kbps = 0;
+    std::optional<std::int64_t> net_cap_kbps;  // Only with a safety net. Zero: no cap.
   };
   static Result<ControlRoom> open(Config config);
 

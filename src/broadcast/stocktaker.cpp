@@ -99,7 +99,8 @@ Sample Stocktaker::sample(const AudienceSummary& audience, const Conditions& con
           .origin_kbps = kbps(sent_.rate()),
           .stream_kbps = kbps(conditions.stream),
           .disk_free_mb = static_cast<std::int64_t>(gauge_.disk_free() / 1'000'000),
-          .disk_lasts_s = conditions.disk_lasts.value_or(-1s) / 1s};
+          .disk_lasts_s = conditions.disk_lasts.value_or(-1s) / 1s,
+          .net_kbps = kbps(audience.net_rate)};
 }
 
 }  // namespace mixcast

@@ -30,6 +30,7 @@ std::string query_of(const WatchPageOptions& options) {
   std::vector<std::string> pairs;
   if (!options.title.empty()) pairs.push_back("title=" + percent_encoded(options.title));
   for (const std::string& url : options.fallbacks) pairs.push_back("relay=" + percent_encoded(url));
+  if (!options.safety_net.empty()) pairs.push_back("net=" + percent_encoded(options.safety_net));
   return pairs.empty() ? "" : fmt::format("?{}", fmt::join(pairs, "&"));
 }
 

@@ -14,6 +14,7 @@ struct WatchPageOptions {
   std::string starts_at;               // RFC 3339.
   Path poster;                         // A picture, for while there is no video.
   std::vector<std::string> fallbacks;  // The URLs of relays' sites.
+  std::string safety_net;              // The URL of one, or of a CDN in front of it.
 };
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the

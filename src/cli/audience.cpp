@@ -111,6 +111,7 @@ Result<> relay(RelayFlags& flags, const Report& report) {
   if (!site) return fail("--web: {}", site.error());
   flags.options.tunnels = &site->connect_mail();
   flags.options.on_event = [&](const ViewerEvent& event) { site->show(event); };
+  flags.options.on_verified = std::bind_front(&RelaySite::add, &*site);
   flags.options.on_stats = [&](const ViewerStats& stats) { site->update(stats); };
   return run_gauged_viewer(flags.options, flags.config, report);
 }
@@ -152,7 +153,7 @@ void add_relay_command(CLI::App& app) {
       command, "--upload-kbps", [flags](Rate rate) { flags->config.relay_uplink = rate; },
       "How much of this host's uplink to give")
       ->required();
-  add_web(command, flags->web, "Also serve browsers that UDP cannot reach; see broadcast's --fallback");
+  add_web(command, flags->web, "Also serve browsers by HTTP; see broadcast's --fallback and --safety-net");
   command.footer(
       "It earns its lanes within seconds. To serve it first, give its address to `mixcast broadcast "
       "--relay`.");

@@ -122,6 +122,15 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
+  CLI::Option* net = command
+                         .add_option("--safety-net", options.page.safety_net,
+                                     "A relay's --web, or a CDN in front of it: browsers start from there, "
+                                     "and take from there what the mesh misses")
+                         ->type_name("URL");
+  add_kbps(
+      command, "--safety-net-kbps", [flags](Rate rate) { flags->options.config.event.net_cap = rate; },
+      "The most that all browsers together take from it")
+      ->needs(net);
   command.add_flag("--exit-at-end", options.exit_at_end,
                    "Do not stay to tell latecomers that the event has ended");
   command

@@ -62,6 +62,7 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
         all.decode_age_p99},
        {"audience_on_time_ratio", "The share of segments played on time.", all.on_time_share},
        {"audience_uplink_bytes_per_second", "What all viewers could send.", all.upload_capacity},
+       {"audience_safety_net_bytes_per_second", "What all viewers take from the safety net.", all.net_rate},
        {"audience_upload_bytes_per_second", "What all viewers send.", all.upload_used}},
       unless(stats.knows_origin,
              stats.other_versions == 0

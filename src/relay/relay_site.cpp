@@ -2,18 +2,21 @@
 
 #include "os/system.h"
 #include "relay/hls_site.h"
+#include "relay/net_site.h"
 #include "relay/tunnel_sockets.h"
 
 namespace mixcast {
 
 struct RelaySite::Site {
-  explicit Site(const ChannelId& channel) : hls(channel, fresh_seed()) {}
+  explicit Site(const ChannelId& channel) : hls(channel, fresh_seed()), net(channel) {}
 
   HlsSite hls;
+  NetSite net;
   TunnelSockets sockets;
 
   http::Response respond(const http::Request& request) {
     if (request.path == "/socket") return sockets.accept(request, {request.from.ip, request.from.port, true});
+    if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
     return hls.respond(host_now(), wall_clock(), request);
   }
 };
@@ -32,8 +35,18 @@ void RelaySite::show(const ViewerEvent& event) {
   if (!std::holds_alternative<Decoded>(event)) server_.post([site = site_, event] { site->hls.show(event); });
 }
 
+void RelaySite::add(const Body& body, const ticket::Secrets* secrets) {
+  server_.post([site = site_, body, secrets = secrets ? std::optional{*secrets} : std::nullopt] {
+    site->net.add(host_now(), body, secrets);
+  });
+  server_.ask_again();
+}
+
 void RelaySite::update(const ViewerStats& stats) {
-  server_.post([site = site_, entry = stats.entry] { site->hls.set_entry(entry); });
+  server_.post([site = site_, entry = stats.entry] {
+    site->hls.set_entry(entry);
+    site->net.set_open(entry.open);
+  });
 }
 
 TunnelMail& RelaySite::connect_mail() { return site_->sockets.connect_mail(server_); }

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "http/server.h"
+#include "mesh/segments/layout.h"
 #include "mesh/viewer_types.h"
 #include "roles/tunnels.h"
 
 namespace mixcast {
 
 // What a relay serves over TCP, to those who cannot join the mesh: at /socket, a WebSocket that is a tunnel,
-// and at /live.m3u8, HLS.
+// at /live.m3u8, HLS, and under /net/, the safety net.
 class RelaySite {
  public:
   static Result<RelaySite> open(const ChannelId& channel, const Address& address,
@@ -16,6 +17,7 @@ class RelaySite {
   // For the relay's loop, which must end before this object moves or goes.
   [[nodiscard]] TunnelMail& connect_mail();
   void show(const ViewerEvent& event);
+  void add(const Body& body, const ticket::Secrets* secrets);
   void update(const ViewerStats& stats);
 
  private:

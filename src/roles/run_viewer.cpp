@@ -65,7 +65,12 @@ class ViewerHost {
     events_.flush();
   }
 
-  void handle(const Decoded& event) { events_.add(event); }
+  void handle(const Decoded& event) {
+    events_.add(event);
+    const HeldSegment* held = viewer_.store().find(event.segment);
+    if (options_.on_verified && held != nullptr && held->body())
+      options_.on_verified(*held->body(), viewer_.trackers().wallet().secrets());
+  }
   void handle(const RetryLater& event) { events_.add(event); }
   void handle(Played event) { playout_.add(host_now(), std::move(event)); }
   void handle(const Skipped& event) { playout_.add(event); }

@@ -8,6 +8,7 @@
 namespace mixcast {
 
 class TunnelMail;
+class Body;
 
 struct ViewerOptions {
   Address listen;
@@ -17,6 +18,8 @@ struct ViewerOptions {
   TunnelMail* tunnels = nullptr;
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void(const ViewerEvent&)> on_event;
+  // With each Decoded. The secrets are null unless its ticket is a relay's.
+  std::function<void(const Body&, const ticket::Secrets*)> on_verified;
   std::function<void(const ViewerStats&)> on_stats;  // Once a second.
 };
 

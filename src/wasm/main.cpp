@@ -3,6 +3,7 @@
 #include "base/trace.h"
 #include "browser/switchboard.h"
 #include "mesh/viewer.h"
+#include "safety/client.h"
 #include "watch/showing.h"
 
 #define FROM_WORKER(name) extern "C" __attribute__((import_module("worker"), import_name(#name)))
@@ -15,6 +16,7 @@ FROM_WORKER(connect) void worker_connect(int connection, const char* answer, std
 FROM_WORKER(send) void worker_send(int connection, const std::uint8_t* message, std::size_t size);
 FROM_WORKER(close) void worker_close(int connection);
 FROM_WORKER(buffered) std::size_t worker_buffered(int connection);
+FROM_WORKER(fetch) void worker_fetch(int request, const char* path, std::size_t size);
 FROM_WORKER(video) void worker_video(int stream, const std::uint8_t* media, std::size_t size);
 FROM_WORKER(videoEnd) void worker_video_end(int stream);
 FROM_WORKER(status) void worker_status(const char* json, std::size_t size);
@@ -83,12 +85,14 @@ std::string line_of(const ViewerEvent& event) {
 
 class Peer {
  public:
-  Peer(const ViewerConfig& config, const Seed& seed, bool logs_events)
+  Peer(const ViewerConfig& config, const Seed& seed, bool has_net, bool logs_events)
       : viewer_(read_clock(), real_crypto(), config, seed),
         switchboard_(connections_, config.trackers),
         showing_(config.max_upload),
         tunneled_(config.trackers.front() == rtc::tunnel_end()),
-        logs_events_(logs_events) {}
+        logs_events_(logs_events) {
+    if (has_net) net_.emplace(viewer_, Channel{real_crypto(), config.channel});
+  }
 
   browser::Switchboard& switchboard() { return switchboard_; }
   void stop() { viewer_.handle_stop(read_clock()); }
@@ -104,10 +108,13 @@ class Peer {
       viewer_.handle_datagram(now, {.from = *from, .bytes = message, .arrived = now});
   }
 
+  void handle_answer(int request, ByteView body) { net_->handle_answer(read_clock(), request, body); }
+
   // Returns how long it can wait for the next turn, or nothing once the viewer has finished.
   std::optional<Duration> turn() {
     const Instant now = read_clock();
     if (now >= viewer_.next_wakeup()) viewer_.handle_wakeup(now);
+    if (net_) fetch(now);
     transmit(now);
     while (auto event = viewer_.poll_event()) show(now, std::move(*event));
     if (now >= next_tend_) tend(now);
@@ -116,6 +123,11 @@ class Peer {
   }
 
  private:
+  void fetch(Instant now) {
+    for (const safety::Request& request : net_->poll(now))
+      worker_fetch(request.id, request.path.data(), request.path.size());
+  }
+
   void transmit(Instant now) {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
@@ -129,6 +141,9 @@ class Peer {
     const std::string line = logs_events_ ? line_of(event) : "";
     if (!line.empty()) worker_event(line.data(), line.size());
     const bool ended = std::holds_alternative<Ended>(event);
+    // The page opens its player when it hears that there is video.
+    if (std::holds_alternative<Played>(event) && !std::exchange(has_played_, true))
+      next_tend_ = next_status_ = now;
     showing_.note(now, std::move(event));
     if (ended) viewer_.handle_stop(now);
     if (ended) tell_status(now);
@@ -156,19 +171,21 @@ class Peer {
   }
 
   Viewer viewer_;
+  std::optional<safety::Client> net_;
   WorkerConnections connections_;
   browser::Switchboard switchboard_;
   Showing showing_;
   std::shared_ptr<WorkerStream> video_;
   bool tunneled_;
   bool logs_events_;
+  bool has_played_ = false;
   Instant next_tend_ = kLongAgo;
   Instant next_stats_ = kLongAgo;
   Instant next_status_ = kLongAgo;
 };
 
 // The worker puts each call's bytes here, and passes their number.
-std::array<std::uint8_t, 16'384> input;
+std::array<std::uint8_t, safety::kMaxAnswerBytes> input;
 std::vector<Address> trackers;
 std::optional<Peer> peer;
 
@@ -188,7 +205,8 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 
 // The input is the channel id, a seed, the link key's secret and any ticket. Without trackers, it goes
 // through a tunnel.
-TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_events, double waited_ms) {
+TO_WORKER(start)
+void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
   config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
@@ -202,11 +220,15 @@ TO_WORKER(start) void start(std::size_t size, int max_upload_kbps, bool logs_eve
   MIXCAST_CHECK(in.ok());
   static WorkerTracer tracer;
   static const TraceScope scope{logs_events ? &tracer : nullptr};
-  peer.emplace(config, seed, logs_events);
+  peer.emplace(config, seed, has_net, logs_events);
 }
 
 TO_WORKER(handleMessage) void handle_message(std::size_t size, int id) {
   peer->handle_message(ConnectionId{id}, ByteSpan{input}.first(size));
+}
+// The input is empty if the request has failed.
+TO_WORKER(handleAnswer) void handle_answer(std::size_t size, int request) {
+  peer->handle_answer(request, ByteView{input}.first(size));
 }
 TO_WORKER(handleOffer) void handle_offer(std::size_t size, int id) {
   peer->switchboard().handle_offer(read_clock(), ConnectionId{id}, input_text(size));

@@ -24,9 +24,10 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"ticket", {"base", "crypto"}},
     {"tracker", {"base", "crypto", "ticket"}},
     {"mesh", {"base", "coding", "crypto", "link", "media", "schedule", "ticket", "tracker", "wire"}},
+    {"safety", {"base", "mesh"}},
     {"rtc", {"base", "crypto"}},
     {"browser", {"base", "crypto", "rtc"}},
-    {"wasm", {"base", "browser", "mesh", "rtc", "watch"}},
+    {"wasm", {"base", "browser", "mesh", "rtc", "safety", "watch"}},
     {"os", {"base"}},
     {"net", {"base", "os"}},
     {"router", {"base", "net", "os"}},
@@ -38,7 +39,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
     {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
-    {"relay", {"base", "crypto", "mesh", "ticket", "http", "os", "roles"}},
+    {"relay", {"base", "crypto", "mesh", "ticket", "http", "os", "roles", "safety"}},
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
     {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
     {"broadcast",
@@ -48,8 +49,8 @@ const std::map<std::string, std::set<std::string>> kLayers = {
      {"http", "relay", "archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "router",
       "recording", "roles", "standby", "ticket", "watch"}},
 };
-const std::set<std::string> kProtocol = {"base", "ticket", "coding",  "crypto", "media", "schedule",
-                                         "wire", "link",   "tracker", "mesh",   "rtc",   "browser"};
+const std::set<std::string> kProtocol = {"base", "ticket",  "coding", "crypto", "media",   "schedule", "wire",
+                                         "link", "tracker", "mesh",   "rtc",    "browser", "safety"};
 
 struct Line {
   std::string layer;

@@ -8,7 +8,7 @@ set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
 project(mixcast_peer LANGUAGES CXX)
 
 get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
-set(patterns base coding crypto schedule wire link ticket tracker mesh browser wasm)
+set(patterns base coding crypto schedule wire link ticket tracker mesh safety browser wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 add_executable(viewer.wasm ${sources}

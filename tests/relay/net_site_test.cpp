@@ -1,0 +1,87 @@
+#include "relay/net_site.h"
+
+#include <gmock/gmock.h>
+
+#include "crypto/hex.h"
+
+namespace mixcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Segments come ten a second, and every twentieth is a keyframe.
+class NetSiteTest : public testing::Test {
+ protected:
+  void add_until(SegmentId last, const std::optional<ticket::Secrets>& secrets = {}) {
+    for (; next_ <= last; ++next_) {
+      const wire::SegmentHeader header{.id = next_, .size = 188, .keyframe = next_ % 20 == 0};
+      const Segment segment{.born = EventTime{1h} + next_ * 100ms, .media = Bytes(188)};
+      site_.add(now_ += 100ms, Body::sign(channel_, key_, header, segment, {}), secrets);
+    }
+  }
+
+  http::Response get(std::string_view name) {
+    return site_.respond(now_, fmt::format("/net/{}/{}", folder_, name));
+  }
+
+  std::string body_of(std::string_view name) { return std::string{get(name).shared_body.value().bytes}; }
+
+  // Up to the first that does not verify.
+  std::vector<SegmentId> segments_in(const std::string& body) {
+    std::vector<SegmentId> ids;
+    for (Reader in{bytes_of(body)}; const auto segment = Body::read(channel_, in);)
+      ids.push_back(segment->header().id);
+    return ids;
+  }
+
+  const EventKey key_ = real_crypto().event_key({});
+  const Channel channel_{real_crypto(), key_.channel};
+  NetSite site_{key_.channel};
+  std::string folder_ = to_hex(key_.channel);
+  Instant now_{1h};
+  SegmentId next_ = 0;
+};
+
+TEST_F(NetSiteTest, ServesSignedSegmentsOfWhichNoByteCanBeChanged) {
+  site_.set_open(true);
+  add_until(43);
+  EXPECT_THAT(segments_in(body_of("start")), ElementsAre(40, 41, 42, 43));
+  EXPECT_THAT(segments_in(body_of("36-39")), ElementsAre(36, 37, 38, 39));
+  const std::string whole = body_of("37");
+  EXPECT_THAT(segments_in(whole), ElementsAre(37));
+  for (std::size_t i = 0; i < whole.size(); ++i) {
+    std::string forged = whole;
+    forged[i] ^= 1;
+    EXPECT_THAT(segments_in(forged), IsEmpty()) << i;
+    EXPECT_THAT(segments_in(whole.substr(0, i)), IsEmpty()) << i;
+  }
+}
+
+TEST_F(NetSiteTest, ACacheMayKeepARefusalOnlyIfItWillNotSoonBeWrong) {
+  site_.set_open(true);
+  add_until(41);
+  EXPECT_GT(get("40-43").hold, 0ms);
+  EXPECT_EQ(get("70").cache, "no-store");
+  now_ += 2s;  // The source has stalled, and the whole audience asks.
+  for (const char* name : {"42", "start"}) {
+    EXPECT_EQ(get(name).status, 404);
+    EXPECT_EQ(get(name).cache, "public, max-age=1");
+  }
+}
+
+TEST_F(NetSiteTest, WithTicketsOnlyARecentPasssFolderIsServed) {
+  const auto secrets = ticket::Secrets::of_event(real_crypto(), key_, {});
+  add_until(3, secrets);
+  EXPECT_EQ(get("3").status, 403);
+  folder_ = to_hex(secrets.net_folder(real_crypto(), EventTime{1h}));
+  EXPECT_EQ(get("3").status, 200);
+  next_ = 2399;
+  add_until(2399, secrets);
+  EXPECT_EQ(get("2399").status, 200);
+  add_until(2400, secrets);
+  EXPECT_EQ(get("2400").status, 403);
+}
+
+}  // namespace
+}  // namespace mixcast
