@@ -3,13 +3,16 @@
 // replaced: half of those close the tab, and half crash. A viewer needs about a third of a core.
 //
 //   [VIEWERS=40] [RUN_S=120] [ROUND_TRIP_MS=80] [LOSS=0.005] [PHONES=0] [TOLD_KBPS=10000] [DELAY_MS=N] [OUT=FILE] \
-//     tests/product/run build bench/browsers.mjs
+//     [NET=1] [NET_DIES_S=N] tests/product/run build bench/browsers.mjs
 //
-// PHONES is the share that uploads nothing, and TOLD_KBPS what the origin is told of its uplink. It exits with 0 when
-// every promise held, 1 when one broke, and 2 when one broke on a machine that was short of CPU, which proves nothing.
+// PHONES is the share that uploads nothing, and TOLD_KBPS what the origin is told of its uplink. NET adds a safety net,
+// a relay behind nginx, and NET_DIES_S kills both that far into the run.
+//
+// It exits with 0 when every promise held, 1 when one broke, and 2 when one broke on a machine that was short of CPU, which proves nothing.
 import { writeFileSync } from "node:fs";
 
 import { launchChromium, pictureAge } from "../tests/product/browser.mjs";
+import { startCache } from "../tests/product/cache.mjs";
 import { Show, sleep, until } from "../tests/product/harness.mjs";
 import { Internet, isolate } from "../tests/product/internet.mjs";
 import { installProbe } from "../tests/product/probe.mjs";
@@ -20,8 +23,17 @@ import { cpuSeconds, processesIn, pssMegabytes, watchMachine } from "./browsers/
 isolate();
 
 const { VIEWERS = 40, RUN_S = 120, ROUND_TRIP_MS = 80, LOSS = 0.005, PHONES = 0, TOLD_KBPS = 10_000, DELAY_MS, OUT } = process.env;
+const { NET, NET_DIES_S } = process.env;
 const SHOWING_EVERY = 5; // The others decode no video.
 const JOIN_INTERVAL_MS = 500;
+
+// The relay gives the mesh no more than a good home does.
+async function startNet(show, home) {
+  show.enter = home.enter;
+  const relay = show.mixcast("relay", show.link, "--listen", `${home.ip}:7000`, "--upload-kbps", 8000, "--web", "127.0.0.1:8080");
+  const cache = await startCache(show, { listen: `${home.ip}:8081`, relay: "127.0.0.1:8080" });
+  return { sentBytes: home.sentBytes, kill: () => [relay, cache].forEach((program) => program.stop("SIGKILL")) };
+}
 
 async function startOrigin(show, internet) {
   const encode = "-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=6 -f lavfi -i sine -t 10 -c:v libx264 -preset veryfast";
@@ -34,9 +46,11 @@ async function startOrigin(show, internet) {
   const server = await internet.home({ nat: "none", uplinkKbps: 10_000 });
   Object.assign(show, { origin: server.ip, enter: server.enter });
   const flags = ["--web-url", page.split("#")[0], "--upload-kbps", TOLD_KBPS, ...(DELAY_MS ? ["--delay-ms", DELAY_MS] : [])];
+  const netHome = NET && (await internet.home({ nat: "none" }));
+  if (NET) flags.push("--safety-net", `http://${netHome.ip}:8081`, "--relay", netHome.ip);
   const origin = await show.broadcast("--input", "-", ...flags);
   show.ffmpeg("-re -stream_loop -1 -i clip.flv -c copy -muxdelay 0 -pes_payload_size 0 -f mpegts -flush_packets 1 -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
-  return server;
+  return { ...server, net: NET && (await startNet(show, netHome)) };
 }
 
 class Seat {
@@ -53,7 +67,7 @@ class Seat {
 
   async join(showing) {
     const { page, show } = this;
-    const link = `${show.page}?events${this.phone ? "&upload_kbps=0" : ""}`;
+    const link = `${show.page}${NET ? "&" : "?"}events${this.phone ? "&upload_kbps=0" : ""}`;
     const life = (this.life = { uplinkKbps: this.phone ? 0 : this.uplinkKbps, showing, openedAt: Date.now() });
     const record = () => window.peer.addEventListener("event", ({ detail }) => (window.events ??= []).push(detail));
     if (showing) {
@@ -109,6 +123,8 @@ const { lives, segments, machine, ...sent } = await Show.of(async (show) => {
   const turns = Math.round((VIEWERS * RUN_S) / 300);
   const from = Date.now();
   const origin = -server.sentBytes();
+  const net = NET ? -server.net.sentBytes() : 0;
+  if (NET_DIES_S) setTimeout(server.net.kill, NET_DIES_S * 1000);
   const browsers = -seats.reduce((sum, { home }) => sum + home.sentBytes(), 0);
   for (let turn = 0; turn < turns; ++turn) {
     await sleep(from + ((turn + 0.5) * RUN_S * 1000) / turns - Date.now());
@@ -122,6 +138,7 @@ const { lives, segments, machine, ...sent } = await Show.of(async (show) => {
   return {
     from,
     origin: origin + server.sentBytes(),
+    net: NET ? net + server.net.sentBytes() : 0,
     browsers: seats.reduce((sum, { home }) => sum + home.sentBytes(), browsers),
     machine: machine(),
     lives: [...lives, ...(await Promise.all(seats.map((seat) => seat.finish())))],
@@ -132,12 +149,15 @@ const { lives, segments, machine, ...sent } = await Show.of(async (show) => {
 if (OUT) writeFileSync(OUT, JSON.stringify(lives));
 const played = lives.flatMap(({ events }) => events).filter(({ event, at_ms }) => event === "played" && at_ms >= sent.from);
 const playedBytes = played.reduce((sum, { bytes }) => sum + bytes, 0);
+const fetched = lives.flatMap(({ events }) => events).filter(({ what, at_ms }) => what === "net.answered" && at_ms >= sent.from);
+const allSent = sent.browsers + sent.origin + sent.net;
 const median = (showing, of) => Math.round(percentile(lives.filter((life) => life.showing === showing).map(of), 0.5));
 const report = {
   viewers: Number(VIEWERS),
   ...judge(lives, segments, Number(DELAY_MS ?? 5500)),
-  browser_share: Number((sent.browsers / (sent.browsers + sent.origin)).toFixed(3)),
-  overhead: Number(((sent.browsers + sent.origin) / playedBytes - 1).toFixed(3)),
+  browser_share: Number((sent.browsers / allSent).toFixed(3)),
+  ...(NET && { net_share: Number((fetched.reduce((sum, { bytes }) => sum + bytes, 0) / playedBytes).toFixed(3)), net_host_share: Number((sent.net / allSent).toFixed(3)) }),
+  overhead: Number((allSent / playedBytes - 1).toFixed(3)),
   first_picture_p50_ms: median(true, (life) => (life.pictureAt ?? Infinity) - life.openedAt),
   cpu_percent: { relaying: median(false, (life) => life.cpuPercent), showing: median(true, (life) => life.cpuPercent) },
   pss_mb: { relaying: median(false, (life) => life.pssMb), showing: median(true, (life) => life.pssMb) },

@@ -88,6 +88,7 @@ export function judge(lives, segments, delayMs) {
   const count = (promise) => verdicts.filter(({ broken }) => broken[promise]).length;
   const total = (of) => lives.reduce((sum, life) => sum + of(life), 0);
   const at = (share, key) => percentile(live.map((segment) => segment[key]), share);
+  const ownDelayMs = ({ due }) => percentile(due.filter(({ backlog }) => !backlog).map(({ playMs }) => playMs), 0.5) ?? 0;
   return {
     violations: { exact: count("exact"), order: count("order"), smooth: count("smooth"), stall: count("stall") },
     never_played: verdicts.filter(({ neverPlayed }) => neverPlayed).length,
@@ -97,6 +98,7 @@ export function judge(lives, segments, delayMs) {
     decode_p50_ms: at(0.5, "decodeMs"),
     decode_p99_ms: at(0.99, "decodeMs"),
     play_p50_ms: at(0.5, "playMs"),
+    worst_play_p50_ms: Math.max(...verdicts.map(ownDelayMs)),
     first_play_p50_ms: percentile(verdicts.flatMap(({ startMs }) => startMs), 0.5),
   };
 }
