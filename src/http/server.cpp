@@ -99,7 +99,7 @@ class Place {
 
   Address from;
   beast::tcp_stream* carrier;
-  asio::steady_timer bell;  // Ends a wait for the uplink.
+  asio::steady_timer bell;  // Ends a wait for the uplink, or for a better answer.
   bool lasting = false;
 
  private:
@@ -334,7 +334,7 @@ class Server::Worker {
   Place::Table places;  // These outlast the connections, which end with `context`.
   Pacer pacer;
   Address address;
-  std::set<asio::steady_timer*> held;  // Of requests that wait for a better answer.
+  std::set<Place*> held;  // Their requests wait for a better answer.
   asio::io_context context;
 
  private:
@@ -391,7 +391,7 @@ class Server::Worker {
       beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
       const Request asked = from_beast(request, beast::get_lowest_layer(connection).socket());
-      const Response response = co_await respond_in_time(asked);
+      const Response response = co_await respond_in_time(asked, place);
       place.note_use();
       place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
@@ -422,15 +422,16 @@ class Server::Worker {
     }
   }
 
-  asio::awaitable<Response> respond_in_time(const Request& request) {
+  // One that has given way waits no longer, or it would keep its socket beyond the table's bound.
+  asio::awaitable<Response> respond_in_time(const Request& request, Place& place) {
     Response response = respond(request);
-    asio::steady_timer limit{context, response.hold};
-    // A wait that is cancelled ends with an error.
-    for (boost::system::error_code cancelled = asio::error::operation_aborted;
-         cancelled && response.hold > 0ms;) {
-      held.insert(&limit);
-      co_await limit.async_wait(asio::redirect_error(use_awaitable, cancelled));
-      held.erase(&limit);
+    const Instant limit = steady_now() + response.hold;
+    while (response.hold > 0ms && place.is_held() && steady_now() < limit) {
+      boost::system::error_code rung;
+      place.bell.expires_after(limit - steady_now());
+      held.insert(&place);
+      co_await place.bell.async_wait(asio::redirect_error(use_awaitable, rung));
+      held.erase(&place);
       response = respond(request);
     }
     co_return response;
@@ -484,7 +485,7 @@ void Server::limit_rate(Rate rate) {
 
 void Server::ask_again() {
   post([worker = worker_.get()] {
-    for (asio::steady_timer* limit : worker->held) limit->cancel();
+    for (Place* place : worker->held) place->ring();
   });
 }
 

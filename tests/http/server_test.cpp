@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -80,6 +81,22 @@ TEST(Server, AHeldRequestGetsTheBetterAnswerOrAtLastTheFirst) {
   server.post([&] { ready = true; });
   server.ask_again();
   EXPECT_THAT(read_to_end(patient), EndsWith("here"));
+}
+
+TEST(Server, AHeldRequestThatGivesWayIsLetGoAtOnce) {
+  const auto token = std::make_shared<const std::string>();
+  std::atomic<int> last = -1;
+  Server server = *Server::start(Address::loopback(0), [&](const Request& request) {
+    last = std::max(last.load(), std::stoi(request.query));
+    return Response{.shared_body = SharedBody{*token, token}, .hold = 1h};
+  });
+  std::vector<Fd> clients;
+  for (int i = 0; i < 100; ++i) {
+    clients.push_back(ask(server, fmt::format("GET /?{} HTTP/1.0\r\nHost: localhost\r\n\r\n", i)));
+    while (last < i) std::this_thread::sleep_for(1ms);
+  }
+  for (int i = 0; i < 1000 && token.use_count() > 1 + 64; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_LE(token.use_count(), 1 + 64);
 }
 
 TEST_F(ServerTest, APlayerThatStopsReadingIsDroppedInsteadOfGettingOldVideo) {
