@@ -60,7 +60,7 @@ Member& Roster::hear(Instant now, const Address& from, const Request& request, D
   entry.token = request.token;
   entry.reach = reach_of(from, request);
   entry.presence = request.presence;
-  if (!sibling) entry.presence.net_rate = book_net(request.presence.net_rate);
+  if (!sibling) entry.presence.net_rate = book_net(*entry.site, request.presence.net_rate);
   count_in(entry, +1);
   entry.overdue = now + heartbeat + 300ms;
   entry.expires = now + 3 * heartbeat;
@@ -133,10 +133,13 @@ int Roster::band_of(Duration round_trip) {
 }
 
 // All or nothing, so that a full net gives some viewers a whole stream, and not all of them a broken one.
-Rate Roster::book_net(Rate claim) const {
+// A site that takes more than one viewer may must leave that excess free for others, or else gives way.
+Rate Roster::book_net(const Site& site, Rate claim) const {
   claim = std::min(claim, kHighestBelievedNetRate);
-  return net_cap_ == Rate{} || Rate{net_rate_.bits_per_second + claim.bits_per_second} <= net_cap_ ? claim
-                                                                                                   : Rate{};
+  const std::int64_t excess = std::max<std::int64_t>(
+      site.net_rate.bits_per_second + claim.bits_per_second - kHighestBelievedNetRate.bits_per_second, 0);
+  const bool fits = Rate{net_rate_.bits_per_second + claim.bits_per_second + excess} <= net_cap_;
+  return fits || net_cap_ == Rate{} ? claim : Rate{};
 }
 
 std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const {
@@ -146,6 +149,7 @@ std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const
 void Roster::count_in(const Entry& entry, int sign) {
   shed_ += sign * entry.presence.shed;
   net_rate_.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
+  entry.site->net_rate.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   elsewhere_ += sign * entry.sibling.has_value();
   if (entry.address.browser) {
     browsers_ += sign;

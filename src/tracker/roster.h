@@ -100,6 +100,7 @@ class Roster {
     int members = 0;
     int listed = 0;
     int counted = 0;
+    Rate net_rate;
   };
   struct Entry : Member {
     Site* site = nullptr;
@@ -123,7 +124,7 @@ class Roster {
   static int pool_of(Supply supply, int reach, int band) {
     return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
   }
-  [[nodiscard]] Rate book_net(Rate claim) const;
+  [[nodiscard]] Rate book_net(const Site& site, Rate claim) const;
   [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
   void count_in(const Entry& entry, int sign);
   void list(Index index);

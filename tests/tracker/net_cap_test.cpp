@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/tracker/harness.h"
+#include "tracker/roster.h"
 
 namespace mixcast::tracker_test {
 namespace {
@@ -32,6 +33,27 @@ TEST_P(NetCap, ThoseWhoFitKeepTheirPlacesAndOneThatLeavesMakesRoomForOne) {
   world.kill(*first[0]);
   world.run_for(20s);
   EXPECT_EQ(on_net().size(), 3);
+}
+
+TEST(NetCapAtARoster, OneSiteCannotCloseTheNetToOthers) {
+  tracking::Roster roster{Random{1}, 2000};
+  roster.set_net_cap(Rate::kbps(500'000));
+  const auto claim = [&](std::uint32_t ip, int port, int kbps) {
+    const tracking::Request request{.presence = {.net_rate = Rate::kbps(kbps)}};
+    return roster.hear(Instant{}, Address::v4(ip, port), request, 2s).presence.net_rate > Rate{};
+  };
+  const auto lie = [&] {
+    for (int port = 1; port <= 1000; ++port) claim(1, port, 2500);
+  };
+  const auto fans_admitted = [&] {
+    int admitted = 0;
+    for (std::uint32_t ip = 2; ip < 202; ++ip) admitted += claim(ip, 1, 2500);
+    return admitted;
+  };
+  lie();
+  EXPECT_GE(fans_admitted(), 95);
+  lie();  // Now that others want the room, it gives way.
+  EXPECT_GE(fans_admitted(), 190);
 }
 
 }  // namespace
