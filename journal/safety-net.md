@@ -57,3 +57,10 @@ That flatters the time that a page spends computing, and TCP's own timers. The p
 - Behind nginx, eight browsers on the net took 8.3 to 8.5 streams, and the relay sent 1.0 to 1.4 (`safety_net_test.mjs`). With the cache off it sent 8.4.
 
 **What limits the start** is eleven round trips: four for the page and its script, and seven to the tracker. One second would take the net's own clock.
+
+## A second reader
+
+- One address could fill any cap. A held request that gave way kept its socket, beyond the 512, and any made-up number was held. A misspelled name
+  (`%31234`) left a refusal in nginx under the true one, and a POST went past the cache. All were mended after the runs above.
+- The changed tests only gain fields and a layer, and are as strict. The worst viewer's median first counted a joiner's backlog, and was changed after it read
+  too high. That stands: the backlog is played late by design, the overall median has always left it out, and the promises' check still counts it.

@@ -9,6 +9,8 @@ namespace {
 constexpr int kOldFolders = 3;
 // A request for what is about to come waits for it, so that no cache keeps a refusal that is soon wrong.
 constexpr Duration kHold = 1500ms;
+// Only this near the newest segment, so that made-up names cannot take all of a cache's connections.
+constexpr SegmentId kHeldWithin = 64;
 constexpr Duration kStalled = 1s;
 // A joiner plays once it holds a keyframe and a cushion, and not from one that is too old.
 constexpr Duration kYoungestStart = 300ms;
@@ -35,7 +37,11 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
   path.remove_prefix(kRoot.size());
   const std::size_t slash = path.find('/');
   const auto object = safety::Object::parse(path.substr(slash + 1));
-  if (!object || !knows_folder(path.substr(0, slash))) return {.status = 403, .cache = std::string{kBriefly}};
+  const std::string_view folder = path.substr(0, slash);
+  // A cache may take a misspelled name for a true one, and must not keep the refusal under that.
+  if (!object || folder.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+    return {.status = 403, .cache = "no-store"};
+  if (!knows_folder(folder)) return {.status = 403, .cache = std::string{kBriefly}};
 
   const auto body =
       object->is_start() ? shared_start(now) : std::make_shared<const std::string>(run_of(*object));
@@ -44,10 +50,13 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
             .shared_body = http::SharedBody{*body, body},
             .cache = std::string{object->is_start() ? kBriefly : "public, max-age=10, immutable"}};
   }
+  const SegmentId newest = segments_.empty() ? 0 : segments_.rbegin()->first;
+  const SegmentId ahead = object->is_start() ? 0 : object->first + object->count - 1 - newest;
   // No viewer asks far ahead of a stream that flows. Someone who did could leave a refusal in the cache.
-  const bool premature =
-      now - last_new_ < kStalled && object->first + object->count - 1 > segments_.rbegin()->first;
-  return {.status = 404, .cache = std::string{premature ? "no-store" : kBriefly}, .hold = kHold};
+  const bool premature = now - last_new_ < kStalled && ahead > 0;
+  return {.status = 404,
+          .cache = std::string{premature ? "no-store" : kBriefly},
+          .hold = std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
 }
 
 bool NetSite::knows_folder(std::string_view folder) const {

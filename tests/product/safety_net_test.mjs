@@ -119,25 +119,37 @@ test("a viewer goes from the net to the mesh and back, and outlives the net, wit
     await assertUnbroken(show, fan);
   }));
 
-test("a net that alters what it serves is not believed", () =>
+test("a net that alters or replays what it serves is not believed", () =>
   Show.of(async (show) => {
     const { net, browser } = await stage(show, 10_000);
+    const get = async (path) => new Uint8Array(await (await fetch(net + path)).arrayBuffer());
+    const joinBehind = async (answer) => {
+      const liar = createServer(async ({ url }, response) => response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end(await answer(url)));
+      await once(liar.listen(0, show.newHost()), "listening");
+      show.atEnd(() => liar.close());
+      const fan = await join(show, browser, show.page.replace(/net=.*/, `net=http://${liar.address().address}:${liar.address().port}`));
+      await fan.playsOn(120);
+      await assertUnbroken(show, fan);
+      return fan;
+    };
+    const old = await until("the net has a start", () => get(`/net/${show.link.slice(-64)}/start`).then((body) => body.length > 0 && body));
+    const newestThen = [...published(show.data).keys()].at(-1);
+    const aged = sleep(8000);
+
     let forged = 0;
-    const forger = createServer(async ({ url }, response) => {
-      const body = new Uint8Array(await (await fetch(net + url)).arrayBuffer());
+    const cheated = await joinBehind(async (url) => {
+      const body = await get(url);
       forged += body.length > 0;
       body[100] ^= 1;
-      response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).end(body);
-    }).listen(0, show.newHost());
-    await once(forger, "listening");
-    show.atEnd(() => forger.close());
-    await until("the net has a start", async () => (await fetch(`${net}/net/${show.link.slice(-64)}/start`)).ok);
-    const { address, port } = forger.address();
-    const fan = await join(show, browser, show.page.replace(/net=.*/, `net=http://${address}:${port}`));
-    await fan.playsOn(120);
+      return body;
+    });
     assert.ok(forged > 0);
-    assert.equal(total(await fan.events("net.answered"), "bytes"), 0);
-    await assertUnbroken(show, fan);
+    assert.equal(total(await cheated.events("net.answered"), "bytes"), 0);
+
+    await aged;
+    const replayedTo = await joinBehind(() => old);
+    assert.ok(total(await replayedTo.events("net.answered"), "bytes") > 0);
+    assert.ok((await replayedTo.events("decoded")).every(({ segment }) => segment > newestThen));
   }));
 
 test("the net serves only those with a ticket, and only as many as the cap has room for", () =>

@@ -70,6 +70,19 @@ TEST_F(NetSiteTest, ACacheMayKeepARefusalOnlyIfItWillNotSoonBeWrong) {
   }
 }
 
+// A cache may take another spelling for the name itself.
+TEST_F(NetSiteTest, AStrangerCanNeitherLeaveARefusalInACacheNorHaveManyNamesHeld) {
+  site_.set_open(true);
+  add_until(141);
+  for (const char* name : {"%3142", "/142", "x/../142", "start1"})
+    EXPECT_EQ(get(name).cache, "no-store") << name;
+  int held = 0;
+  for (int id = 0; id < 1000; ++id) held += get(std::to_string(id)).hold > 0ms;
+  EXPECT_LE(held, 64);
+  folder_ = fmt::format("%{:x}{}", int{folder_[0]}, folder_.substr(1));
+  EXPECT_EQ(get("142").cache, "no-store");
+}
+
 TEST_F(NetSiteTest, WithTicketsOnlyARecentPasssFolderIsServed) {
   const auto secrets = ticket::Secrets::of_event(real_crypto(), key_, {});
   add_until(3, secrets);
