@@ -133,12 +133,12 @@ int Roster::band_of(Duration round_trip) {
 }
 
 // All or nothing, so that a full net gives some viewers a whole stream, and not all of them a broken one.
-// A site that takes more than one viewer may must leave that excess free for others, or else gives way.
+// A site that takes more than one viewer may gets a tenth of what is left, and so soon gives way.
 Rate Roster::book_net(const Site& site, Rate claim) const {
   claim = std::min(claim, kHighestBelievedNetRate);
   const std::int64_t excess = std::max<std::int64_t>(
       site.net_rate.bits_per_second + claim.bits_per_second - kHighestBelievedNetRate.bits_per_second, 0);
-  const bool fits = Rate{net_rate_.bits_per_second + claim.bits_per_second + excess} <= net_cap_;
+  const bool fits = Rate{net_rate_.bits_per_second + claim.bits_per_second + 9 * excess} <= net_cap_;
   return fits || net_cap_ == Rate{} ? claim : Rate{};
 }
 
