@@ -54,9 +54,10 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
   const SegmentId ahead = object->is_start() ? 0 : object->first + object->count - 1 - newest;
   // No viewer asks far ahead of a stream that flows. Someone who did could leave a refusal in the cache.
   const bool premature = now - last_new_ < kStalled && ahead > 0;
+  const bool gone = !object->is_start() && segments_.upper_bound(object->first) == segments_.begin();
   return {.status = 404,
           .cache = std::string{premature ? "no-store" : kBriefly},
-          .hold = std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
+          .hold = !gone && std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
 }
 
 bool NetSite::knows_folder(std::string_view folder) const {
