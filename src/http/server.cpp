@@ -17,6 +17,7 @@
 #include <boost/beast/websocket/ssl.hpp>
 #include <csignal>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "base/fair_share.h"
@@ -98,7 +99,7 @@ class Place {
 
   Address from;
   beast::tcp_stream* carrier;
-  asio::steady_timer bell;  // Ends a wait for the uplink.
+  asio::steady_timer bell;  // Ends a wait for the uplink, or for a better answer.
   bool lasting = false;
 
  private:
@@ -333,6 +334,7 @@ class Server::Worker {
   Place::Table places;  // These outlast the connections, which end with `context`.
   Pacer pacer;
   Address address;
+  std::set<Place*> held;  // Their requests wait for a better answer.
   asio::io_context context;
 
  private:
@@ -388,7 +390,8 @@ class Server::Worker {
       BeastRequest request;
       beast::get_lowest_layer(connection).expires_after(kRequestLimit);
       co_await beast::http::async_read(connection, buffer, request, use_awaitable);
-      const Response response = respond(from_beast(request, beast::get_lowest_layer(connection).socket()));
+      const Request asked = from_beast(request, beast::get_lowest_layer(connection).socket());
+      const Response response = co_await respond_in_time(asked, place);
       place.note_use();
       place.lasting = response.socket || response.stream;
       if (response.socket) co_return co_await serve_socket(connection, request, response, messages_, place);
@@ -417,6 +420,21 @@ class Server::Worker {
       left -= steady_now() - began;
       place.note_use();
     }
+  }
+
+  // One that has given way waits no longer, or it would keep its socket beyond the table's bound.
+  asio::awaitable<Response> respond_in_time(const Request& request, Place& place) {
+    Response response = respond(request);
+    const Instant limit = steady_now() + response.hold;
+    while (response.hold > 0ms && place.is_held() && steady_now() < limit) {
+      boost::system::error_code rung;
+      place.bell.expires_after(limit - steady_now());
+      held.insert(&place);
+      co_await place.bell.async_wait(asio::redirect_error(use_awaitable, rung));
+      held.erase(&place);
+      response = respond(request);
+    }
+    co_return response;
   }
 
   Response respond(const Request& request) {
@@ -463,6 +481,12 @@ void Server::post(std::function<void()> task) { asio::post(worker_->context, std
 
 void Server::limit_rate(Rate rate) {
   post([worker = worker_.get(), rate] { worker->pacer.set_rate(rate); });
+}
+
+void Server::ask_again() {
+  post([worker = worker_.get()] {
+    for (Place* place : worker->held) place->ring();
+  });
 }
 
 Address Server::address() const { return worker_->address; }

@@ -8,7 +8,7 @@ set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
 project(mixcast_peer LANGUAGES CXX)
 
 get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
-set(patterns base coding crypto schedule wire link ticket tracker mesh browser wasm)
+set(patterns base coding crypto schedule wire link ticket tracker mesh safety browser wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 add_executable(viewer.wasm ${sources}
@@ -34,3 +34,11 @@ add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
   COMMAND NODE_PATH=node_modules node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/worker.js --bundle --minify
           --format=esm --charset=utf8 --log-level=warning --outfile=worker.js)
 add_custom_target(worker ALL DEPENDS worker.js)
+
+# The page's own modules as one file. One by one, they take a joiner six round trips.
+file(GLOB modules CONFIGURE_DEPENDS ../*.js ../player/*.js)
+add_custom_command(OUTPUT index.js DEPENDS ${modules}
+  COMMAND node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/../index.js --bundle --minify --format=esm --charset=utf8
+          --log-level=warning --outfile=index.js)
+add_custom_target(page ALL DEPENDS index.js)
+add_dependencies(page worker)
