@@ -25,6 +25,7 @@ class NeighborCounter {
     }
     std::erase_if(seen_, [at](const Seen& seen) { return at - seen.at >= 1s; });
     seen_.push_back({at, host});
+    if (seen_.size() > 20) { fprintf(stderr, "NB %p at %.3f:", (void*)this, at.count() / 1e6); for (auto& s : seen_) fprintf(stderr, " %d@%.2f", s.host, s.at.count() / 1e6); fprintf(stderr, "\n"); }
     return static_cast<int>(seen_.size());
   }
   void list_hot(HotMemory& hot) const { hot.add_all(seen_); }

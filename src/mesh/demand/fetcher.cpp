@@ -43,10 +43,11 @@ Duration useful_for(SegmentId id, const Situation& situation) {
 
 // In step, the picture waits for nothing: what is late is skipped. Pressing for it would only deepen a
 // shortage.
-bool picture_waits(const Situation& situation) { return situation.playing && !situation.in_step; }
+bool picture_waits(const Situation& situation) { return (situation.playing || situation.waited > KMS(JWAIT, 99999)) && !situation.in_step; }
 
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
+  if (!situation.playing && picture_waits(situation) && age > KMS(JAGE, 1200)) return 0ms;
   if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
   const Duration due = live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout;
   // No slack at all asks for a rescue.
@@ -74,7 +75,9 @@ Fetcher::Fetcher(Neighborhood& neighbors, const Store& store, schedule::Solver s
 void Fetcher::note_holdings(Instant now, const Neighbor& from, const Situation& situation) {
   const SegmentId newest = from.holdings.newest;
   // While the stream flows, anything far ahead of it is made up.
-  if (newest - store_.holdings().newest > store_.segments_in(1s) && store_.flowing(now)) return;
+  const HeldSegment* ours = store_.find(store_.holdings().newest);
+  const Duration since = ours != nullptr && KNOB(FAR, 0) ? now - ours->born() : 0ms;
+  if (newest - store_.holdings().newest > store_.segments_in(since + 1s) && store_.flowing(now)) return;
 
   const Duration age = from.path.one_way() + from.offer.decode_age;
   const Duration reach = useful_for(situation.first_wanted, situation) - tuning::kTwoTries - age;
@@ -93,6 +96,13 @@ void Fetcher::note_packet(Instant now, NeighborId from, const wire::Coded& packe
   if (outcome.first && want == nullptr) want = add(id, {});
   if (outcome.first && want != nullptr) want->born = outcome.segment->born();
 
+  if (now - bin_ > KMS(BIN, 300)) {
+    peak_ = std::max(peak_ * (1 - std::min(to_seconds(now - bin_) / 20, 0.1)), binned_ / to_seconds(now - bin_));
+    bin_ = now;
+    binned_ = 0;
+  }
+  ++binned_;
+  if (packet.lane || packet.holdup == wire::Holdup::kLoss) --credit_;
   if (packet.lane) {
     lane_moved_[*packet.lane] = now;
     stalled_ &= ~wire::only(*packet.lane);
@@ -115,6 +125,7 @@ void Fetcher::handle_refusal(Instant now, const Neighbor& from, SegmentId segmen
   Want* want = find(segment);
   if (want == nullptr) return;
   for (Order& order : want->orders) {
+    if (order.supplier == from.id) credit_ += order.count;
     if (order.supplier == from.id) order = {from.id, 0, std::min(order.expires, now)};
   }
 }
@@ -131,16 +142,21 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
 
   const Neighbors& neighbors = neighbors_.all();
   const Instant clock = std::min(now, neighbors_.clock().now() + tuning::kTick);
-  const Duration blocking_age = std::max(situation.playout - 2 * tuning::kTwoTries, tuning::kLiveAge);
-  int may_block = picture_waits(situation) && is_on(Rule::kRescue) ? kMostBlocking : 0;
+  const Duration blocking_age = std::max(situation.playing ? situation.playout - KMS(BAGE, 500) : KMS(JAGE, 1200), tuning::kLiveAge);
+  int may_block = picture_waits(situation) && is_on(Rule::kRescue) ? int(KNOB(MBLOCK, 4)) : 0;
   int room = window(now, clock);
+  const double pace = std::max<double>(peak_ * KNOB(GAIN, 1.0), packets_in(1s) * 1.2);
+  credit_ = std::clamp(credit_ + pace * to_seconds(std::min<Duration>(now - std::exchange(credited_, now), 1s)), -pace * 0.1, std::max(pace * KNOB(BURST, 0.03), 5.0));
+  if (neighbors_.inbound_loss() > KNOB(PLOSS, 0.12)) lossy_ = now;
+  const bool paced = now - lossy_ < KMS(PACE, 0);
+  if (paced) room = std::min<int>(room, credit_);
   schedule::RepairSnapshot snapshot;
   std::vector<Shortfall> shortfalls;
   bool blocked = false;
   for (Want& want : wants_) {
     if (want.id < situation.first_wanted) continue;
     // Those that block are planned by themselves, as if nothing were on order for other wants.
-    const bool blocking = may_block-- > 0 && now - want.born > blocking_age;
+    const bool blocking = may_block-- > 0 && now - want.born > blocking_age && (!paced || credit_ > -pace * 0.05);
     if (!blocking && (blocked || room < kBatch)) break;
     Shortfall shortfall = this->shortfall(clock, want, situation);
     if (shortfall.packets <= 0) continue;
@@ -151,17 +167,26 @@ bool Fetcher::plan(Instant now, const Situation& situation) {
         snapshot.options.push_back({static_cast<int>(shortfalls.size()), i, *wait});
     }
     shortfalls.push_back(shortfall);
-    const int most = blocking ? std::max(room, kLeastPackets) : room;
+    const int most = blocking ? std::max<int>(room, paced ? KNOB(PBLOCK, 4) : kLeastPackets) : room;
     snapshot.deficits.push_back({std::min(shortfall.packets, most), time_left(want)});
     if (snapshot.options.size() == options) continue;
     room -= shortfall.packets;
-    blocked = blocked || blocking;
+    blocked = blocked || (blocking && !KNOB(NOBLOCK, 0));
   }
   next_plan_ = now + std::min(kRestPerShortfall * std::ssize(shortfalls), neighbors_.clock().lag().strain());
   if (snapshot.options.empty()) return false;
 
   snapshot.neighbors = rooms(clock, blocked);
-  for (const schedule::Share& share : schedule::plan_repairs(snapshot, solver_)) {
+  auto shares = schedule::plan_repairs(snapshot, solver_);
+  if (KNOB(ONE, 0) && (KNOB(ONE, 0) == 1 || neighbors_.full() || paced)) for (auto& share : shares) {
+    if (share.units == 0 || store_.find(shortfalls[share.need].want->id) != nullptr) continue;
+    for (auto& other : shares) {
+      if (&other == &share || other.need != share.need || other.units > share.units) continue;
+      share.units += std::exchange(other.units, 0);
+    }
+  }
+  for (const schedule::Share& share : shares) {
+    if (share.units == 0) continue;
     const auto option = std::ranges::find_if(snapshot.options, [&](const auto& each) {
       return each.deficit == share.need && each.neighbor == share.supplier;
     });
@@ -218,9 +243,9 @@ void Fetcher::close(Instant now, Want& want, const HeldSegment& segment) {
 // How many more packets may be ordered.
 int Fetcher::window(Instant now, Instant clock) const {
   const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(kFullQueue),
-                                   (neighbors_.inbound_loss() - kUsualLoss) / (kFullLoss - kUsualLoss));
+                                   (neighbors_.inbound_loss() - kUsualLoss) / (KNOB(FULLL, 0.16) - kUsualLoss));
   int room =
-      std::max(packets_in(std::max(from_ms(to_ms(kWindow) * (1 - fullness)), kLeastWindow)), kLeastPackets);
+      std::max(packets_in(std::max(from_ms(KNOB(WIN, 700) * (1 - fullness)), KMS(LWIN, 100))), kLeastPackets);
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
@@ -230,6 +255,7 @@ int Fetcher::deficit(SegmentId id, const Situation& situation) const {
   if (const HeldSegment* segment = store_.find(id)) return segment->deficit();
   const bool keyframe = !situation.playing && id == situation.first_wanted;
   if (!keyframe && store_.find(id + 1) != nullptr) return 2;
+  if (!keyframe && KNOB(HALF, 0) && neighbors_.full()) return std::max<int>(1, packets_in(store_.interval()) * KNOB(HALF, 0));
   return std::min(packets_in(store_.interval()) * (keyframe ? kKeyframeSize : 1), coding::kMaxBlocks);
 }
 
@@ -245,7 +271,7 @@ bool Fetcher::counts_on(Instant clock, const Want& want, wire::Lane lane) {
   if (wire::contains(stalled_, lane) && clock > answered + timer_.margin()) return false;
 
   const Duration age = std::max(lanes_[lane].usual_age(), placed->standing ? 0ms : placed->promised);
-  const Instant due = std::max(want.born + std::min(age, tuning::kStillLive), answered);
+  const Instant due = std::max(want.born + std::min(age, KMS(CAP, 500)), answered);
   const HeldSegment* segment = store_.find(want.id);
   if (clock <
       timer_.overdue_at({due, want.lane_moved[lane]}, segment != nullptr ? segment->burst() : Burst{}))
@@ -279,6 +305,7 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
     return order.supplier == neighbor.id && now >= order.expires && now < order.expires + kSecondChance;
   };
   const bool busy = neighbor.offer.repair_room == 0;
+  if (busy && KNOB(SPARE, 0) && neighbor.offer.decode_age < 15ms && !neighbor.supplies()) return std::nullopt;
   if ((busy && !shortfall.blocking) || neighbor.offer.packet_time == 0ms || neighbor.holdings.newest == 0 ||
       !neighbors_.takes_orders(now, neighbor) || std::ranges::any_of(want.orders, failed) ||
       assembler_.suspects(want.id, neighbor.peer) ||
@@ -325,7 +352,8 @@ std::vector<schedule::RepairSnapshot::Neighbor> Fetcher::rooms(Instant clock, bo
     rooms.push_back(
         {std::max<int>(offer.repair_room, blocking ? kBatch : 0), std::max<Duration>(spacing, 4ms)});
   }
-  if (blocking) return rooms;
+  if (neighbors_.inbound_loss() > 0.1) for (auto& r : rooms) r.room = std::min<int>(r.room, std::max(packets_in(KMS(PERN, 9999)), 8));
+  if (blocking && !(KNOB(PERB, 0) && neighbors_.inbound_loss() > 0.1)) return rooms;
   for (const Want& want : wants_) {
     for (const Order& order : want.orders) {
       const auto supplier = std::ranges::find(neighbors, order.supplier, &Neighbor::id);
@@ -364,6 +392,7 @@ void Fetcher::order(Instant now, const Neighbor& supplier, const Shortfall& shor
       earlier != want.orders.end() ? *earlier : want.orders.emplace_back(Order{supplier.id, 0, now});
   order = {supplier.id, order.count + count, std::max(order.expires, expires)};
   want.repaired = true;
+  credit_ -= count;
   if (!supplier.path.has_delivered()) neighbors_.penalize(supplier, supplier.path.penalty() + kUntried);
   if (segment != nullptr && supplier.holdings.has(want.id)) segment->expect_repair(expires);
 }

@@ -89,6 +89,9 @@ class Fetcher {
   std::array<Instant, wire::kLanes> lane_moved_{};
   wire::LaneSet stalled_ = 0;  // Overdue for one segment, and silent since, so not waited for again.
   RepairTimer timer_;
+  Instant bin_ = kLongAgo, credited_ = kLongAgo, lossy_ = kLongAgo;
+  int binned_ = 0;
+  double peak_ = 0, credit_ = 0;
   Instant next_plan_ = kLongAgo;
 };
 

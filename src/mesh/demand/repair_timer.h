@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "mesh/knob.h"
 #include "mesh/segments/burst.h"
 
 namespace mixcast {
@@ -20,7 +21,7 @@ class RepairTimer {
     Instant moved;  // When the lane last brought one of them, or an earlier one.
   };
 
-  void note_needless() { patience_ = std::min(patience_ + kPatienceStep, kMostPatience); }
+  void note_needless() { patience_ = std::min(patience_ + kPatienceStep, KMS(PAT, 300)); }
   // `early`: there is upload to spare, so nothing waits for a replacement.
   void advance(Instant now, Duration jitter, bool early) {
     patience_ -= std::min(patience_, (now - std::exchange(advanced_, now)) / kPatienceFade);
@@ -30,7 +31,7 @@ class RepairTimer {
 
   [[nodiscard]] Instant overdue_at(const Lane& lane, const Burst& burst) const {
     const Instant stopped = std::max(lane.due + (early_ ? kStill : kLate), lane.moved + kStill);
-    return std::min(stopped, lane.due + burst.total() + kSlowest) + margin();
+    return std::min(stopped, lane.due + burst.total() + KMS(SLOW, 300)) + margin();
   }
   // Whether a lane that is overdue has stopped, rather than lost a packet.
   [[nodiscard]] bool stalled(Instant now, const Lane& lane) const {

@@ -20,6 +20,7 @@ class Scout {
   [[nodiscard]] bool isolated() const;
 
  private:
+  bool starving_ = false;
   [[nodiscard]] Duration rest() const;
   [[nodiscard]] Duration search_period(Instant now, const Situation& situation) const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);

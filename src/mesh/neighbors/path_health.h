@@ -22,6 +22,7 @@ class BaseDelay {
 // well it has kept its word. Only Neighborhood writes it.
 class PathHealth {
  public:
+  Duration least_ = 1s;
   PathHealth() = default;
   // `round_trip` is the handshake's, and `jitter` a guess from our other paths.
   PathHealth(Instant now, Duration round_trip, Duration jitter);

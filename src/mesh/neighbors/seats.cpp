@@ -27,10 +27,18 @@ void Seats::vacate(Instant now, NeighborId neighbor) {
   std::erase_if(vacated_, [&](Instant until) { return until <= now; });
 }
 
+// A seat that has lapsed meanwhile may have gone to another. So it counts again, but is not handed back.
 void Seats::note_outage(Instant since, Instant now) {
-  for (std::vector<Instant>* list : {&until_, &vacated_}) {
-    for (Instant& until : *list) {
-      if (until > since) until = std::max(until, std::min(until + (now - since), now + kSeatCooling));
+  const auto delayed = [&](Instant until) {
+    return until > since ? std::max(until, std::min(until + (now - since), now + kSeatCooling)) : until;
+  };
+  std::erase_if(vacated_, [&](Instant until) { return until <= since; });
+  for (Instant& until : vacated_) until = delayed(until);
+  for (Instant& until : until_) {
+    if (until > now) {
+      until = delayed(until);
+    } else if (until > since) {
+      vacated_.push_back(delayed(std::exchange(until, since - 1h)));
     }
   }
 }

@@ -86,12 +86,13 @@ void Auction::settle(Instant now) {
       const Neighbor& receiver = *neighbors_.find(place.neighbor);
       MIXCAST_TRACE("place.changed", {"lane", place.order.lane}, {"peer", receiver.peer},
                     {"standing", name_of(standing)}, {"bid", place.order.bid},
-                    {"room", rooms_.normal.places});
+                    {"room", rooms_.normal.places}, {"hc", place.handicap}, {"silent", place.silent}, {"ceil", credits_[receiver].ceiling}, {"held", now - place.since});
       neighbors_.send_status(receiver);
     }
 
     if (standing == Standing::kEvicted) {
       place.since = now;
+      if (cadence_ == Cadence::kKeepalive && !place.silent) closed_until_ = std::max(closed_until_, now - KMS(TENURE, 0) * int(KNOB(TBURST, 2))) + KMS(TENURE, 0);
       continue;
     }
     taken_ = needed;
@@ -100,6 +101,7 @@ void Auction::settle(Instant now) {
       to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
   }
   note_contest(now);
+  if (now < closed_until_ && now >= reserved_until_) to_beat_.reset();
 }
 
 // A place that relays have just been competing for is not left to a bidder that has failed its audit.

@@ -84,6 +84,7 @@ class Auction {
   Cadence cadence_;
   wire::Bid reserve_;
   wire::Bid least_price_ = 1;
+  Instant closed_until_ = kLongAgo;
   Instant last_loss_ = kLongAgo;
   Instant reserved_until_ = kLongAgo;
   Instant contested_until_ = kLongAgo;

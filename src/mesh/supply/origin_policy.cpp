@@ -5,7 +5,8 @@
 namespace mixcast {
 namespace {
 
-constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
+#define kFarHandicap KNOB(FARH, 1.3)
+  // Off a bid, for each ms of round trip.
 // How far it may overbook, to give every lane the same number of roots.
 constexpr double kRoundingUp = 1.05;
 // Or a root could fall silent for a moment, and then order its past again and again.
@@ -18,9 +19,9 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
     : Policy({.auctions = wire::kLanes,
               .cadence = Cadence::kKeepalive,
               .reserve_price = tuning::kRelayBid,
-              .bookable = 0.81,
+              .bookable = KNOB(OBOOK, 0.81),
               .behind = 50ms,
-              .pressing_share = 0.02}),
+              .pressing_share = KNOB(OPRESS, 0.02)}),
       neighbors_(neighbors),
       roots_(neighbors.max_links()) {}
 
@@ -48,7 +49,7 @@ int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::L
     return UINT8_MAX;
   // It has no tree to add its distance to, and nobody else to turn to.
   if (bidder.offer.captive && bidder.offer.isolated) return 0;
-  return static_cast<int>(to_ms(bidder.path.round_trip()) * kFarHandicap);
+  return static_cast<int>(to_ms(KNOB(MINRTT, 0) ? bidder.path.least_ : bidder.path.round_trip()) * kFarHandicap);
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

@@ -30,6 +30,7 @@ class Pusher {
 
   // Adds the room for repairs.
   void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
+  bool swamped(Instant now) const { const HeldSegment* s = store_.find(store_.holdings().newest); return (KNOB(SWR, 0) && has_rare_) || (s && queue_.lag(now) > s->burst().total() + KMS(SWL, 9999)); }
   [[nodiscard]] bool idle() const { return queue_.empty(); }
 
  private:
@@ -55,6 +56,18 @@ class Pusher {
   PerNeighbor<Allowance> allowances_;
   std::vector<Waiting> waiting_;  // For a segment to be verified.
   std::vector<Push> parked_;
+  struct Seed {
+    SegmentId segment;
+    NeighborId neighbor;
+    Instant until;
+  };
+  [[nodiscard]] bool rare(Instant now, const HeldSegment& segment, bool seeds_count) const;
+  std::vector<Seed> seeds_;
+  TokenBucket seeding_;
+  SegmentId common_ = 0;
+  bool has_rare_ = false;
+  bool news_ = false;
+  Instant told_ = kLongAgo;
   int waiting_packets_ = 0;
   Instant pressed_until_ = kLongAgo;  // When the pressing repairs so far are paid off.
 };

@@ -4,7 +4,7 @@ namespace mixcast {
 namespace {
 
 // Time to win receivers, and for their statements to be made.
-constexpr Duration kTrial = 3500ms;
+#define kTrial KMS(TRIAL, 3500)
 constexpr Duration kTrialRest = 2min;
 // Too little to displace a strong root that is vouched for.
 constexpr wire::Bid kTrialCeiling = 130;

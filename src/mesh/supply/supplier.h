@@ -33,6 +33,8 @@ class Supplier {
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
 
+  bool swamped_ = false;
+  bool closed(wire::Lane lane) const { return swamped_ && auctions_.size() > 1 && std::ranges::any_of(auction(lane).places(), [&](const auto& p) { return p.stays_in(lane) && !p.silent && !p.ends() && p.order.bid >= KNOB(SWBID, 55); }); }
  private:
   [[nodiscard]] double lanes_beside(Rate control) const;
   [[nodiscard]] Auction& auction_for(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }

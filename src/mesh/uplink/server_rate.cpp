@@ -28,8 +28,6 @@ constexpr double kLightLoss = 0.15;
 constexpr Duration kProofSpan = 500ms;
 constexpr double kProofFadesPerSecond = 0.002;
 constexpr Rate kLeast = Rate::kbps(300);
-// Cuts this close together have one cause.
-constexpr Duration kEpisode = 5s;
 constexpr Duration kSlowestDoubling = 10min;
 
 }  // namespace
@@ -90,7 +88,7 @@ std::optional<Duration> ServerRate::tick(Instant now) {
   }
   // A new path needs three echoes to show a limit. Until then it abstains, or a crowd would delay the cut.
   voters = std::max(voters - newcomers, std::min(voters, kQuorum));
-  if (voters < kFewestVoters || 2 * votes.size() <= voters) return std::nullopt;
+  if (voters < kFewestVoters || 4 * votes.size() < 3 * voters) return std::nullopt;
   // The median of all voters, those who see no limit included.
   std::ranges::sort(votes);
   const auto [median, pause] = votes[voters / 2];
@@ -104,8 +102,8 @@ std::optional<Duration> ServerRate::tick(Instant now) {
 void ServerRate::cut(Instant now, Rate line) {
   if (now - cut_ > kSlowestDoubling) {
     doubling_ = kFirstDoubling;
-  } else if (now - cut_ > kEpisode) {
-    doubling_ = std::min(2 * doubling_, kSlowestDoubling);
+  } else if (rate_ > cut_to_ * (1 / kHeadroom)) {
+    doubling_ = std::min(4 * doubling_, kSlowestDoubling);
   }
   rate_ = cut_to_ = std::max(line * kHeadroom, std::min(kLeast, told_));
   cut_ = now;

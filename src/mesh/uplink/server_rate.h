@@ -12,9 +12,10 @@ namespace mixcast {
 //
 //   the line's rate = the bytes sent in between, less those lost / the time between their leaving the queue
 //
-// That is the receiver's vote, and it takes a majority of receivers to cut the rate. QueueGauge would not do:
-// it hears whoever speaks most often, so a few strangers could throttle a whole event. The cause may pass, so
-// the rate grows back along a cubic curve, as in CUBIC, and more slowly each time that this was a mistake.
+// That is the receiver's vote, and it takes three quarters of the receivers to cut the rate. QueueGauge would
+// not do: it hears whoever speaks most often, so a few strangers could throttle a whole event. The first few
+// receivers may all have slow downlinks, so the rate grows back along a cubic curve, as in CUBIC: within
+// seconds at first, and more slowly each time that this was a mistake.
 //
 // Delay and loss beyond the line look the same, but no cut mends them, so cuts would go on to the bottom.
 // Hence what a third of the receivers saw the line carry is *proven*, and lower votes count for nothing.
@@ -52,7 +53,7 @@ class ServerRate {
 
   void cut(Instant now, Rate line);
 
-  static constexpr Duration kFirstDoubling = 40s;
+  static constexpr Duration kFirstDoubling = 2s;
 
   Rate told_;
   Rate rate_;
