@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kBurst = 1500ms;
 // For how long an account's best and worst count.
 constexpr Duration kMemory = 1min;
-// An overdrawn viewer that could change suppliers at will would name each just when it asks.
+// An overdrawn viewer that could change suppliers at will would name each just when it asks. The limit is for
+// each lane, or a search in one would keep another's supplier unnamed, who would take the viewer for a cheat.
 constexpr double kRenamingsPerSecond = 1;
 // In sites: more than a root's vote for itself.
 constexpr double kLeastReach = 2;
@@ -102,7 +103,7 @@ void Ledger::take_word(Instant now, const Witness& viewer, const Sources& source
   account->stated = now;
   for (int lane = 0; lane < kLanes; ++lane) {
     const bool free = now >= account->overdrawn_until || sources[lane].supplier == account->suppliers[lane];
-    if (free || account->renamings.take(now, 1, kRenamingsPerSecond, 2s * kLanes))
+    if (free || account->renamings[lane].take(now, 1, kRenamingsPerSecond, 12s))
       account->suppliers[lane] = sources[lane].supplier;
   }
 }

@@ -66,7 +66,7 @@ class Ledger {
     Instant stated = kLongAgo;
     bool contested = false;  // Another address has, too.
     std::array<PeerId, kLanes> suppliers{};
-    TokenBucket renamings;
+    std::array<TokenBucket, kLanes> renamings;
     Tally given;  // In lanes.
     Tally best;   // The most that it has given lately: a standby gives nothing for a while.
     Instant paid_off = kLongAgo;

@@ -107,6 +107,14 @@ TEST_F(Accounts, AnOverdrawnViewerCannotNameEachSupplierInTurn) {
   EXPECT_EQ(named, 2 * kLanes);
 }
 
+TEST_F(Accounts, ASearchInOneLaneDoesNotKeepAnothersSupplierUnnamed) {
+  for (int supplier = 1; supplier <= 10; ++supplier) feed(supplier, 50, 1);
+  run_for(kPeriod);
+  for (int supplier = 100; supplier < 200; ++supplier) state(50, {.sources = {{{id(supplier)}}}});
+  state(50, {.sources = {{{id(200)}, {id(201)}}}});
+  EXPECT_EQ(verdict_on(50, 201).lanes, 1 << 1);
+}
+
 TEST_F(Accounts, GivingIsWhatOthersSayTheyGet) {
   for (int receiver = 10; receiver < 18; ++receiver) statements_[receiver].sources[0] = {id(1), 7};
   statements_[20].sources[0] = {id(2), 0};  // Ordered, but nothing comes.
