@@ -219,6 +219,33 @@ TEST_F(AtTheOrigin, ABidCountsAfterItsTrialOnlyInTheLanesThatSpread) {
   EXPECT_LT(audit_.credits()[neighbor_].highest(1), wire::kHighestBid);
 }
 
+TEST_F(AtTheOrigin, WhileCheatsAreAboutARealHubOutbidsAnAccompliceOnTrial) {
+  audit_.note_cheat(now_);
+  const auto bid = [&](int given) {
+    verdict_ = {.given = given};
+    run_for(3s);
+    return audit_.credits()[neighbor_].highest(0);
+  };
+  EXPECT_GT(bid(tuning::kReceivers), bid(wire::kLanes) * tuning::kOutbid);
+}
+
+TEST(RootTrials, ARootThatLosesItsWitnessesGoesAtOnceOnlyIfViewersStarve) {
+  const auto believed_after_a_second = [](bool vouched, bool starving) {
+    const Instant now{1h};
+    const Contact root{Address::v4(1, 7000), PeerId{7}};
+    RootTrials trials;
+    Credit credit{.vouched = vouched};
+    trials.review(now, root, true, 0ms, credit);
+    if (starving) trials.note_starving(now);
+    credit.vouched = 0;
+    for (Duration at = 100ms; at <= 1s; at += 100ms) trials.review(now + at, root, true, 100ms, credit);
+    return credit.ceiling > tuning::kPlayingBid;
+  };
+  EXPECT_FALSE(believed_after_a_second(true, true));
+  EXPECT_TRUE(believed_after_a_second(true, false));
+  EXPECT_TRUE(believed_after_a_second(false, true));  // A new root needs all of its trial.
+}
+
 TEST_F(AtTheOrigin, OnlyAHostThatGivesCanSaveTheRestOfItsTrial) {
   const auto bid_after_a_break = [&](int given) {
     verdict_ = {.given = given};

@@ -11,6 +11,8 @@ constexpr Duration kAnswerWait = 500ms;
 constexpr Duration kWariness = 2min;
 // Added to the offers of a stranger that is not known to give, so that one that is comes first.
 constexpr Duration kUnproven = 50ms;
+// Fewer starve at the origin in any small event on poor lines.
+constexpr int kCrowd = 3;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   const Duration elapsed = std::min(now - std::exchange(round_, now), 2 * kRound);
   scarce_ = neighbors.size() >= tuning::kFewestNeighbors && free_places < 2 * wire::kLanes;
   cheats_about_ = polled_cheats(neighbors.all());
+  if (relays_ && flowing && count_starving(now, neighbors.all()) >= kCrowd) trials_.note_starving(now);
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
   for (const Neighbor* neighbor : neighbors.all()) {
@@ -49,6 +52,10 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,
                    credit);
+    // Accomplices have only six votes each to hand round. With credit for growth they would outbid real hubs,
+    // and hold a lane through one trial after another.
+    if (wary(now))
+      credit.ceiling = std::min<int>(credit.ceiling, std::max(10 * credit.given, tuning::kRelayBid));
     return;
   }
   if (scarce_ && wary(now) && credit.given == 0) credit.most_lanes = now < caught_ + kWariness ? 1 : 2;

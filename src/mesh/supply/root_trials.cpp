@@ -5,6 +5,9 @@ namespace {
 
 // Time to win receivers, and for their statements to be made.
 constexpr Duration kTrial = 3500ms;
+// What is left of it for a root that loses its witnesses while viewers starve: they cannot wait for another.
+constexpr Duration kNotice = 700ms;
+constexpr Duration kFamine = 5s;  // From the last one seen to starve.
 constexpr Duration kTrialRest = 2min;
 // Too little to displace a strong root that is vouched for.
 constexpr wire::Bid kTrialCeiling = 130;
@@ -29,7 +32,12 @@ void RootTrials::review(Instant now, const Contact& host, bool serving, Duration
     const bool runs_on = defendant.second == PeerId{} && std::exchange(trial->second.ran_on, now) != now;
     if (serving || runs_on) left -= elapsed;
     // One that has done its job may begin anew in another lane.
-    if (credit.vouched != 0) left = kTrial;
+    if (credit.vouched != 0) {
+      left = kTrial;
+      trial->second.passed = true;
+    } else if (serving && trial->second.passed && now - starved_ < kFamine) {
+      left = std::min(left, kNotice);
+    }
     believed = left > 0ms;
   }
   credit.ceiling = believed ? kTrialCeiling : tuning::kPlayingBid;
