@@ -160,12 +160,15 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   Traffic& traffic = desk.tally.traffic;
   role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
-  // As an observer outside would count, and the small coded packets too.
+  // As an observer outside would count, and the small coded packets too. In a data channel, a handshake or a
+  // call is as large as a coded packet, so there only the sender's word counts.
   const Scenario& scenario = desk.world.scenario;
   const bool with_tracker =
       role_ == Role::kTracker || (to.host > kOriginHost && to.host < first_viewer(scenario));
   const auto size = static_cast<int>(transmit.size + transmit.omitted);
-  const bool coded = transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker);
+  const bool plain = !desk.world.has_browsers || !webrtc::is_webrtc(desk.buffer);
+  const bool coded =
+      transmit.coded || (size >= least_coded_bytes(scenario.stream.bitrate) && !with_tracker && plain);
   if (coded) process_->note_coded(tick(desk), to.host);
   if (!sent.flight) return;
   Parcel parcel{.flight = *sent.flight, .size = static_cast<std::uint16_t>(transmit.size), .coded = coded};

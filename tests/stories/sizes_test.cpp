@@ -60,6 +60,16 @@ TEST(Browsers, ACrowdGetsInByWayOfTheOriginsOwnTracker) {
   EXPECT_LE(mesh.figure("origin_share"), 0.2);
 }
 
+// Each opens more channels in a second than it may have neighbors.
+TEST(Browsers, TheirHandshakesAreNotCountedAsCodedPackets) {
+  Mesh mesh({.viewers = 60,
+             .duration = 12s,
+             .toml = "audience.class = [{client = 'browser', nat = 'port_restricted'}]",
+             .own_delays = true});
+
+  EXPECT_LE(mesh.figure("neighbors_max"), 20);
+}
+
 // Those who join meanwhile must call browsers that sit on other trackers, or that have just moved.
 TEST(Browsers, SpreadOverFourTrackersAndOutlastTheLossOfTwo) {
   Mesh mesh({.viewers = 40,
