@@ -1,5 +1,7 @@
 #include "tracker/load.h"
 
+#include <cmath>
+
 #include "tracker/messages.h"
 
 namespace mixcast::tracking {
@@ -12,11 +14,13 @@ constexpr int kLeastIntroductions = 3;
 constexpr Duration kRefusalLag = 35ms;
 
 // Two signals, their acknowledgements, and STUN's answer to each side.
-constexpr double kCallBytes = 900;
+constexpr double kCallBytes = 730;
 constexpr std::size_t kFewestCandidates = 2;
 
 // Bytes a second: a third of the least uplink that a tracker is given.
 double repeat_budget(int viewers) { return std::max(100'000.0, 50.0 * viewers); }
+// Browsers ask again too seldom to spend that, and calls are what a crowd of them waits for.
+double call_budget(int viewers) { return repeat_budget(viewers) * 4 / 3; }
 
 }  // namespace
 
@@ -30,7 +34,7 @@ void Load::note_repeat(Instant now, std::size_t bytes, int viewers) {
 }
 
 void Load::note_calls(Instant now, int calls, int viewers) {
-  for (; calls > 0; --calls) call_bytes_.take(now, kCallBytes, repeat_budget(viewers));
+  for (; calls > 0; --calls) call_bytes_.take(now, kCallBytes, call_budget(viewers));
 }
 
 // The last tenth of the allowance is kept for those whose echo is on its way.
@@ -55,12 +59,17 @@ Duration Load::gap_between_asks(Instant now) const {
 Duration Load::heartbeat(int viewers) { return std::min<Duration>(2s + viewers * 40us, 14s); }
 
 std::size_t Load::browser_batch_size(Instant now) const {
-  return call_bytes_.level(now) < 0.5 ? kFewestCandidates : kMaxCandidates;
+  return kFewestCandidates + std::lround((kMaxCandidates - kFewestCandidates) * call_bytes_.level(now));
 }
 
 // Its calls take more than a second, and it must not ask again meanwhile.
 Duration Load::browser_gap(Instant now) const { return 2s + from_seconds(3 * (1 - call_bytes_.level(now))); }
 
 Duration Load::browser_heartbeat(int viewers) { return std::min<Duration>(3 * heartbeat(viewers), 14s); }
+
+Duration Load::statement_period(int viewers, int browsers) {
+  return heartbeat(viewers) +
+         (browser_heartbeat(viewers) - heartbeat(viewers)) * browsers / std::max(viewers, 1);
+}
 
 }  // namespace mixcast::tracking

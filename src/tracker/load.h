@@ -33,6 +33,9 @@ class Load {
   [[nodiscard]] std::size_t browser_batch_size(Instant now) const;
   [[nodiscard]] Duration browser_gap(Instant now) const;
   [[nodiscard]] static Duration browser_heartbeat(int viewers);
+  // Between a viewer's statements. A browser's costs us three times a native one's: a copy for each sibling,
+  // and its channel's headers.
+  [[nodiscard]] static Duration statement_period(int viewers, int browsers);
 
  private:
   // As many as a site may have members.

@@ -266,10 +266,14 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
   for (std::size_t tries = std::min(size, kLeastNeighborhood); tries > 0 && drawn.size() < total; --tries) {
     position = size <= kLeastNeighborhood ? (position + 1) % size : random_.below(size);
     Entry& entry = member_at(choice, position);
+    // A call to a sibling's browser crosses both trackers' lines, so those only fill what the last tries
+    // leave.
+    const bool put_off =
+        asker.address.browser && entry.sibling && size > kLeastNeighborhood && tries > total - drawn.size();
     if (now > entry.overdue) {
       leave_pool(entry);
       --size;
-    } else if (entry.address != asker.address && may_add(entry, drawn)) {
+    } else if (!put_off && entry.address != asker.address && may_add(entry, drawn)) {
       drawn.push_back(&entry);
     }
   }

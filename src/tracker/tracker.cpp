@@ -183,7 +183,7 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
 void Tracker::handle_statement(Instant now, const Address& from, const Statement& statement) {
   const auto& run = origin_.run();
   if (run && run->address == from && run->token == statement.token)
-    return send(now, from, ledger_.hear_origin(now, from, statement, Load::heartbeat(roster_.size())));
+    return send(now, from, ledger_.hear_origin(now, from, statement, statement_period()));
   if (const auto verdicts = hear_member(now, from, statement)) {
     send(now, from, *verdicts);
     tell_siblings(now, {.browser = from, .statement = statement});
@@ -195,7 +195,7 @@ std::optional<Verdicts> Tracker::hear_member(Instant now, const Address& from, c
   if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return std::nullopt;
   const Ledger::Witness witness{
       {member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
-  return ledger_.hear(now, witness, statement, Load::heartbeat(roster_.size()));
+  return ledger_.hear(now, witness, statement, statement_period());
 }
 
 // The sibling has proved the browser's address, checked its ticket and admitted it.
@@ -245,7 +245,7 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
   if (!request.presence.receiving && !(load_.welcomes(now) && has_room_for(from))) {
     return refuse(Refusal::kBusy, reply);
   }
-  if (request.wants_candidates) reply.batch = first_batch(now, from);
+  if (request.wants_candidates) reply.batch = first_batch(now, from, request);
   describe_event(now, from, request, reply);
   // A beacon with ticket keys leaves no room for a full batch of IPv6 addresses.
   std::array<std::uint8_t, kMaxDatagram> draft;
@@ -312,13 +312,15 @@ bool Tracker::admit(Instant now, const Address& from, const Request& request) {
 }
 
 // Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
-// few, those would have no link left for the viewers that can reach nobody else.
-Batch Tracker::first_batch(Instant now, const Address& from) {
+// few, those would have no link left for the viewers that can reach nobody else, such as a secluded browser.
+// Other browsers have each other, and get only their share.
+Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
   Batch batch;
   if (offers_origin()) batch.candidates.push_back(origin_.contact());
   const std::size_t room = kMaxCandidates - batch.candidates.size();
+  const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
   const std::size_t count =
-      std::clamp<std::size_t>(std::lround(2 * room * roster_.open_share()), kLeastOpenHosts, room);
+      is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
   for (const Member* member : roster_.draw(now, {.address = from}, count))
     batch.candidates.push_back(member->contact);
   // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
@@ -376,6 +378,10 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
     std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
   }
   return drawn;
+}
+
+Duration Tracker::statement_period() const {
+  return Load::statement_period(roster_.size(), roster_.browsers());
 }
 
 bool Tracker::has_room_for(const Address& address) const {

@@ -98,11 +98,13 @@ class Tracker final : public Node {
   void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
   void refuse(tracking::Refusal refusal, Reply& reply);
   [[nodiscard]] bool admit(Instant now, const Address& from, const Request& request);
-  [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from);
+  [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from,
+                                            const tracking::Request& request);
   [[nodiscard]] tracking::Batch introduced_batch(Instant now, const Contact& caller, const Request& request,
                                                  std::size_t count);
   [[nodiscard]] std::vector<tracking::Member*> draw_reachable(Instant now, const Address& from,
                                                               const Request& request, std::size_t count);
+  [[nodiscard]] Duration statement_period() const;
   [[nodiscard]] bool has_room_for(const Address& address) const;
   [[nodiscard]] bool is_inside(const Address& address) const;
   void show_origin_from_inside(Reply& reply) const;

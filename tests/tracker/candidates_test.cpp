@@ -245,6 +245,26 @@ TEST_F(MixedHomes, ABrowserThatReachesNoOtherIsSentToOpenHostsAndOfferedToNobody
   EXPECT_EQ(share_offered(world, *browsers[0], secluded), 0);
 }
 
+TEST_F(MixedHomes, ABrowserThatReachesNoOtherGetsItsOpenHostsInTheFirstAnswer) {
+  world.add_audience(400, {.browser = true});
+  world.run_for(8s);
+  const auto first_batch = [&](bool reaches_browsers) {
+    Host& joiner = world.add_viewer({.cut = true, .browser = true});  // Until its channel opens.
+    joiner.viewer->set_reaches_browsers(reaches_browsers);
+    world.run_for(300ms);
+    joiner.line.cut = false;
+    world.run_for(1s);
+    return joiner.batches.front().contacts.size();
+  };
+  EXPECT_LE(first_batch(true), 3);
+  EXPECT_GE(first_batch(false), 8);
+}
+
+TEST(Browsers, MakeFewerStatementsThanNativeViewers) {
+  EXPECT_EQ(tracking::Load::statement_period(1000, 0), tracking::Load::heartbeat(1000));
+  EXPECT_EQ(tracking::Load::statement_period(1000, 1000), tracking::Load::browser_heartbeat(1000));
+}
+
 TEST(Browsers, ACrowdIsSentToFewOthersAndDoesNotAskAgainWhileItCallsThem) {
   World world(1);
   world.start_event();
