@@ -14,7 +14,7 @@ inline constexpr Duration kSeatCooling = 1250ms;
 
 // What a seat is wanted for. The value is how many others must stay free for more important uses.
 enum class SeatUse {
-  kBrokenLane = 0,  // To order a lane that has no supplier.
+  kBrokenLane = 0,  // To order a lane that has no supplier, or to grant one to a captive.
   kLane = 1,        // To grant a lane or move one, or to order a segment that is nearly due.
   kRepair = 3,      // To order or serve any other.
   kBacklog = 8,     // To order a joiner's backlog, while its lanes still need theirs.

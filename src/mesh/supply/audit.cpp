@@ -42,9 +42,9 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   const auto& verdict = record.verdict;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
   if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
-  // A symmetric NAT shows each host another port.
+  // A symmetric NAT shows each host another port. So does every browser, but a captive one reaches no other.
   const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
-  credit.captive = std::ranges::any_of(record.ports, elsewhere);
+  credit.captive = !neighbor.windowed && std::ranges::any_of(record.ports, elsewhere);
   if (relays_) {
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,

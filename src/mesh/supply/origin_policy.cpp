@@ -4,6 +4,8 @@ namespace mixcast {
 namespace {
 
 constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
+// Of what it would book. Browsers' handshakes and calls cross its line, most of all in a crowd.
+constexpr double kBesideChannels = 0.92;
 // Or a root could fall silent for a moment, and then order its past again and again.
 constexpr Duration kHurryRest = 2s;
 
@@ -27,8 +29,9 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
 // No room is kept for urgent orders: whoever got it would stay for good, and every keyframe would drain more
 // slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
+  const double bookable = terms.bookable * (has_browsers_ ? kBesideChannels : 1);
   const auto share_of = [&](double lanes) {
-    const auto all = static_cast<int>(lanes * terms.bookable / capacity.headroom.factor());
+    const auto all = static_cast<int>(lanes * bookable / capacity.headroom.factor());
     return Room{std::max((all + auction) / wire::kLanes, 1), INT_MAX};
   };
   // A crowd of callers must not cost any root its place: its whole tree would join the crowd.

@@ -29,6 +29,7 @@ class OriginPolicy final : public Policy {
   [[nodiscard]] bool hurries(Instant now, const Neighbor& to, const wire::StandingOrder& order,
                              const Auction& auction) override;
   [[nodiscard]] Rate expected_rate() const override;
+  void set_has_browsers(bool has) { has_browsers_ = has; }
 
  private:
   struct Root {
@@ -39,6 +40,7 @@ class OriginPolicy final : public Policy {
 
   const Neighborhood& neighbors_;
   PerNeighbor<Root> roots_;
+  bool has_browsers_ = false;
   Rate expected_rate_;
   Instant roots_expected_ = kLongAgo;
 };
