@@ -35,7 +35,8 @@ export class Screen {
   // Call ten times a second.
   update(status) {
     this.#status = status;
-    if (status.state === "live") this.player.steer();
+    // A player takes a while to open, so it does that while the first keyframe is on its way.
+    if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();
     this.#showState();
     byId("stats").hidden = !("neighbors" in status) || this.state === "ended";
     if (byId("stats").hidden || performance.now() - this.#figuresAt < 500) return; // Figures that flicker cannot be read.

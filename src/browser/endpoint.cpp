@@ -93,6 +93,13 @@ Endpoint Endpoint::confined_to(const Address& seen, const Endpoint& ours) const 
   return confined;
 }
 
+bool Endpoint::is_behind_symmetric_nat() const {
+  return std::ranges::any_of(candidates, [&](const Candidate& one) {
+    return std::ranges::any_of(
+        candidates, [&](const Candidate& other) { return other.host == one.host && other.port != one.port; });
+  });
+}
+
 std::string answer_of_browser(const Endpoint& theirs, const Endpoint& ours) {
   std::string sdp = fmt::format(
       "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n"

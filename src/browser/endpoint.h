@@ -33,6 +33,8 @@ struct Endpoint {
   // Keeps the candidates that `ours` may dial, for a browser that its introducer sees at `seen`: one at that
   // IP address, and its hidden local name if that address is ours too. Any other could be a third party's.
   [[nodiscard]] Endpoint confined_to(const Address& seen, const Endpoint& ours) const;
+  // Two STUN servers have seen it at different ports.
+  [[nodiscard]] bool is_behind_symmetric_nat() const;
 
   bool operator==(const Endpoint&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/amplification.h"
+#include "base/trace.h"
 #include "crypto/crypto.h"
 
 namespace mixcast::browser {
@@ -23,6 +24,10 @@ constexpr Duration kSilenceLimit = 5 * kRepeatInterval;
 // Longer than an answer takes through a full buffer, which pings would only fill further.
 constexpr Duration kPingAfter = 600ms;
 
+// What has waited this long for a silent browser's window is of no use. It would trickle out for seconds
+// after a cut, as SCTP's timer backs off, and hold up all that is new.
+constexpr Duration kJamLimit = 2s;
+
 // A connection costs a browser as much as a thousand packets. Dials and answers each have this allowance, so
 // that callers cannot keep us from dialing.
 constexpr double kConnectionsPerSecond = 2;
@@ -31,15 +36,22 @@ constexpr std::size_t kMaxChannels = 56;
 // An introducer that is no tracker may have made the address up, so it must first have sent us this much.
 constexpr std::size_t kCreditPerCall = kIceCheckBytes / kAmplification;
 
+// Enough for a tracker's first batch, and after that for a call or two.
+constexpr std::size_t kFirstSpares = 8;
+constexpr std::size_t kSpares = 2;
+// Less than a NAT keeps an idle port.
+constexpr Duration kSpareLife = 20s;
+
 // The first letter of a signal's text. Only a call is answered.
 constexpr char kCall = 'C';
 constexpr char kReply = 'R';
 
 }  // namespace
 
-Switchboard::Switchboard(Connections& connections, std::vector<Address> trackers)
+Switchboard::Switchboard(Connections& connections, std::vector<Address> trackers, bool expects_calls)
     : connections_(connections),
       trackers_(std::move(trackers)),
+      expects_calls_(expects_calls),
       answers_(kConnectionsPerSecond, kConnectionBurst),
       places_(kMaxChannels) {}
 
@@ -53,6 +65,7 @@ void Switchboard::send(Instant now, const Address& to, ByteView datagram,
     channel = add(now, to, introducer.value_or(Address{}), to);
   if (channel == nullptr) return;
   channel->used = now;
+  if (channel->ours && channel->repeat_at == kLongAgo) describe_ourselves(now, *channel);
   if (!channel->open) return channel->waiting.assign(datagram.begin(), datagram.end());
   channel->unanswered_since = std::min(channel->unanswered_since, now);
   connections_.send(channel->id, datagram);
@@ -76,6 +89,11 @@ std::optional<Address> Switchboard::handle_message(Instant now, ConnectionId id,
 }
 
 void Switchboard::handle_offer(Instant now, ConnectionId id, std::string_view sdp) {
+  if (const auto spare = std::ranges::find(spares_, id, &Spare::id); spare != spares_.end()) {
+    spare->ours = Endpoint::from_offer(sdp);
+    if (!spare->ours) return handle_close(id);
+    if (spare->ours->is_behind_symmetric_nat()) unreached_ = kUnreachedLimit;
+  }
   Channel* channel = find(id);
   if (channel == nullptr || channel->ours) return;
   channel->ours = Endpoint::from_offer(sdp);
@@ -84,16 +102,20 @@ void Switchboard::handle_offer(Instant now, ConnectionId id, std::string_view sd
   if (channel->theirs) connect(now, *channel);
 }
 
-void Switchboard::handle_open(Instant now, ConnectionId id) {
+std::optional<Address> Switchboard::handle_open(Instant now, ConnectionId id) {
   Channel* channel = find(id);
-  if (channel == nullptr || std::exchange(channel->open, true)) return;
+  if (channel == nullptr || std::exchange(channel->open, true)) return std::nullopt;
+  MIXCAST_TRACE("channel.opened", {"address", channel->address}, {"after_ms", now - channel->created});
   channel->used = channel->heard = now;
   reached_browser_ = reached_browser_ || channel->address.browser;
   if (!channel->waiting.empty()) connections_.send(id, std::exchange(channel->waiting, {}));
+  if (is_tracker(channel->address)) keep_spares(now, kFirstSpares);
+  return channel->address;
 }
 
 void Switchboard::handle_close(ConnectionId id) {
   if (const Channel* channel = find(id)) close(*channel);
+  if (std::erase_if(spares_, [&](const Spare& spare) { return spare.id == id; }) > 0) connections_.close(id);
 }
 
 std::size_t Switchboard::held_back(const Address& to) const {
@@ -114,22 +136,48 @@ void Switchboard::tick(Instant now) {
       repeat(now, channel);
     }
   }
+  if (expects_calls_ && trackers_.size() > 1 && !std::exchange(tested_nat_, true))
+    add_spare(now, std::span{trackers_}.first(2));
+  while (!spares_.empty() && now - spares_.front().created > kSpareLife) handle_close(spares_.front().id);
+  keep_spares(now, kSpares);
+}
+
+// While no tracker answers, a connection would find no address.
+void Switchboard::keep_spares(Instant now, std::size_t count) {
+  if (!expects_calls_ || !reaches_browsers()) return;
+  const Address stun = stun_server();
+  const Channel* tracker = find(stun);
+  if (tracker == nullptr || !tracker->open) return;
+  while (spares_.size() < count) add_spare(now, {&stun, 1});
+}
+
+void Switchboard::add_spare(Instant now, std::span<const Address> stun) {
+  spares_.push_back({ConnectionId{++created_}, now});
+  connections_.create(spares_.back().id, stun);
 }
 
 // The channel counts against the site of `payer`.
 Switchboard::Channel* Switchboard::add(Instant now, const Address& address, const Address& introducer,
                                        const Address& payer) {
   if (!is_tracker(address) && !places_.has_room_for(payer)) return nullptr;
-  const ConnectionId id{++created_};
-  if (const auto evicted = is_tracker(address) ? std::nullopt : places_.add(payer, id))
+  MIXCAST_TRACE("channel.began", {"address", address}, {"introducer", introducer});
+  Channel channel{.address = address, .created = now, .heard = now, .introducer = introducer};
+  if (address.browser) {
+    if (spares_.empty()) add_spare(now, std::array{stun_server()});
+    channel.id = spares_.front().id;
+    channel.ours = spares_.front().ours;
+    spares_.erase(spares_.begin());
+  } else {
+    connections_.dial(channel.id = ConnectionId{++created_}, address);
+  }
+  if (const auto evicted = is_tracker(address) ? std::nullopt : places_.add(payer, channel.id))
     close(*find(*evicted));
-  address.browser ? connections_.create(id, stun_server()) : connections_.dial(id, address);
-  return &channels_.emplace_back(
-      Channel{.id = id, .address = address, .created = now, .heard = now, .introducer = introducer});
+  return &channels_.emplace_back(std::move(channel));
 }
 
 void Switchboard::connect(Instant now, Channel& channel) {
-  channel.overdue = now + kConnectingTime;
+  // Only a call of ours has a datagram waiting. Anyone can call us from an address that leads nowhere.
+  if (!channel.waiting.empty()) channel.overdue = now + kConnectingTime;
   const Endpoint theirs = channel.theirs->confined_to(channel.address, *channel.ours);
   connections_.connect(channel.id, answer_of_browser(theirs, *channel.ours));
 }
@@ -200,6 +248,8 @@ void Switchboard::send_if_open(const Address& to, ByteView message) {
 }
 
 void Switchboard::close(const Channel& channel) {
+  // We may have been cut off, or have another address now.
+  while (channel.open && is_tracker(channel.address) && !spares_.empty()) handle_close(spares_.front().id);
   connections_.close(channel.id);
   places_.remove(channel.id);
   channels_.remove_if([id = channel.id](const Channel& each) { return each.id == id; });
@@ -208,6 +258,8 @@ void Switchboard::close(const Channel& channel) {
 bool Switchboard::is_over(Instant now, const Channel& channel) const {
   if (!channel.open) return now - channel.created > kOpeningLimit;
   if (!channel.address.browser && channel.unanswered_since < now - kSilenceLimit) return true;
+  if (now - channel.heard > kJamLimit && channel.address.browser && connections_.buffered(channel.id) > 0)
+    return true;
   if (!is_tracker(channel.address)) return now - channel.used > kIdleLimit;
   // Our address at our tracker is the name by which others call us, so only one that we have left is closed.
   return std::ranges::any_of(channels_, [&](const Channel& other) {

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/fair_share.h"
@@ -18,9 +19,9 @@ class Connections {
   virtual ~Connections() = default;
   // To a native host. The page knows their common credentials, so that it can dial while we are loading.
   virtual void dial(ConnectionId id, const Address& host) = 0;
-  // For another browser. It learns its public address from `stun`, and its offer comes back through
+  // For another browser. It learns its public address from each of `stun`, and its offer comes back through
   // handle_offer().
-  virtual void create(ConnectionId id, const Address& stun) = 0;
+  virtual void create(ConnectionId id, std::span<const Address> stun) = 0;
   virtual void connect(ConnectionId id, const std::string& answer) = 0;
   virtual void send(ConnectionId id, ByteView message) = 0;
   virtual void close(ConnectionId id) = 0;
@@ -38,17 +39,20 @@ class Connections {
 //     | <========== ICE, DTLS and SCTP, directly ======> |
 class Switchboard {
  public:
-  Switchboard(Connections& connections, std::vector<Address> trackers);
+  // `expects_calls`: it keeps connections ready for them. Through a tunnel there are none.
+  Switchboard(Connections& connections, std::vector<Address> trackers, bool expects_calls);
 
   // Without an introducer, a datagram for a browser goes only over a channel that is there already.
   void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
   // The sender, if the message is a datagram for the viewer.
   [[nodiscard]] std::optional<Address> handle_message(Instant now, ConnectionId id, ByteView message);
   void handle_offer(Instant now, ConnectionId id, std::string_view sdp);
-  void handle_open(Instant now, ConnectionId id);
+  // The host at its other end, unless it was open before.
+  std::optional<Address> handle_open(Instant now, ConnectionId id);
   void handle_close(ConnectionId id);
   [[nodiscard]] std::size_t held_back(const Address& to) const;
-  // False behind a symmetric NAT: several browsers have answered a call, and no channel to one has opened.
+  // False behind a symmetric NAT: no channel to a browser has opened, and either several have answered a
+  // call, or two trackers see one connection at different ports.
   [[nodiscard]] bool reaches_browsers() const { return reached_browser_ || unreached_ < kUnreachedLimit; }
   // Call it at least every 50 ms.
   void tick(Instant now);
@@ -76,6 +80,15 @@ class Switchboard {
     Instant overdue = kNever;  // Both endpoints are known, so it should be open by then.
   };
 
+  // A connection that finds its public address before any call needs it. That saves each side a round trip.
+  struct Spare {
+    ConnectionId id{};
+    Instant created;
+    std::optional<Endpoint> ours;
+  };
+
+  void keep_spares(Instant now, std::size_t count);
+  void add_spare(Instant now, std::span<const Address> stun);
   Channel* add(Instant now, const Address& address, const Address& introducer, const Address& payer);
   void handle_signal(Instant now, Channel& from, ByteView message);
   void handle_call(Instant now, Channel& introducer, const rtc::Envelope& envelope);
@@ -93,7 +106,10 @@ class Switchboard {
 
   Connections& connections_;
   std::vector<Address> trackers_;
+  bool expects_calls_;
   std::list<Channel> channels_;
+  std::vector<Spare> spares_;  // Oldest first.
+  bool tested_nat_ = false;
   std::int32_t created_ = 0;
   int unreached_ = 0;
   bool reached_browser_ = false;

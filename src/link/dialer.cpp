@@ -14,8 +14,10 @@ constexpr int kKnocksPerPunch = 2;
 
 }  // namespace
 
-Dialer::Dialer(const Crypto& crypto, const Seed& seed, Noise& noise, Table& table, Outbox& outbox)
+Dialer::Dialer(const Crypto& crypto, const Seed& seed, bool in_browser, Noise& noise, Table& table,
+               Outbox& outbox)
     : crypto_(crypto),
+      in_browser_(in_browser),
       token_key_(crypto.derive(seed, "link tokens")),
       noise_(noise),
       table_(table),
@@ -44,6 +46,12 @@ void Dialer::dial(Instant now, const Contact& peer, int knocks) {
   begin(now, dials_.back(), Step::kKnock);
 }
 
+void Dialer::skip_knock(Instant now, const Address& callee) {
+  for (Dial& dial : dials_) {
+    if (dial.step == Step::kKnock && dial.peer.address == callee) greet(now, dial);
+  }
+}
+
 void Dialer::cancel(int slot) {
   end_if([&](const Dial& dial) { return dial.route.slot == slot; });
 }
@@ -61,8 +69,7 @@ void Dialer::handle_challenge(Instant now, const Challenge& challenge) {
   Dial& dial = *std::ranges::find(dials_, challenge.token, &Dial::token);
   if (dial.step != Step::kKnock) return;
   dial.cookie = challenge.cookie;
-  dial.offer = noise_.offer(dial.route);
-  begin(now, dial, Step::kHello);
+  greet(now, dial);
 }
 
 std::optional<Opening> Dialer::handle_welcome(Instant now, const Welcome& welcome) {
@@ -95,7 +102,7 @@ void Dialer::handle_punch(Instant now, const Address& from, const Punch& punch) 
 }
 
 void Dialer::handle_wakeup(Instant now) {
-  end_if([&](const Dial& dial) { return now >= dial.expires(); });
+  end_if([&](const Dial& dial) { return now >= expiry_of(dial); });
   for (Dial& dial : dials_) {
     if (now >= dial.resend_at) send(now, dial);
   }
@@ -103,8 +110,13 @@ void Dialer::handle_wakeup(Instant now) {
 
 Instant Dialer::next_wakeup() const {
   Instant next = kNever;
-  for (const Dial& dial : dials_) next = std::min({next, dial.resend_at, dial.expires()});
+  for (const Dial& dial : dials_) next = std::min({next, dial.resend_at, expiry_of(dial)});
   return next;
+}
+
+void Dialer::greet(Instant now, Dial& dial) {
+  dial.offer = noise_.offer(dial.route);
+  begin(now, dial, Step::kHello);
 }
 
 void Dialer::begin(Instant now, Dial& dial, Step step) {
@@ -126,9 +138,10 @@ void Dialer::send(Instant now, Dial& dial) {
   }
 }
 
-// A knock at a browser waits for a data channel, which takes nine round trips to open.
-Instant Dialer::Dial::expires() const {
-  return step_began + (step == Step::kKnock && peer.address.browser ? 3 : 1) * kStepTimeout;
+// A knock from or at a browser waits for a data channel, which takes five to nine round trips to open.
+Instant Dialer::expiry_of(const Dial& dial) const {
+  const bool waits = dial.step == Step::kKnock && (in_browser_ || dial.peer.address.browser);
+  return dial.step_began + (waits ? 3 : 1) * kStepTimeout;
 }
 
 Token Dialer::next_token() {

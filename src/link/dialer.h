@@ -20,10 +20,11 @@ struct Opening {
 //   knock -> challenge,   hello -> welcome (the link opens here),   probe (and there) -> echo
 class Dialer {
  public:
-  Dialer(const Crypto& crypto, const Seed& seed, Noise& noise, Table& table, Outbox& outbox);
+  Dialer(const Crypto& crypto, const Seed& seed, bool in_browser, Noise& noise, Table& table, Outbox& outbox);
 
   // Each address of a peer gets a dial of its own, so that a false one cannot spoil the true one.
   void dial(Instant now, const Contact& peer, int knocks = INT_MAX);
+  void skip_knock(Instant now, const Address& callee);
   void cancel(int slot);
   [[nodiscard]] bool is_dialing(PeerId peer) const;
 
@@ -52,10 +53,10 @@ class Dialer {
     bool punched = false;
     Cookie cookie{};
     Noise::Offer offer;
-
-    [[nodiscard]] Instant expires() const;
   };
 
+  [[nodiscard]] Instant expiry_of(const Dial& dial) const;
+  void greet(Instant now, Dial& dial);
   void begin(Instant now, Dial& dial, Step step);
   void send(Instant now, Dial& dial);
   template <typename Predicate>
@@ -63,6 +64,7 @@ class Dialer {
   [[nodiscard]] Token next_token();
 
   const Crypto& crypto_;
+  bool in_browser_;
   Key token_key_;
   std::uint64_t tokens_ = 0;
   Noise& noise_;

@@ -18,7 +18,7 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
       in_browser_(config.in_browser),
       noise_(crypto, config.channel, seed, config.secret),
       gate_(crypto, seed, config.max_links),
-      dialer_(crypto, seed, noise_, table_, outbox_),
+      dialer_(crypto, seed, config.in_browser, noise_, table_, outbox_),
       answerer_(noise_, gate_, table_, outbox_),
       puncher_(noise_.self(), outbox_) {}
 
@@ -26,6 +26,11 @@ void Links::dial(Instant now, const Contact& peer) {
   if (peer.id == self() || dialer_.is_dialing(peer.id)) return;
   if (table_.is_full()) answerer_.make_room(now);
   dialer_.dial(now, peer);
+  update_next_wakeup();
+}
+
+void Links::skip_knock(Instant now, const Address& callee) {
+  dialer_.skip_knock(now, callee);
   update_next_wakeup();
 }
 
@@ -123,7 +128,7 @@ bool Links::handle(Instant now, const Address& from, const linking::Challenge& c
 }
 
 bool Links::handle(Instant now, const Address& from, const linking::Hello& hello) {
-  if (!gate_.honors(now, from, hello.token, hello.cookie)) return false;
+  if (!from.browser && !gate_.honors(now, from, hello.token, hello.cookie)) return false;
   const Contact caller{.address = from, .id = noise_.claimed_sender(hello.greeting)};
   if (caller.id == self()) return false;
   if (!prevails_over(caller.id) || !dialer_.is_dialing(caller.id))

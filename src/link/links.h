@@ -23,7 +23,7 @@ struct LinkConfig {
   ChannelId channel{};
   int max_links = 0;
   std::optional<Key> secret;  // Of the static key. By default it follows from the seed.
-  bool in_browser = false;
+  bool in_browser = false;    // Every datagram goes by a data channel, which the first one opens.
 };
 
 struct LinkOpened {
@@ -57,6 +57,8 @@ class Links {
   // Tries for about a second, then gives up silently. Does nothing if already linked to or dialing that peer,
   // or if there is no room. A handshake holds a slot while it lasts.
   void dial(Instant now, const Contact& peer);
+  // A data channel proves our address, so a dial that has waited for it needs no cookie.
+  void skip_knock(Instant now, const Address& callee);
   // After an introduction: opens our NAT toward a peer that is dialing us, and shows it the port that we use.
   void punch(Instant now, const Contact& peer);
   // A peer that names an address first pays for all that we may send there: see kAmplification. False if it

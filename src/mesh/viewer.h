@@ -29,6 +29,7 @@ class Viewer final : public Node {
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   // Replaces the `max_upload` of its config.
   void limit_upload(std::optional<Rate> most) { exchange_.limit_upload(most); }
+  void note_channel_open(Instant now, const Address& to) { neighbors_.skip_knock(now, to); }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
 
   // The door for a safety net.

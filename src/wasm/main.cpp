@@ -40,8 +40,9 @@ class WorkerConnections final : public browser::Connections {
     const std::string text = host.to_string();
     worker_dial(static_cast<int>(id), text.data(), text.size());
   }
-  void create(ConnectionId id, const Address& stun) override {
-    const std::string text = stun.to_string();
+  void create(ConnectionId id, std::span<const Address> stun) override {
+    std::string text;
+    for (const Address& server : stun) text += (text.empty() ? "" : ",") + server.to_string();
     worker_create(static_cast<int>(id), text.data(), text.size());
   }
   void connect(ConnectionId id, const std::string& answer) override {
@@ -87,7 +88,7 @@ class Peer {
  public:
   Peer(const ViewerConfig& config, const Seed& seed, bool has_net, bool logs_events)
       : viewer_(read_clock(), real_crypto(), config, seed),
-        switchboard_(connections_, config.trackers),
+        switchboard_(connections_, config.trackers, config.trackers.front() != rtc::tunnel_end()),
         showing_(config.max_upload),
         tunneled_(config.trackers.front() == rtc::tunnel_end()),
         logs_events_(logs_events) {
@@ -102,6 +103,11 @@ class Peer {
   }
   void open_video(int id) { showing_.feed().add_page(video_ = std::make_shared<WorkerStream>(id)); }
 
+  void handle_open(ConnectionId id) {
+    const Instant now = read_clock();
+    const auto to = switchboard_.handle_open(now, id);
+    if (to && !tunneled_) viewer_.note_channel_open(now, *to);
+  }
   void handle_message(ConnectionId id, ByteSpan message) {
     const Instant now = read_clock();
     if (const auto from = switchboard_.handle_message(now, id, message))
@@ -233,9 +239,7 @@ TO_WORKER(handleAnswer) void handle_answer(std::size_t size, int request) {
 TO_WORKER(handleOffer) void handle_offer(std::size_t size, int id) {
   peer->switchboard().handle_offer(read_clock(), ConnectionId{id}, input_text(size));
 }
-TO_WORKER(handleOpen) void handle_open(int id) {
-  peer->switchboard().handle_open(read_clock(), ConnectionId{id});
-}
+TO_WORKER(handleOpen) void handle_open(int id) { peer->handle_open(ConnectionId{id}); }
 TO_WORKER(handleClose) void handle_close(int id) { peer->switchboard().handle_close(ConnectionId{id}); }
 // It ends the stream that was opened before.
 TO_WORKER(openVideo) void open_video(int id) { peer->open_video(id); }

@@ -34,24 +34,28 @@ struct Tab final : Connections {
     Address host;
     std::string answer;
     std::vector<Bytes> sent;
+    std::size_t buffered = 0;
     bool closed = false;
   };
 
-  explicit Tab(std::uint32_t ip) : name(browser_at(ip)) {
+  explicit Tab(std::uint32_t ip, bool expects_calls = false)
+      : name(browser_at(ip)), board(*this, {kTracker, kOtherTracker}, expects_calls) {
     board.send(now, kTracker, kDatagram, {});
     board.handle_open(now, ConnectionId{1});
     made[1].sent.clear();
   }
 
   void dial(ConnectionId id, const Address& host) override { made[static_cast<int>(id)].host = host; }
-  void create(ConnectionId id, const Address& stun) override { made[static_cast<int>(id)].host = stun; }
+  void create(ConnectionId id, std::span<const Address> stun) override {
+    made[static_cast<int>(id)].host = stun.back();
+  }
   void connect(ConnectionId id, const std::string& answer) override {
     EXPECT_EQ(std::exchange(made.at(static_cast<int>(id)).answer, answer), "");
   }
   void send(ConnectionId id, ByteView message) override {
     made.at(static_cast<int>(id)).sent.emplace_back(message.begin(), message.end());
   }
-  std::size_t buffered(ConnectionId) const override { return 0; }
+  std::size_t buffered(ConnectionId id) const override { return made.at(static_cast<int>(id)).buffered; }
   void close(ConnectionId id) override { made.at(static_cast<int>(id)).closed = true; }
 
   void dial(const Tab& other) { board.send(now, other.name, kDatagram, kTracker); }
@@ -77,6 +81,9 @@ struct Tab final : Connections {
     offer(id, "bbbb");
     return id;
   }
+  [[nodiscard]] std::ptrdiff_t unclosed() const {
+    return std::ranges::count(made, false, [](const auto& each) { return each.second.closed; });
+  }
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += 40ms) board.tick(now);
   }
@@ -84,7 +91,7 @@ struct Tab final : Connections {
   Instant now{1h};
   Address name;
   std::map<int, Connection> made;
-  Switchboard board{*this, {kTracker, kOtherTracker}};
+  Switchboard board;
 };
 
 TEST(Switchboard, ABrowserIsCalledThroughItsIntroducerDespiteLoss) {
@@ -120,6 +127,44 @@ TEST(Switchboard, TwoThatCallEachOtherAtOnceShareOneConnection) {
     EXPECT_EQ(tab->made.size(), 2);
     EXPECT_NE(tab->made[2].answer, "");
     EXPECT_THAT(tab->made[1].sent, IsEmpty());
+  }
+}
+
+TEST(Switchboard, NeitherSideOfACallWaitsForItsAddress) {
+  Tab caller{2, true}, callee{3, true};
+  caller.offer(2, "aaaa");
+  callee.offer(2, "bbbb");
+
+  caller.dial(callee);
+  caller.pass_signals_to(callee);
+  callee.pass_signals_to(caller);
+
+  EXPECT_THAT(caller.made[2].answer, HasSubstr("ufrag:bbbb"));
+  EXPECT_THAT(callee.made[2].answer, HasSubstr("ufrag:aaaa"));
+}
+
+TEST(Switchboard, SpareConnectionsAreRenewedBeforeANatForgetsThemAndGoWithTheTracker) {
+  Tab tab{2, true};
+  tab.run_for(25s);
+  EXPECT_TRUE(tab.made[2].closed);
+  EXPECT_EQ(tab.unclosed(), 3);
+
+  tab.board.handle_close(ConnectionId{1});
+  tab.run_for(1s);
+  EXPECT_EQ(tab.unclosed(), 0);
+}
+
+TEST(Switchboard, TwoTrackersShowASymmetricNatBeforeAnyCall) {
+  for (const bool symmetric : {false, true}) {
+    Tab tab{2, true};
+    tab.run_for(40ms);
+    const auto& [id, test] = *tab.made.rbegin();
+    ASSERT_EQ(test.host, kOtherTracker);
+    const char* second = symmetric ? "a=candidate:4 1 udp 1 203.0.113.9 4002 typ srflx\r\n" : "";
+
+    tab.board.handle_offer(tab.now, ConnectionId{id}, offer_of("aaaa") + second);
+
+    EXPECT_EQ(tab.board.reaches_browsers(), !symmetric);
   }
 }
 
@@ -167,6 +212,26 @@ TEST(Switchboard, AfterThreeCallsThatOpenNothingItTriesOneAtATimeUntilOneDoes) {
   EXPECT_EQ(caller.made.size(), 5);
   caller.board.handle_open(caller.now, ConnectionId{5});
   EXPECT_TRUE(caller.board.reaches_browsers());
+}
+
+TEST(Switchboard, CallsFromOthersThatOpenNothingSayNothingOfOurNat) {
+  Tab tab{2};
+  for (const std::uint32_t ip : {3, 4, 5}) tab.take_call(browser_at(ip), fmt::format("0.0.0.{} 1", ip));
+  tab.run_for(5s);
+  EXPECT_TRUE(tab.board.reaches_browsers());
+}
+
+TEST(Switchboard, AChannelThatIsSilentAndJammedIsClosedBeforeItFallsIdle) {
+  Tab tab{2};
+  const int jammed = tab.take_call(browser_at(3), "0.0.0.3 1");
+  const int quiet = tab.take_call(browser_at(4), "0.0.0.4 1");
+  for (const int id : {jammed, quiet}) tab.board.handle_open(tab.now, ConnectionId{id});
+  tab.made[jammed].buffered = 1000;
+
+  tab.run_for(3s);
+
+  EXPECT_TRUE(tab.made[jammed].closed);
+  EXPECT_FALSE(tab.made[quiet].closed);
 }
 
 TEST(Switchboard, AHostThatHasForgottenUsIsDialedAgain) {

@@ -158,6 +158,30 @@ TEST(Handshake, AKnockOutwaitsTheOpeningOfABrowsersChannel) {
   EXPECT_EQ(callee.opened.size(), 1);
 }
 
+TEST(Handshake, ABrowsersKnockOutwaitsTheOpeningOfItsChannelToANativeHost) {
+  Net net;
+  Host& caller = net.add({Address::v4(1, 1).ip, 1, true}, {.max_links = 32, .in_browser = true});
+  Host& callee = net.add(Address::v4(2, 2));
+  net.filter = [&, opens = net.now + 2s](Packet&) { return net.now >= opens; };
+  net.dial(caller, callee);
+  net.run_for(3s);
+  EXPECT_EQ(callee.opened.size(), 1);
+}
+
+TEST(Handshake, OnlyAHelloFromADataChannelNeedsNoCookie) {
+  for (const bool browser : {false, true}) {
+    Net net;
+    Host& caller = net.add({Address::v4(1, 1).ip, 1, browser});
+    Host& callee = net.add(Address::v4(2, 2));
+    net.dial(caller, callee);
+
+    caller.links.skip_knock(net.now, callee.address);
+    net.run_for(browser ? 3 * Net::kOneWay : 3s);
+
+    EXPECT_EQ(caller.opened.size(), browser ? 1 : 0);
+  }
+}
+
 TEST(Handshake, LeavesTheFirstBytesOfStunAndDtlsFree) {
   Net net;
   Host& caller = net.add(Address::v4(1, 1));

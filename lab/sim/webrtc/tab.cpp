@@ -28,7 +28,10 @@ void Tab::handle_datagram(Instant now, const Datagram& datagram) {
   if (found == connections_.end()) return;
   Connection& connection = found->second;
   if (connection.state == Connection::State::kGathering) {
-    if (kind == Kind::kGathered) offer(id, connection, in.address());
+    if (kind != Kind::kGathered || std::erase(connection.stun, datagram.from) == 0) return;
+    if (const Address seen = in.address(); std::ranges::count(connection.seen, seen) == 0)
+      connection.seen.push_back(seen);
+    if (connection.stun.empty()) offer(id, connection);
     return;
   }
   // The other's NAT may have given it another port than the one that it offered.
@@ -83,10 +86,10 @@ void Tab::dial(Id id, const Address& host) {
                                       .flights = kFlightsToNativeHost});
 }
 
-void Tab::create(Id id, const Address& stun) {
+void Tab::create(Id id, std::span<const Address> stun) {
   connections_.emplace(id, Connection{.created = now_,
                                       .repeat_at = now_ + kCreation,
-                                      .route = {stun, static_cast<std::uint16_t>(id)},
+                                      .stun = {stun.begin(), stun.end()},
                                       .flights = kFlightsToBrowser});
 }
 
@@ -124,19 +127,18 @@ void Tab::handle_flight(Id id, Connection& connection, std::size_t flight) {
   if (flight + 2 < connection.flights.size() || connection.association) return;
   connection.association.emplace(Association::End::kBrowser, outbox_, connection.route);
   connection.repeat_at = now_ + kCheckInterval;
-  switchboard_.handle_open(now_, id);
+  if (const auto to = switchboard_.handle_open(now_, id)) viewer_.note_channel_open(now_, *to);
 }
 
 // The user name is the connection's number, and the password makes the two ends differ.
-void Tab::offer(Id id, Connection& connection, const std::optional<Address>& seen) {
+void Tab::offer(Id id, Connection& connection) {
   connection.state = Connection::State::kOffered;
   connection.repeat_at = kNever;
-  connection.route = {};
-  std::string sdp =
-      fmt::format("a=ice-ufrag:{}\na=ice-pwd:{:024}\na=fingerprint:sha-256 {:095}\n", static_cast<int>(id),
-                  seen ? seen->v4_ip() + (std::uint64_t{seen->port} << 32) : 0, 0);
-  if (seen) {
-    std::string candidate = seen->to_string();
+  const Address first = connection.seen.empty() ? Address::v4(0, 0) : connection.seen.front();
+  std::string sdp = fmt::format("a=ice-ufrag:{}\na=ice-pwd:{:024}\na=fingerprint:sha-256 {:095}\n",
+                                static_cast<int>(id), first.v4_ip() + (std::uint64_t{first.port} << 32), 0);
+  for (const Address& seen : connection.seen) {
+    std::string candidate = seen.to_string();
     candidate[candidate.find(':')] = ' ';
     sdp += fmt::format("a=candidate:1 1 udp 1 {} typ srflx\n", candidate);
   }
@@ -153,9 +155,10 @@ void Tab::repeat(Id id, Connection& connection) {
     outbox_.add(connection.route, Kind::kCheck, kCheckBytes);  // It opens our NAT to the leader.
     connection.repeat_at = now_ + kResend;
   } else if (now_ - connection.created >= kGatherLimit) {
-    offer(id, connection, std::nullopt);
+    offer(id, connection);
   } else {
-    outbox_.add(connection.route, Kind::kGather, kGatherBytes);
+    for (const Address& server : connection.stun)
+      outbox_.add({server, static_cast<std::uint16_t>(id)}, Kind::kGather, kGatherBytes);
     connection.repeat_at = now_ + kResend;
   }
 }

@@ -15,7 +15,7 @@ namespace mixcast::lab::webrtc {
 class Tab final : public Node, private browser::Connections {
  public:
   Tab(Viewer& viewer, const std::vector<Address>& trackers)
-      : viewer_(viewer), switchboard_(*this, trackers) {}
+      : viewer_(viewer), switchboard_(*this, trackers, true) {}
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
@@ -36,20 +36,22 @@ class Tab final : public Node, private browser::Connections {
     Instant created;
     Instant repeat_at;  // The last packet of its opening, or ICE's check.
     Route route;
+    std::vector<Address> stun;  // Those that have not answered yet.
+    std::vector<Address> seen;  // By the others.
     std::span<const std::size_t> flights;
     std::size_t flight = 0;  // The last that it has sent.
     std::optional<Association> association;
   };
 
   void dial(Id id, const Address& host) override;
-  void create(Id id, const Address& stun) override;
+  void create(Id id, std::span<const Address> stun) override;
   void connect(Id id, const std::string& answer) override;
   void send(Id id, ByteView message) override;
   void close(Id id) override;
   [[nodiscard]] std::size_t buffered(Id id) const override;
 
   void handle_flight(Id id, Connection& connection, std::size_t flight);
-  void offer(Id id, Connection& connection, const std::optional<Address>& seen);
+  void offer(Id id, Connection& connection);
   void repeat(Id id, Connection& connection);
   void send_flight(Connection& connection, std::size_t flight);
 
