@@ -6,6 +6,9 @@ namespace {
 constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
 // Of what it would book. Browsers' handshakes and calls cross its line, most of all in a crowd.
 constexpr double kBesideChannels = 0.92;
+// Browsers take this long to call a new root. If a lane changed its roots faster, nobody would get some
+// packets.
+constexpr Duration kSettling = 1500ms;
 // Or a root could fall silent for a moment, and then order its past again and again.
 constexpr Duration kHurryRest = 2s;
 
@@ -56,7 +59,10 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
   // one.
   const auto is_root = [&](const Neighbor* other) { return auction.lanes_of(*other) != 0; };
   if (std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), is_root)) return {.refused = true};
-  if (!order.urgent) return {};
+  const auto is_new = [&](const Auction::Place& place) { return now - place.since < kSettling; };
+  const bool settling =
+      has_browsers_ && auction.free_places() == 0 && std::ranges::any_of(auction.places(), is_new);
+  if (!order.urgent) return {.refused = settling};
 
   for (const Auction::Place& place : auction.places()) {
     const Neighbor* root = neighbors_.find(place.neighbor);
@@ -69,7 +75,7 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
     roots_[bidder].succeeded = now;
     return {.replaces = root};
   }
-  return {};
+  return {.refused = settling};
 }
 
 // What was sent to a root that has failed, nobody below it has got.
