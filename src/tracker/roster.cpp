@@ -263,13 +263,14 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
   if (drawn.size() >= total) return;
   std::size_t size = population(choice);
   std::size_t position = random_.below(size);
+  bool put_off = false;
   for (std::size_t tries = std::min(size, kLeastNeighborhood); tries > 0 && drawn.size() < total; --tries) {
     position = size <= kLeastNeighborhood ? (position + 1) % size : random_.below(size);
     Entry& entry = member_at(choice, position);
-    // A call to a sibling's browser crosses both trackers' lines, so those only fill what the last tries
-    // leave.
-    const bool put_off =
-        asker.address.browser && entry.sibling && size > kLeastNeighborhood && tries > total - drawn.size();
+    // A call to a sibling's browser crosses both trackers' lines. While tries last, one of ours replaces it.
+    const bool choosy =
+        asker.address.browser && size > kLeastNeighborhood && tries > 2 * (total - drawn.size());
+    put_off = choosy && (entry.sibling || (put_off && !entry.address.browser));
     if (now > entry.overdue) {
       leave_pool(entry);
       --size;
