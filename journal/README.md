@@ -9,7 +9,7 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Failure | [breaks](breaks.md), [standbys](standbys.md), [liveness](liveness.md), [repair](repair.md), [one way to fetch](one-way.md), [narrow downlinks](narrow-downlinks.md), [lost time](lost-time.md) |
 | Upload | [uplink](uplink.md), [the surplus](surplus.md), [a server's line](server-line.md), [shedding](shedding.md), [shed with room to spare](shed-with-room.md), [overload](overload.md), [relay](relay.md), [crowds](crowds.md), [placement](placement.md) |
 | Watching | [start](start.md), [the cold start](cold-start.md), [playout](playout.md), [repeats](repeats.md), [delay](delay.md), [player](player.md), [a crowd's first picture](quick-start.md) |
-| Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [simulated browsers](simulated-browsers.md), [a crowd at the trackers](browser-crowd.md), [spreading them](spreading.md), [what a fan expects](fans.md), [the safety net](safety-net.md) |
+| Browsers | [data channels](data-channels.md), [browsers that relay](browser-uplink.md), [simulated browsers](simulated-browsers.md), [a crowd at the trackers](browser-crowd.md), [their opening crowd](browser-opening.md), [spreading them](spreading.md), [what a fan expects](fans.md), [the safety net](safety-net.md) |
 | Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [hearsay](hearsay.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [fit servers](fit-servers.md), [rarer takeovers](last-takeovers.md), [the badge](verdict.md) |
 | Plumbing | [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md) |
