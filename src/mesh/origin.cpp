@@ -181,6 +181,7 @@ Dealing Origin::deal(Instant now, const Segment& segment) {
   const auto audience = announcer_.audience(now);
   if (audience) small_rows_ = audience->browsers > audience->viewers * kFewBrowsers;
   policy_.set_has_browsers(small_rows_);
+  exchange_.set_has_browsers(small_rows_);
   burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
   surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
                   stream_rate_ > Rate{} ? audience : std::nullopt);

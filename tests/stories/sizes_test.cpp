@@ -68,6 +68,7 @@ TEST(Browsers, TheirHandshakesAreNotCountedAsCodedPackets) {
              .own_delays = true});
 
   EXPECT_LE(mesh.figure("neighbors_max"), 20);
+  EXPECT_GE(mesh.figure("neighbors_max"), 10);
 }
 
 // Those who join meanwhile must call browsers that sit on other trackers, or that have just moved.

@@ -11,7 +11,8 @@ constexpr Duration kAnswerWait = 500ms;
 constexpr Duration kWariness = 2min;
 // Added to the offers of a stranger that is not known to give, so that one that is comes first.
 constexpr Duration kUnproven = 50ms;
-constexpr Duration kUsualPeriod = 2s;  // Between statements.
+// Between statements. A trial waits for those, and browsers make theirs up to three times less often.
+constexpr Duration kUsualPeriod = 2s;
 
 }  // namespace
 
@@ -22,8 +23,8 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   cheats_about_ = polled_cheats(neighbors.all());
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
-  // A trial waits for statements, and browsers make theirs less often.
-  const auto slowness = std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, 3);
+  const auto slowness =
+      std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, has_browsers_ ? 3 : 1);
   for (const Neighbor* neighbor : neighbors.all()) {
     const bool was_rationed = credits_[*neighbor].rationed;
     assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed / slowness : 0ms);

@@ -59,7 +59,10 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
   // one.
   const auto is_root = [&](const Neighbor* other) { return auction.lanes_of(*other) != 0; };
   if (std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), is_root)) return {.refused = true};
-  const auto is_new = [&](const Auction::Place& place) { return now - place.since < kSettling; };
+  // One that has failed its trial must not shut others out by ordering anew.
+  const auto is_new = [&](const Auction::Place& place) {
+    return now - place.since < kSettling && place.order.bid > tuning::kPlayingBid;
+  };
   const bool settling =
       has_browsers_ && auction.free_places() == 0 && std::ranges::any_of(auction.places(), is_new);
   if (!order.urgent) return {.refused = settling};
