@@ -171,7 +171,6 @@ TEST_F(Spread, ABrowserIsOfferedIntroducedAndSignaledThroughAnyTracker) {
   // Only one that knows that it is open is sent to browsers.
   world.kill(world.tracker(0));
   Host& native = world.add_viewer();
-  run_for(1s);
   world.add_audience(5);
   for (int i = 0; i < 8; ++i) {
     callee.callers.clear();
