@@ -9,6 +9,7 @@ constexpr Rate kHighestBelievedNetRate = Rate::kbps(20'000);
 constexpr Duration kBandWidth = 16ms;
 // A neighborhood widens until it holds this many, so that its few members are not offered to everybody.
 constexpr std::size_t kLeastNeighborhood = 20;
+constexpr int kTriesForOurs = 3;
 // Most offers lead to no order, so a spare lane is offered more than once.
 constexpr int kOffersPerLane = 2;
 // A boast buys no more than this until the next report.
@@ -248,6 +249,15 @@ Roster::Entry& Roster::member_at(const Choice& choice, std::size_t position) {
   }
 }
 
+// A call to a sibling's browser crosses both trackers' lines, so one of ours is better, if it is soon found.
+Roster::Entry& Roster::ours_for(Entry& drawn, const Choice& choice, std::size_t size) {
+  for (int tries = 0; drawn.sibling && tries < kTriesForOurs; ++tries) {
+    Entry& other = member_at(choice, random_.below(size));
+    if (other.address.browser && !other.sibling) return other;
+  }
+  return drawn;
+}
+
 bool Roster::may_add(const Entry& entry, const std::vector<Member*>& drawn) {
   const auto same_site = [&](const Member* other) {
     return static_cast<const Entry*>(other)->site == entry.site;
@@ -263,18 +273,14 @@ void Roster::draw_from(Instant now, const Choice& choice, const Asker& asker, st
   if (drawn.size() >= total) return;
   std::size_t size = population(choice);
   std::size_t position = random_.below(size);
-  bool put_off = false;
   for (std::size_t tries = std::min(size, kLeastNeighborhood); tries > 0 && drawn.size() < total; --tries) {
     position = size <= kLeastNeighborhood ? (position + 1) % size : random_.below(size);
-    Entry& entry = member_at(choice, position);
-    // A call to a sibling's browser crosses both trackers' lines. While tries last, one of ours replaces it.
-    const bool choosy =
-        asker.address.browser && size > kLeastNeighborhood && tries > 2 * (total - drawn.size());
-    put_off = choosy && (entry.sibling || (put_off && !entry.address.browser));
+    Entry& first = member_at(choice, position);
+    Entry& entry = asker.address.browser && size > kLeastNeighborhood ? ours_for(first, choice, size) : first;
     if (now > entry.overdue) {
       leave_pool(entry);
       --size;
-    } else if (!put_off && entry.address != asker.address && may_add(entry, drawn)) {
+    } else if (entry.address != asker.address && may_add(entry, drawn)) {
       drawn.push_back(&entry);
     }
   }

@@ -135,6 +135,7 @@ class Roster {
   [[nodiscard]] std::size_t population(const Choice& choice) const;
   [[nodiscard]] Choice narrowed(Choice choice, const Asker& asker) const;
   [[nodiscard]] Entry& member_at(const Choice& choice, std::size_t position);
+  [[nodiscard]] Entry& ours_for(Entry& drawn, const Choice& choice, std::size_t size);
   [[nodiscard]] static bool may_add(const Entry& entry, const std::vector<Member*>& drawn);
   void draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
                  std::vector<Member*>& drawn);
