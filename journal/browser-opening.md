@@ -65,3 +65,10 @@ Each of the last three also ran three times on 8 cores with all clocks slowed fo
 
 By thread, it is about 12% of a core and 1.9% for each hundred packets a second, in or out: 27% at 760, 42% at 1,500 (ten tabs on 8 cores). The worker takes 8 to 12 points, the rest is Chromium's
 handling of packets. AES-GCM in JavaScript, which we suspected, takes 12 µs a packet: under one point. So 30% needs fewer packets, and by our estimate a third of them are SCTP's acknowledgements.
+
+## A second reader
+
+Four things were mended. A browser's claim to be captive again waits for a tracker. Trials are slow only among browsers; a squatter then lasts up to 10.5 s. A root that has failed its trial does not count as settling.
+Preferring a tracker's own browsers had halved the browsers' share of an answer (44% to 22%); a wait that `siblings_test` had gained only hid a tracker's bug, and is gone.
+With the fixes behind them broken, nine of the new tests failed. Twelve sweep events without browsers gave the same figures as before. A hello without a cookie gains a browser nothing that a knock over its channel would not.
+After these mends and the quick start, but before the safety net, seeds 1 to 3 of 1,000 kept every promise, played 780 to 887 ms behind, and told 26 to 51% to retry. The other figures here are older.
