@@ -13,11 +13,11 @@ namespace {
 
 struct Page final : browser::Connections {
   void dial(ConnectionId id, const Address& host) override {
-    create(id, host);
+    create(id, {});
     connected.insert(id);
   }
-  void create(ConnectionId id, const Address&) override {
-    MIXCAST_CHECK(live.insert(id).second && live.size() < 64);
+  void create(ConnectionId id, std::span<const Address>) override {
+    MIXCAST_CHECK(live.insert(id).second && live.size() < 64 + (has_spares ? 8 : 0));
   }
   void connect(ConnectionId id, const std::string& answer) override {
     MIXCAST_CHECK(live.contains(id) && connected.insert(id).second);
@@ -28,6 +28,7 @@ struct Page final : browser::Connections {
   std::size_t buffered(ConnectionId) const override { return 0; }
   void close(ConnectionId id) override { MIXCAST_CHECK(live.erase(id) == 1); }
 
+  bool has_spares = false;
   std::set<ConnectionId> live;
   std::set<ConnectionId> connected;
 };
@@ -38,7 +39,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Address tracker = Address::v4(1, 1);
   Instant now{1h};
   Page page;
-  browser::Switchboard board{page, {tracker}};
+  page.has_spares = size % 2 == 1;
+  browser::Switchboard board{page, {tracker}, page.has_spares};
   board.send(now, tracker, {}, {});
   for (const Bytes& piece : fuzz::pieces_of({data, size})) {
     Reader in{piece};
