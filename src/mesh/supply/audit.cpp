@@ -13,6 +13,8 @@ constexpr Duration kWariness = 2min;
 constexpr Duration kUnproven = 50ms;
 // Fewer starve at the origin in any small event on poor lines.
 constexpr int kCrowd = 3;
+// Between statements. A trial waits for those, and browsers make theirs up to three times less often.
+constexpr Duration kUsualPeriod = 2s;
 
 }  // namespace
 
@@ -24,9 +26,11 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
   if (relays_ && flowing && count_starving(now, neighbors.all()) >= kCrowd) trials_.note_starving(now);
   // Without the trackers nobody could be vouched for.
   const bool in_session = flowing && now - books_.answered() < books_.period();
+  const auto slowness =
+      std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, has_browsers_ ? 3 : 1);
   for (const Neighbor* neighbor : neighbors.all()) {
     const bool was_rationed = credits_[*neighbor].rationed;
-    assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed : 0ms);
+    assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed / slowness : 0ms);
     if (credits_[*neighbor].rationed == was_rationed) continue;
     MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
                   {"rationed", !was_rationed});
@@ -45,9 +49,9 @@ void Audit::assess(Instant now, const Neighbor& neighbor, const Address& address
   const auto& verdict = record.verdict;
   credit.given = verdict ? verdict->given : wary(now) ? 0 : tuning::kReceivers;
   if (!verdict && wary(now) && now - record.listed > kAnswerWait) books_.inquire(neighbor, now);
-  // A symmetric NAT shows each host another port.
+  // A symmetric NAT shows each host another port. So does every browser, but a captive one reaches no other.
   const auto elsewhere = [&](std::uint16_t port) { return port != 0 && port != address.port; };
-  credit.captive = std::ranges::any_of(record.ports, elsewhere);
+  credit.captive = !neighbor.windowed && std::ranges::any_of(record.ports, elsewhere);
   if (relays_) {
     credit.vouched = verdict ? verdict->lanes & neighbor.served_lanes : 0;
     trials_.review(now, {address, verdict ? neighbor.peer : PeerId{}}, neighbor.served_lanes != 0, on_trial,

@@ -4,6 +4,11 @@ namespace mixcast {
 namespace {
 
 constexpr double kFarHandicap = 1.3;  // Off a bid, for each ms of round trip.
+// Of what it would book. Browsers' handshakes and calls cross its line, most of all in a crowd.
+constexpr double kBesideChannels = 0.92;
+// Browsers take this long to call a new root. If a lane changed its roots faster, nobody would get some
+// packets.
+constexpr Duration kSettling = 1500ms;
 // Or a root could fall silent for a moment, and then order its past again and again.
 constexpr Duration kHurryRest = 2s;
 
@@ -27,8 +32,9 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
 // No room is kept for urgent orders: whoever got it would stay for good, and every keyframe would drain more
 // slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
+  const double bookable = terms.bookable * (has_browsers_ ? kBesideChannels : 1);
   const auto share_of = [&](double lanes) {
-    const auto all = static_cast<int>(lanes * terms.bookable / capacity.headroom.factor());
+    const auto all = static_cast<int>(lanes * bookable / capacity.headroom.factor());
     return Room{std::max((all + auction) / wire::kLanes, 1), INT_MAX};
   };
   // A crowd of callers must not cost any root its place: its whole tree would join the crowd.
@@ -53,7 +59,13 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
   // one.
   const auto is_root = [&](const Neighbor* other) { return auction.lanes_of(*other) != 0; };
   if (std::ranges::any_of(neighbors_.tagged(path_tag(bidder.peer)), is_root)) return {.refused = true};
-  if (!order.urgent) return {};
+  // One that has failed its trial must not shut others out by ordering anew.
+  const auto is_new = [&](const Auction::Place& place) {
+    return now - place.since < kSettling && place.order.bid > tuning::kPlayingBid;
+  };
+  const bool settling =
+      has_browsers_ && auction.free_places() == 0 && std::ranges::any_of(auction.places(), is_new);
+  if (!order.urgent) return {.refused = settling};
 
   for (const Auction::Place& place : auction.places()) {
     const Neighbor* root = neighbors_.find(place.neighbor);
@@ -66,7 +78,7 @@ Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const 
     roots_[bidder].succeeded = now;
     return {.replaces = root};
   }
-  return {};
+  return {.refused = settling};
 }
 
 // What was sent to a root that has failed, nobody below it has got.
