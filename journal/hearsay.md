@@ -72,4 +72,30 @@ Promises held in all other runs, but up to 17% of joiners were told to retry. **
 
 The changed tests are as strict for the states that they now set up, and new ones cover the state before a catch. Seven broken fixes each turned a new test red.
 The tests of the trackers' flag went with the flag; `PollOfTwenty` has their quorum. The later catch, and repairs before a verdict, are meant. The gang's test is weaker: it
-now needs witnesses, as the rule does. The poison story is unchanged. **The title is not yet true:** in stuffed `homes` with 30 viewers, honest ones are caught.
+now needs witnesses, as the rule does. The poison story is unchanged. In stuffed `homes` with 30 viewers, honest ones were still caught: see below.
+
+## Three causes, from traces
+
+Simulated, on a shared machine, on 9c5a211 with the changes above. Some of the gang's runs "before" are from c8406bd. Accomplices' seeds 1 and 3,
+and the gang at 80 addresses, ran with notice from one starving neighbor.
+
+**Honest viewers were caught.** We suspected the repair debt, but nearly all catches were broken words, first in lanes 3 to 5. The tracker took one renaming a second from an
+overdrawn viewer, lowest lane first. Now each lane has its own limit.
+
+| `homes`, 30 viewers, 1,024 sites, seeds 200 to 223 | Decode p99 | p50 | Broken runs | Violations |
+| --- | --- | --- | --- | --- |
+| `--without ledger` | 950 | 251 | 4 | 19 |
+| Before | 1,000 | 261 | 3 | 28 |
+| **Now** | 938 | 262 | 3 | 38, of which 26 in one run |
+| Short notice (below) from one starving neighbor, not three | 947 | 269 | 3 | 38 |
+| The bar ignores the first two who starve | 1,007 | 257 | 5 | 25 |
+
+The noise in p99 is 2 to 5%, so its gain is not proved. The median still misses.
+
+**The accomplices' collapse.** Their tenth of the votes keeps one of them in every lane, and the origin often has only two places there. When the honest root left, accomplices
+took its place one after another, each for a trial of 3.5 s. Six votes and the credit for growth made a bid of 125, which no hub could displace. A wary origin now gives no such
+credit. Seeds 1 to 3 keep all promises, with a p99 of 452, 556 and 486 ms. A gang that pools its votes on fewer members was not tried.
+
+**A gang that comes first.** Others waited 2 s to count as starving, and then 3.5 s for the roots' trials to run out. The second wait is now 0.7 s. With the gang at 16 addresses
+the median start fell from 5.7-6.4 to 3.3-5.2 s. Promise 3 still broke in 1 run of 3, for one viewer (before: 1 of 8); at one address in 1 of 3, for three (before: 1 of 4).
+At 80 addresses it broke in 2 of 3, for up to 45. Counting only the sites that the origin turns away was slower, and one ceiling for all trials changed nothing.
