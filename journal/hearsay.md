@@ -76,7 +76,8 @@ now needs witnesses, as the rule does. The poison story is unchanged. In stuffed
 
 ## Three causes, from traces
 
-Simulated, on a shared machine, on 9c5a211 with the changes above.
+Simulated, on a shared machine, on 9c5a211 with the changes above. Some of the gang's runs "before" are from c8406bd. Accomplices' seeds 1 and 3,
+and the gang at 80 addresses, ran with notice from one starving neighbor.
 
 **Honest viewers were caught.** We suspected the repair debt, but nearly all catches were broken words, first in lanes 3 to 5. The tracker took one renaming a second from an
 overdrawn viewer, lowest lane first. Now each lane has its own limit.

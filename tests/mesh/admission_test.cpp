@@ -46,7 +46,7 @@ TEST(Admission, OneThatWaitsTriesAtOnceAfterAnOutage) {
   Viewer viewer;
   viewer.stay(kStarved);
   ASSERT_EQ(viewer.admission.state(), kWaiting);
-  viewer.admission.excuse();
+  viewer.admission.excuse(true);
   EXPECT_EQ(viewer.stay({}), tuning::kTick);
 }
 
