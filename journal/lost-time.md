@@ -65,6 +65,12 @@ We had closed the window because the buffer overflowed. But loss before a bottle
 are the trouble, so a supplier now paces a receiver that loses more than it can replace. Two such events went from 12 broken shuffles of 12 to none. A third, with 60 frames
 a second, still breaks on all.
 
+## A story on the edge
+
+With all this joined, 60 viewers at 500 kbit/s missed their story's limit for the slowest start, 4.2 s against 4. They do so on about one seed in seven, and of some twenty
+changes that we tried, one helped: a joiner that has waited 2 s now presses for its repairs. On two sets of other seeds, 480 and 384, the slowest start fell by 80 and 105 ms,
+and misses from 114 to 101. `decode_all_p99_ms` rose by 15 ms there, and nothing moved elsewhere. **So the story passes mostly by its seed.**
+
 ## The 21st neighbor
 
 After a stall of its own line a viewer holds its seats for longer. That also brought back seats that had lapsed and gone to others, and new orders then kept them.

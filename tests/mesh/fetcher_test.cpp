@@ -111,6 +111,12 @@ TEST_F(Fetching, AJoinerOrdersLessAtOnceThanAViewerThatPlays) {
   EXPECT_LT(packets_ordered(false), packets_ordered(true) * 2 / 3);
 }
 
+TEST_F(Fetching, AJoinerThatHasWaitedLongPressesForWhatTheLanesLeft) {
+  situation_ = {.deadline = 4800ms, .playout = 4800ms, .waited = 3s, .first_wanted = kNewest};
+  hear_advert();
+  EXPECT_LE(plan().at(0).slack, 112ms);
+}
+
 TEST_F(Fetching, ALiveSegmentIsDueAtTheLiveAgeThoughItPlaysLater) {
   situation_.first_wanted = kNewest - 25;
   hear_advert();

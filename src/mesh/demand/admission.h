@@ -38,8 +38,8 @@ class Admission {
 
   // Only while the stream is in reach: an outage is no shortage.
   void update(Instant now, const Outlook& outlook);
-  // Otherwise. What was lacking as the outage began showed no shortage either. So if the stream itself was out
-  // of reach, one that waits tries as soon as it is back.
+  // Otherwise. What was lacking as the outage began showed no shortage either. So if the stream itself was
+  // out of reach, one that waits tries as soon as it is back.
   void excuse(bool out_of_reach = false) {
     if (state_ == State::kWatching) pressure_ = 0ms;
     if (state_ == State::kWaiting && out_of_reach) pressure_ = 1h;

@@ -57,7 +57,9 @@ bool picture_waits(const Situation& situation) { return situation.playing && !si
 
 // A joiner's backlog has no deadline, since it plays only once that has come.
 std::optional<Duration> slack_of(Duration age, bool live, const Situation& situation) {
-  if (!situation.playing) return live ? std::optional{tuning::kLiveAge} : std::nullopt;
+  if (!situation.playing && !live) return std::nullopt;
+  // One that has waited long presses for the few packets that a keyframe from the lanes lacks.
+  if (!situation.playing) return situation.overdue() > 0ms ? tuning::kLastTry : tuning::kLiveAge;
   const Duration due = live ? std::min(situation.playout, tuning::kLiveAge) : situation.playout;
   // No slack at all asks for a rescue.
   return std::max<Duration>(due - age, picture_waits(situation) ? 0ms : kLeastSlack);
