@@ -39,7 +39,7 @@ Checkers and faults are still unchanged, and each mend has a test that failed fi
 | 9425515, 9531631 | A third server stored what followed a break unmarked, since offers from before the break showed it as level. | A copy from a marked archive always marks. |
 | 9394793 | The first origin was cut off and replaced before its input began, and took its first segment for the event's. | It is marked unless etcd has just confirmed it. |
 | 9315038, 9452505 | With etcd and its disk wiped, an origin named no predecessor, so the gap before it showed nowhere. | `export` calls that gap a hole. Our first form did so even where no frame was missing; an older test caught it. |
-| 10337591, from the second try | A winner froze for 1.3 s and then acted on what etcd had said before. Only 2 s made it ask again. | Any freeze does. |
+| 10337591, from the second try | A winner froze for 1.3 s and then acted on what etcd had said before. Only 2 s made it ask again. | Now 0.25 s does. |
 
 The price is false alarms: a standby is marked for as long as the acting origin is and 2.5 s more, and a gap before an origin that knew nothing fails an export even if nothing was published in it.
 
@@ -59,6 +59,8 @@ The price is false alarms: a standby is marked for as long as the acting origin 
 
 **Open, and outside the schedules**, whose inputs never pause for under 1.1 s. Cut the copies, drop 0.2 s of the standby's input, and kill the origin: the standby's export lacks those frames, which
 were published, and succeeds. A shorter limit on births would take every hiccup for a break. It needs a look at the timestamps, which we have not built.
+
+A second reader found no checker, fault or older test changed, and saw all six new tests fail without the mends.
 
 ## etcd's leader
 
