@@ -125,8 +125,13 @@ EditList Editor::finish() const {
   std::map<std::size_t, Hole> holes;
   for (const Shot& shot : shots.all()) {
     const Part& first = shot.parts.front();
-    if (first.position != 0 || shot.previous == 0 || holds(shot.previous)) continue;
-    if (const auto own = breaks.find(&shot); own != breaks.end()) {
+    if (first.position != 0 || holds(shot.previous)) continue;
+    const auto own = breaks.find(&shot);
+    if (shot.previous == 0) {
+      // It was elected knowing of nothing before it, and so cannot vouch for the gap.
+      if (own != breaks.end() && own->second > 0 && term_of(first.clip.segment, first.clip.born) != 0)
+        holes.emplace(own->second, Hole{own->second, first.clip.segment - 1});
+    } else if (own != breaks.end()) {
       holes[own->second] = {own->second, shot.previous, is_lone_restart(shot.previous, first.clip)};
     } else if (const auto since = birth_before(shot.previous)) {
       // Another version is here at the end of what is missing, but it need not have all of it.

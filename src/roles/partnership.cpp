@@ -121,7 +121,8 @@ void Partnership::splice(Instant now) {
   if (reserve_.spliced_after() != 0) spliced_after_ = reserve_.spliced_after();
   const bool break_ahead =
       !breaks_.empty() && reserve_.next() != nullptr && breaks_.back() >= reserve_.next()->born;
-  if (break_ahead || (splice != Splice::kExact && !takeover_->first)) note_break();
+  const bool begins_event = takeover_->first && !member_.may_be_replaced(now);
+  if (break_ahead || (splice != Splice::kExact && !begins_event)) note_break();
   // Naming a segment that we lack shows every archive the hole, for as long as there is one.
   if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number)
     spliced_after_ = member_.highest_published();

@@ -55,10 +55,9 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   const Progress ours = copier.shelf().stored();
   // What no server has any more cannot be waited for. But one that has just thawed may have copies to store.
   all_alive_since_ = all.all_alive ? std::min(all_alive_since_, now) : kNever;
-  const EventTime newest = all_alive_since_ <= now - kInFlight
-                               ? all.theirs.born
-                               : std::max(all.theirs.born, record.published.born);
-  const bool reaches_newest = uncovered(ours.born, newest, cover) <= kInFlight;
+  newest_ = all_alive_since_ <= now - kInFlight ? all.theirs.born
+                                                : std::max({newest_, all.theirs.born, record.published.born});
+  const bool reaches_newest = uncovered(ours.born, newest_, cover) <= kInFlight;
   // What came before our input is not in flight. While a partner can send it, we wait for all of it.
   caught_up_ = reaches_newest && (ours.born >= cover.from || ours.number >= all.highest_within_reach);
 
@@ -67,9 +66,11 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
     awaited_ = highest_published_;
     awaited_since_ = now;
   }
-  lags_ = all.lacks_a_dead_origins_tail || now - awaited_since_ > kInFlight || newest - ours.born > kInFlight;
+  lags_ =
+      all.lacks_a_dead_origins_tail || now - awaited_since_ > kInFlight || newest_ - ours.born > kInFlight;
 
-  const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight && !all.level_with_all;
+  // Being level does not answer that doubt, since it rests on offers that may be older than the copy.
+  const bool inherits_doubt = now - copier.copied_from_incomplete() < kInFlight;
   if (!reaches_newest || copier.lacks_any() || all.lacks_a_standbys_tail || inherits_doubt) note_hole();
   level_since_ = all.level_with_all || all.level_with_complete_origin ? std::min(level_since_, now) : kNever;
   if (level_since_ <= now - kAllOffered) has_hole_ = false;

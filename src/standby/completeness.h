@@ -34,6 +34,7 @@ class Completeness {
   bool caught_up_ = false;
   bool lags_ = false;  // Its disk ends early.
   bool has_hole_;      // Only a partner can fill it.
+  EventTime newest_;   // The latest birth that we have heard of, even if whoever told us has forgotten it.
   Instant all_alive_since_ = kNever;
   Instant level_since_ = kNever;
   SegmentId highest_published_ = 0;

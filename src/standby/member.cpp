@@ -85,6 +85,13 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
   return heard;
 }
 
+// One that has never heard us waits for the record to lapse. Others wait only for our silence.
+bool Member::may_be_replaced(Instant now) const {
+  const auto was_heard = [](const Partner& each) { return each.answered != kLongAgo; };
+  return registrar_.up_since(now) == kNever ||
+         (now - registrar_.asked() > kSilence && std::ranges::any_of(partners_.all(), was_heard));
+}
+
 Status Member::status(Instant now) const {
   return describe(now, election_, partners_.all(), registrar_, copier_);
 }

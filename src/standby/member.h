@@ -43,6 +43,8 @@ class Member {
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
   // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
+  // Whether a partner may have been elected without our knowing.
+  [[nodiscard]] bool may_be_replaced(Instant now) const;
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
   [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
   // Whether its disk says the same.

@@ -28,6 +28,8 @@ class Registrar {
   [[nodiscard]] bool lapsed() const;
   // kNever while etcd does not answer.
   [[nodiscard]] Instant up_since(Instant now) const;
+  // The record was current then.
+  [[nodiscard]] Instant asked() const { return asked_; }
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:

@@ -216,6 +216,17 @@ TEST_F(Editing, AHoleStaysWhereAnotherVersionHasOnlyItsEnd) {
   }
 }
 
+TEST_F(Editing, AGapBeforeAnOriginThatKnewOfNoPredecessorIsAHoleUntilItIsFilled) {
+  const SegmentId last = publish(show, 1, 0, 50);
+  publish(show, 3, 100, 300);
+  ASSERT_EQ(edit().holes.size(), 1);
+  EXPECT_EQ(edit().holes[0].before_clip, 50);
+  EXPECT_EQ(edit().begins_after, 0);
+
+  publish(show, 2, 50, 120, last);
+  EXPECT_THAT(edit().holes, IsEmpty());
+}
+
 // Two origins publish frames of one stream, and the second dates and stamps them differently. Neither names a
 // predecessor, as in the first format of chunks.
 class Takeover : public ::testing::TestWithParam<int> {

@@ -74,6 +74,36 @@ TEST(Failover, AnOldOrEmptyDiskWaitsAlthoughItsPartnerDiedBeforeItCame) {
   }
 }
 
+TEST(Failover, AnEmptyDiskGoesOnWaitingWhenEtcdForgetsWhatItSaid) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  show.restart(kB, {});
+  show.run_for(1s);
+  show.restore_etcd({});
+  show.run_for(5s);
+  EXPECT_FALSE(show.acts(kB));
+  show.heal_and_check();
+}
+
+TEST(Failover, AnEmptyDiskGoesOnWaitingForAThirdServerWhenItsPartnerForgetsWhatItSaid) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.start(kC);
+  show.run_for(2s);
+  show.kill(kC);
+  show.cut(kA, {kB, kEtcd}, Paths::kTcp);
+  show.restore_etcd({});
+  show.restart(kB, {});
+  show.run_for(1s);
+  show.restart(kA, {});
+  show.run_for(5s);
+  EXPECT_FALSE(show.acts(kB));
+  show.start(kC);
+  show.heal_and_check();
+}
+
 TEST(Failover, AnEmptyDiskDoesNotTakeAPartnerThatIsStartingForEmptyToo) {
   for (const Duration setting_up : {60ms, 80ms, 100ms}) {
     Show show;

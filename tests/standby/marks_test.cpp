@@ -39,6 +39,46 @@ TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
   show.heal_and_check();
 }
 
+TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLevelJustNow) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.start(kC);
+  show.run_for(4600ms);
+  show.machine(kB).unfed = 1;
+  show.run_for(800ms);
+  show.cut(kA, {kB, kEtcd});
+  show.run_for(300ms);
+  ASSERT_FALSE(show.machine(kC).disk.incomplete);
+  show.cut(kA, {kC}, Paths::kTcp);
+  show.run_for(200ms);
+  show.machine(kB).unfed = 0;
+  show.ask(kB, Request::kForce);
+  for (Duration time{}; time < 1s; time += kStep) {
+    show.run_for(kStep);
+    show.checkers.check_export(kC, show.machine(kC).disk, true);
+  }
+  show.heal_and_check();
+}
+
+TEST(Failover, AFirstOriginThatIsOutOfTouchWhenItsInputBeginsIsMarked) {
+  for (const bool partner_was_heard : {true, false}) {
+    Show show{{.own_trackers = false}};
+    show.machine(kA).unfed = 1;
+    show.start(kA);
+    show.run_for(3500ms);
+    ASSERT_TRUE(show.acts(kA));
+    show.start(kB);
+    if (partner_was_heard) show.run_for(200ms);
+    show.cut(kA, {kB, kEtcd, kAudience});
+    while (show.checkers.published() == 0) show.run_for(kStep);
+    show.machine(kA).unfed = 0;
+    while (show.machine(kA).disk.segments.empty()) show.run_for(kStep);
+    EXPECT_TRUE(show.machine(kA).disk.incomplete) << partner_was_heard;
+    show.heal_and_check();
+  }
+}
+
 TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain) {
   Show show{{.input_lag = {0s, 2s}}};
   show.open();
