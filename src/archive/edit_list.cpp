@@ -81,6 +81,14 @@ bool is_lone_restart(SegmentId previous, const Clip& first) {
          (term_of(first.segment, first.born) == 0 || !is_new_term(previous, first.segment));
 }
 
+// Of a shot that names no predecessor. Only an exact splice begins between keyframes.
+bool follows_at_once(const Part& before, const Shot& shot) {
+  if (!shot.parts.front().clip.keyframe) return true;
+  if (before.frame == nullptr || shot.take.size() < 2) return false;
+  const std::int64_t step = shot.take[0].dts - before.frame->dts;
+  return step > 0 && 2 * step < 3 * (shot.take[1].dts - shot.take[0].dts);
+}
+
 void append(std::vector<Clip>& clips, const Clip& clip) {
   const bool continues = !clips.empty() && clips.back().segment == clip.segment &&
                          clips.back().offset + clips.back().size == clip.offset;
@@ -116,22 +124,25 @@ EditList Editor::finish() const {
 
   EditList list{.guesses = reel.guesses()};
   std::map<const Shot*, std::size_t> breaks;  // The clips at which those begin.
-  for (const Part& part : reel.parts()) {
+  std::map<std::size_t, Hole> holes;
+  for (const Part* before = nullptr; const Part& part : reel.parts()) {
     const bool opens_shot = part.position == part.shot->parts.front().position;
     append(list.clips, part.clip);
-    if (opens_shot && loose.contains(part.shot)) breaks[part.shot] = list.clips.size() - 1;
+    if (opens_shot && loose.contains(part.shot)) {
+      const std::size_t at = breaks[part.shot] = list.clips.size() - 1;
+      // An origin that was elected knowing of nothing before it cannot vouch for the gap.
+      const bool knew_nothing =
+          part.position == 0 && part.shot->previous == 0 && term_of(part.clip.segment, part.clip.born) != 0;
+      if (knew_nothing && before != nullptr && !follows_at_once(*before, *part.shot))
+        holes[at] = {at, part.clip.segment - 1};
+    }
+    before = &part;
   }
 
-  std::map<std::size_t, Hole> holes;
   for (const Shot& shot : shots.all()) {
     const Part& first = shot.parts.front();
-    if (first.position != 0 || holds(shot.previous)) continue;
-    const auto own = breaks.find(&shot);
-    if (shot.previous == 0) {
-      // It was elected knowing of nothing before it, and so cannot vouch for the gap.
-      if (own != breaks.end() && own->second > 0 && term_of(first.clip.segment, first.clip.born) != 0)
-        holes.emplace(own->second, Hole{own->second, first.clip.segment - 1});
-    } else if (own != breaks.end()) {
+    if (first.position != 0 || shot.previous == 0 || holds(shot.previous)) continue;
+    if (const auto own = breaks.find(&shot); own != breaks.end()) {
       holes[own->second] = {own->second, shot.previous, is_lone_restart(shot.previous, first.clip)};
     } else if (const auto since = birth_before(shot.previous)) {
       // Another version is here at the end of what is missing, but it need not have all of it.

@@ -223,7 +223,7 @@ TEST_F(Editing, AGapBeforeAnOriginThatKnewOfNoPredecessorIsAHoleUntilItIsFilled)
   EXPECT_EQ(edit().holes[0].before_clip, 50);
   EXPECT_EQ(edit().begins_after, 0);
 
-  publish(show, 2, 50, 120, last);
+  publish(show, 2, 50, 100, last);
   EXPECT_THAT(edit().holes, IsEmpty());
 }
 
