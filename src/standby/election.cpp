@@ -62,7 +62,7 @@ void Election::end_event(SegmentId last) {
 
 void Election::observe(const View& view) {
   const auto& [now, registrar, partners, fitness] = view;
-  if (now - std::exchange(advanced_, now) > kSilence / 2) watching_since_ = now;  // We were frozen ourselves.
+  if (now - std::exchange(advanced_, now) > kSilence / 2) thawed_ = watching_since_ = now;
 
   Term highest = std::max({state_.highest_term, registrar.record().term, fitness.highest_term});
   for (const Partner& each : partners) highest = std::max(highest, each.state.highest_term);
@@ -198,7 +198,8 @@ void Election::await_predecessor(const View& view) {
     state_.role = Role::kStandby;
     return;
   }
-  if (view.registrar.up_since(view.now) == kNever) return;  // We were frozen, and our win may be long past.
+  // After a freeze or an outage, our win may be long past.
+  if (view.registrar.asked() < thawed_ || view.registrar.up_since(view.now) == kNever) return;
   const Partner* predecessor = find_alive(view.now, view.partners, [&](const Partner& each) {
     return replaced_ != 0 && each.state.term == replaced_;
   });

@@ -95,6 +95,7 @@ class Election {
   Instant asked_until_ = kLongAgo;
 
   Instant advanced_;
+  Instant thawed_ = kLongAgo;  // When we last found that we had been frozen.
   Instant input_since_ = kNever;
   Instant audience_since_ = kNever;
   Instant partner_behind_ = kLongAgo;  // When one was last seen catching up.

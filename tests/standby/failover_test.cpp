@@ -366,6 +366,21 @@ TEST(Failover, ALateAnswerOfAThawedTrackerDoesNotStepTheClock) {
   show.heal_and_check();
 }
 
+TEST(Failover, AWinnerThatWasFrozenOnlyBrieflyDoesNotActWithoutEtcdEither) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB});
+  show.ask(kB, Request::kForce);
+  while (show.machine(kB).server->state().role != standby::Role::kElected) show.run_for(kStep);
+  show.machine(kB).frozen = 1;
+  show.cut(kB, {kEtcd});
+  show.run_for(1s);
+  show.machine(kB).frozen = 0;
+  show.run_for(100ms);
+  EXPECT_FALSE(show.acts(kB));
+  show.heal_and_check();
+}
+
 TEST(Failover, AWinnerThatWasFrozenAsksEtcdAgainBeforeItActs) {
   Show show;
   show.start(kA);
