@@ -25,10 +25,40 @@ All figures for 78883bc were taken before its rebase onto c8406bd, which changed
 | All, 78883bc | 9200000 | 50,000 | **0** |
 | The same | 9300000 | 250,000 | **10** |
 
-**Open**, and not traced: a server acts before it has caught up on seeds 9310082, 9410901, 9431914 and 9482530. An export is short and succeeds on 9315038, 9351480, 9394793,
-9425515, 9452505 and 9531631. None of the 300,000 lost a segment that had a disk, or had a number, term or moment twice.
+None of the 300,000 lost a segment that had a disk, or had a number, term or moment twice. [The ten are traced below](#the-last-ten).
 
 At 78883bc, 87 of the first audit's 88 stories held in each of three rounds, on 8-core VMs. The other is `old_viewer`, as before.
+
+## The last ten
+
+Checkers and faults are still unchanged, and each mend has a test that failed first.
+
+| Seeds | Cause | Mend |
+| --- | --- | --- |
+| 9310082, 9410901 | A server knew that it was behind. Then etcd, or the partner that had said so, was wiped, and it forgot too. | It remembers, until all partners have answered for 1 s. |
+| 9425515, 9531631 | A third server stored what followed a break unmarked, since offers from before the break showed it as level. | A copy from a marked archive always marks. |
+| 9394793 | The first origin was cut off and replaced before its input began, and took its first segment for the event's. | It is marked unless etcd has just confirmed it. |
+| 9315038, 9452505 | With etcd and its disk wiped, an origin named no predecessor, so the gap before it showed nowhere. | `export` calls that gap a hole. Our first form did so even where no frame was missing; an older test caught it. |
+| 10337591, from the second try | A winner froze for 1.3 s and then acted on what etcd had said before. Only 2 s made it ask again. | Any freeze does. |
+
+The price is false alarms: a standby is marked for as long as the acting origin is and 2.5 s more, and a gap before an origin that knew nothing fails an export even if nothing was published in it.
+
+| Code | First seed | Schedules | Broke |
+| --- | --- | --- | --- |
+| The first four mends, with the export's first form | 10000000 | 120,000 | 2 |
+| The first four | 10200000 | 200,000 | 2 |
+| All five | 11000000 | 60,000 | 1 |
+
+**Seven seeds still break a check**, which there demands what no server can know. The checkers read every disk and etcd at the instant; a server learns by messages.
+
+- 9431914, 10351800: all servers were empty and had said so. 40 and 20 ms before the winner acted, a stopped partner was given a backup.
+- 9482530, 10061497, 10090048: etcd was wiped, and the partner was frozen or cut off. etcd got its knowledge back after the winning swap, at most 30 ms before the winner acted, with the answer already on its way.
+- 9351480: some segments had left every disk, etcd had never heard of them, and whoever had was restarted. A backup brought them back to a stopped server while another was frozen.
+  That one's export passed, and then was counted as short when its disk was swapped for a copy with the same segments.
+- 11055098: a server was given a backup from before its partner published some older frames, and was cut off from that partner and from etcd. The checker owes it those frames because the backup has later ones.
+
+**Open, and outside the schedules**, whose inputs never pause for under 1.1 s. Cut the copies, drop 0.2 s of the standby's input, and kill the origin: the standby's export lacks those frames, which
+were published, and succeeds. A shorter limit on births would take every hiccup for a break. It needs a look at the timestamps, which we have not built.
 
 ## etcd's leader
 
