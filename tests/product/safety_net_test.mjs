@@ -1,6 +1,7 @@
 // Real browsers, and a safety net: a relay behind nginx.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
@@ -15,10 +16,23 @@ if (!hasWasm) skip("the viewer for browsers is not built; `make` builds it");
 // The origin can feed the relay and nobody else, and the relay gives the mesh nothing.
 const NO_ROOM_KBPS = 1100;
 
+// An origin with so little upload would take minutes to hand out the page.
+async function hostPage(show) {
+  const types = { js: "text/javascript", css: "text/css" };
+  const site = createServer(async ({ url }, response) => {
+    const body = await readFile(`${process.env.MIXCAST_BUILD}/watch-page${url}`).catch(() => null);
+    response.writeHead(body ? 200 : 404, { "Content-Type": types[url.split(".").at(-1)] ?? "application/octet-stream" }).end(body);
+  });
+  await once(site.listen(0, show.newHost()), "listening");
+  show.atEnd(() => site.close());
+  return `http://${site.address().address}:${site.address().port}/`;
+}
+
 async function stage(show, uploadKbps, ...flags) {
   await show.makeClip("clip.ts", 120);
   const host = show.newHost();
   const net = `http://${host}:8081`;
+  flags.push("--web-url", await hostPage(show));
   const broadcast = () => show.broadcast("--input", "clip.ts", "--upload-kbps", uploadKbps, "--relay", host, "--safety-net", net, ...flags);
   const origin = await broadcast();
   const ticket = flags.includes("--tickets") ? ["--ticket", await show.ticket("--relay")] : [];
