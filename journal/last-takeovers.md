@@ -57,8 +57,10 @@ The price is false alarms: a standby is marked for as long as the acting origin 
   That one's export passed, and then was counted as short when its disk was swapped for a copy with the same segments.
 - 11055098: a server was given a backup from before its partner published some older frames, and was cut off from that partner and from etcd. The checker owes it those frames because the backup has later ones.
 
-**Open, and outside the schedules**, whose inputs never pause for under 1.1 s. Cut the copies, drop 0.2 s of the standby's input, and kill the origin: the standby's export lacks those frames, which
-were published, and succeeds. A shorter limit on births would take every hiccup for a break. It needs a look at the timestamps, which we have not built.
+**Outside the schedules**, whose inputs never pause for under 1.1 s: cut the link, drop one frame of the standby's input, and kill the origin. The standby's export lacked that frame, which
+was published, and succeeded. A shorter limit on births would take every hiccup for a break. So a takeover now looks at the timestamps ahead of its splice: a step of over 1.5 times the usual one is a break.
+
+The audit found a picture 0.2 s late after both servers had been down: the election took 1.35 s, and the next keyframe came 0.85 s later. After a gap of over 2 s, a keyframe may now be 500 ms old, not 100.
 
 ## etcd's leader
 

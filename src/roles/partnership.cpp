@@ -124,7 +124,9 @@ void Partnership::splice(Instant now) {
   const bool break_ahead =
       !breaks_.empty() && reserve_.next() != nullptr && breaks_.back() >= reserve_.next()->born;
   const bool begins_event = takeover_->first && !member_.may_be_replaced(now);
-  if (break_ahead || (splice != Splice::kExact && !begins_event)) note_break();
+  // After a handover the predecessor is known to have published no more.
+  const bool may_lack_frames = !takeover_->after && !begins_event && reserve_.skips_frames();
+  if (break_ahead || may_lack_frames || (splice != Splice::kExact && !begins_event)) note_break();
   // Naming a segment that we lack shows every archive the hole, for as long as there is one.
   if (splice != Splice::kExact && member_.highest_published() > member_.state().stored.number)
     spliced_after_ = member_.highest_published();

@@ -64,6 +64,25 @@ std::optional<Cut> Reserve::poll_cut() {
   return next_ < cuts_.size() ? std::optional{cuts_[next_++].cut} : std::nullopt;
 }
 
+bool Reserve::skips_frames() const {
+  if (next() == nullptr) return false;
+  const std::int64_t from = cuts_[next_].position;
+  const std::vector<Take> takes = index_.takes();
+  if (takes.empty()) return false;
+  const Take take = takes.back();
+  if (takes.size() > 1 && take.front().begin >= from) return true;
+  std::vector<std::int64_t> steps;
+  std::int64_t longest_ahead = 0;
+  for (std::size_t i = 1; i < take.size(); ++i) {
+    steps.push_back(take[i].dts - take[i - 1].dts);
+    if (take[i].begin >= from) longest_ahead = std::max(longest_ahead, steps.back());
+  }
+  if (steps.empty()) return false;
+  const auto usual = steps.begin() + std::ssize(steps) / 2;
+  std::ranges::nth_element(steps, usual);
+  return 2 * longest_ahead > 3 * *usual;
+}
+
 const Segment* Reserve::before(const Segment& segment) const {
   const auto found = published_.find(segment.previous);
   return found != published_.end() && found->first < segment.id ? &found->second : nullptr;

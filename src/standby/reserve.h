@@ -40,6 +40,9 @@ class Reserve {
   [[nodiscard]] Splice splice(Duration offset, Instant fallback, bool same_run);
   [[nodiscard]] std::optional<Cut> poll_cut();
 
+  // Whether the encoder's timestamps show that frames are missing from next() on. An encoder that drops
+  // frames by itself looks the same.
+  [[nodiscard]] bool skips_frames() const;
   [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
   [[nodiscard]] Instant oldest_birth() const { return cuts_.empty() ? kNever : cuts_.front().cut.born; }
   // The one with the highest number.

@@ -22,6 +22,25 @@ TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
   show.heal_and_check();
 }
 
+TEST(Failover, AFewFramesThatOnlyTheDeadOriginHadLeaveTheArchiveMarked) {
+  for (const Duration unfed : {Duration{0ms}, kFrameTime, Duration{200ms}}) {
+    Show show;
+    show.open();
+    show.cut(kA, {kB});
+    show.run_for(100ms);
+    show.machine(kB).unfed = 1;
+    show.run_for(unfed);
+    show.machine(kB).unfed = 0;
+    show.run_for(100ms);
+    show.kill(kA);
+    show.run_for(5s);
+    EXPECT_TRUE(show.acts(kB));
+    EXPECT_EQ(show.machine(kB).disk.incomplete, unfed > 0ms) << to_ms(unfed);
+    show.checkers.check_export(kB, show.machine(kB).disk, true);
+    show.heal_and_check();
+  }
+}
+
 TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
   Show show{{.disk_time = 50ms}};
   show.open();
