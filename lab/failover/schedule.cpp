@@ -74,10 +74,7 @@ class Nemesis {
     random_.chance(0.5) ? raise(stage_.etcd.down, "etcd is down")
                         : raise(stage_.etcd.electing, "etcd has no leader");
   }
-  void starve() {
-    span_ += 1s;
-    raise(stage_.machine(host_).unfed, fmt::format("server {} has no input", host_));
-  }
+  void starve() { raise(stage_.machine(host_).unfed, fmt::format("server {} has no input", host_)); }
 
   void kill() {
     if (!stage_.machine(host_).server) return;
