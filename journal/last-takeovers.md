@@ -57,10 +57,13 @@ The price is false alarms: a standby is marked for as long as the acting origin 
   That one's export passed, and then was counted as short when its disk was swapped for a copy with the same segments.
 - 11055098: a server was given a backup from before its partner published some older frames, and was cut off from that partner and from etcd. The checker owes it those frames because the backup has later ones.
 
-**Open, and outside the schedules**, whose inputs never pause for under 1.1 s. Cut the copies, drop 0.2 s of the standby's input, and kill the origin: the standby's export lacks those frames, which
-were published, and succeeds. A shorter limit on births would take every hiccup for a break. It needs a look at the timestamps, which we have not built.
-
 A second reader found no checker, fault or older test changed, and saw all six new tests fail without the mends.
+
+**Short drops** were outside the schedules, whose inputs never paused for under 1.1 s. Cut the link, drop one frame of the standby's input, and kill the origin. The standby's export lacked that frame, which
+was published, and succeeded. A shorter limit on births would take every hiccup for a break. So at a steady frame rate, a timestamp that is over 1.5 frames after the one before is a break too.
+The schedules now have pauses of any length. Looking only ahead of the splice left 22 of 18,000 short (from 31,000,000); looking at every frame, none of the same.
+
+The audit found a picture 0.2 s late after both servers had been down: the election took 1.35 s, and the next keyframe came 0.85 s later. After a gap of over 2 s, a keyframe may now be 500 ms old, not 100.
 
 ## etcd's leader
 

@@ -44,6 +44,21 @@ std::vector<Take> FrameIndex::takes() const {
   return takes;
 }
 
+bool FrameIndex::skips_from(std::int64_t position) const {
+  constexpr std::size_t kSteps = 32;
+  std::vector<std::int64_t> steps;
+  std::int64_t longest = 0;
+  for (std::size_t i = frames_.size(); i > 1 && steps.size() < kSteps; --i) {
+    const std::int64_t step = frames_[i - 1].dts - frames_[i - 2].dts;
+    frames_[i - 1].begin >= position ? void(longest = std::max(longest, step)) : steps.push_back(step);
+  }
+  if (steps.empty()) return false;
+  std::ranges::sort(steps);
+  const std::int64_t usual = steps[steps.size() / 4];
+  const bool steady = 4 * steps[steps.size() * 3 / 4] <= 5 * usual;
+  return steady && 2 * longest > 3 * usual;
+}
+
 void FrameIndex::add_packet(const TsPacket& packet, std::int64_t position, Duration born) {
   if (!video_pid_ && (packet.pes_stream().value_or(0) & 0xf0) == 0xe0) video_pid_ = packet.pid();
   if (packet.pid() != video_pid_) {

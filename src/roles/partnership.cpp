@@ -51,12 +51,12 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 
 void Partnership::add_cut(Instant now, Cut cut) {
   const Instant before = std::exchange(last_birth_, cut.born);
-  if (before != kLongAgo && cut.born - before > kInputBreak) {
-    breaks_.push_back(cut.born);
+  const bool skips_frames = reserve_.add(std::move(cut));
+  if (skips_frames || (before != kLongAgo && last_birth_ - before > kInputBreak)) {
+    breaks_.push_back(last_birth_);
     if (spliced_) note_break();
   }
   health_.last_input = now;
-  reserve_.add(std::move(cut));
   while (!breaks_.empty() && breaks_.front() < reserve_.oldest_birth()) breaks_.pop_front();
   may_splice_ = true;
 }

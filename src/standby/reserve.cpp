@@ -15,7 +15,7 @@ constexpr std::size_t kMostPublished = 4096;
 
 }  // namespace
 
-void Reserve::add(Cut cut) {
+bool Reserve::add(Cut cut) {
   const std::int64_t position = index_.size();
   index_.add(cut.media, cut.born.time_since_epoch(), cut.keyframe);
   cuts_.push_back({std::move(cut), position});
@@ -24,6 +24,7 @@ void Reserve::add(Cut cut) {
   };
   for (; is_old(cuts_.front()); cuts_.pop_front()) next_ -= next_ > 0;
   index_.forget_before(cuts_.front().position);
+  return index_.skips_from(position);
 }
 
 bool Reserve::note_published(const Segment& segment) {

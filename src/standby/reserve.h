@@ -29,8 +29,9 @@ class Reserve {
     kOtherEncoder,  // At a keyframe too.
   };
 
-  // It keeps the last two minutes, also of what has been polled.
-  void add(Cut cut);
+  // It keeps the last two minutes, also of what has been polled. Returns whether frames are missing before
+  // the cut.
+  bool add(Cut cut);
   // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
 
