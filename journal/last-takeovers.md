@@ -62,6 +62,8 @@ A second reader found no checker, fault or older test changed, and saw all six n
 **Short drops** were outside the schedules, whose inputs never paused for under 1.1 s. Cut the link, drop one frame of the standby's input, and kill the origin. The standby's export lacked that frame, which
 was published, and succeeded. A shorter limit on births would take every hiccup for a break. So at a steady frame rate, a timestamp that is over 1.5 frames after the one before is a break too.
 The schedules now have pauses of any length. Looking only ahead of the splice left 22 of 18,000 short (from 31,000,000); looking at every frame, none of the same.
+At first such a break also ended the input that counts for fitness. With an encoder that skips a frame every 2 s, a handover then paused for up to 1 s, and a standby
+that had gone 3 s without copies never took over (simulated). So it only marks the archive.
 
 The audit found a picture 0.2 s late after both servers had been down: the election took 1.35 s, and the next keyframe came 0.85 s later. After a gap of over 2 s, a keyframe may now be 500 ms old, not 100.
 

@@ -51,13 +51,15 @@ std::optional<Transmit> Partnership::poll_transmit(Instant now, ByteSpan buffer)
 
 void Partnership::add_cut(Instant now, Cut cut) {
   const Instant before = std::exchange(last_birth_, cut.born);
+  const bool paused = before != kLongAgo && last_birth_ - before > kInputBreak;
   const bool skips_frames = reserve_.add(std::move(cut));
-  if (skips_frames || (before != kLongAgo && last_birth_ - before > kInputBreak)) {
-    breaks_.push_back(last_birth_);
+  // Encoders skip frames by themselves, so that only marks the archive, and costs no server its fitness.
+  if (paused) resumed_ = last_birth_;
+  if (paused || skips_frames) {
+    last_break_ = last_birth_;
     if (spliced_) note_break();
   }
   health_.last_input = now;
-  while (!breaks_.empty() && breaks_.front() < reserve_.oldest_birth()) breaks_.pop_front();
   may_splice_ = true;
 }
 
@@ -97,7 +99,7 @@ void Partnership::examine(Instant now) {
   note_viewer_reached(acting() && origin_.has_neighbors() ? now : announcer.tracker_reached(address_));
   if (has_cut()) health_.last_input = now;
   if (!clock || last_birth_ == kLongAgo) return;
-  const Instant unbroken_since = breaks_.empty() ? reserve_.oldest_birth() : breaks_.back();
+  const Instant unbroken_since = std::max(reserve_.oldest_birth(), resumed_);
   health_.cover = {*clock - (now - unbroken_since), *clock - (now - last_birth_)};
 }
 
@@ -121,8 +123,7 @@ void Partnership::splice(Instant now) {
   if (splice == Splice::kNotYet) return;
   spliced_ = true;
   if (reserve_.spliced_after() != 0) spliced_after_ = reserve_.spliced_after();
-  const bool break_ahead =
-      !breaks_.empty() && reserve_.next() != nullptr && breaks_.back() >= reserve_.next()->born;
+  const bool break_ahead = reserve_.next() != nullptr && last_break_ >= reserve_.next()->born;
   const bool begins_event = takeover_->first && !member_.may_be_replaced(now);
   if (break_ahead || (splice != Splice::kExact && !begins_event)) note_break();
   // Naming a segment that we lack shows every archive the hole, for as long as there is one.

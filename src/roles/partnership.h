@@ -75,7 +75,8 @@ class Partnership final : public Node {
   Instant next_tick_ = kLongAgo;
   Instant advanced_ = kLongAgo;
   Instant last_birth_ = kLongAgo;  // Of our input.
-  std::deque<Instant> breaks_;     // The births with which it has gone on after a break.
+  Instant resumed_ = kLongAgo;     // The birth with which it last went on after a pause.
+  Instant last_break_ = kLongAgo;  // The same, after a pause or a missing frame.
   bool awaits_mark_ = false;
 
   // From the election until the splice.

@@ -41,6 +41,39 @@ TEST(Failover, AFewFramesThatOnlyTheDeadOriginHadLeaveTheArchiveMarked) {
   }
 }
 
+TEST(Failover, AnEncoderThatSkipsFramesCostsNeitherAHandoverNorATakeover) {
+  Show show{{.latency = 10ms, .disk_time = 50ms}};
+  // Returns how long a viewer has no picture, beyond the frames that were skipped.
+  const auto skip_frames = [&](int count) {
+    Duration pause{};
+    for (int i = 0; i < count; ++i) {
+      show.machine(kA).unfed = show.machine(kB).unfed = 1;
+      pause += show.pause_in(kFrameTime) - kFrameTime;
+      show.machine(kA).unfed = show.machine(kB).unfed = 0;
+      pause += show.pause_in(2s - kFrameTime);
+    }
+    return pause;
+  };
+  show.open();
+  EXPECT_LT(skip_frames(3), 200ms);
+  show.ask(kA, Request::kHandOver);
+  EXPECT_LT(skip_frames(4), 200ms);
+  ASSERT_TRUE(show.acts(kB) && show.ready(kA));
+
+  show.kill(kB);
+  EXPECT_LT(skip_frames(2), 2s);
+  ASSERT_TRUE(show.acts(kA));
+  show.start(kB);
+  skip_frames(5);
+
+  show.cut(kA, {kB}, Paths::kTcp);
+  skip_frames(2);
+  show.kill(kA);
+  EXPECT_LT(skip_frames(2), 2s) << "its own input makes good what it could not copy";
+  EXPECT_TRUE(show.acts(kB) && show.machine(kB).disk.incomplete);
+  show.heal_and_check();
+}
+
 TEST(Failover, WhatFollowsABreakIsStoredOnlyAfterTheMark) {
   Show show{{.disk_time = 50ms}};
   show.open();
