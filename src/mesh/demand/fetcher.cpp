@@ -242,8 +242,8 @@ int Fetcher::window(Instant now, Instant clock, bool playing) const {
   const Window& limits = playing ? kWindow : kJoinersWindow;
   const double fullness = std::max(to_ms(neighbors_.clock().own_delay(now)) / to_ms(limits.full_queue),
                                    (neighbors_.inbound_loss() - kUsualLoss) / (kFullLoss - kUsualLoss));
-  int room = std::max(packets_in(std::max(from_ms(to_ms(limits.most) * (1 - fullness)), limits.least)),
-                      kLeastPackets);
+  const Duration open = from_ms(to_ms(limits.most) * std::max(1 - fullness, 0.0));
+  int room = std::max(packets_in(std::max(open, limits.least)), kLeastPackets);
   for (const Want& want : wants_) room -= want.on_order(clock);
   return room;
 }
