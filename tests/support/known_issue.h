@@ -11,9 +11,9 @@ namespace mixcast {
 // the test turns red once all of it does. Check the test's own setup outside, so that nothing else passes for the bug.
 template <typename Expectations>
 void known_issue(Expectations expectations) {
-  testing::TestPartResultArray results;
+  ::testing::TestPartResultArray results;
   {
-    const testing::ScopedFakeTestPartResultReporter intercept(&results);
+    const ::testing::ScopedFakeTestPartResultReporter intercept(&results);
     expectations();
   }
   for (int index = 0; index < results.size(); ++index) {
