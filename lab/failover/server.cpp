@@ -33,7 +33,8 @@ standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, 
       .even_if_unfit = setup.even_if_unfit,
       .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now)
                                                                       : water.time.value_or(EventTime{})},
-      .marked_incomplete = disk.incomplete};
+      .marked_incomplete = disk.incomplete,
+      .notes = disk.notes};
   for (Host other = 0; other < setup.servers; ++other) {
     if (other != host) config.partners.push_back(address_of(other));
   }

@@ -212,6 +212,13 @@ void Stage::carry_out(Host host, standby::Write write) {
   });
 }
 
+void Stage::carry_out(Host host, const standby::Note& note) {
+  for_process(host, setup.disk_time, [=](Machine& machine) {
+    machine.disk.notes.add(note.kind, note.number);
+    machine.server->inbox.inputs.emplace_back(standby::WasNoted{note});
+  });
+}
+
 void Stage::carry_out(Host host, const standby::Mark& mark) {
   for_process(
       host, setup.disk_time, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {

@@ -54,6 +54,7 @@ struct Setup {
 
 struct Disk {
   std::map<SegmentId, Segment> segments;
+  Notes notes;
   bool incomplete = false;
   HighWater key_mark;
 };

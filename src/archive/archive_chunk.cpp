@@ -16,10 +16,13 @@ constexpr int kKeyframe = 1;
 constexpr int kOpensCommit = 2;
 constexpr int kFollowsNumberBefore = 4;
 constexpr int kNamesPrevious = 8;
+constexpr int kNamesJoint = 16;
 constexpr std::size_t kPreviousBytes = 6;
+constexpr std::size_t kJointBytes = 15;
 constexpr std::string_view kExtension = ".chunk";
-// Programs that would take Segment::previous for media refuse a chunk whose name has this after the salt.
-constexpr std::string_view kFormat = "-2";
+// Programs that would take a newer field for media refuse a chunk whose name has this after the salt.
+constexpr std::string_view kFormat = "-3";
+constexpr std::string_view kFormatWithoutJoints = "-2";
 constexpr std::string_view kUnsaltedExtension = ".segments";
 
 struct Record {
@@ -44,8 +47,15 @@ bool names_previous(const Segment& segment) {
   return segment.previous != 0 && segment.previous != segment.id - 1;
 }
 
+bool names_joint(const Segment& segment) {
+  return segment.joint != Joint::kUnsaid || segment.known.number != 0;
+}
+
+EventTime read_time(Reader& reader) { return EventTime{Duration{static_cast<std::int64_t>(reader.u64())}}; }
+
 std::size_t size_after_fields(const Segment& segment) {
-  return (names_previous(segment) ? kPreviousBytes : 0) + segment.media.size();
+  return (names_previous(segment) ? kPreviousBytes : 0) + (names_joint(segment) ? kJointBytes : 0) +
+         segment.media.size();
 }
 
 void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment& segment, bool opens_commit) {
@@ -56,8 +66,14 @@ void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment&
   const int link = names_previous(segment) ? kNamesPrevious
                    : segment.previous != 0 ? kFollowsNumberBefore
                                            : 0;
-  body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0) | link);
+  body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0) | link |
+          (names_joint(segment) ? kNamesJoint : 0));
   if (link == kNamesPrevious) body.u48(segment.previous);
+  if (names_joint(segment)) {
+    body.u8(static_cast<std::uint8_t>(segment.joint));
+    body.u48(segment.known.number);
+    body.u64(segment.known.born.time_since_epoch().count());
+  }
   body.bytes(segment.media);
   Writer head{record};
   head.bytes(kMagic);
@@ -71,25 +87,36 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
   const ByteView body = chunk.last(reader.remaining());
   const std::size_t size = reader.u32();
   const SegmentId id = reader.u48();
-  const EventTime born{Duration{static_cast<std::int64_t>(reader.u64())}};
+  const EventTime born = read_time(reader);
   const int flags = reader.u8();
   Reader rest{reader.bytes(size)};
   if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, offset)) return std::nullopt;
   const SegmentId previous = (flags & kNamesPrevious) != 0         ? rest.u48()
                              : (flags & kFollowsNumberBefore) != 0 ? id - 1
                                                                    : 0;
+  Reader joining{rest.bytes((flags & kNamesJoint) != 0 ? kJointBytes : 0)};
+  const Joint joint{joining.u8()};
+  const Witness known{joining.u48(), read_time(joining)};
   const ByteView media = rest.bytes(rest.remaining());
-  return Record{
-      {id, born, (flags & kKeyframe) != 0, media.size(), {media.begin(), media.end()}, {}, previous},
-      (flags & kOpensCommit) != 0,
-      chunk.size() - reader.remaining()};
+  return Record{{id,
+                 born,
+                 (flags & kKeyframe) != 0,
+                 media.size(),
+                 {media.begin(), media.end()},
+                 {},
+                 previous,
+                 joint,
+                 known},
+                (flags & kOpensCommit) != 0,
+                chunk.size() - reader.remaining()};
 }
 
 // Without its salt a chunk would read as one torn write, which a restart cuts off.
 Result<std::optional<Salt>> salt_in_name(const Path& path) {
   if (path.extension() == kUnsaltedExtension) return std::nullopt;
   std::string name = path.stem();
-  if (name.ends_with(kFormat)) name.resize(name.size() - kFormat.size());
+  if (name.ends_with(kFormat) || name.ends_with(kFormatWithoutJoints))
+    name.resize(name.size() - kFormat.size());
   const std::string digits = name.substr(name.find('-') + 1);
   std::uint64_t salt = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);

@@ -8,12 +8,12 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named FIRST-SALT-2.chunk for its first segment, a random salt and
-// the format. The first format has no number, and no `previous`.
+// An archive is a folder of chunks, each named FIRST-SALT-3.chunk for its first segment, a random salt and
+// the format. The first format has no number, and no `previous`. The second has no joints.
 // A chunk is a run of records. A record, little-endian:
 //
 //   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
-//   media
+//   [joint (1) | known number (6) | its birth (8)] | media
 //
 // The tag is SipHash-2-4 of what follows it, keyed by the salt and the record's offset. A reader that has
 // lost its place searches through media for the next record, and an encoder, which never sees the salt,

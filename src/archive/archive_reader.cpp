@@ -74,6 +74,7 @@ class Merger {
     }
     return unreadable_;
   }
+  [[nodiscard]] Result<> check_readable() const { return unreadable_; }
 
  private:
   const SegmentVisitor& visit_;
@@ -84,17 +85,26 @@ class Merger {
   Result<> unreadable_;
 };
 
-}  // namespace
-
-Result<> read_archive(const Path& folder, const SegmentVisitor& visit, SegmentRange range) {
+Result<> merge(const Path& folder, SegmentRange range, Merger& merger) {
   const auto files = list_archive(folder);
   if (!files) return fail("{}", files.error());
-  Merger merger{visit, range};
   for (const ChunkFile& file : chunks_with(*files, range)) {
     if (auto visited = merger.visit_before(file.first); !visited) return visited;
     merger.add(file);
   }
-  return merger.visit_before(SegmentRange{}.last).and_then([&] { return merger.check_intact(); });
+  return merger.visit_before(SegmentRange{}.last);
+}
+
+}  // namespace
+
+Result<> read_archive(const Path& folder, const SegmentVisitor& visit, SegmentRange range) {
+  Merger merger{visit, range};
+  return merge(folder, range, merger).and_then([&] { return merger.check_intact(); });
+}
+
+Result<> read_intact(const Path& folder, const SegmentVisitor& visit, SegmentRange range) {
+  Merger merger{visit, range};
+  return merge(folder, range, merger).and_then([&] { return merger.check_readable(); });
 }
 
 }  // namespace mixcast

@@ -13,5 +13,7 @@ using SegmentVisitor = std::function<Result<>(const Segment&)>;
 // writing. Damage does not stop it: it visits all that can be read, and then fails unless a copy has stood
 // in.
 Result<> read_archive(const Path& folder, const SegmentVisitor& visit, SegmentRange range = {});
+// The same, but damage is no failure: only a disk that refuses a read is, since a later try may succeed.
+Result<> read_intact(const Path& folder, const SegmentVisitor& visit, SegmentRange range = {});
 
 }  // namespace mixcast

@@ -43,6 +43,22 @@ struct Dealing {
   bool small_rows = false;
 };
 
+// How a segment joins what is before it. Archives store the values.
+enum class Joint : std::uint8_t {
+  kUnsaid,         // An ordinary segment, or one from an archive that is older than this field.
+  kBeginsEvent,    // Nothing of its event lies before it.
+  kExact,          // A term's first. It goes on with the very packet after Segment::previous.
+  kLoose,          // A term's first, at a keyframe. Frames may be missing before it, or come twice.
+  kBeginsArchive,  // A lone origin's first, in an empty folder. What came before it is elsewhere.
+  kRestarts,       // A lone origin's first, inside an event.
+};
+
+// A segment that is known to have been published, by somebody who need not have it.
+struct Witness {
+  SegmentId number = 0;
+  EventTime born;
+};
+
 // A cut that has its number.
 struct Segment {
   SegmentId id = 0;
@@ -54,6 +70,8 @@ struct Segment {
   // The segment that it follows in the stream, as far as its origin knew, or 0. Numbers may jump, so only
   // this tells an archive that one is missing.
   SegmentId previous = 0;
+  Joint joint = Joint::kUnsaid;
+  Witness known;  // In a run's first segment: the highest that etcd, a partner or a tracker knew of.
 };
 
 }  // namespace mixcast

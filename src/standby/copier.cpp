@@ -14,7 +14,8 @@ bool is_dialed(LinkId link) { return static_cast<std::uint64_t>(link) % 2 == 1; 
 
 }  // namespace
 
-Copier::Copier(const std::vector<Address>& partners, Progress stored) : shelf_(stored) {
+Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes)
+    : shelf_(stored, std::move(notes)) {
   for (const Address& partner : partners) sources_.push_back({partner});
 }
 
@@ -37,12 +38,18 @@ void Copier::handle(Instant now, const HangUp& hang_up) {
   source->trouble = hang_up.why;
 }
 
-void Copier::handle(Instant /*now*/, WasRead read) {
+void Copier::handle(Instant now, WasRead read) {
   Numbers missing{from_to(read.read.first, read.read.last)};
   for (const Segment& segment : read.segments) missing.subtract(segment.id);
-  shelf_.withdraw(missing);
+  shelf_.add_note({NoteKind::kFloor, read.floor});
+  if (!read.failed) shelf_.withdraw(missing);
   if (const auto lender = lenders_.find(read.read.link); lender != lenders_.end())
-    lender->second.handle_read(std::move(read.segments));
+    lender->second.handle_read(now, std::move(read));
+}
+
+void Copier::handle(Instant now, const WasNoted& noted) {
+  may_note_ = noted.outcome ? now : now + kRetryDisk;
+  if (noted.outcome) shelf_.add_note(noted.note);
 }
 
 // After a failure, new links bring again what was not stored.
@@ -66,6 +73,10 @@ void Copier::handle(Instant /*now*/, const Room& room) {
 std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
   shelf_.advance(now);
   if (auto write = shelf_.poll_write()) return std::move(*write);
+  if (const auto note = now >= may_note_ ? missing_note() : std::nullopt) {
+    may_note_ = kNever;
+    return *note;
+  }
   for (auto& [link, lender] : lenders_) {
     if (now - lender.heard() > kLinkSilence) {
       close(now, link, "no answer");
@@ -106,6 +117,11 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
     source.offered = std::move(*offered);
     return;
   }
+  if (auto* notes = std::get_if<Notes>(&message)) {
+    ends_.insert(notes->ends.begin(), notes->ends.end());
+    source.notes = std::move(*notes);
+    return;
+  }
   Copy& copy = std::get<Copy>(message);
   source.offered.add(copy.segment.id);  // It may come before its offer, and then fail to be stored.
   if (!shelf_.add_copy(now, copy.segment)) return;
@@ -123,6 +139,18 @@ std::optional<Output> Copier::poll_source(Instant now, Source& source) {
   }
   source.next_word = now + kHoldingsPeriod;
   return LinkMessage{*source.link, encode(shelf_.held())};
+}
+
+std::optional<Note> Copier::missing_note() const {
+  for (const SegmentId last : ends_) {
+    if (last != 0 && !shelf_.notes().ends.contains(last)) return Note{NoteKind::kEnd, last};
+  }
+  // What every partner has pruned, and we have none of, is pruned here too. A floor never removes anything.
+  SegmentId floor = sources_.empty() ? 0 : INT64_MAX;
+  for (const Source& source : sources_) floor = std::min(floor, source.notes.floor);
+  const SegmentId ours = shelf_.notes().floor;
+  if (floor <= ours || intersects(shelf_.taken(), from_to(ours + 1, floor))) return std::nullopt;
+  return Note{NoteKind::kFloor, floor};
 }
 
 void Copier::close(Instant now, LinkId link, std::string why) {

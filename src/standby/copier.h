@@ -11,15 +11,18 @@ namespace mixcast::standby {
 // with an old or empty disk needs no procedure of its own.
 class Copier {
  public:
-  Copier(const std::vector<Address>& partners, Progress stored);
+  Copier(const std::vector<Address>& partners, Progress stored, Notes notes = {});
 
   void handle(Instant now, const LinkMessage& message);
   void handle(Instant now, const HangUp& hang_up);
   void handle(Instant now, WasRead read);
   void handle(Instant now, const WasWritten& written);
+  void handle(Instant now, const WasNoted& noted);
   void handle(Instant now, Stock stock);
   void handle(Instant now, const Room& room);
   void note_published(const Segment& segment) { shelf_.add_published(segment); }
+  // Stores the event's end, and then copies it to every partner. shelf().notes() shows when it is durable.
+  void note_end(SegmentId last) { ends_.insert(last); }
   [[nodiscard]] std::optional<Output> poll(Instant now, const Lending& lending);
   // The last of the stock, and then copies as they come, before they are on disk.
   [[nodiscard]] std::vector<Segment> take_arrivals() { return std::exchange(arrivals_, {}); }
@@ -27,6 +30,10 @@ class Copier {
   // Partners are counted as they were given to the constructor.
   // Whether all that it has reaches our disk as it gets it.
   [[nodiscard]] bool is_level_with(Instant now, std::size_t partner) const;
+  // The highest end that it has on its disk, or 0.
+  [[nodiscard]] SegmentId partners_last_end(std::size_t partner) const {
+    return sources_[partner].notes.last_end();
+  }
   // Whether a partner, when last heard, had segments that have not come.
   [[nodiscard]] bool lacks_any() const;
   // When the latest copy came from a partner whose own archive is incomplete.
@@ -45,12 +52,14 @@ class Copier {
     Instant heard;
     Instant next_word = kLongAgo;  // To dial, or to say what we hold.
     Numbers offered;
+    Notes notes;
     std::string trouble;
   };
 
   [[nodiscard]] Source* source_on(LinkId link);
   void borrow(Instant now, Source& source, CopyMessage message);
   [[nodiscard]] std::optional<Output> poll_source(Instant now, Source& source);
+  [[nodiscard]] std::optional<Note> missing_note() const;
   void close(Instant now, LinkId link, std::string why);
 
   Shelf shelf_;
@@ -59,6 +68,8 @@ class Copier {
   std::uint64_t dialed_ = 0;
   std::deque<HangUp> hang_ups_;
   std::vector<Segment> arrivals_;
+  std::set<SegmentId> ends_;  // Ours and our partners', stored or not.
+  Instant may_note_ = kLongAgo;
   Instant copied_from_incomplete_ = kLongAgo;
   bool has_room_ = false;
   bool disk_fails_ = false;  // The latest write did, and no room has been made since.

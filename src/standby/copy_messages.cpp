@@ -3,7 +3,8 @@
 namespace mixcast::standby {
 namespace {
 
-enum Kind : std::uint8_t { kNumbers, kSegment };
+// 1 was a segment without its joint.
+enum Kind : std::uint8_t { kNumbers, kSegment = 2, kNotes };
 enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
@@ -15,7 +16,8 @@ enum Flag : std::uint8_t {
 };
 
 constexpr std::size_t kIntervalBytes = 12;
-constexpr std::size_t kSegmentHeaderBytes = 28;
+constexpr std::size_t kSegmentHeaderBytes = 43;
+constexpr std::size_t kNumberBytes = 6;
 
 Numbers read_numbers(Reader& in) {
   Numbers numbers;
@@ -26,11 +28,24 @@ Numbers read_numbers(Reader& in) {
   return numbers;
 }
 
+Notes read_ends_and_floor(Reader& in) {
+  Notes notes{.floor = in.u48()};
+  while (in.remaining() > 0) notes.ends.insert(in.u48());
+  return notes;
+}
+
+EventTime read_time(Reader& in) {
+  const std::uint64_t us = in.u64();
+  if (us >> 56 != 0) in.reject();
+  return EventTime{Duration{static_cast<std::int64_t>(us)}};
+}
+
 Copy read_copy(Reader& in) {
   Segment segment{.id = in.u48()};
   segment.previous = in.u48();
-  const std::uint64_t born_us = in.u64();
-  segment.born = EventTime{Duration{static_cast<std::int64_t>(born_us)}};
+  segment.born = read_time(in);
+  segment.joint = Joint{in.u8()};
+  segment.known = {in.u48(), read_time(in)};
   const int flags = in.u8();
   const Dealing dealing{.first_lane = in.u8(),
                         .stream_rate = Rate{in.u32()},
@@ -42,7 +57,7 @@ Copy read_copy(Reader& in) {
   if ((flags & kDealt) != 0) segment.dealing = dealing;
   segment.keyframe = (flags & kKeyframe) != 0;
   segment.size = in.remaining();
-  if (segment.size > kMaxSegmentBytes || born_us >> 56 != 0) in.reject();
+  if (segment.size > kMaxSegmentBytes) in.reject();
   const ByteView media = in.bytes(segment.size);
   segment.media.assign(media.begin(), media.end());
   return {std::move(segment), (flags & kFromIncomplete) != 0};
@@ -69,6 +84,9 @@ Bytes encode(const Copy& copy) {
   out.u48(segment.id);
   out.u48(segment.previous);
   out.u64(segment.born.time_since_epoch().count());
+  out.u8(static_cast<std::uint8_t>(segment.joint));
+  out.u48(segment.known.number);
+  out.u64(segment.known.born.time_since_epoch().count());
   const Dealing dealing = segment.dealing.value_or(Dealing{});
   out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
          (dealing.resumes ? kResumes : 0) | (copy.from_incomplete ? kFromIncomplete : 0) |
@@ -81,11 +99,31 @@ Bytes encode(const Copy& copy) {
   return bytes;
 }
 
+Bytes encode(const Notes& notes) {
+  Bytes bytes(1 + kNumberBytes * (1 + notes.ends.size()));
+  Writer out{bytes};
+  out.u8(kNotes);
+  out.u48(notes.floor);
+  for (const SegmentId end : notes.ends) out.u48(end);
+  return bytes;
+}
+
 std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
   Reader in{bytes};
-  const int kind = in.u8();
-  if (kind > kSegment) return std::nullopt;
-  CopyMessage message = kind == kNumbers ? CopyMessage{read_numbers(in)} : CopyMessage{read_copy(in)};
+  CopyMessage message;
+  switch (in.u8()) {
+    case kNumbers:
+      message = read_numbers(in);
+      break;
+    case kSegment:
+      message = read_copy(in);
+      break;
+    case kNotes:
+      message = read_ends_and_floor(in);
+      break;
+    default:
+      in.reject();
+  }
   return in.ok() ? std::optional{std::move(message)} : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <boost/icl/interval_set.hpp>
 #include <variant>
 
+#include "archive/notes.h"
 #include "base/segment.h"
 
 namespace mixcast::standby {
@@ -19,13 +20,15 @@ struct Copy {
   bool from_incomplete = false;  // The sender's archive is marked so. What it lacks, the receiver may too.
 };
 
-// What partners say on a link for copies: the numbers that the sender holds, or a segment.
-using CopyMessage = std::variant<Numbers, Copy>;
+// What partners say on a link for copies: the numbers that the sender holds, a segment, or its notes. Of
+// those, only the ends and the floor are sent.
+using CopyMessage = std::variant<Numbers, Copy, Notes>;
 
 inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
 
 [[nodiscard]] Bytes encode(const Numbers& numbers);
 [[nodiscard]] Bytes encode(const Copy& copy);
+[[nodiscard]] Bytes encode(const Notes& notes);
 // Nothing if it is malformed.
 [[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
 

@@ -39,6 +39,8 @@ struct Read {
 struct WasRead {
   Read read;
   std::vector<Segment> segments;
+  SegmentId floor = 0;  // Of the archive, as it is now.
+  bool failed = false;  // The disk refused a read, so the others may still be there.
 };
 
 // Its numbers are consecutive.
@@ -46,6 +48,14 @@ struct Write {
   std::vector<Segment> copies;
 };
 struct WasWritten {
+  Result<> outcome;
+};
+struct Note {
+  NoteKind kind;
+  SegmentId number = 0;
+};
+struct WasNoted {
+  Note note;
   Result<> outcome;
 };
 // It takes effect before any later Write.
@@ -77,7 +87,8 @@ struct EtcdAnswer {
   Result<Record> record;
 };
 
-using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Mark>;
-using Input = std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasMarked, Stock, Room>;
+using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Note, Mark>;
+using Input =
+    std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasNoted, WasMarked, Stock, Room>;
 
 }  // namespace mixcast::standby

@@ -9,6 +9,7 @@ constexpr SegmentId kMostInRead = 512;
 // So few segments are the live stream, which is not paced.
 constexpr std::size_t kLive = 64;
 constexpr Duration kLongestBurst = 100ms;
+constexpr Duration kReadAgain = 1s;
 
 }  // namespace
 
@@ -19,15 +20,27 @@ void Lender::handle_holdings(Instant now, const Numbers& theirs) {
     unconfirmed_bytes_ -= unconfirmed_.front().second;
 }
 
-void Lender::handle_read(std::vector<Segment> segments) {
+void Lender::handle_read(Instant now, WasRead read) {
   reading_ = false;
-  std::ranges::move(segments, std::back_inserter(queue_));
+  if (read.failed) {
+    unread_.add(from_to(read.read.first, read.read.last));
+    read_again_at_ = std::min(read_again_at_, now + kReadAgain);
+  }
+  for (Segment& segment : read.segments) {
+    unread_.subtract(segment.id);
+    queue_.push_back(std::move(segment));
+  }
 }
 
 std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, const Lending& lending) {
   const std::optional<Rate>& rate = lending.rate;
   // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
   const bool introduced = next_holdings_ != kLongAgo;
+  if (introduced && told_ != shelf.notes()) return LinkMessage{link_, encode(told_.emplace(shelf.notes()))};
+  if (now >= read_again_at_) {
+    dealt_with_ -= std::exchange(unread_, {});
+    read_again_at_ = kNever;
+  }
   if (const auto read = introduced ? fetch(shelf) : std::nullopt) return *read;
   if (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes &&
       (now >= next_paced_ || !rate || !has_backlog(shelf))) {

@@ -19,7 +19,7 @@ class Lender {
   explicit Lender(LinkId link) : link_(link) {}
 
   void handle_holdings(Instant now, const Numbers& theirs);
-  void handle_read(std::vector<Segment> segments);
+  void handle_read(Instant now, WasRead read);
   [[nodiscard]] std::optional<Output> poll(Instant now, const Shelf& shelf, const Lending& lending);
 
   [[nodiscard]] Instant heard() const { return heard_; }
@@ -33,6 +33,9 @@ class Lender {
   Instant next_holdings_ = kLongAgo;
   Numbers dealt_with_;  // They hold them, or will get them.
   bool reading_ = false;
+  Numbers unread_;  // The disk has refused them.
+  Instant read_again_at_ = kNever;
+  std::optional<Notes> told_;
   std::deque<Segment> queue_;
   Instant next_paced_ = kLongAgo;
   std::deque<std::pair<SegmentId, std::size_t>> unconfirmed_;

@@ -18,7 +18,7 @@ Rank rank_of(const MemberConfig& config) {
 Member::Member(Instant now, const MemberConfig& config, MemberId self)
     : partners_(config.key, self, config.partners),
       election_(now, self, rank_of(config), config.even_if_unfit),
-      copier_(config.partners, config.stored),
+      copier_(config.partners, config.stored, config.notes),
       completeness_(config.marked_incomplete),
       copy_rate_(config.copy_rate),
       marked_incomplete_(config.marked_incomplete) {}

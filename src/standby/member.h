@@ -15,6 +15,7 @@ struct MemberConfig {
   // What its disk says.
   Progress stored;
   bool marked_incomplete = false;
+  Notes notes;
 };
 
 // What a member is told of the origin that it belongs to. Fitness explains the fields.

@@ -8,6 +8,10 @@ constexpr std::size_t kMostInWrite = 64;
 
 }  // namespace
 
+Shelf::Shelf(Progress stored, Notes notes) : stored_(stored), notes_(std::move(notes)) {
+  add_note({NoteKind::kFloor, notes_.floor});
+}
+
 void Shelf::take_stock(const Numbers& held) {
   stocked_ = true;
   for (Numbers* numbers : {&held_, &taken_, &offered_}) *numbers += held;
@@ -28,8 +32,18 @@ bool Shelf::add_copy(Instant now, const Segment& segment) {
   return true;
 }
 
-// They stay taken, or what retention has just removed would be fetched again.
-void Shelf::withdraw(const Numbers& numbers) { offered_ -= numbers; }
+// A partner that has them then sends them again.
+void Shelf::withdraw(const Numbers& numbers) {
+  for (Numbers* each : {&held_, &taken_, &offered_}) *each -= numbers;
+  add_note({NoteKind::kFloor, notes_.floor});
+}
+
+void Shelf::add_note(const Note& note) {
+  notes_.add(note.kind, note.number);
+  if (notes_.floor == 0) return;
+  for (Numbers* each : {&held_, &taken_}) each->add(from_to(0, notes_.floor));
+  offered_.subtract(from_to(0, notes_.floor));
+}
 
 void Shelf::advance(Instant now) {
   for (; !fresh_copies_.empty() && now - fresh_copies_.front().first >= kFresh; fresh_copies_.pop_front())

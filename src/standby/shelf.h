@@ -13,15 +13,17 @@ inline constexpr Duration kFresh = 1s;
 // is level costs no reading, and copies wait here for their turn at the disk.
 class Shelf {
  public:
-  explicit Shelf(Progress stored) : stored_(stored) {}
+  Shelf(Progress stored, Notes notes);
 
   void take_stock(const Numbers& held);
   // Once it is durable.
   void add_published(const Segment& segment);
   // False if it is here already.
   bool add_copy(Instant now, const Segment& segment);
-  // They have been pruned or damaged.
+  // They are damaged.
   void withdraw(const Numbers& numbers);
+  // Once it is durable. What lies below a floor counts as held, so that no partner sends it back.
+  void add_note(const Note& note);
 
   void advance(Instant now);
   [[nodiscard]] std::optional<Write> poll_write();
@@ -32,6 +34,8 @@ class Shelf {
   // On disk.
   [[nodiscard]] const Numbers& held() const { return held_; }
   [[nodiscard]] Progress stored() const { return stored_; }
+  [[nodiscard]] const Notes& notes() const { return notes_; }
+  [[nodiscard]] bool inside_event() const { return notes_.inside_event(stored_.number); }
   // On disk or on their way there.
   [[nodiscard]] const Numbers& taken() const { return taken_; }
   // What it lends: all that it holds but fresh copies, which a third partner gets from their publisher.
@@ -50,6 +54,7 @@ class Shelf {
   Numbers taken_;
   Numbers offered_;
   Progress stored_;
+  Notes notes_;
   std::deque<Segment> published_;
   std::deque<std::pair<Instant, Segment>> unwritten_;
   std::size_t writing_ = 0;  // The first so many of those.

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
-#include "archive/events.h"
+#include "archive/notes.h"
 #include "recording/recording.h"
 #include "tests/support/scratch.h"
 
@@ -17,7 +17,7 @@ class ThreeEvents : public ::testing::Test {
  protected:
   ThreeEvents() {
     record(100, 199);
-    EXPECT_TRUE(mark_event_end(folder, 199));
+    EXPECT_TRUE(write_note(folder, NoteKind::kEnd, 199));
     record(210, 259);
     record(400, 449);  // The origin was restarted.
     record(9000, 9099);

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
-#include "archive/events.h"
 #include "archive/incomplete.h"
+#include "archive/notes.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {
@@ -66,7 +66,7 @@ TEST_F(Recorded, NamesAHoleOnlyInExcerptsThatReachIt) {
 TEST_F(Recorded, WhatIsMissingAfterAnEventsEndIsNoHoleInIt) {
   store(term(1, 0, 50));
   store(term(3, 200, 250, number(2, 7)));
-  ASSERT_TRUE(mark_event_end(folder, number(1, 49)));
+  ASSERT_TRUE(write_note(folder, NoteKind::kEnd, number(1, 49)));
   EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty());
   EXPECT_EQ(open({.event = "2"}).holes().size(), 1);
 }
@@ -90,7 +90,7 @@ TEST_F(Recorded, NamesDamageThatMayHoldAnExcerptsEnd) {
 TEST_F(Recorded, ReadsAChunkOfTheFirstFormatButWritesNoneThatAnOlderProgramWouldMisread) {
   store(term(1, 0, 50));
   const std::string path = list_chunks(folder)->front();
-  ASSERT_TRUE(path.ends_with("-2.chunk"));
+  ASSERT_TRUE(path.ends_with("-3.chunk"));
   std::filesystem::rename(path, path.substr(0, path.rfind('-')) + ".chunk");
   EXPECT_TRUE(play(open()) == show.frames(0, 50));
 }

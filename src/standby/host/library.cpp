@@ -33,7 +33,9 @@ void Library::carry_out(const Read& read) {
       outcome.segments.push_back(segment);
       return Result<>{};
     };
-    if (!stop.stop_requested()) std::ignore = read_archive(data_, collect, {read.first, read.last});
+    if (!stop.stop_requested()) outcome.failed = !read_intact(data_, collect, {read.first, read.last});
+    if (std::ssize(outcome.segments) <= read.last - read.first)
+      outcome.floor = read_notes(data_).value_or(Notes{}).floor;
     mailbox_.put(std::move(outcome));
   });
 }
@@ -41,6 +43,12 @@ void Library::carry_out(const Read& read) {
 void Library::carry_out(Write write) {
   writer_.post([this, write = std::move(write)](const std::stop_token&) {
     mailbox_.put(WasWritten{apply_mark().and_then([&] { return store(write.copies); })});
+  });
+}
+
+void Library::carry_out(const Note& note) {
+  writer_.post([this, note](const std::stop_token&) {
+    mailbox_.put(WasNoted{note, write_note(data_, note.kind, note.number).or_else(warn)});
   });
 }
 

@@ -13,6 +13,7 @@ class Library {
 
   void carry_out(const Read& read);
   void carry_out(Write write);
+  void carry_out(const Note& note);
   void carry_out(const Mark& mark);
   // Reports a Room, and tries again to set a mark that could not be.
   void inspect();

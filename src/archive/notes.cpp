@@ -1,0 +1,56 @@
+#include "archive/notes.h"
+
+#include <fcntl.h>
+
+#include "archive/disk.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::array kExtensions{".end", ".stop", ".reached", ".floor"};
+
+Path path_of(const Path& folder, NoteKind kind, SegmentId number) {
+  return folder / fmt::format("{:015}{}", number, kExtensions[static_cast<std::size_t>(kind)]);
+}
+
+}  // namespace
+
+void Notes::add(NoteKind kind, SegmentId number) {
+  if (kind == NoteKind::kFloor) {
+    floor = std::max(floor, number);
+  } else {
+    (kind == NoteKind::kEnd ? ends : kind == NoteKind::kStop ? stops : reached).insert(number);
+  }
+}
+
+std::set<SegmentId> Notes::owed() const {
+  std::set<SegmentId> all;
+  for (const auto* each : {&ends, &stops, &reached}) all.insert(each->upper_bound(floor), each->end());
+  return all;
+}
+
+Result<> write_note(const Path& folder, NoteKind kind, SegmentId number) {
+  const SegmentId floor = kind == NoteKind::kFloor ? read_notes(folder).value_or(Notes{}).floor : 0;
+  if (number < floor) return {};
+  const Path path = path_of(folder, kind, number);
+  // There is one floor, which moves: that needs no room, on a disk that is pruned because it has none.
+  const bool moved = floor != 0 && ::rename(path_of(folder, kind, floor).c_str(), path.c_str()) == 0;
+  if ((moved || Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) && Disk{}.sync_entry(path))
+    return {};
+  return fail_errno("cannot write {}", path.string());
+}
+
+Result<Notes> read_notes(const Path& folder) {
+  Notes notes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
+    const auto found = std::ranges::find(kExtensions, entry->path().extension().string());
+    const SegmentId number = std::strtoll(entry->path().filename().c_str(), nullptr, 10);
+    if (found != kExtensions.end() && number > 0)
+      notes.add(static_cast<NoteKind>(found - kExtensions.begin()), number);
+  }
+  if (error) return fail("cannot read {}: {}", folder.string(), error.message());
+  return notes;
+}
+
+}  // namespace mixcast

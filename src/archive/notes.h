@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "base/ids.h"
+#include "os/system.h"
+
+// What an archive records beside its segments: facts about a segment's number. Each is an empty file named
+// NUMBER.KIND, so it cannot rot or tear, and a full disk seldom refuses it. docs/archive.md has the model.
+namespace mixcast {
+
+enum class NoteKind {
+  kEnd,      // The organizer ended the event, and this is its last segment.
+  kStop,     // An origin stopped cleanly after this segment.
+  kReached,  // An origin that started learned that this segment had been stored, and did not find it.
+  kFloor,    // All up to this number was pruned on request.
+};
+
+struct Notes {
+  std::set<SegmentId> ends;
+  std::set<SegmentId> stops;
+  std::set<SegmentId> reached;
+  SegmentId floor = 0;
+
+  void add(NoteKind kind, SegmentId number);
+  [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
+  // Whether a disk with these notes ends inside an event.
+  [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }
+  // The numbers that an archive must hold, since a note names them.
+  [[nodiscard]] std::set<SegmentId> owed() const;
+  bool operator==(const Notes&) const = default;
+};
+
+// Durable when it returns. Any thread or process may call it.
+Result<> write_note(const Path& folder, NoteKind kind, SegmentId number);
+Result<Notes> read_notes(const Path& folder);
+
+}  // namespace mixcast

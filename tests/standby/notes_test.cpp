@@ -1,0 +1,76 @@
+// Ends, floors and refused reads between partners, on the simulator's stage.
+
+#include "tests/standby/show.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+using ::testing::ElementsAre;
+
+SegmentId newest_on(const Disk& disk) { return disk.segments.rbegin()->first; }
+
+// Removes the older half, and returns the floor.
+SegmentId prune(Disk& disk) {
+  const auto kept = std::next(disk.segments.begin(), std::ssize(disk.segments) / 2);
+  disk.notes.floor = kept->first - 1;
+  disk.segments.erase(disk.segments.begin(), kept);
+  return disk.notes.floor;
+}
+
+TEST(Notes, AnEndReachesAPartnerThatWasAway) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  const SegmentId last = newest_on(show.machine(kA).disk);
+  show.machine(kA).disk.notes.ends.insert(last);
+  show.restart(kA, show.machine(kA).disk);
+  show.start(kB);
+  show.run_for(3s);
+  EXPECT_THAT(show.machine(kB).disk.notes.ends, ElementsAre(last));
+  EXPECT_EQ(show.machine(kA).server->partnership().member().copier().partners_last_end(0), last);
+}
+
+TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
+  Show show;
+  show.open();
+  const SegmentId first = show.machine(kB).disk.segments.begin()->first;
+  show.kill(kA);
+  const SegmentId floor = prune(show.machine(kA).disk);
+  show.start(kA);
+  show.run_for(10s);
+  EXPECT_TRUE(show.ready(kA));
+  EXPECT_GT(show.machine(kA).disk.segments.begin()->first, floor);
+  EXPECT_EQ(show.machine(kB).disk.segments.begin()->first, first);
+  EXPECT_EQ(show.machine(kB).disk.notes.floor, 0);
+}
+
+TEST(Notes, AnEmptyDiskTakesItsPartnersFloor) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  const SegmentId floor = prune(show.machine(kA).disk);
+  show.start(kA);
+  show.restart(kB, {});
+  show.run_for(10s);
+  EXPECT_EQ(show.machine(kB).disk.notes.floor, floor);
+}
+
+TEST(Notes, WhatTheDiskRefusedToReadIsLentLater) {
+  using namespace standby;
+  Copier copier{{}, {}};
+  const standby::LinkId link{2};
+  copier.handle(kStart, Stock{Numbers{from_to(10, 20)}});
+  int reads = 0;
+  for (Instant now = kStart; now < kStart + 1500ms; now += kStep) {
+    copier.handle(now, standby::LinkMessage{link, encode(Numbers{})});
+    while (const auto output = copier.poll(now, {})) {
+      const Read* read = std::get_if<Read>(&*output);
+      if (read != nullptr && ++reads == 1) copier.handle(now, WasRead{.read = *read, .failed = true});
+    }
+  }
+  EXPECT_EQ(reads, 2);
+  EXPECT_TRUE(contains(copier.shelf().offered(), from_to(10, 20)));
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover
