@@ -57,6 +57,7 @@ Result<> start(const std::string& name, const Role& role, const RoleFlags& flags
   if (flags.log_json) log_as_json(name);
   if (!flags.check_only) {
     handle_signals();
+    claim_open_files();
     if (!role.needs_terminal) survive_hangups();
     log_in_background();
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sstream>
 
 #include <ctime>
@@ -36,6 +37,13 @@ Seed fresh_seed() {
   Seed seed{};
   MIXCAST_CHECK(getentropy(seed.data(), seed.size()) == 0);
   return seed;
+}
+
+void claim_open_files() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 void claim_priority() { std::ignore = nice(-10); }

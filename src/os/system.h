@@ -23,6 +23,8 @@ EventTime wall_clock();
 // Since this process was forked, to 10 ms. Zero if the system does not say.
 Duration process_age();
 Seed fresh_seed();
+// Raises the limit on open files as far as is allowed, so that callers leave enough for the archive.
+void claim_open_files();
 // Puts this thread, and those that it starts, ahead of other programs, where that is allowed. On a machine
 // that is short of cores, a server that gets only its fair share holds up every viewer.
 void claim_priority();

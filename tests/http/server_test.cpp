@@ -200,7 +200,9 @@ TEST(WebSocket, OneThatHasGivenWayIsGoneWhateverItHasSent) {
     std::atomic<int>& open;
   };
   std::atomic<int> open = 0;
+  std::atomic<int> most = 0;
   const Server server = *Server::start(Address::loopback(0), [&](const Request&) {
+    most = std::max(most.load(), open.load());
     return Response{.socket = [&](auto) { return std::make_unique<Counted>(open); }};
   });
   const std::string upgrade =
@@ -219,6 +221,7 @@ TEST(WebSocket, OneThatHasGivenWayIsGoneWhateverItHasSent) {
   }
   for (int n = 0; n < 100 && open > int{Crowded::kPlaces}; ++n) std::this_thread::sleep_for(100ms);
   EXPECT_LE(open, Crowded::kPlaces);
+  EXPECT_LE(most, Crowded::kPlaces + 8);  // Not even for the length of a pause.
 }
 
 }  // namespace
