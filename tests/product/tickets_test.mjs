@@ -44,6 +44,8 @@ test("only a good ticket, used once, gets video", () =>
     const ticket = await issue("ada");
     const ada = await watchWith(show, ticket);
     await plays(ada);
+    const doctor = show.mixcast("doctor", `${show.link}?ticket=${await issue("doc")}`);
+    assert.equal(await doctor.exited, 0, doctor.out);
     const refused = [
       [await watchWith(show), /needs a ticket/],
       [await watchWith(show, await issue("bob", "-1min")), /has expired/],
