@@ -9,8 +9,9 @@
 
 namespace mixcast {
 
-// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again if that crashes.
-// The descriptor ends, and the event with it, only when a file or stdin does, or by end().
+// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again if that crashes,
+// unless a file would begin again. The descriptor ends, and the event with it, only when a file or stdin
+// does, or by end().
 class Intake {
  public:
   // Returns once the sources' ports are open.
@@ -29,6 +30,7 @@ class Intake {
   Pipe video_;
   Pipe news_;
   Command command_;
+  bool plays_file_ = false;
   std::optional<Child> ingest_;
 };
 

@@ -1,6 +1,7 @@
 // What FFmpeg publishes by each protocol is what FFmpeg decodes from viewers several hops away.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { connect } from "node:net";
 import { test } from "node:test";
 
@@ -95,4 +96,15 @@ test("a file, at its own pace", () =>
     assert.ok(Date.now() - started > 9000);
     const sent = await show.decode("clip.mkv");
     for (const got of await finish()) assertPlayed(got, [sent], 60);
+  }));
+
+test("a file does not begin again when mixcast-ingest dies", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 20);
+    const origin = await show.broadcast("--input", "clip.ts");
+    await origin.says(/video is coming in/);
+    const { pid } = origin.child;
+    process.kill(Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")), "SIGKILL");
+    assert.equal(await origin.exited, 1);
+    assert.match(origin.err, /the file cannot go on/);
   }));
