@@ -40,5 +40,5 @@ What that rule alone gets wrong:
   8 Mbit/s (97.5% on time), so a run that has waited also begins up to 2,000 numbers back, among those of its own wait.
 - **A file** comes faster than live. Segments are also cut by their timestamps, and numbered at most one a millisecond.
 
-Junk between packets is left out with a warning, since one broken packet should not end a show. After four packets'
-worth with no packet in sight, the input is not MPEG-TS, and the origin stops with an error.
+Junk between packets is left out with a warning, since one broken packet should not end a show. If the input begins with four packets'
+worth and no packet in sight, it is not MPEG-TS, and the origin stops with an error.

@@ -26,11 +26,10 @@ std::optional<TsFramer::Framed> TsFramer::poll_packet() {
 // Moves to the next place with three sync bytes a packet apart.
 bool TsFramer::align() {
   const auto starts = [&](int packet) { return buffer_[next_ + packet * kTsPacketBytes] == kTsSyncByte; };
-  for (; !lost() && next_ + 2 * kTsPacketBytes < buffer_.size(); ++next_, ++searched_) {
-    if (!starts(0) || !starts(1) || !starts(2)) continue;
-    if (packets_ > 0) junk_bytes_ += searched_;
-    searched_ = 0;
-    return true;
+  for (; !lost() && next_ + 2 * kTsPacketBytes < buffer_.size(); ++next_) {
+    if (starts(0) && starts(1) && starts(2)) return true;
+    if (packets_ == 0) ++searched_;
+    if (packets_ > 0) ++junk_bytes_;
   }
   return false;
 }

@@ -18,10 +18,11 @@ class TsFramer {
   void feed(Instant born, ByteView bytes);
   [[nodiscard]] std::optional<Framed> poll_packet();
 
-  // True once it has searched further than any broken packet could explain.
+  // True once it has searched for the first packet further than any broken one could explain. After the first
+  // it never gives up.
   [[nodiscard]] bool lost() const { return searched_ > 4 * kTsPacketBytes; }
   [[nodiscard]] std::uint64_t packets() const { return packets_; }
-  // Bytes between packets, not counting those before the first.
+  // Bytes that it has skipped since the first packet.
   [[nodiscard]] std::uint64_t junk_bytes() const { return junk_bytes_; }
 
  private:
@@ -33,7 +34,7 @@ class TsFramer {
   Instant carried_born_;
   Instant born_;
   bool aligned_ = false;
-  std::size_t searched_ = 0;
+  std::size_t searched_ = 0;  // For the first packet.
   std::uint64_t packets_ = 0;
   std::uint64_t junk_bytes_ = 0;
 };

@@ -24,6 +24,8 @@ class TsPacket {
   [[nodiscard]] int pid() const { return (bytes_[1] & 0x1f) << 8 | bytes_[2]; }
   [[nodiscard]] bool starts_unit() const { return (bytes_[1] & 0x40) != 0; }
   [[nodiscard]] bool random_access() const { return adapted() && bytes_[4] > 0 && (bytes_[5] & 0x40) != 0; }
+  [[nodiscard]] bool announces_break() const { return adapted() && bytes_[4] > 0 && (bytes_[5] & 0x80) != 0; }
+  [[nodiscard]] int counter() const { return bytes_[3] & 15; }
 
   [[nodiscard]] ByteView payload() const {
     const std::size_t start = adapted() ? 5 + bytes_[4] : 4;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "media/continuity.h"
 #include "media/cutter.h"
 #include "media/input_dater.h"
 #include "media/ts_framer.h"
@@ -17,7 +18,8 @@ class Ingest {
  public:
   Ingest(Instant now, int fd);
 
-  // After every sleep, with whether interest() was ready. It fails on input that is not MPEG-TS.
+  // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
+  // or cannot be read.
   Result<> advance(Instant now, bool readable);
   // As if the input had ended.
   void close(Instant now);
@@ -45,6 +47,7 @@ class Ingest {
   Result<> end(Instant now);
   void collect_cuts();
   void warn_of_oddities(Instant now);
+  void warn_of_losses(Instant now);
 
   int fd_;
   Bytes buffer_;
@@ -62,6 +65,9 @@ class Ingest {
   Instant next_stall_warning_ = kLongAgo;
   Instant next_warning_;
   std::uint64_t junk_reported_ = 0;
+  Continuity continuity_;
+  bool gap_ = false;  // Not yet warned of.
+  Instant next_loss_warning_ = kLongAgo;
 };
 
 }  // namespace mixcast

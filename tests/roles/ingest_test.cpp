@@ -1,5 +1,6 @@
 #include "roles/ingest.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "tests/support/packets.h"
@@ -147,10 +148,38 @@ TEST_F(Ingesting, InputWithoutAKeyframeIsAnError) {
   EXPECT_THAT(outcome.error(), HasSubstr("no keyframe"));
 }
 
-TEST_F(Ingesting, WhatCameBeforeBadInputIsKept) {
-  write(join({keyframe(3), noise(5'000, 1)}));
-  EXPECT_THAT(outcome.error(), HasSubstr("not MPEG-TS"));
+TEST_F(Ingesting, JunkInAGoodStreamIsSkippedAndCounted) {
+  write(join({keyframe(3), noise(5'000, 1), frame(3)}));
+  ASSERT_TRUE(outcome);
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("left out 5000 bytes"));
+  EXPECT_EQ(ingest.poll_cut().value().media, join({keyframe(3), frame(3)}));
+}
+
+TEST_F(Ingesting, AReadErrorEndsTheInputAndWhatCameBeforeIsKept) {
+  write(keyframe(3));
+  ASSERT_GE(dup2(Fd{::open("/", O_RDONLY)}.get(), source.reading.get()), 0);
+  outcome = ingest.advance(now, true);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error(), HasSubstr("cannot read the input"));
+  EXPECT_TRUE(ingest.ended());
   EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+}
+
+TEST_F(Ingesting, LostPacketsAreNamedAlsoJustBeforeTheEnd) {
+  const auto counted = [](int counter) {
+    Bytes bytes = packet(kVideoPid);
+    bytes[3] |= counter % 16;
+    return bytes;
+  };
+  write(keyframe(1));
+  for (int counter = 1; counter < 40; ++counter) write(counted(counter));
+  EXPECT_FALSE(ingest.poll_warning());
+  write(counted(47));
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("the input has a gap"));
+  write(counted(49));
+  EXPECT_FALSE(ingest.poll_warning());
+  close();
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("the input has a gap"));
 }
 
 }  // namespace
