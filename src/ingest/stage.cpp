@@ -39,6 +39,8 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 }
 
 Stage::Turn::~Turn() {
+  junk_bytes_ += partial_.size();
+  tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
   tell(fmt::format("{} has stopped publishing", who_));
   stage_.turn_ = nullptr;
@@ -48,20 +50,30 @@ Stage::Turn::~Turn() {
 void Stage::Turn::write(ByteView bytes) {
   heard_ = host_now();
   partial_.insert(partial_.end(), bytes.begin(), bytes.end());
-  write_all(STDOUT_FILENO, take_whole_packets(partial_));
+  const std::size_t before = partial_.size();
+  const Bytes packets = take_whole_packets(partial_);
+  junk_bytes_ += before - packets.size() - partial_.size();
+  write_all(STDOUT_FILENO, packets);
+  if (heard_.load() >= next_junk_report_) tell_of_junk();
+}
+
+void Stage::Turn::tell_of_junk() {
+  if (junk_bytes_ == 0) return;
+  next_junk_report_ = host_now() + 10s;
+  tell(fmt::format("left out {} bytes of {} that belonged to no TS packet", std::exchange(junk_bytes_, 0),
+                   who_));
 }
 
 Duration Stage::Turn::silence() const { return host_now() - heard_.load(); }
 
 void Stage::wait_while_faltering() {
   std::unique_lock lock{mutex_};
-  while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())
-    freed_.wait_for(lock, 20ms);
+  while (turn_ != nullptr && turn_->falters() && !turn_->must_yield()) freed_.wait_for(lock, 20ms);
 }
 
 std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
   std::unique_lock lock{mutex_};
-  if (turn_ != nullptr && turn_->silent()) {
+  if (turn_ != nullptr && turn_->must_yield()) {
     turn_->hang_up_();
     freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
   }
@@ -76,7 +88,7 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
 
 bool Stage::turns_away(const std::string& who) {
   const std::lock_guard lock{mutex_};
-  const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
+  const bool taken = turn_ != nullptr && !turn_->falters();
   if (taken) tell_refusal(who, kTaken);
   return taken;
 }

@@ -35,24 +35,32 @@ class Stage {
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
+    // The encoder has hung up, and what it sent is still being written. The next one waits for that.
+    void note_leaving() { leaving_ = true; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
     friend Stage;
     [[nodiscard]] Duration silence() const;
+    [[nodiscard]] bool falters() const { return leaving_ || silence() >= kFalteringAfterSilence; }
+    [[nodiscard]] bool must_yield() const { return silent() && !leaving_; }
+    void tell_of_junk();
 
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;
+    std::atomic<bool> leaving_ = false;
     Bytes partial_;
+    std::size_t junk_bytes_ = 0;  // Not yet told of.
+    Instant next_junk_report_ = kLongAgo;
   };
 
   // Null, and a refusal is told, while another publisher is on. Another thread may call `hang_up`, which
   // must make the turn end soon.
   [[nodiscard]] std::unique_ptr<Turn> claim(const std::string& who, std::function<void()> hang_up);
-  // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks or must
-  // yield.
+  // Before claim(), for a caller that will not try again: waits until a faltering publisher speaks, has left
+  // or must yield.
   void wait_while_faltering();
   // Whether another publisher is on and well. Tells a refusal if so.
   [[nodiscard]] bool turns_away(const std::string& who);

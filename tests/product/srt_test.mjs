@@ -1,0 +1,135 @@
+// Who may publish by SRT, and that all of it arrives. mixcast-ingest runs alone, so its output is compared byte for byte.
+import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { test } from "node:test";
+
+import { MIXCAST, Show, sleep, until } from "./harness.mjs";
+
+const KEY = "streamkey123";
+const PORT = 8890;
+const hex = (text) => Buffer.from(text.replaceAll(" ", ""), "hex");
+const word = (value) => hex(value.toString(16).padStart(8, "0"));
+// TS packets that are plain text: "G" is the sync byte.
+const packets = (name, count) => Array.from({ length: count }, (_, n) => `G${name} ${n}`.padEnd(188));
+
+async function listen(show) {
+  const env = { ...process.env, MIXCAST_STREAM_KEY: KEY };
+  const ingest = show.run(`${MIXCAST}-ingest`, ["srt", `${show.origin}:${PORT}`], { env });
+  await ingest.says(/ready/);
+  return ingest;
+}
+
+async function openUdp(show, host = show.newHost()) {
+  const socket = createSocket("udp4").bind(PORT, host);
+  show.atEnd(() => socket.close());
+  await once(socket, "listening");
+  return socket;
+}
+
+// Sends 100 packets a second, and closes when all have been acknowledged. `meanwhile` is told how many have been sent.
+async function publish(show, host, sent, options = "", meanwhile = () => {}) {
+  const url = `srt://${host}:${PORT}?passphrase=${KEY}&linger=30${options}`;
+  const words = `-f data -raw_packet_size 188 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`;
+  const encoder = show.ffmpeg(words);
+  encoder.child.stdin.on("error", () => {});
+  for (const [n, packet] of sent.entries()) {
+    await meanwhile(n);
+    encoder.child.stdin.write(packet);
+    await sleep(10);
+  }
+  encoder.child.stdin.end();
+  assert.equal(await encoder.exited, 0, encoder.err);
+}
+
+async function assertOutput(ingest, turns, sent) {
+  await until("the encoders have left", () => ingest.err.match(/has stopped/g)?.length >= turns);
+  await until("the output has come", () => ingest.out.length >= 188 * sent.length, 5).catch(() => {});
+  assert.deepEqual(ingest.out.match(/.{188}/g), sent);
+}
+
+const HELLO = "0001 0003 00010501 000000bf 00780078";
+const EMPTY_KEY_RESPONSE = (callee) => Buffer.concat([hex("ffff0004 00000000 00000000"), callee]);
+// The version and the flags of a handshake, and its blocks.
+const STRANGERS = {
+  "no key": ["00000005 0000 0001", HELLO],
+  "the old handshake": ["00000004 0000 0002", ""],
+  "a key response that says 'unsecured'": ["00000005 0000 0003", `${HELLO} 0004 0001 00000000`],
+  "an empty key response": ["00000005 0000 0003", `${HELLO} 0004 0000`],
+};
+
+// Calls, and if it is answered, sends video in the clear.
+async function intrude(show, [kind, blocks]) {
+  const socket = await openUdp(show);
+  const send = (bytes) => socket.send(bytes, PORT, show.origin);
+  const exchange = (start, step, cookie, rest = "") => {
+    send(hex(`80000000 ${"00".repeat(12)} ${start} 000003e8 000005dc 00002000 ${step} 0000004d ${cookie} ${"00".repeat(16)} ${rest}`));
+    return Promise.race([once(socket, "message").then(([answer]) => answer), sleep(1000)]);
+  };
+  const challenge = await until("it answers", () => exchange("00000004 0000 0002", "00000001", "00000000"));
+  const answer = await exchange(kind, "ffffffff", challenge.toString("hex", 44, 48), blocks);
+  if (answer?.readInt32BE(36) !== -1) return;
+  const callee = answer.subarray(40, 44);
+  send(EMPTY_KEY_RESPONSE(callee));
+  for (const [n, packet] of packets("stranger", 50).entries()) {
+    send(Buffer.concat([word(1000 + n), word(0xc0000001 + n), word(10_000 * n), callee, Buffer.from(packet)]));
+    await sleep(10);
+  }
+}
+
+for (const [way, handshake] of Object.entries(STRANGERS)) {
+  test(`a caller with ${way} does not get the stage`, () =>
+    Show.of(async (show) => {
+      const ingest = await listen(show);
+      await intrude(show, handshake);
+      assert.doesNotMatch(ingest.err, /is publishing/);
+      await publish(show, show.origin, packets("true", 20));
+      await assertOutput(ingest, 1, packets("true", 20));
+    }));
+}
+
+// Stands between the encoder and the port. `change` gets each datagram of the encoder's, and returns what is passed on.
+async function interpose(show, change) {
+  const socket = await openUdp(show);
+  let encoder;
+  socket.on("message", (bytes, from) => {
+    const back = from.address === show.origin && from.port === PORT;
+    if (!back) encoder = from;
+    for (const each of back ? [bytes] : change(bytes)) socket.send(each, ...(back ? [encoder.port, encoder.address] : [PORT, show.origin]));
+  });
+  return socket.address().address;
+}
+
+test("data in the clear is not taken into an encoder's session", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const proxy = await interpose(show, (bytes) => {
+      if (bytes[0] & 0x80) return [bytes];
+      const forged = Buffer.concat([bytes.subarray(0, 16), Buffer.from(packets("stranger", 1)[0])]);
+      forged[4] &= ~0x18;
+      return [forged, bytes];
+    });
+    await publish(show, proxy, packets("true", 20));
+    await assertOutput(ingest, 1, packets("true", 20));
+  }));
+
+test("an outage that is longer than the latency loses nothing", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    let down = false;
+    const proxy = await interpose(show, (bytes) => (down ? [] : [bytes]));
+    await publish(show, proxy, packets("true", 300), "", async (n) => {
+      if (n === 50) await until("it flows", () => ingest.out);
+      down = n >= 50 && n < 200;
+    });
+    await assertOutput(ingest, 1, packets("true", 300));
+  }));
+
+test("a close loses nothing that waits out the latency, and the next encoder is not refused for it", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const [first, second] = [packets("first", 250), packets("second", 50)];
+    await publish(show, show.origin, first, "&latency=2000000");
+    await publish(show, show.origin, second);
+    await assertOutput(ingest, 2, [...first, ...second]);
+  }));
