@@ -73,18 +73,18 @@ function noticeRow({ time_s, text }) {
   return element("li", element("small", new Date(time_s * 1000).toLocaleTimeString([], { hourCycle: "h23" })), text);
 }
 
-function showStandby({ acting, no_failover, no_fit_server, partners }) {
+function showStandby({ acting, no_failover, no_fit_server, withheld, one_disk, partners }) {
   const others = partners.map(({ address, state }) => `${address}: ${state}`).join(", ");
-  show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}. ${others}.`, handover: acting ? "Hand over" : "Take over" });
+  show({ "standby-state": `This server ${acting ? "is acting" : "stands by"}${one_disk ? ", with one disk" : ""}. ${others}.`, handover: acting ? "Hand over" : "Take over" });
   byId("handover").disabled = Boolean(no_failover);
-  byId("force").hidden = !no_fit_server;
+  byId("force").hidden = !no_fit_server && !withheld;
   byId("standby").hidden = false;
 }
 
 byId("handover").addEventListener("click", () => fetch("handover", { method: "POST" }));
 
 byId("force").addEventListener("click", () => {
-  if (confirm("Go on air from this server? Its archive will be marked as incomplete.")) fetch("force", { method: "POST" });
+  if (confirm("Go on air from this server? Its archive may be incomplete, and what it publishes is on one disk only.")) fetch("force", { method: "POST" });
 });
 
 byId("end").addEventListener("click", () => {

@@ -6,7 +6,7 @@ namespace mixcast::lab::failover {
 
 const char* name_of(Promise promise) {
   constexpr std::array kNames{"nothing lost", "number once",   "term once", "moment once",
-                              "export whole", "only fit acts", "recovers"};
+                              "export whole", "only fit acts", "recovers",  "two disks"};
   return kNames[static_cast<std::size_t>(promise)];
 }
 
@@ -20,12 +20,16 @@ void Checkers::note_term(Host host, Term term, const Disk& disk) {
             fmt::format("server {} began term {} after {}", host, term, disk.key_mark.term));
 }
 
-void Checkers::note_published(Host host, const Segment& segment) {
+void Checkers::note_published(Host host, const Segment& segment, bool alone) {
   const auto [entry, is_new] =
       published_.emplace(segment.id, Published{segment.media, footage_.frames_in(segment.media)});
   if (!is_new) return violate(Promise::kNumberOnce, fmt::format("server {} used {} again", host, segment.id));
   relate(entry->second);
-  note_stored(host, segment);
+  if (!alone && std::ranges::count(stored_[segment.id], true) < 2)
+    violate(Promise::kTwoDisks, fmt::format("server {} published {} from one disk", host, segment.id));
+  for (Host each = 0; each < kMostServers; ++each) {
+    if (holds_[each].contains(segment.id)) note_stored(each, segment);
+  }
 }
 
 void Checkers::relate(Published& published) const {
@@ -58,6 +62,8 @@ bool Checkers::viewer_skips(const Segment& segment, int first_frame) const {
 }
 
 void Checkers::note_stored(Host host, const Segment& segment) {
+  stored_[segment.id][host] = true;
+  holds_[host].insert(segment.id);
   furthest_[host] = std::max(furthest_[host], footage_.frames_in(segment.media).back());
   if (const auto entry = published_.find(segment.id); entry != published_.end())
     entry->second.relations[host].held_since = agenda_.now();
@@ -74,10 +80,12 @@ void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
   }
   told_[host] = {};
   furthest_[host] = 0;
+  holds_[host].clear();
   for (const auto& entry : after.segments) note_stored(host, entry.second);
   for (const auto& entry : before.segments) {
     const auto holds = [&](const Disk* disk) { return disk->segments.contains(entry.first); };
-    if (!holds(&after) && std::ranges::none_of(others, holds)) destroyed_.insert(entry.first);
+    if (was_published(entry.first) && !holds(&after) && std::ranges::none_of(others, holds))
+      destroyed_.insert(entry.first);
   }
 }
 

@@ -13,7 +13,8 @@ enum class Promise {
   kMomentOnce,
   kExportWhole,
   kOnlyFitActs,
-  kRecovers
+  kRecovers,
+  kTwoDisks
 };
 
 const char* name_of(Promise promise);
@@ -25,7 +26,8 @@ class Checkers {
       : footage_(footage), agenda_(agenda), viewer_takes_all_(viewer_takes_all) {}
 
   void note_term(Host host, Term term, const Disk& disk);
-  void note_published(Host host, const Segment& segment);
+  // `alone`: etcd has recorded that, or the organizer has ordered it on.
+  void note_published(Host host, const Segment& segment, bool alone);
   // It has reached the audience.
   void note_pushed(const Segment& segment);
   // It has been in touch with `other` for long enough to know what was on that one's disk at `time`.
@@ -45,6 +47,7 @@ class Checkers {
   [[nodiscard]] const std::map<Term, Host>& terms() const { return holders_; }
   [[nodiscard]] const std::vector<int>& played() const { return played_; }
   [[nodiscard]] std::size_t published() const { return published_.size(); }
+  [[nodiscard]] bool was_published(SegmentId id) const { return published_.contains(id); }
   [[nodiscard]] std::size_t destroyed() const { return destroyed_.size(); }
 
  private:
@@ -70,6 +73,8 @@ class Checkers {
   std::map<Promise, std::string> violations_;
   std::map<Term, Host> holders_;
   std::map<SegmentId, Published> published_;
+  std::map<SegmentId, std::array<bool, kMostServers>> stored_;  // By whom, at any time.
+  std::array<std::set<SegmentId>, kMostServers> holds_;
   std::set<SegmentId> destroyed_;
   std::array<std::array<Instant, kMostServers>, kMostServers> told_{};
   std::array<int, kMostServers> furthest_{};

@@ -63,7 +63,10 @@ Server::Outbox Server::turn(Instant now) {
     partnership_.handle_datagram(now, {from, bytes, arrived});
   if (now >= partnership_.next_wakeup()) partnership_.handle_wakeup(now);
   transmit(now, outbox);  // As the real loop does, before the member has had its turn.
-  publish(now, outbox);
+  for (Segment& segment : std::exchange(inbox.stored, {})) {
+    --storing_;
+    partnership_.note_stored(now, std::move(segment));
+  }
 
   if (shared_port_) partnership_.note_viewer_reached(shared_port_->tracker().viewer_reached());
   if (inbox.reaches_viewers && state().acts()) partnership_.note_viewer_reached(now);  // As its neighbors.
@@ -71,6 +74,7 @@ Server::Outbox Server::turn(Instant now) {
   for (standby::Input& input : std::exchange(inbox.inputs, {}))
     partnership_.member().handle(now, std::move(input));
   partnership_.advance(now, gatherer_.next_wakeup() == kNever && storing_ == 0);
+  publish(now, outbox);
   while (auto output = partnership_.member().poll(now)) outbox.outputs.push_back(std::move(*output));
   while (auto news = partnership_.poll_news()) outbox.news.push_back(std::move(*news));
   if (partnership_.take_renewal(now)) {
@@ -107,11 +111,10 @@ std::unique_ptr<SharedPort> Server::share_port(Instant now, Host host) {
 }
 
 void Server::publish(Instant now, Outbox& outbox) {
-  outbox.published = std::exchange(inbox.stored, {});
-  for (Segment& segment : outbox.published) {
-    --storing_;
-    segment.dealing = origin_->publish(now, segment);
-    partnership_.note_published(segment);
+  while (auto segment = partnership_.poll_cleared()) {
+    segment->dealing = origin_->publish(now, *segment);
+    if (segment->dealing) partnership_.note_pushed(segment->id, *segment->dealing);
+    outbox.published.push_back(std::move(*segment));
   }
 }
 

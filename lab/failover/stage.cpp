@@ -114,8 +114,11 @@ void Stage::turn(Host host) {
   Server::Outbox outbox = server.turn(agenda.now());
   for (const std::string& news : outbox.news) log(fmt::format("server {}: {}", host, news));
   for (auto& [to, bytes] : outbox.packets) send(address_of(host), to, std::move(bytes));
-  for (const Segment& segment : outbox.published) {
-    checkers.note_published(host, segment);
+  for (Segment& segment : outbox.published) {
+    segment.media = machines_[host].disk.segments.at(segment.id).media;
+    const SegmentId leave = etcd.alone_from[server.state().term];
+    checkers.note_published(
+        host, segment, (leave != 0 && leave <= segment.id) || pasts_[host].ordered >= pasts_[host].started);
     // A root orders from a new origin only once a tracker has named it.
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
     if (!segment.dealing || unknown || !paths.udp(host, kAudience)) continue;
@@ -135,6 +138,7 @@ void Stage::turn(Host host) {
 
 void Stage::send(const Address& from, const Address& to, Bytes bytes) {
   if (!paths.udp(host_at(from), host_at(to)) || random_.chance(kDatagramLoss)) return;
+  if (standby::is_detour(bytes) && !paths.detours(host_at(from), host_at(to))) return;
   agenda.after(random_.between(setup.latency, 2 * setup.latency),
                [=, this, bytes = std::move(bytes)]() mutable {
                  const Instant now = agenda.now();

@@ -62,14 +62,17 @@ struct Disk {
 // Which way packets pass.
 class Paths {
  public:
-  enum Protocols { kUdp = 1, kTcp = 2, kBoth = 3 };
+  // kCopies is TCP and the datagrams that carry segments, but not the heartbeats.
+  enum Protocols { kUdp = 1, kTcp = 2, kBoth = 3, kDetours = 4, kCopies = kTcp | kDetours };
 
   // Cuts add up, and each is undone by one with `count` -1.
   void cut(Host from, Host to, Protocols protocols, int count) {
     if ((protocols & kUdp) != 0) udp_[from][to] += count;
     if ((protocols & kTcp) != 0) tcp_[from][to] += count;
+    if ((protocols & kDetours) != 0) detours_[from][to] += count;
   }
   [[nodiscard]] bool udp(Host from, Host to) const { return udp_[from][to] == 0; }
+  [[nodiscard]] bool detours(Host from, Host to) const { return detours_[from][to] == 0; }
   [[nodiscard]] bool udp_both_ways(Host one, Host other) const { return udp(one, other) && udp(other, one); }
   [[nodiscard]] bool tcp(Host one, Host other) const {
     return tcp_[one][other] == 0 && tcp_[other][one] == 0;
@@ -78,6 +81,7 @@ class Paths {
  private:
   std::array<std::array<int, kHosts>, kHosts> udp_{};
   std::array<std::array<int, kHosts>, kHosts> tcp_{};
+  std::array<std::array<int, kHosts>, kHosts> detours_{};
 };
 
 // One key of etcd, with compare-and-swap.
@@ -85,11 +89,13 @@ struct Etcd {
   standby::Record record;
   int down = 0;
   int electing = 0;  // It answers nobody, but what it has been asked to write may still be written later.
+  std::map<Term, SegmentId> alone_from;  // As last written in each term, even if it has been forgotten since.
 
   standby::Record serve(const standby::EtcdCall& call) {
     if (call.swap && call.swap->revision == record.revision) {
       record = *call.swap;
       ++record.revision;
+      alone_from[record.term] = record.alone_from;
     }
     return record;
   }

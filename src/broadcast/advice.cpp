@@ -178,15 +178,19 @@ Finding about_relays(const Conditions& now) {
 
 Finding about_standby(const Conditions& now) {
   if (!now.standby) return std::nullopt;
+  constexpr const char* kOneDisk = " What is published is on one disk only.";
   const standby::Status& status = *now.standby;
   if (status.no_fit_server) return Advice{kNoFitServer, kFault, "No fit server", *status.no_fit_server};
+  if (status.withheld) return Advice{kNoFitServer, kFault, "No second disk", *status.withheld};
   const std::string why = status.no_failover.value_or("it cannot be told why");
   if (!status.acting && !status.partner_acts)
     return Advice{kStandby, kFault, "No acting origin", fmt::format("No origin has been elected: {}.", why)};
   if (status.no_failover) {
     return Advice{kStandby, status.acting ? kWarning : kDoubt, "No failover",
-                  fmt::format("There is no failover: {}.", why)};
+                  fmt::format("There is no failover: {}.{}", why, status.one_disk ? kOneDisk : "")};
   }
+  if (status.one_disk)
+    return Advice{kStandby, kWarning, "One disk", fmt::format("The standby does not keep up.{}", kOneDisk)};
   if (!status.no_copies) return std::nullopt;
   return Advice{kStandby, kWarning, "No copies",
                 fmt::format("The partner's recording is not being copied ({}).", *status.no_copies)};

@@ -36,11 +36,11 @@ Result<> start_origin(OriginFlags& flags, const Report& report) {
   OriginGauge gauge{flags.options, flags.config};
   const auto mapper = map_port(flags.port_mapping, flags.options.listen, flags.config.event.trackers);
   flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };
-  std::optional<std::string> no_fit_server;
+  std::optional<std::string> why_off_air;
   flags.options.on_standby = [&](const standby::Status& status) {
     gauge.note(status);
-    if (std::exchange(no_fit_server, status.no_fit_server) != status.no_fit_server && no_fit_server)
-      warn(*no_fit_server);
+    const auto& why = status.withheld ? status.withheld : status.no_fit_server;
+    if (std::exchange(why_off_air, why) != why && why) warn(*why);
   };
   flags.options.on_stats = [&](const OriginStats& stats) {
     if (const auto news = mapper ? mapper->poll_news() : std::nullopt) inform(*news);

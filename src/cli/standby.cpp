@@ -36,7 +36,10 @@ Result<> hand_over(const HandoverFlags& flags) {
   const auto request = flags.force ? standby::Request::kForce : standby::Request::kHandOver;
   return resolve(flags.origin)
       .and_then([&](const Address& origin) { return standby::request_handover(*key, origin, request); })
-      .map([](Term term) { inform(fmt::format("the standby has taken over (term {})", term)); });
+      .map([&](Term term) {
+        inform(
+            fmt::format("{} (term {})", flags.force ? "it is on air" : "the standby has taken over", term));
+      });
 }
 
 }  // namespace
@@ -83,9 +86,9 @@ void add_handover_command(CLI::App& app) {
       .add_option("--key", flags->key_file,
                   "The event's secret key; by default ~/.local/state/mixcast/event.key")
       ->type_name("FILE");
-  command.add_flag(
-      "--force", flags->force,
-      "Order that very server on, fit or not; if it lacks part of the recording, its archive is marked");
+  command.add_flag("--force", flags->force,
+                   "Order that very server on, fit or not, and with one disk if need be; if it lacks part of "
+                   "the recording, its archive is marked");
   set_action(command, [flags] { return hand_over(*flags); });
 }
 

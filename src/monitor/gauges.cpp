@@ -132,6 +132,10 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
                 ailment(now, stats)};
   if (const auto free = disk_.free_bytes())
     vitals.metrics.emplace_back("disk_free_bytes", "Room on the archive's disk.", *free);
+  if (standby_) {
+    vitals.metrics.emplace_back("origin_one_disk", "1 if it publishes without waiting for a partner's disk.",
+                                standby_->one_disk);
+  }
   return vitals;
 }
 
@@ -141,6 +145,7 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
     if (standby_->no_failover) return "there is no failover: " + *standby_->no_failover;
     return unless(standby_->partner_acts, "no origin has been elected");
   }
+  if (standby_ && standby_->withheld) return standby_->withheld;
   if (!input_.live(now)) return "nothing is being published";
   if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
   return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,

@@ -87,10 +87,20 @@ std::optional<Output> Copier::poll(Instant now, const Lending& lending) {
   for (Source& source : sources_) {
     if (auto output = shelf_.stocked() ? poll_source(now, source) : std::nullopt) return output;
   }
-  if (hang_ups_.empty()) return std::nullopt;
-  const HangUp hang_up = std::move(hang_ups_.front());
-  hang_ups_.pop_front();
-  return hang_up;
+  if (outbox_.empty()) return std::nullopt;
+  Output output = std::move(outbox_.front());
+  outbox_.pop_front();
+  return output;
+}
+
+void Copier::take(Instant now, Copy copy) {
+  if (!shelf_.add_copy(now, copy.segment)) return;
+  arrivals_.push_back(std::move(copy.segment));
+  if (copy.from_incomplete) copied_from_incomplete_ = now;
+}
+
+void Copier::tell(const Dealt& dealt) {
+  for (const auto& each : lenders_) outbox_.push_back(LinkMessage{each.first, encode(dealt)});
 }
 
 bool Copier::is_level_with(Instant now, std::size_t partner) const {
@@ -122,11 +132,10 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
     source.notes = std::move(*notes);
     return;
   }
+  if (const auto* dealt = std::get_if<Dealt>(&message)) return dealt_.push_back(*dealt);
   Copy& copy = std::get<Copy>(message);
   source.offered.add(copy.segment.id);  // It may come before its offer, and then fail to be stored.
-  if (!shelf_.add_copy(now, copy.segment)) return;
-  arrivals_.push_back(std::move(copy.segment));
-  if (copy.from_incomplete) copied_from_incomplete_ = now;
+  take(now, std::move(copy));
 }
 
 std::optional<Output> Copier::poll_source(Instant now, Source& source) {
@@ -154,7 +163,9 @@ std::optional<Note> Copier::missing_note() const {
 }
 
 void Copier::close(Instant now, LinkId link, std::string why) {
-  handle(now, hang_ups_.emplace_back(HangUp{link, std::move(why)}));
+  const HangUp hang_up{link, std::move(why)};
+  outbox_.push_back(hang_up);
+  handle(now, hang_up);
 }
 
 }  // namespace mixcast::standby

@@ -23,6 +23,11 @@ class Copier {
   void note_published(const Segment& segment) { shelf_.add_published(segment); }
   // Stores the event's end, and then copies it to every partner. shelf().notes() shows when it is durable.
   void note_end(SegmentId last) { ends_.insert(last); }
+  // One that has come by another way than our links.
+  void take(Instant now, Copy copy);
+  // For partners that still serve viewers. See Origin::follow().
+  void tell(const Dealt& dealt);
+  [[nodiscard]] std::vector<Dealt> take_dealt() { return std::exchange(dealt_, {}); }
   [[nodiscard]] std::optional<Output> poll(Instant now, const Lending& lending);
   // The last of the stock, and then copies as they come, before they are on disk.
   [[nodiscard]] std::vector<Segment> take_arrivals() { return std::exchange(arrivals_, {}); }
@@ -66,7 +71,8 @@ class Copier {
   std::vector<Source> sources_;
   std::map<LinkId, Lender> lenders_;
   std::uint64_t dialed_ = 0;
-  std::deque<HangUp> hang_ups_;
+  std::deque<Output> outbox_;
+  std::vector<Dealt> dealt_;
   std::vector<Segment> arrivals_;
   std::set<SegmentId> ends_;  // Ours and our partners', stored or not.
   Instant may_note_ = kLongAgo;

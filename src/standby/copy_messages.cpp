@@ -4,7 +4,7 @@ namespace mixcast::standby {
 namespace {
 
 // 1 was a segment without its joint.
-enum Kind : std::uint8_t { kNumbers, kSegment = 2, kNotes };
+enum Kind : std::uint8_t { kNumbers, kSegment = 2, kNotes, kPushed };
 enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
@@ -108,6 +108,13 @@ Bytes encode(const Notes& notes) {
   return bytes;
 }
 
+// As a copy without media.
+Bytes encode(const Dealt& dealt) {
+  Bytes bytes = encode(Copy{{.id = dealt.id, .dealing = dealt.dealing}});
+  bytes.front() = kPushed;
+  return bytes;
+}
+
 std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
   Reader in{bytes};
   CopyMessage message;
@@ -121,6 +128,11 @@ std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
     case kNotes:
       message = read_ends_and_floor(in);
       break;
+    case kPushed: {
+      const Segment segment = read_copy(in).segment;
+      message = Dealt{segment.id, segment.dealing.value_or(Dealing{})};
+      break;
+    }
     default:
       in.reject();
   }

@@ -20,15 +20,22 @@ struct Copy {
   bool from_incomplete = false;  // The sender's archive is marked so. What it lacks, the receiver may too.
 };
 
-// What partners say on a link for copies: the numbers that the sender holds, a segment, or its notes. Of
-// those, only the ends and the floor are sent.
-using CopyMessage = std::variant<Numbers, Copy, Notes>;
+// A segment that was copied before has now been published, and pushed like this.
+struct Dealt {
+  SegmentId id = 0;
+  Dealing dealing;
+};
+
+// What partners say on a link for copies: the numbers that the sender holds, a segment, that one was pushed,
+// or its notes. Of those, only the ends and the floor are sent.
+using CopyMessage = std::variant<Numbers, Copy, Dealt, Notes>;
 
 inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
 
 [[nodiscard]] Bytes encode(const Numbers& numbers);
 [[nodiscard]] Bytes encode(const Copy& copy);
 [[nodiscard]] Bytes encode(const Notes& notes);
+[[nodiscard]] Bytes encode(const Dealt& dealt);
 // Nothing if it is malformed.
 [[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "standby/partners.h"
+#include "standby/clearance.h"
 #include "standby/registrar.h"
 
 namespace mixcast::standby {
@@ -31,8 +31,8 @@ struct Takeover {
 // Decides when this member stands for election, and what role follows from the outcome.
 //
 // etcd alone says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
-// wrong guess costs a takeover, never two winners. The acting member needs nobody's consent to go on. It
-// stops when it hears of a later term.
+// wrong guess costs a takeover, never two winners. The acting member publishes what a partner has
+// confirmed, or else with etcd's leave (Clearance). It stops when it hears of a later term.
 //
 //   standby -> elected -> acting -> deposed -> standby
 class Election {
@@ -45,14 +45,18 @@ class Election {
                const Fitness& fitness);
   // It is void after `until`, and once a new term has begun.
   void ask(Request request, Instant until);
-  // When deposed, once all that it has numbered is stored.
-  void step_down(SegmentId last);
+  // When deposed. `complete`: all up to `last` has been published, so its successor may go on from there.
+  void step_down(SegmentId last, bool complete = true);
   void end_event(SegmentId last);
 
   // What etcd should be asked to write, for as long as that holds.
   [[nodiscard]] const std::optional<Record>& proposal() const { return proposal_; }
   [[nodiscard]] std::optional<Takeover> take_takeover() { return std::exchange(takeover_, std::nullopt); }
   [[nodiscard]] const State& state() const { return state_; }
+  [[nodiscard]] Clearance& clearance() { return clearance_; }
+  [[nodiscard]] const Clearance& clearance() const { return clearance_; }
+  // The term whose segments it may confirm, or 0.
+  [[nodiscard]] Term confirmed_term() const;
   // Whether it may soon have to stand, since the acting origin has gone quiet.
   [[nodiscard]] bool misses_holder() const { return misses_holder_; }
   // Whether nobody acts because it waits for a partner with more input to catch up.
@@ -79,8 +83,9 @@ class Election {
   [[nodiscard]] bool holder_is_gone(const View& view) const;
   [[nodiscard]] bool has_audience(Instant now) const;
   void await_predecessor(const View& view);
+  [[nodiscard]] bool lacks_what_others_confirmed(const View& view) const;
   void act(const View& view);
-  void propose(const View& view, Term term);
+  void propose(const View& view, Term term, SegmentId alone_from);
   [[nodiscard]] bool asked(Instant now, Request request) const {
     return request_ == request && now < asked_until_;
   }
@@ -89,6 +94,7 @@ class Election {
   Rank rank_;
   bool even_if_unfit_;
   State state_;
+  Clearance clearance_;
   std::optional<Record> proposal_;
   std::optional<Takeover> takeover_;
   Request request_ = Request::kNone;

@@ -6,7 +6,7 @@
 namespace mixcast::standby {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 
 void write_state(Writer& out, const State& state) {
   out.u8(static_cast<std::uint8_t>(state.role));
@@ -20,8 +20,13 @@ void write_state(Writer& out, const State& state) {
   out.u48(state.stored.born.time_since_epoch() / 1ms);
   out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
   out.u32(state.input_span / 1ms);
-  out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2);
+  out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2 |
+         int{state.receipt.level} << 3 | int{state.withholds} << 4);
   out.u64(static_cast<std::uint64_t>(state.successor));
+  out.u32(state.receipt.term);
+  out.u48(state.receipt.first);
+  out.u48(state.receipt.last);
+  out.u48(state.receipt.taken);
 }
 
 State read_state(Reader& in) {
@@ -39,7 +44,9 @@ State read_state(Reader& in) {
   state.incomplete = (flags & 1) != 0;
   state.wants_end = (flags & 2) != 0;
   state.wants_office = (flags & 4) != 0;
+  state.withholds = (flags & 16) != 0;
   state.successor = MemberId{in.u64()};
+  state.receipt = {in.u32(), in.u48(), in.u48(), in.u48(), (flags & 8) != 0};
   if (state.role > Role::kEnded || state.flaw > Flaw::kNoCopies || state.highest_term >= kLastTerm)
     in.reject();
   return state;

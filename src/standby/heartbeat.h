@@ -27,6 +27,18 @@ enum class Flaw : std::uint8_t {
   kNoCopies,  // The acting origin's segments do not reach its disk as they are published.
 };
 
+// What a member confirms to the acting origin. See Clearance.
+struct Receipt {
+  Term term = 0;  // Only that term's origin may go by it.
+  // These are on its disk, and none that is higher.
+  SegmentId first = 0;
+  SegmentId last = 0;
+  SegmentId taken = 0;  // The highest that has come, on its disk or not.
+  bool level = false;   // It has all that is older too, and the link for copies works.
+
+  bool operator==(const Receipt&) const = default;
+};
+
 // What a member says of itself.
 struct State {
   Role role = Role::kStandby;
@@ -42,7 +54,9 @@ struct State {
   bool incomplete = false;    // Its archive is marked so.
   bool wants_end = false;     // The organizer has ended the event here.
   bool wants_office = false;  // The organizer has asked for a handover here.
+  bool withholds = false;     // It acts, but has neither a partner's receipt nor leave to do without.
   MemberId successor{};       // It asks this one to take over.
+  Receipt receipt;
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }
@@ -54,7 +68,7 @@ struct State {
 enum class Request : std::uint8_t {
   kNone,
   kHandOver,  // To a standby that is ready.
-  kForce,     // This server is to act, fit or not.
+  kForce,     // This server is to act, fit or not, and to publish, confirmed or not.
 };
 
 // Members question each other on the mesh's own UDP port. Question and answer are alike, and as long.

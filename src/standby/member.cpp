@@ -19,6 +19,7 @@ Member::Member(Instant now, const MemberConfig& config, MemberId self)
     : partners_(config.key, self, config.partners),
       election_(now, self, rank_of(config), config.even_if_unfit),
       copier_(config.partners, config.stored, config.notes),
+      detour_(config.key, self),
       completeness_(config.marked_incomplete),
       copy_rate_(config.copy_rate),
       marked_incomplete_(config.marked_incomplete) {}
@@ -34,6 +35,17 @@ void Member::handle(Instant now, Input input) {
     }
   };
   std::visit(dispatch, input);
+}
+
+void Member::handle_datagram(Instant now, const Datagram& datagram) {
+  if (!is_detour(datagram.bytes)) return partners_.handle_datagram(now, datagram);
+  if (copier_.shelf().stocked()) detour_.handle_datagram(datagram.bytes, partners_.all());
+  while (auto copy = detour_.poll_copy(copier_.shelf().taken())) copier_.take(now, std::move(*copy));
+}
+
+std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
+  const auto heartbeat = partners_.poll_transmit(now, buffer);
+  return heartbeat ? heartbeat : detour_.poll_transmit(buffer);
 }
 
 void Member::advance(Instant now, const Health& health) {
@@ -53,7 +65,9 @@ void Member::advance(Instant now, const Health& health) {
                      .input_is_seamless = span > 0s && health.cover.from <= copier_.shelf().stored().born,
                      .highest_term = health.highest_term,
                      .stored = copier_.shelf().stored()});
+  detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
+  told.receipt = receipt(now);
   told.incomplete = completeness_.incomplete();
   told.wants_end = wants_end_;
   partners_.set_state(told);
@@ -94,6 +108,16 @@ bool Member::may_be_replaced(Instant now) const {
 
 Status Member::status(Instant now) const {
   return describe(now, election_, partners_.all(), registrar_, copier_);
+}
+
+Receipt Member::receipt(Instant now) const {
+  const Shelf& shelf = copier_.shelf();
+  Receipt receipt{.term = shelf.stocked() ? election_.confirmed_term() : 0, .level = gets_copies(now)};
+  if (shelf.held().empty()) return receipt;
+  receipt.first = first(*shelf.held().rbegin());
+  receipt.last = last(*shelf.held().rbegin());
+  receipt.taken = last(*shelf.taken().rbegin());
+  return receipt;
 }
 
 bool Member::gets_copies(Instant now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "standby/completeness.h"
+#include "standby/detour.h"
 #include "standby/election.h"
 #include "standby/status.h"
 
@@ -37,6 +38,9 @@ class Member {
   void handle(Instant now, Input input);
   void advance(Instant now, const Health& health);
   [[nodiscard]] std::optional<Output> poll(Instant now);
+  // Those for which is_heartbeat() holds.
+  void handle_datagram(Instant now, const Datagram& datagram);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_break() { completeness_.note_hole(); }
   // Tells the partners that the organizer has ended the event.
   void wish_end() { wants_end_ = true; }
@@ -54,18 +58,20 @@ class Member {
   }
   [[nodiscard]] Status status(Instant now) const;
 
-  [[nodiscard]] Partners& partners() { return partners_; }
   [[nodiscard]] Election& election() { return election_; }
+  [[nodiscard]] const Election& election() const { return election_; }
   [[nodiscard]] const State& state() const { return election_.state(); }
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
   [[nodiscard]] bool gets_copies(Instant now) const;
+  [[nodiscard]] Receipt receipt(Instant now) const;
 
   Partners partners_;
   Registrar registrar_;
   Election election_;
   Copier copier_;
+  Detour detour_;
   Completeness completeness_;
   Rate copy_rate_;
   bool marked_incomplete_;

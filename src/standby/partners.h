@@ -34,8 +34,8 @@ class Partners {
  public:
   Partners(const EventKey& event, MemberId self, const std::vector<Address>& addresses);
 
-  // Partners hear of a change of role at once. Before the first call they hear nothing, since they would take
-  // a blank state for an empty disk.
+  // Partners hear of a change of role, and of a stored copy, at once. Before the first call they hear
+  // nothing, since they would take a blank state for an empty disk.
   void set_state(const State& state);
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);

@@ -42,6 +42,8 @@ struct Record {
   Progress published;  // By this a server with an old disk can tell that it is behind.
   bool reaches_audience = false;
   std::int64_t revision = 0;  // Zero if there is none. In a proposal: that of the record which it replaces.
+  // Unless it is zero, the holder publishes from this number on without waiting for a second disk.
+  SegmentId alone_from = 0;
 
   bool operator==(const Record&) const = default;
 };

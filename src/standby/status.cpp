@@ -60,7 +60,15 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   const State& own = election.state();
   Status status{.acting = own.acts(),
                 .term = own.highest_term,
-                .no_failover = why_no_failover(now, own, partners, registrar)};
+                .no_failover = why_no_failover(now, own, partners, registrar),
+                .one_disk = election.clearance().alone()};
+  if (own.withholds) {
+    status.withheld =
+        "Nothing is being published, since no partner confirms that it has stored a copy, and etcd does not "
+        "answer. The input is being recorded here. Bring either back, or go on with one disk: `mixcast "
+        "handover "
+        "--force`.";
+  }
   bool others_unfit = true;
   for (std::size_t i = 0; const Partner& partner : partners) {
     const std::string& trouble = copier.trouble(i++);

@@ -29,6 +29,9 @@ struct Status {
   std::optional<std::string> no_copies;
   // Set if nobody acts, and nobody will for now unless the organizer orders it: why, and how to.
   std::optional<std::string> no_fit_server;
+  // Set if this one acts, and yet publishes nothing until it is ordered to: the same.
+  std::optional<std::string> withheld;
+  bool one_disk = false;  // It publishes without waiting for a partner's disk.
 };
 
 [[nodiscard]] Status describe(Instant now, const Election& election, std::span<const Partner> partners,

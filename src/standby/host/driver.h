@@ -28,6 +28,8 @@ class Driver {
   // Before Member::advance(), and after it. Neither blocks.
   void deliver(Instant now, Member& member);
   void dispatch(Instant now, Member& member);
+  // What to wait for before deliver().
+  [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 
  private:
   Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention);

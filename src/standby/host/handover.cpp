@@ -40,7 +40,7 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
     if (!old_term) old_term = question.state.highest_term = state->highest_term;
     const bool acts = state->role == Role::kActing;
     if (request == Request::kForce
-            ? acts
+            ? acts && !state->withholds
             : (acts || state->role == Role::kStandby) && state->highest_term > old_term)
       return state->highest_term;
   }

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
 #include <mutex>
 
+#include "os/system.h"
 #include "standby/io.h"
 
 namespace mixcast::standby {
@@ -11,14 +15,18 @@ class Mailbox {
  public:
   void put(Input input) {
     const std::lock_guard lock{mutex_};
+    if (inputs_.empty()) eventfd_write(news_.get(), 1);
     inputs_.push_back(std::move(input));
   }
   [[nodiscard]] std::vector<Input> take() {
     const std::lock_guard lock{mutex_};
+    if (eventfd_t ignored = 0; !inputs_.empty()) eventfd_read(news_.get(), &ignored);
     return std::exchange(inputs_, {});
   }
+  [[nodiscard]] pollfd interest() const { return {news_.get(), POLLIN}; }
 
  private:
+  Fd news_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::mutex mutex_;
   std::vector<Input> inputs_;
 };
