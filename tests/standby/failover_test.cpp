@@ -29,7 +29,7 @@ TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
 TEST(Failover, AStandbyThatGetsNoCopiesIsNotReadyAndIsGrantedNoHandover) {
   Show show;
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.run_for(3s);
   show.ask(kA, Request::kHandOver);
   show.run_for(4s);
@@ -93,7 +93,7 @@ TEST(Failover, AnEmptyDiskGoesOnWaitingForAThirdServerWhenItsPartnerForgetsWhatI
   show.start(kC);
   show.run_for(2s);
   show.kill(kC);
-  show.cut(kA, {kB, kEtcd}, Paths::kTcp);
+  show.cut(kA, {kB, kEtcd}, Paths::kCopies);
   show.restore_etcd({});
   show.restart(kB, {});
   show.run_for(1s);
@@ -112,7 +112,7 @@ TEST(Failover, AnEmptyDiskDoesNotTakeAPartnerThatIsStartingForEmptyToo) {
     show.restart(kB, {});
     show.run_for(5s);
     // Heartbeats wait in its socket meanwhile, and copies come later still.
-    show.cut(kA, {kB}, Paths::kTcp);
+    show.cut(kA, {kB}, Paths::kCopies);
     show.start(kA);
     show.machine(kA).frozen = 1;
     show.run_for(setting_up);
@@ -129,7 +129,7 @@ TEST(Failover, EvenAMomentFromBeforeItsInputIsWaitedForWhileAPartnerHasIt) {
   const Disk old = show.machine(kB).disk;
   show.run_for(400ms);
   show.machine(kA).unfed = show.machine(kA).full = 1;
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.restart(kA, show.machine(kA).disk);
   show.restart(kB, old);
   show.run_for(5s);
@@ -196,6 +196,21 @@ TEST(Failover, ARestartedOriginWaitsForAsLongAsAPartnerWithMoreInputIsCatchingUp
   }
 }
 
+TEST(Failover, AStandbyThatHasAllTheInputGoesFirstThoughEtcdWasDownForLong) {
+  for (Duration phase = 0ms; phase < 600ms; phase += 150ms) {
+    Show show;
+    show.open();
+    show.etcd.down = 1;
+    show.kill(kA);
+    show.run_for(10s + phase);
+    show.start(kA);
+    show.run_for(5s);
+    show.etcd.down = 0;
+    show.heal_and_check();
+    EXPECT_TRUE(show.holds_every_frame(kA)) << to_ms(phase);
+  }
+}
+
 // The election takes most of the 2 s that a restart is excused, so the next keyframe may come too late.
 TEST(Failover, AfterBothWereDownThePictureIsBackWithinTwoSecondsOfTheRestart) {
   for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
@@ -206,7 +221,7 @@ TEST(Failover, AfterBothWereDownThePictureIsBackWithinTwoSecondsOfTheRestart) {
     show.run_for(200ms);
     show.kill(kA);
     show.run_for(1s);
-    show.cut(kA, {kB}, Paths::kTcp);
+    show.cut(kA, {kB}, Paths::kCopies);
     show.start(kA);
     show.run_for(1200ms);
     ASSERT_FALSE(show.acts(kA) || show.acts(kB));
@@ -220,7 +235,7 @@ TEST(Failover, AfterBothWereDownThePictureIsBackWithinTwoSecondsOfTheRestart) {
 TEST(Failover, APartnerThatCannotCatchUpIsWaitedForOnlyWhileItKeepsItsInput) {
   Show show{{.length = 4min}};
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.restart(kB, {});
   show.run_for(3s);
   show.machine(kA).unfed = 1;
@@ -312,8 +327,8 @@ TEST(Failover, NumbersThatAreHandedOverGoOnFromTheirOwnLastFrameThoughAnotherVer
 TEST(Failover, ASegmentThatGoesWithItsOnlyDiskIsPublishedAgainFromTheStandbysInput) {
   Show show;
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
-  show.run_for(200ms);
+  show.cut(kA, {kB}, Paths::kCopies);
+  show.run_for(800ms);
   show.kill(kA);
   show.swap_disk(kA, {});
   ASSERT_GT(show.checkers.destroyed(), 0);
@@ -469,11 +484,23 @@ TEST(Failover, ServersThatWronglyShareARankAreCaughtOutAndSettleOnOne) {
 TEST(Failover, TheCheckersNoticeEachSabotage) {
   for (const auto& [sabotage, promise] : {std::pair{Sabotage::kDiskDropsCopies, Promise::kNothingLost},
                                           {Sabotage::kDiskDropsMarks, Promise::kExportWhole},
-                                          {Sabotage::kDiskHidesAge, Promise::kOnlyFitActs},
-                                          {Sabotage::kViewerTakesAll, Promise::kMomentOnce}}) {
+                                          {Sabotage::kDiskHidesAge, Promise::kOnlyFitActs}}) {
     std::uint64_t seed = 1;
     while (seed < 100 && !run_schedule(seed, sabotage)->checkers.violations().contains(promise)) ++seed;
     EXPECT_LT(seed, 100) << name_of(promise);
+  }
+}
+
+TEST(Failover, TheCheckersNoticeAMomentThatIsPlayedTwice) {
+  for (const Sabotage sabotage : {Sabotage::kNone, Sabotage::kViewerTakesAll}) {
+    Show show{{.input_lag = {0s, 2s}, .sabotage = sabotage}};
+    show.open();
+    // Both publish for a while, B from its later input.
+    show.cut(kA, {kB});
+    show.run_for(400ms);
+    show.cut(kA, {kEtcd});
+    show.run_for(8s);
+    EXPECT_EQ(show.checkers.violations().contains(Promise::kMomentOnce), sabotage != Sabotage::kNone);
   }
 }
 

@@ -11,7 +11,8 @@ TEST(Failover, ACopyThatCouldNotBeStoredLeavesTheArchiveMarked) {
   Show show{{.own_trackers = false, .latency = 10ms, .input_lag = {0s, 2s}}};
   show.start(kA);
   show.start(kB);
-  while (show.checkers.published() == 0) show.run_for(kStep);
+  while (show.machine(kA).disk.segments.empty()) show.run_for(kStep);
+  show.cut(kA, {kB}, Paths::kUdp);  // So only the copy tells B of the segment.
   show.machine(kB).full = 1;
   show.run_for(kStep);
   show.kill(kA);
@@ -66,7 +67,7 @@ TEST(Failover, AnEncoderThatSkipsFramesCostsNeitherAHandoverNorATakeover) {
   show.start(kB);
   skip_frames(5);
 
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   skip_frames(2);
   show.kill(kA);
   EXPECT_LT(skip_frames(2), 2s) << "its own input makes good what it could not copy";
@@ -102,7 +103,7 @@ TEST(Failover, AThirdServerIsMarkedBeforeItStoresWhatFollowsABreakThoughItWasLev
   show.cut(kA, {kB, kEtcd});
   show.run_for(300ms);
   ASSERT_FALSE(show.machine(kC).disk.incomplete);
-  show.cut(kA, {kC}, Paths::kTcp);
+  show.cut(kA, {kC}, Paths::kCopies);
   show.run_for(200ms);
   show.machine(kB).unfed = 0;
   show.ask(kB, Request::kForce);
@@ -134,7 +135,7 @@ TEST(Failover, AFirstOriginThatIsOutOfTouchWhenItsInputBeginsIsMarked) {
 TEST(Failover, TheLackOfAPartnersLastSegmentsIsNotForgottenWhenThatOneActsAgain) {
   Show show{{.input_lag = {0s, 2s}}};
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.run_for(100ms);
   show.ask(kB, Request::kForce);
   show.run_for(1500ms);
@@ -171,7 +172,7 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
 TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
   Show show{{.own_trackers = false}};
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.run_for(200ms);
   show.ask(kB, Request::kForce);
   show.run_for(5s);
@@ -182,7 +183,7 @@ TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
 TEST(Failover, AnArchiveIsMarkedUntilALateInputHasMadeGoodWhatADeadOriginNeverSent) {
   Show show{{.input_lag{0s, 2s}}};
   show.open();
-  show.cut(kA, {kB}, Paths::kTcp);
+  show.cut(kA, {kB}, Paths::kCopies);
   show.run_for(3s);
   show.kill(kA);
   show.run_for(1500ms);
