@@ -72,7 +72,7 @@ Address site_of(Address address) {
   constexpr std::array<std::uint8_t, 16> kV6Loopback = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   const bool v4 = address.is_v4();
   if (v4 ? address.ip[12] == 127 : address.ip == kV6Loopback) return address;
-  if (!v4) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
+  if (!v4) std::fill(address.ip.begin() + 6, address.ip.end(), 0);
   return {.ip = address.ip};
 }
 

@@ -38,7 +38,7 @@ struct Address {
 };
 
 // What one party can fill with endpoints for free, and so what limits apply to: an IPv4 address or an IPv6
-// /64. On loopback each port is a site, so that a whole mesh can run on one machine.
+// /48. On loopback each port is a site, so that a whole mesh can run on one machine.
 [[nodiscard]] Address site_of(Address address);
 
 }  // namespace mixcast

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxMuted = 128;
 std::uint32_t key_of(const Address& address) {
   if (address.is_v4()) return address.v4_ip();
   Reader in{address.ip};
-  return static_cast<std::uint32_t>(read_big_endian(in, 4) ^ read_big_endian(in, 4));
+  return static_cast<std::uint32_t>(read_big_endian(in, 4) ^ read_big_endian(in, 2));
 }
 
 }  // namespace
@@ -33,20 +33,21 @@ void HandshakeFilter::unmute_the_due() {
 }
 
 void HandshakeFilter::attach() const {
-  constexpr std::uint32_t kPayload = 8, kHandshake = 0x8000'0000;
+  constexpr std::uint32_t kPayload = 8, kHandshake = 0x8000;
   constexpr auto kIp = static_cast<std::uint32_t>(SKF_NET_OFF);
   constexpr sock_filter kPass = BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), kDrop = BPF_STMT(BPF_RET | BPF_K, 0);
   std::vector<sock_filter> program = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kPayload),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPayload),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kHandshake, 1, 0),
       kPass,
       // An IPv4 header has the source at byte 12, and an IPv6 header at byte 8.
-      BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIp),
-      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x60, 0, 2),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, 0x60, 2, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIp + 12),
+      BPF_STMT(BPF_JMP | BPF_JA, 4),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIp + 8),
       BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kIp + 12),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kIp + 12),
       BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
   };
   for (const auto& [key, until] : muted_until_)

@@ -26,7 +26,7 @@ class HandshakeFilter {
 
   std::vector<Fd> sockets_;
   std::mutex mutex_;
-  std::map<std::uint32_t, Instant> muted_until_;  // By the IPv4 address, or both halves of the /64 xored.
+  std::map<std::uint32_t, Instant> muted_until_;  // By the IPv4 address, or both words of the /48 xored.
 };
 
 }  // namespace mixcast::ingest

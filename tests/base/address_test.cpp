@@ -17,5 +17,11 @@ TEST(Address, RefusesWhatIsNotAnAddressAndAPort) {
   }
 }
 
+TEST(Address, OneCustomersIpv6NetworksAreOneSite) {
+  const auto site = [](const char* text) { return site_of(Address::parse(text).value()); };
+  EXPECT_EQ(site("[2001:db8:1:2::7]:1"), site("[2001:db8:1:ff00::8]:2"));
+  EXPECT_NE(site("[2001:db8:1:2::7]:1"), site("[2001:db8:2:2::7]:1"));
+}
+
 }  // namespace
 }  // namespace mixcast

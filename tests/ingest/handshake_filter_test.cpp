@@ -36,7 +36,7 @@ void expect_only_its_handshakes_dropped(const char* port_at, const char* muted, 
   limit_silence(port, 5s);
 
   filter.mute(*Address::parse(muted));
-  send_from(housemate, {0x80, 0, 0, 0, 1});
+  send_from(housemate, {0x80, 0, 0, 7, 1});
   send_from(housemate, {0, 0, 0, 0, 2});
   EXPECT_EQ(receive(), (Bytes{0, 0, 0, 0, 2}));
   send_from(other, {0x80, 0, 0, 0, 3});
@@ -48,8 +48,8 @@ TEST(HandshakeFilter, DropsOnlyTheHandshakesOfAMutedSite) {
 }
 
 TEST(HandshakeFilter, AlsoOverIpv6) {
-  expect_only_its_handshakes_dropped("[::1]:0", "[2001:db8:1:2::7]:1", "[2001:db8:1:2:3::8]:0",
-                                     "[2001:db8:1:3::7]:0");
+  expect_only_its_handshakes_dropped("[::1]:0", "[2001:db8:1:2::7]:1", "[2001:db8:1:3::8]:0",
+                                     "[2001:db8:2:2::7]:0");
 }
 
 }  // namespace
