@@ -42,9 +42,12 @@ Result<> FlvRemuxer::add_video(std::int64_t dts_ms, Reader in) {
   const int kind = in.u8();
   const std::int32_t reorder_ms = static_cast<std::int32_t>(read_big_endian(in, 3) << 8) >> 8;
   if (kind == kConfig) read_avc_config(in);
-  if (kind != kFrame) return {};
-  if (const auto unit = access_unit(in, frame_type == kKeyframe))
+  if (kind != kFrame || in.remaining() == 0) return {};
+  if (const auto unit = access_unit(in, frame_type == kKeyframe)) {
     muxer_.add_picture({dts_ms, dts_ms + reorder_ms, frame_type == kKeyframe, *unit});
+  } else {
+    ++left_out_;
+  }
   return {};
 }
 
@@ -62,7 +65,6 @@ void FlvRemuxer::read_avc_config(Reader in) {
 
 // Every keyframe gets the parameter sets, since playback may start at any.
 std::optional<Bytes> FlvRemuxer::access_unit(Reader in, bool keyframe) const {
-  if (in.remaining() == 0) return std::nullopt;
   Bytes unit;
   append_nal(unit, kAnyPictureFollows);
   if (keyframe) unit.insert(unit.end(), parameter_sets_.begin(), parameter_sets_.end());
@@ -80,28 +82,42 @@ Result<> FlvRemuxer::add_sound(std::int64_t pts_ms, Reader in) {
   if (codec == kMp3) {
     muxer_.add_sound(pts_ms, in.bytes(in.remaining()));
   } else if (in.u8() == kConfig) {
-    read_aac_config(in);
+    return read_aac_config(in);
   } else {
     add_aac(pts_ms, in.bytes(in.remaining()));
   }
   return {};
 }
 
-// An AudioSpecificConfig. ADTS can name only the first four object types. HE-AAC goes as LC at the core's
-// rate, and decoders find its extension by themselves.
-void FlvRemuxer::read_aac_config(Reader in) {
-  constexpr std::uint64_t kLowComplexity = 2;
+// An AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1), of which ADTS can state only the usual ones. HE-AAC goes
+// as its core, and decoders find the extension by themselves.
+Result<> FlvRemuxer::read_aac_config(Reader in) {
   constexpr std::uint64_t kSyncAndFullness = 0xff'f100'0000'1ffc;
-  const std::uint64_t config = read_big_endian(in, 2);
-  if (!in.ok()) return;
-  const std::uint64_t type = config >> 11;
-  const std::uint64_t profile = (type >= 1 && type <= 4 ? type : kLowComplexity) - 1;
-  adts_header_ = kSyncAndFullness | profile << 38 | (config >> 7 & 15) << 34 | (config >> 3 & 7) << 30;
+  constexpr std::uint64_t kHighEfficiency = 5, kHighEfficiency2 = 29, kLastRate = 12;
+  if (in.remaining() < 2) return {};
+  const std::size_t size = std::min<std::size_t>(in.remaining(), 8);
+  std::uint64_t rest = read_big_endian(in, size) << 8 * (8 - size);
+  const auto bits = [&](int count) { return std::exchange(rest, rest << count) >> (64 - count); };
+  std::uint64_t type = bits(5);
+  const std::uint64_t rate = bits(4);
+  const std::uint64_t channels = bits(4);
+  if (rate <= kLastRate && (type == kHighEfficiency || type == kHighEfficiency2)) {
+    if (bits(4) == 15) bits(24);  // The extension's rate.
+    type = bits(5);
+  }
+  const bool short_frames = bits(1) != 0;
+  if (type < 1 || type > 4 || rate > kLastRate || short_frames)
+    return fail("its kind of AAC cannot be carried; send AAC-LC at 44.1 or 48 kHz");
+  if (channels < 1 || channels > 7)
+    return fail("its layout of sound channels cannot be carried; send mono, stereo or plain 5.1");
+  adts_header_ = kSyncAndFullness | (type - 1) << 38 | rate << 34 | channels << 30;
+  return {};
 }
 
 void FlvRemuxer::add_aac(std::int64_t pts_ms, ByteView frame) {
   const std::size_t length = kAdtsBytes + frame.size();
-  if (!adts_header_ || frame.empty() || length > kMaxAdtsFrame) return;
+  if (frame.empty()) return;
+  if (!adts_header_ || length > kMaxAdtsFrame) return void(++left_out_);
   Bytes framed;
   append_big_endian(framed, *adts_header_ | length << 13, kAdtsBytes);
   framed.insert(framed.end(), frame.begin(), frame.end());

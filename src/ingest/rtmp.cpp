@@ -51,11 +51,22 @@ bool same_secret(const std::string& given, const std::string& wanted) {
 
 void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
   FlvRemuxer remuxer;
+  Instant next_report = kLongAgo;
+  const auto tell_of_malformed = [&] {
+    const int count = remuxer.take_left_out();
+    if (count == 0) return;
+    tell(fmt::format("left out {} malformed frame(s) of {}", count, who));
+    next_report = host_now() + 10s;
+  };
   while (const auto message = session.read_media()) {
     const auto packets = remuxer.remux(*message);
     if (!packets) return tell_refusal(who, packets.error());
     turn.write(*packets);
+    if (host_now() >= next_report) tell_of_malformed();
   }
+  tell_of_malformed();
+  if (const auto& why = session.breakage())
+    tell(fmt::format("lost {} ({}), and with it what it had not yet delivered", who, *why));
 }
 
 void serve(Fd caller, const std::string& who, const std::string& stream_key, Stage& stage,

@@ -126,14 +126,20 @@ bool RtmpSession::shake_hands() {
 std::optional<RtmpMessage> RtmpSession::read() {
   std::array<std::uint8_t, 16'384> buffer;
   for (;;) {
-    if (auto message = chunks_.poll_message()) return message;
+    if (auto message = chunks_.poll_message()) {
+      Reader body{message->body};
+      if (message->type == RtmpMessage::kWindowSize) window_ = read_big_endian(body, 4);
+      return message;
+    }
     const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
+    if (count < 0) breakage_ = errno == EAGAIN ? "it fell silent" : std::generic_category().message(errno);
     if (count <= 0) return std::nullopt;
     acknowledge_at_once(socket_);
     received_ += count;
     if (!trusted_ && received_ > kMaxUntrustedBytes) return std::nullopt;
-    // Some encoders stop unless their bytes are acknowledged.
-    if (received_ - acknowledged_ >= kWindowBytes / 2)
+    // Only for an encoder that has asked. One that has closed may still have seconds of video in its kernel,
+    // which throws that away as soon as we send anything.
+    if (window_ > 0 && received_ - acknowledged_ >= window_ / 2)
       send_number(RtmpMessage::kAcknowledgement, acknowledged_ = received_);
     chunks_.feed(ByteView{buffer}.first(count));
   }

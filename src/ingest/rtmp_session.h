@@ -23,6 +23,8 @@ class RtmpSession {
 
   // The next audio or video message, or nothing once the encoder is gone.
   [[nodiscard]] std::optional<RtmpMessage> read_media();
+  // Why the connection ended, unless the encoder closed it.
+  [[nodiscard]] const std::optional<std::string>& breakage() const { return breakage_; }
 
  private:
   bool shake_hands();
@@ -34,6 +36,8 @@ class RtmpSession {
   RtmpChunkReader chunks_;
   std::uint64_t received_ = 0;
   std::uint64_t acknowledged_ = 0;
+  std::uint64_t window_ = 0;  // The encoder expects an acknowledgement within so many bytes.
+  std::optional<std::string> breakage_;
   bool trusted_ = false;
 };
 

@@ -78,8 +78,23 @@ TEST_F(Remuxing, LeavesOutAFrameThatIsCutShortAndRefusesOtherCodecs) {
   video(0, {0x27, 1, 0, 0, 0, 0, 0, 0, 9, 0x41});
 
   EXPECT_TRUE(out.empty());
+  EXPECT_EQ(remuxer.take_left_out(), 1);
   EXPECT_FALSE(remuxer.remux({RtmpMessage::kVideo, 0, {0x90, 'h', 'v', 'c', '1'}}));
   EXPECT_FALSE(remuxer.remux({RtmpMessage::kAudio, 0, {0xb2, 0}}));
+}
+
+TEST_F(Remuxing, RefusesAacThatAnAdtsHeaderCannotState) {
+  const auto takes = [&](Bytes config) {
+    config.insert(config.begin(), {0xaf, 0});
+    return remuxer.remux({RtmpMessage::kAudio, 0, config}).has_value();
+  };
+  EXPECT_TRUE(takes({0x11, 0xb0}));                     // Plain 5.1.
+  EXPECT_TRUE(takes({0x2b, 0x11, 0x88, 0}));            // HE-AAC.
+  EXPECT_FALSE(takes({0x11, 0x80, 0x04, 0xc8, 0x44}));  // A layout that is spelt out.
+  EXPECT_FALSE(takes({0x11, 0xe0}));                    // Layout 12.
+  EXPECT_FALSE(takes({0x17, 0x80, 0x5d, 0xc0, 0x10}));  // A rate that is spelt out.
+  EXPECT_FALSE(takes({0x11, 0x94}));                    // Frames of 960 samples.
+  EXPECT_FALSE(takes({0xb9, 0x90}));                    // AAC-LD.
 }
 
 }  // namespace
