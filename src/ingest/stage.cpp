@@ -7,6 +7,7 @@ namespace mixcast::ingest {
 namespace {
 
 constexpr std::string_view kTaken = "another encoder is already publishing";
+constexpr Duration kTimeToWake = 200ms;
 
 bool begins_with_packet(ByteView bytes) {
   return bytes[0] == kTsSyncByte && (bytes.size() == kTsPacketBytes || bytes[kTsPacketBytes] == kTsSyncByte);
@@ -48,12 +49,13 @@ Stage::Turn::~Turn() {
 }
 
 void Stage::Turn::write(ByteView bytes) {
-  heard_ = host_now();
+  heard_ = kNever;
   partial_.insert(partial_.end(), bytes.begin(), bytes.end());
   const std::size_t before = partial_.size();
   const Bytes packets = take_whole_packets(partial_);
   junk_bytes_ += before - packets.size() - partial_.size();
   write_all(STDOUT_FILENO, packets);
+  heard_ = host_now();
   if (heard_.load() >= next_junk_report_) tell_of_junk();
 }
 
@@ -64,7 +66,10 @@ void Stage::Turn::tell_of_junk() {
                    who_));
 }
 
-Duration Stage::Turn::silence() const { return host_now() - heard_.load(); }
+Duration Stage::Turn::silence() const {
+  const Instant now = host_now();
+  return now - std::min(heard_.load(), now);
+}
 
 void Stage::wait_while_faltering() {
   std::unique_lock lock{mutex_};
@@ -73,6 +78,8 @@ void Stage::wait_while_faltering() {
 
 std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
   std::unique_lock lock{mutex_};
+  // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
+  if (turn_ != nullptr && turn_->must_yield()) freed_.wait_for(lock, kTimeToWake);
   if (turn_ != nullptr && turn_->must_yield()) {
     turn_->hang_up_();
     freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });

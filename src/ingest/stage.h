@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -35,12 +36,15 @@ class Stage {
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
+    // What may yet become a packet, for the same sender's next turn.
+    [[nodiscard]] Bytes take_partial() { return std::exchange(partial_, {}); }
     // The encoder has hung up, and what it sent is still being written. The next one waits for that.
     void note_leaving() { leaving_ = true; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
     friend Stage;
+    // Time that we spend waiting for the origin to read is not the encoder's.
     [[nodiscard]] Duration silence() const;
     [[nodiscard]] bool falters() const { return leaving_ || silence() >= kFalteringAfterSilence; }
     [[nodiscard]] bool must_yield() const { return silent() && !leaving_; }
@@ -49,7 +53,7 @@ class Stage {
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
-    std::atomic<Instant> heard_;
+    std::atomic<Instant> heard_;  // kNever during a write.
     std::atomic<bool> leaving_ = false;
     Bytes partial_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.

@@ -18,19 +18,23 @@ class UdpPublisher {
         return;
       }
       turn_ = std::move(turn);
-      sender_ = from;
+      if (std::exchange(sender_, from) == from) turn_->write(partial_);
     }
     turn_->write(datagram);
   }
 
   void drop_if_silent() {
-    if (turn_ && turn_->silent()) turn_.reset();
+    if (!turn_ || !turn_->silent()) return;
+    partial_ = turn_->take_partial();
+    turn_.reset();
   }
+  [[nodiscard]] const Address& sender() const { return sender_; }
 
  private:
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
+  Bytes partial_;  // Of its last turn. Datagrams need not end where packets do.
   Instant next_claim_;
 };
 
@@ -42,7 +46,9 @@ class UdpPublisher {
     SocketAddress from{};
     socklen_t from_size = sizeof from;
     const ssize_t size = recvfrom(port.get(), buffer.data(), buffer.size(), 0, &from.any, &from_size);
-    publisher.drop_if_silent();
+    // After a pause of ours, the publisher's datagrams may still be waiting.
+    const bool none_waits = recv(port.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0;
+    if (none_waits && (size < 0 || to_address(from) != publisher.sender())) publisher.drop_if_silent();
     if (size > 0) publisher.receive(to_address(from), ByteView{buffer}.first(static_cast<std::size_t>(size)));
   }
 }

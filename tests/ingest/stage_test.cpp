@@ -1,0 +1,33 @@
+#include "ingest/stage.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "os/pipe.h"
+#include "tests/support/packets.h"
+
+namespace mixcast::ingest {
+namespace {
+
+TEST(Stage, AnEncoderThatWaitsForTheOriginIsNotSilent) {
+  const Fd output{dup(STDOUT_FILENO)};
+  const Pipe origin = Pipe::open();
+  dup2(origin.writing.get(), STDOUT_FILENO);
+  Stage stage;
+  bool hung_up = false;
+  const auto first = stage.claim("the first", [&] { hung_up = true; });
+  Bytes video = testing::frame(1000);  // More than the pipe holds.
+  std::jthread encoder{[&first, video] { first->write(video); }};
+  std::this_thread::sleep_for(kYieldAfterSilence + 200ms);
+
+  std::ignore = stage.claim("a spare", [] {});
+
+  for (std::size_t left = video.size(); left > 0;) left -= read(origin.reading.get(), video.data(), left);
+  encoder.join();
+  dup2(output.get(), STDOUT_FILENO);
+  EXPECT_FALSE(hung_up);
+}
+
+}  // namespace
+}  // namespace mixcast::ingest
