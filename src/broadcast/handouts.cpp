@@ -35,7 +35,8 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     add("OBS server", "/live", "");
     handouts.push_back({"OBS stream key", key, key});
   }
-  if (source.kind == "srt") add("SRT address", "?passphrase=" + key, key);
+  if (source.kind == "srt")
+    add("SRT address", fmt::format("?passphrase={}&streamid={}", key, identity.stream_id), key);
   if (source.kind == "udp") add("UDP address", "?pkt_size=1316", "");
 }
 

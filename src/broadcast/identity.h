@@ -11,6 +11,7 @@ namespace mixcast {
 struct Identity {
   EventKey key;
   std::string stream_key;
+  std::string stream_id;  // It keeps an SRT encoder apart from strangers who flood the port.
   std::string control_token;
   std::string host;  // As in the link.
   Address address;   // Ours, as viewers reach it.

@@ -15,7 +15,8 @@ namespace mixcast {
 class Intake {
  public:
   // Returns once the sources' ports are open.
-  static Result<Intake> start(const std::vector<Source>& sources, const std::string& stream_key);
+  static Result<Intake> start(const std::vector<Source>& sources, const std::string& stream_key,
+                              const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.

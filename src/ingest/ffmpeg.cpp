@@ -1,6 +1,11 @@
 #include "ingest/ffmpeg.h"
 
+#include <filesystem>
 #include <sstream>
+
+#include "ingest/stage.h"
+#include "os/child.h"
+#include "os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -44,19 +49,61 @@ std::string clock_filter() {
          "settb=1/30,setpts=N";
 }
 
-}  // namespace
-
-Command play_file(const std::string& path) {
-  return ffmpeg({{"-re", "-i", "file:" + path}, split("-map 0:v:0? -map 0:a:0? -c copy"), to_stdout()});
+// Until its writers have gone.
+void for_each_line(Pipe pipe, const auto& visit) {
+  pipe.writing = {};
+  std::string line;
+  for (char letter = 0; TEMP_FAILURE_RETRY(read(pipe.reading.get(), &letter, 1)) == 1;)
+    letter == '\n' ? visit(std::exchange(line, {})) : line.push_back(letter);
 }
 
-Command test_pattern() {
-  return ffmpeg({split("-re -f lavfi -i testsrc2=size=960x576:rate=30"),
-                 split("-re -f lavfi -i sine=frequency=220:beep_factor=4:sample_rate=48000"),
-                 {"-vf", clock_filter()},
-                 split("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30"),
-                 split("-b:v 1800k -maxrate 1800k -bufsize 600k -c:a aac -b:a 64k"),
-                 to_stdout()});
+// Such a file may have H.264's parameter sets only in its header. A pipe cannot be read twice.
+bool is_avc(const std::string& path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return false;
+  Pipe answer = Pipe::open();
+  Command probe{
+      .words = split("ffprobe -v quiet -select_streams v:0 -show_entries stream=is_avc -of csv=p=0"),
+      .output = answer.writing.get()};
+  probe.words.push_back("file:" + path);
+  const auto child = Child::start(probe);
+  bool avc = false;
+  for_each_line(std::move(answer), [&](const std::string& line) { avc = avc || line.starts_with("true"); });
+  return avc;
+}
+
+// FFmpeg takes a read error for the end of `input`, and exits with 0. It only names the input in its log.
+Result<> run_to_end(Command ffmpeg, const std::string& input = "lavfi") {
+  Pipe log = Pipe::open();
+  ffmpeg.errors = log.writing.get();
+  return Child::start(ffmpeg).and_then([&](Child child) -> Result<> {
+    tell("ready: playing the input");
+    bool unreadable = false;
+    for_each_line(std::move(log), [&](const std::string& line) {
+      unreadable = unreadable || line.starts_with(input + ": ");
+      tell(line);
+    });
+    if (!child.wait().ok() || unreadable) return fail("FFmpeg could not play the input");
+    return {};
+  });
+}
+
+}  // namespace
+
+Result<> play_file(const std::string& path) {
+  // By itself FFmpeg repeats the parameter sets only at IDR frames, but viewers start at any keyframe.
+  const Words headers = is_avc(path) ? split("-bsf:v h264_mp4toannexb,dump_extra") : Words{};
+  const std::string input = "file:" + path;
+  return run_to_end(
+      ffmpeg({{"-re", "-i", input}, split("-map 0:v:0? -map 0:a:0? -c copy"), headers, to_stdout()}), input);
+}
+
+Result<> play_test_pattern() {
+  return run_to_end(ffmpeg({split("-re -f lavfi -i testsrc2=size=960x576:rate=30"),
+                            split("-re -f lavfi -i sine=frequency=220:beep_factor=4:sample_rate=48000"),
+                            {"-vf", clock_filter()},
+                            split("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30"),
+                            split("-b:v 1800k -maxrate 1800k -bufsize 600k -c:a aac -b:a 64k"),
+                            to_stdout()}));
 }
 
 }  // namespace mixcast::ingest

@@ -14,20 +14,13 @@ using Words = std::span<const std::string>;
 
 constexpr std::string_view kUsage = "usage: mixcast-ingest test | file PATH | {rtmp|srt|udp} IP:PORT ...";
 
-Result<> run_to_end(const Command& ffmpeg) {
-  return Child::start(ffmpeg).and_then([](Child child) -> Result<> {
-    tell("ready: playing the input");
-    if (!child.wait().ok()) return fail("FFmpeg could not play the input");
-    return {};
-  });
-}
-
 Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
   if (protocol == "udp") return listen_udp(address, stage);
   const char* key = std::getenv("MIXCAST_STREAM_KEY");
   if (key == nullptr || *key == '\0') return fail("MIXCAST_STREAM_KEY is not set");
   if (protocol == "rtmp") return listen_rtmp(address, key, stage);
-  if (protocol == "srt") return listen_srt(address, key, stage);
+  const char* id = std::getenv("MIXCAST_STREAM_ID");
+  if (protocol == "srt") return listen_srt(address, key, id != nullptr ? id : "", stage);
   return fail("{}", kUsage);
 }
 
@@ -45,8 +38,8 @@ Result<> serve_encoders(Words words) {
 }
 
 Result<> run(Words words) {
-  if (words.size() == 1 && words[0] == "test") return run_to_end(test_pattern());
-  if (words.size() == 2 && words[0] == "file") return run_to_end(play_file(words[1]));
+  if (words.size() == 1 && words[0] == "test") return play_test_pattern();
+  if (words.size() == 2 && words[0] == "file") return play_file(words[1]);
   if (words.empty() || words.size() % 2 != 0) return fail("{}", kUsage);
   return serve_encoders(words);
 }

@@ -47,7 +47,7 @@ test("RTMP, SRT and UDP in turn under one link, with intruders refused", () =>
     const finish = await gatherAudience(show);
 
     assert.notEqual(await publish("short.ts", `${server}/wrong-${key}`), 0);
-    assert.notEqual(await publish("short.ts", `${srt}-wrong`), 0);
+    assert.notEqual(await publish("short.ts", srt.replace("passphrase=", "passphrase=wrong-")), 0);
     await origin.says(/refused RTMP .*wrong stream key[^]*refused an SRT caller: wrong passphrase/);
 
     const first = publish("long.ts", `${server}/${key}`);

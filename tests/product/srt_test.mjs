@@ -14,22 +14,21 @@ const word = (value) => hex(value.toString(16).padStart(8, "0"));
 const packets = (name, count) => Array.from({ length: count }, (_, n) => `G${name} ${n}`.padEnd(188));
 
 async function listen(show) {
-  const env = { ...process.env, MIXCAST_STREAM_KEY: KEY };
+  const env = { ...process.env, MIXCAST_STREAM_KEY: KEY, MIXCAST_STREAM_ID: "ours" };
   const ingest = show.run(`${MIXCAST}-ingest`, ["srt", `${show.origin}:${PORT}`], { env });
   await ingest.says(/ready/);
   return ingest;
 }
 
 async function openUdp(show, host = show.newHost()) {
-  const socket = createSocket("udp4").bind(PORT, host);
-  show.atEnd(() => socket.close());
+  const socket = createSocket("udp4").bind(0, host).unref();
   await once(socket, "listening");
   return socket;
 }
 
 // Sends 100 packets a second, and closes when all have been acknowledged. `meanwhile` is told how many have been sent.
-async function publish(show, host, sent, options = "", meanwhile = () => {}) {
-  const url = `srt://${host}:${PORT}?passphrase=${KEY}&linger=30${options}`;
+async function publish(show, { address = show.origin, port = PORT }, sent, options = "", meanwhile = () => {}) {
+  const url = `srt://${address}:${port}?passphrase=${KEY}&linger=30${options}`;
   const words = `-f data -raw_packet_size 188 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`;
   const encoder = show.ffmpeg(words);
   encoder.child.stdin.on("error", () => {});
@@ -59,8 +58,8 @@ const STRANGERS = {
 };
 
 // Calls, and if it is answered, sends video in the clear.
-async function intrude(show, [kind, blocks]) {
-  const socket = await openUdp(show);
+async function intrude(show, [kind, blocks], host) {
+  const socket = await openUdp(show, host);
   const send = (bytes) => socket.send(bytes, PORT, show.origin);
   const exchange = (start, step, cookie, rest = "") => {
     send(hex(`80000000 ${"00".repeat(12)} ${start} 000003e8 000005dc 00002000 ${step} 0000004d ${cookie} ${"00".repeat(16)} ${rest}`));
@@ -83,10 +82,24 @@ for (const [way, handshake] of Object.entries(STRANGERS)) {
       const ingest = await listen(show);
       await intrude(show, handshake);
       assert.doesNotMatch(ingest.err, /is publishing/);
-      await publish(show, show.origin, packets("true", 20));
+      await publish(show, {}, packets("true", 20));
       await assertOutput(ingest, 1, packets("true", 20));
     }));
 }
+
+test("callers from many addresses do not keep out an encoder that has the stream id", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const calls = [];
+    const call = () => intrude(show, STRANGERS["no key"], `127.1.${calls.length >> 7}.${1 + (calls.length & 127)}`).catch(() => {});
+    const flood = setInterval(() => calls.length < 900 && calls.push(call()), 5);
+    show.atEnd(() => (clearInterval(flood), Promise.all(calls)));
+    await until("the flood is under way", () => calls.length > 200);
+    for (let turn = 1; turn <= 3; ++turn) {
+      await publish(show, {}, packets("true", 5), "&streamid=ours");
+      await assertOutput(ingest, turn, Array(turn).fill(packets("true", 5)).flat());
+    }
+  }));
 
 // Stands between the encoder and the port. `change` gets each datagram of the encoder's, and returns what is passed on.
 async function interpose(show, change) {
@@ -97,7 +110,7 @@ async function interpose(show, change) {
     if (!back) encoder = from;
     for (const each of back ? [bytes] : change(bytes)) socket.send(each, ...(back ? [encoder.port, encoder.address] : [PORT, show.origin]));
   });
-  return socket.address().address;
+  return socket.address();
 }
 
 test("data in the clear is not taken into an encoder's session", () =>
@@ -129,7 +142,7 @@ test("a close loses nothing that waits out the latency, and the next encoder is 
   Show.of(async (show) => {
     const ingest = await listen(show);
     const [first, second] = [packets("first", 250), packets("second", 50)];
-    await publish(show, show.origin, first, "&latency=2000000");
-    await publish(show, show.origin, second);
+    await publish(show, {}, first, "&latency=2000000");
+    await publish(show, {}, second);
     await assertOutput(ingest, 2, [...first, ...second]);
   }));

@@ -1,0 +1,13 @@
+# Forged calls kept an SRT encoder out
+
+**How it showed.** Under 100 forged calls a second, the encoder got in 1 to 3 times of 10.
+
+**Cause.** libsrt's cookie holds no secret, so forged addresses passed for proven ones and used up the 20 calls a second.
+
+**Fix.** The printed address has a `streamid` that is derived from the event's key. Callers who give it have an allowance of their own.
+
+**Test.** `tests/product/srt_test.mjs`, "callers from many addresses".
+
+**Found by.** An outside review.
+
+**Cost.** The address now needs quotes in a shell. Without the `streamid` it works as before, and can be crowded out as before.

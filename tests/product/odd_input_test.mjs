@@ -1,0 +1,53 @@
+// Inputs that are unusual or fail. mixcast-ingest runs alone.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { openSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { MIXCAST, Show, until } from "./harness.mjs";
+
+const INGEST = `${MIXCAST}-ingest`;
+
+test("a packet that a silence splits between two datagrams is kept, and junk is counted", () =>
+  Show.of(async (show) => {
+    const ingest = show.run(INGEST, ["udp", `${show.origin}:9000`]);
+    await ingest.says(/ready/);
+    const socket = createSocket("udp4");
+    show.atEnd(() => socket.close());
+    const stream = ["a", "b", "c"].map((letter) => "G".padEnd(188, letter)).join("");
+    socket.send(stream.slice(0, 300), 9000, show.origin);
+    await ingest.says(/has stopped/);
+    for (const datagram of [stream.slice(300), "x".repeat(500) + stream]) socket.send(datagram, 9000, show.origin);
+    await ingest.says(/left out 500 bytes/);
+    await until("all has come", () => ingest.out === stream + stream);
+  }));
+
+test("a read error in a file is not its end", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 4);
+    const failing = `#include <errno.h>
+      #include <sys/syscall.h>
+      #include <unistd.h>
+      ssize_t read(int fd, void* to, size_t size) {
+        return lseek(fd, 0, SEEK_CUR) / 65536 == 2 ? (errno = EIO, -1) : syscall(SYS_read, fd, to, size);
+      }`;
+    execFileSync("cc", "-shared -fPIC -o failing.so -x c -".split(" "), { cwd: show.folder, input: failing });
+    const script = `#!/bin/sh\nPATH='${process.env.PATH}' LD_PRELOAD=./failing.so exec ffmpeg "$@"`;
+    writeFileSync(join(show.folder, "ffmpeg"), script, { mode: 0o755 });
+    const ingest = show.run(INGEST, ["file", "clip.ts"], { env: { ...process.env, PATH: `.:${process.env.PATH}` } });
+    assert.equal(await ingest.exited, 1);
+    assert.match(ingest.err, /Input.output error/);
+    assert.ok(ingest.out.length > 0);
+  }));
+
+test("a file with open GOPs can be joined at a later keyframe", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.mp4", 3, 30, "-x264-params open-gop=1");
+    const stdio = ["ignore", openSync(join(show.folder, "all.ts"), "w"), "pipe"];
+    assert.equal(await show.run(INGEST, ["file", "clip.mp4"], { stdio }).exited, 0);
+    assert.deepEqual((await show.decode("all.ts")).video, (await show.decode("clip.mp4")).video);
+    writeFileSync(join(show.folder, "late.ts"), readFileSync(join(show.folder, "all.ts")).subarray(100 * 188));
+    assert.ok((await show.decode("late.ts")).video.length >= 50);
+  }));
