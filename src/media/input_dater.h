@@ -18,7 +18,8 @@ namespace mixcast {
 // comes for a while they are *retracted*, and that input was born when it was read.
 class InputDater {
  public:
-  explicit InputDater(Instant now) : last_look_(now) {}
+  // `since`: from when input may have waited unread.
+  explicit InputDater(Instant since) : last_look_(since) {}
 
   // Before each read, and at next_look() even if there is nothing to read.
   void look(Instant now, bool found);
@@ -41,10 +42,10 @@ class InputDater {
     std::optional<Duration> source_stall;
   };
 
-  void handle_frame(std::optional<std::int64_t> dts);
+  void handle_frame(std::optional<std::int64_t> dts, Duration silence);
+  void suspect_stall(Duration silence, Duration expected);
   void date_backlog(Duration step);
   void end_backlog();
-  [[nodiscard]] bool is_source_stall(Duration gap, const StreamClock::Step& step) const;
 
   VideoFinder video_;
   StreamClock stream_clock_;
@@ -52,6 +53,7 @@ class InputDater {
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.
   Instant last_frame_read_ = kLongAgo;
+  Instant last_video_read_ = kLongAgo;
   Duration usual_gap_ = 500ms;  // Between writes. Some sources write many frames at a time.
   std::optional<Backlog> backlog_;
   bool retracted_ = false;

@@ -137,5 +137,55 @@ TEST(InputDater, AFileIsNeverDatedAheadOfTheClock) {
   }
 }
 
+// Packets come at the given pace, from the first of a frame on.
+struct PacedSource {
+  PacedSource() {
+    write(tables(), 0ms);
+    for (int i = 0; i < 50; ++i, now += 40ms) write(next_frame(1), 0ms);
+  }
+  Bytes next_frame(int packets) { return frame(packets, false, 40ms * frames++); }
+  void write(ByteView bytes, Duration pace) {
+    for (; !bytes.empty(); bytes = bytes.subspan(kTsPacketBytes), now += pace) {
+      dater.look(now, true);
+      births.push_back(dater.date(now, TsPacket{bytes.first(kTsPacketBytes)}));
+    }
+  }
+
+  Instant now{1h};
+  InputDater dater{now};
+  int frames = 0;
+  std::vector<Instant> births;
+};
+
+TEST(InputDater, AKeyframeThatComesAtAConstantRateIsNoStall) {
+  PacedSource source;
+  source.write(source.next_frame(400), 1ms);
+  for (int i = 0; i < 20; ++i) source.write(source.next_frame(10), 1ms);
+
+  EXPECT_TRUE(std::ranges::is_sorted(source.births));
+  EXPECT_EQ(source.dater.take_stall(), std::nullopt);
+}
+
+// The origin lets no birth fall, so a young rest would make all of the backlog behind it young.
+TEST(InputDater, TheRestOfAFrameThatAStallHeldUpIsAsOldAsItsBeginning) {
+  PacedSource source;
+  const Bytes frame = source.next_frame(4);
+  source.write(ByteView{frame}.first(2 * kTsPacketBytes), 0ms);
+  const Instant begun = source.now;
+  while (source.now < begun + 3s) source.dater.look(source.now += 50ms, false);
+  source.write(ByteView{frame}.subspan(2 * kTsPacketBytes), 1ms);
+
+  EXPECT_EQ(source.births.back(), begun);
+}
+
+TEST(InputDater, ASourceThatBeginsAfterASlowStartIsLive) {
+  Instant now{1h};
+  InputDater dater{now - 8s};
+  dater.look(now, false);
+  dater.look(now += 10ms, true);
+
+  EXPECT_EQ(dater.date(now, TsPacket{frame(1, true)}), now);
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "net/udp_socket.h"
+#include "recording/recording.h"
 #include "tests/system/stage.h"
 
 namespace mixcast::testing {
@@ -59,6 +60,21 @@ TEST_F(Playing, AStuckPlayerGetsASkipAndThenLiveVideo) {
   EXPECT_EQ(viewer.wait(), 0);
   read_available(player.reading, output);
   expect_exact(viewer, output);
+}
+
+TEST_F(Playing, InputThatWaitedForASlowStartIsDatedWhenItCame) {
+  const EventTime started = wall_clock();
+  Program& origin = start_origin({"sh", "-c", R"(sleep 4; exec "$@")", "sh"});
+  ASSERT_TRUE(run_until([&] { return !origin.events("published").empty(); }));
+  origin.signal(SIGTERM);
+  ASSERT_EQ(origin.wait(), 0);
+
+  EventTime first = EventTime::max();
+  ASSERT_TRUE(Recording::open(data).value().play([&](const Segment& segment) -> Result<> {
+    first = std::min(first, segment.born);
+    return {};
+  }));
+  EXPECT_LT(first, started + 2s);
 }
 
 TEST_F(Playing, APausedViewerPlaysNothingOld) {
