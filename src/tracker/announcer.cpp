@@ -314,10 +314,9 @@ void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status)
 // The other run's clock may be ahead of ours. Its numbers are behind that clock.
 void Announcer::take_audience_back(Instant now, Instant sent, const Status& status) {
   const Beacon& other = status.beacon->beacon;
-  const EventTime start =
-      1ms +
-      std::max({event_time(now), proved_by(other),
-                status.running_clock.value_or(status.retold_clock.value_or(EventTime{})) + (now - sent)});
+  const EventTime proved = std::max(event_time(now), proved_by(other));
+  const EventTime retold = std::min(status.retold_clock.value_or(EventTime{}), proved + kMostHearsay);
+  const EventTime start = std::max(proved, status.running_clock.value_or(retold) + (now - sent)) + 1ms;
   begin_run(now, start, number_at(start, highest_term_));
   warning_ = "the other origin with this key has gone; this one takes the audience back";
 }

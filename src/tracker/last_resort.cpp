@@ -7,10 +7,11 @@ std::optional<Testimony> LastResort::testimony(Instant now, bool has_floor) cons
   if (!status.beacon || !status.retold_clock) return std::nullopt;
   // A run begins no earlier than a testimony's wall clock. Ours may be fast, which would leave most viewers'
   // clocks behind, so it counts only where nothing else stops a liar from setting the event back.
-  return Testimony{.at = now,
-                   .wall_clock = has_floor ? *status.retold_clock : status.wall_clock,
-                   .beacon = status.beacon->beacon,
-                   .retold_clock = status.retold_clock};
+  return Testimony{
+      .at = now,
+      .wall_clock = has_floor ? std::min(*status.retold_clock, status.wall_clock) : status.wall_clock,
+      .beacon = status.beacon->beacon,
+      .retold_clock = status.retold_clock};
 }
 
 void LastResort::answer(Instant now, const Address& from, const Request& request, const SignedBeacon& beacon,

@@ -5,7 +5,7 @@ namespace {
 
 // Eight announcements in a row are not lost by chance.
 constexpr Duration kGone = 2s;
-// A viewer's word can only move the next run forward, which is safe. This bounds how far a liar moves it.
+// Further than this a retelling is not even passed on. The origin believes less: see kMostHearsay.
 constexpr Duration kFurthestRetold = 24h;
 
 }  // namespace

@@ -71,7 +71,11 @@ Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testi
   if (testimonies.empty()) return fail("no tracker answers; check their addresses and their channel");
   const EventTime floor = proved_floor(testimonies, own.last_stored);
   const Reading running = clock_of_newest_run(now, testimonies, &Testimony::running_clock);
-  const Reading retold = clock_of_newest_run(now, testimonies, &Testimony::retold_clock);
+  EventTime trusted = std::max(floor, own.wall_clock);
+  for (const Testimony& each : testimonies)
+    trusted = std::max(trusted, *advanced(now, each, each.wall_clock));
+  const Reading retold = std::min(clock_of_newest_run(now, testimonies, &Testimony::retold_clock),
+                                  Reading{trusted + kMostHearsay});
   const Reading wall = confirmed_wall_clock(now, testimonies, own.wall_clock);
   const Reading first_wall = advanced(now, testimonies[0], testimonies[0].wall_clock);
 

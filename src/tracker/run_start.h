@@ -24,9 +24,15 @@ struct OwnKnowledge {
   bool key_is_new = false;
 };
 
+// Anybody can retell a clock, so that takes it no further than this beyond what the origin has signed and
+// what the servers' wall clocks say. It is less than the pause that parts two events in an archive, and yet
+// passes the numbers of a run of 600,000 segments whose start is all that is known.
+inline constexpr Duration kMostHearsay = 10min;
+
 // What the event clock may safely read at `now`, or why that cannot be told. In order of preference:
 //  1. the running clock of a tracker that heard the newest known run;
-//  2. the clock that viewers of that run tell, or a tracker's wall clock if that is later;
+//  2. the clock that viewers of that run tell, up to kMostHearsay, or a tracker's wall clock if that is
+//  later;
 //  3. a tracker's wall clock that a second host confirms;
 //  4. for a key that was never used, where any number is safe: the earliest of the trackers' wall clocks.
 // None is believed if it is behind the disk or a beacon: these may be old, so they can refute a reading but

@@ -139,6 +139,25 @@ TEST_F(Restart, ViewersVouchForTheClockWhenEveryWallClockIsSetBack) {
   EXPECT_LT(jump, 100ms);
 }
 
+TEST_F(Restart, AStrangersWordMovesTheClockOnlyByMinutes) {
+  run_event(1);
+  world.restart_trackers();
+  world.call(*audience[0], [&](Instant now) { audience[0]->viewer->note_birth(now, last_birth + 11h); });
+  world.run_for(2500ms);
+  last_birth += 2500ms;
+
+  EXPECT_NEAR(to_seconds(jump_of({.last_stored = last_birth - 3s})), 600, 1);
+}
+
+TEST_F(Restart, NumbersRiseAfterALongRunThoughOnlyViewersKnowTheTime) {
+  const SegmentId first = kEpoch.time_since_epoch() / 1ms;
+  const tracking::Testimony told{
+      .wall_clock = kEpoch - 24h, .beacon = Beacon{.first_segment = first}, .retold_clock = kEpoch + 5h};
+
+  const auto start = tracking::choose_run_start({}, {&told, 1}, {.wall_clock = told.wall_clock});
+  EXPECT_GT(number_at(start.value(), 0), first + 30 * (5h / 1s));
+}
+
 TEST_F(Restart, WaitsWhileOneFreshTrackerDisagreesAndGoesOnWhenViewersReturn) {
   run_event(1);
   audience[0]->line.cut = true;
@@ -257,6 +276,17 @@ TEST_F(LastResort, ALiarThatComesFirstDoesNotSetTheEventBack) {
   last_birth += 150ms;
   miss_origin(*audience[0], 800ms);
   expect_clock_to_go_on();
+}
+
+TEST_F(LastResort, ALiarMovesTheClockOnlyByMinutes) {
+  restart({.last_stored = kEpoch + 59s});
+  tracking::Request lie = overhear(*audience[1]);
+  lie.retelling->latest += 23h;
+  send(*audience[1], lie);
+  world.run_for(2s);
+
+  ASSERT_TRUE(origin->origin->first_segment());
+  EXPECT_LT(world.event_time(*origin), last_birth + 11min);
 }
 
 TEST_F(LastResort, ALiarAloneIsRefutedByTheMark) {

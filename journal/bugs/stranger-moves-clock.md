@@ -1,0 +1,17 @@
+# At a restart a stranger could move the clock by a day
+
+**Showed.** Tracker and origin restarted together, and a stranger retold a clock 23 h ahead. `export --event last` gave only the part after the
+restart, and a ticket holder played nothing.
+
+**Cause.** Any one retelling was believed for up to 24 h.
+
+**Fix.** The origin takes a retelling to at most 10 minutes beyond the latest of its disk, the signed beacon and the servers' wall clocks. Numbers
+rise far slower than the clock, so that still passes all that a run has used. The wire is unchanged.
+
+**Test.** `Restart.AStrangersWordMovesTheClockOnlyByMinutes`, `LastResort.ALiarMovesTheClockOnlyByMinutes`.
+
+**Found by.** An independent tester.
+
+**Cost.** Viewers vouch for less. If all trackers restart, the disk and the key's mark are lost, and all servers' clocks are set back by hours, the
+event clock steps back. Numbers then fall if the run had over 600,000 segments (5.5 hours at 30 a second). A time signed into the beacon would close
+that.
