@@ -24,7 +24,12 @@ void ViewerJudge::observe(Tally& tally, Duration at, const ViewerStats& stats) {
 }
 
 void ViewerJudge::observe_ban(Tally& tally, Duration at, int host) {
-  if (!record_->facts.hostile.at(host)) ++tally.second(at)[Count::kHonestBanned];
+  const auto& hostile = record_->facts.hostile;
+  if (!hostile.at(host)) ++tally.second(at)[Count::kHonestBanned];
+  // A ban lasts for a day, so what it costs may well show only after the run.
+  if (std::ranges::count(hostile, true) == 0)
+    Moment{*record_, viewer_, tally, at}.broke(Promise::kSmooth,
+                                               "banned a neighbor, though nobody is hostile");
 }
 
 void ViewerJudge::finish(Tally& tally, Duration at) {
