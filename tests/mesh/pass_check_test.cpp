@@ -71,7 +71,7 @@ class Passes : public testing::Test {
   void transmit(Host& host) {
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto sent = host.neighbors.poll_transmit(now, buffer)) deliver(host, *sent, buffer);
-    while (const Neighbor* to = host.neighbors.next_to_tell()) {
+    while (const Neighbor* to = host.neighbors.next_to_tell(now, {})) {
       Writer out = Neighborhood::begin(now, buffer);
       host.passes.write(*to, out);
       out.bytes(host.neighbors.take_notes(*to));

@@ -1,6 +1,16 @@
 #include "mesh/neighbors/outbox.h"
 
 namespace mixcast {
+namespace {
+
+// In datagrams a second.
+constexpr double kAllowance = 10;
+constexpr double kAllowanceWithLanes = 50;
+constexpr double kLeastBudget = 300;
+constexpr double kBudgetShare = 1.0 / 16;  // Of the uplink,
+constexpr int kUsualBytes = 150;           // in datagrams of this size.
+
+}  // namespace
 
 bool Outbox::post(const Neighbor& to, const wire::Message& message) {
   Entry& entry = entries_[to];
@@ -24,7 +34,7 @@ void Outbox::keep_alive(Instant now, const Neighbor& to) {
 }
 
 void Outbox::tick(Instant now, const Neighbor& to) {
-  if (now >= entries_[to].status_due) queue(to);
+  if (now >= entries_[to].status_due || !entries_[to].notes.empty()) queue(to);
 }
 
 std::optional<NeighborId> Outbox::poll() {
@@ -32,6 +42,15 @@ std::optional<NeighborId> Outbox::poll() {
   const NeighborId next = queue_.front();
   queue_.pop_front();
   return next;
+}
+
+bool Outbox::take_turn(Instant now, const Neighbor& to, Rate uplink) {
+  Entry& entry = entries_[to];
+  const double allowance = (to.served_lanes | to.ordered_lanes) != 0 ? kAllowanceWithLanes : kAllowance;
+  const double budget = std::max(kLeastBudget, kBudgetShare * uplink.bytes_in(1s) / kUsualBytes);
+  if (entry.allowance.take(now, 1, allowance) || budget_.take(now, 1, budget)) return true;
+  entry.queued = false;
+  return false;
 }
 
 bool Outbox::status_due(Instant now, const Neighbor& to) const {
