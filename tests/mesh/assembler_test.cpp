@@ -36,7 +36,7 @@ class Assembling : public testing::Test {
   Assembler::Outcome push(PeerId sender, const wire::SegmentHeader& header, const SealedRow& sealed) {
     const ByteView payload = ByteView{sealed.row}.subspan(shape_of(header).blocks);
     return assembler_.take(now_, {.header = header, .lane = sealed.lane, .seal = sealed.seal, .row = payload},
-                           {.born = now_, .sender = sender});
+                           {.born = now_, .sender = sender, .dated = dated_});
   }
 
   Assembler::Outcome push(PeerId sender, Kind kind, const wire::SegmentHeader& header, bool spoiled = false) {
@@ -56,6 +56,7 @@ class Assembling : public testing::Test {
   const Instant now_{1h};
   const EventKey key_ = lab::stand_in_crypto().event_key({});
   const Channel channel_{lab::stand_in_crypto(), key_.channel};
+  std::optional<EventTime> dated_;
   Random random_{1};
   int sealed_ = 0;
   Store store_;
@@ -195,6 +196,32 @@ TEST_F(Assembling, MadeUpNumbersLeaveRoomForTrueOnes) {
 
   EXPECT_LT(store_.from(0).size(), 256U);
   EXPECT_TRUE(completes(kHonest, kSealed, header(10)));
+}
+
+// The end of a rehearsal under the same key would end the event.
+TEST_F(Assembling, AnOldSegmentWhoseHeaderLooksFreshAgainDoesNotCount) {
+  dated_ = EventTime{0x10000 * 1ms};
+  EXPECT_FALSE(completes(kPolluter, kSealed, header(10)));
+  EXPECT_TRUE(store_.from(0).empty());
+  EXPECT_EQ(store_.holdings().newest, 0);
+
+  dated_ = EventTime{};
+  EXPECT_TRUE(completes(kHonest, kSealed, header(10)));
+}
+
+// The true row raises no rank then. If dropping the false one left the rank full, nothing would start a
+// check.
+TEST_F(Assembling, AFalseRowAheadOfItsSealedTwinLeavesSomethingToOrder) {
+  const std::vector<SealedRow> rows = deal(header(10));
+  Bytes twin = rows[0].row;
+  twin.back() ^= 1;
+  assembler_.take(now_, {.header = header(10), .lane = 0, .verified = true, .row = twin},
+                  {.born = now_, .sender = kPolluter});
+  for (const SealedRow& row : rows) push(kHonest, header(10), row);
+
+  EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
+  EXPECT_EQ(store_.find(10)->deficit(), 1);
+  EXPECT_TRUE(push(kHonest, kClaimed, header(10)).verified);
 }
 
 TEST(Alarm, DiesOutThoughTwoHostsKeepTellingEachOther) {

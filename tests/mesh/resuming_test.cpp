@@ -319,5 +319,19 @@ TEST(Joiner, OnAFlappingLinePlaysMostOfWhatItDecodesAndNeverStopsForLong) {
   }
 }
 
+TEST(Joiner, BackFromALongCutFetchesAllSinceItsLastLostRequest) {
+  Screen screen;
+  screen.deliver(25, 100);
+  screen.run_until(4200ms);
+  screen.trackers_answer = false;
+  screen.run_until(40s);
+  screen.joiner.note_tracker(screen.now(), 50ms, screen.now() - 1050ms);
+  screen.trackers_answer = true;
+  screen.run_until(40'100ms);
+  screen.advertise();
+
+  EXPECT_LE(screen.joiner.first_wanted(), 39s / 40ms);
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -25,6 +25,8 @@ class Screen {
     arrivals_.emplace(born + age, Segment{.id = id, .born = EventTime{born}, .media = std::move(media)});
   }
 
+  void deliver_end(SegmentId id) { deliver_as(end_ = id, id * frame_, 200ms); }
+
   // A first packet of it has come.
   void begin(SegmentId id) {
     const wire::SegmentHeader header{.id = id, .size = 9000, .keyframe = id % gop == 0};
@@ -55,7 +57,7 @@ class Screen {
       while (!arrivals_.empty() && arrivals_.begin()->first <= time)
         decode(arrivals_.extract(arrivals_.begin()).mapped());
       joiner.advance(now());
-      playback.advance(now(), EventTime{time});
+      playback.advance(now(), EventTime{time - clock_slow_by});
       playback.break_silence(now(), "no keyframe");
       for (const ViewerEvent& event : std::exchange(events_, {})) watch(event);
     }
@@ -67,6 +69,7 @@ class Screen {
   SegmentId gop = 25;
   SegmentId resumes_at = -1;  // The origin has only archived those just before it.
   bool trackers_answer = true;
+  Duration clock_slow_by{};
   Store store;
   Neighbor neighbor{.opened = kLongAgo};
 
@@ -89,7 +92,9 @@ class Screen {
   void decode(const Segment& sent) {
     static const EventKey key = lab::stand_in_crypto().event_key({});
     const Channel channel{lab::stand_in_crypto(), key.channel, sent.media.empty()};
-    const auto size = static_cast<std::uint16_t>(sent.media.empty() ? 9000 : sent.media.size());
+    const auto size = static_cast<std::uint16_t>(sent.id == end_      ? 0
+                                                 : sent.media.empty() ? 9000
+                                                                      : sent.media.size());
     const wire::SegmentHeader header{.id = sent.id, .size = size, .keyframe = sent.id % gop == 0};
     store.drop_born_before(now() - 6s);
     HeldSegment& segment = *store.add(now(), channel, header, now() - time + sent.born.time_since_epoch());
@@ -111,6 +116,7 @@ class Screen {
   }
 
   Duration frame_;
+  SegmentId end_ = -1;
   std::multimap<Duration, Segment> arrivals_;
   lab::Pace pace_;
   Duration first_played_{};

@@ -18,5 +18,20 @@ TEST(Store, KeepsASegmentForAsLongAsItsPacketsAreTaken) {
   EXPECT_EQ(store.find(10), nullptr);
 }
 
+TEST(Store, AMadeUpNumberWithAFreshBirthKeepsNothingBehindIt) {
+  const Instant born{1h};
+  const Channel channel{lab::stand_in_crypto(), {}, true};
+  Store store;
+  const wire::SegmentHeader header{.id = 10, .size = 9000};
+  store.add(born, channel, header, born)
+      ->set_body(Body::sign(channel, channel.crypto.event_key({}), header, {.id = header.id}, {}));
+  store.add(born + 5s, channel, {.id = 9, .size = 9000}, born + 5s);
+  store.drop_expired(born + 6s);
+
+  EXPECT_TRUE(store.from(0).empty());
+  EXPECT_TRUE(store.has_expired(9));
+  EXPECT_FALSE(store.has_expired(11));
+}
+
 }  // namespace
 }  // namespace mixcast

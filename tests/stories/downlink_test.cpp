@@ -16,5 +16,18 @@ TEST(NarrowDownlink, CatchesUpAfterALongHiccupByPausingLanes) {
   EXPECT_TRUE(mesh.kept_promises());
 }
 
+TEST(NarrowDownlink, PausesLanesFromTheOriginToo) {
+  for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6}) {
+    Mesh mesh({.viewers = 3,
+               .seed = seed,
+               .duration = 60s,
+               .toml = R"(origin.min_upload_kbps = 25000
+    audience.class = [{upload_kbps = [3000, 5000], download_kbps = [3750, 3750], queue_ms = 400, hiccups_per_min = 1, hiccup_ms = [1400, 1400]}])",
+               .own_delays = true});
+
+    EXPECT_TRUE(mesh.kept_promises()) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab
