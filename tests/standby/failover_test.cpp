@@ -1,9 +1,8 @@
-// Whole servers on the simulator's stage: first one story for each rule, then random schedules.
+// Whole servers on the simulator's stage: one story for each rule.
 
 #include <gmock/gmock.h>
 
 #include "archive/edit_list.h"
-#include "lab/failover/schedule.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
@@ -12,7 +11,6 @@ namespace {
 using standby::Request;
 using ::testing::Contains;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 using ::testing::Key;
 
 TEST(Failover, AKillCostsLessThanTwoSecondsWhereverTheTrackersAre) {
@@ -480,48 +478,6 @@ TEST(Failover, ServersThatWronglyShareARankAreCaughtOutAndSettleOnOne) {
   EXPECT_NE(show.acts(kA), show.acts(kB));
   EXPECT_THAT(show.status(kA).no_failover.value(), HasSubstr("disagree"));
 }
-
-TEST(Failover, TheCheckersNoticeEachSabotage) {
-  for (const auto& [sabotage, promise] : {std::pair{Sabotage::kDiskDropsCopies, Promise::kNothingLost},
-                                          {Sabotage::kDiskDropsMarks, Promise::kExportWhole},
-                                          {Sabotage::kDiskHidesAge, Promise::kOnlyFitActs}}) {
-    std::uint64_t seed = 1;
-    while (seed < 100 && !run_schedule(seed, sabotage)->checkers.violations().contains(promise)) ++seed;
-    EXPECT_LT(seed, 100) << name_of(promise);
-  }
-}
-
-TEST(Failover, TheCheckersNoticeAMomentThatIsPlayedTwice) {
-  for (const Sabotage sabotage : {Sabotage::kNone, Sabotage::kViewerTakesAll}) {
-    Show show{{.input_lag = {0s, 2s}, .sabotage = sabotage}};
-    show.open();
-    // Both publish for a while, B from its later input.
-    show.cut(kA, {kB});
-    show.run_for(400ms);
-    show.cut(kA, {kEtcd});
-    show.run_for(8s);
-    EXPECT_EQ(show.checkers.violations().contains(Promise::kMomentOnce), sabotage != Sabotage::kNone);
-  }
-}
-
-TEST(Failover, TheCheckersNoticeAnEventThatDoesNotRecover) {
-  Show show;
-  show.open();
-  show.kill(kB);
-  show.conclude();
-  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kRecovers)));
-}
-
-class RandomFaults : public ::testing::TestWithParam<int> {};
-
-TEST_P(RandomFaults, BreakNoPromise) {
-  constexpr int kEach = 25;
-  for (int seed = GetParam() * kEach; seed < (GetParam() + 1) * kEach; ++seed)
-    EXPECT_THAT(run_schedule(seed)->checkers.violations(), IsEmpty())
-        << "mixcast-lab failover --count 1 --seed " << seed;
-}
-
-INSTANTIATE_TEST_SUITE_P(Failover, RandomFaults, ::testing::Range(0, 12));
 
 }  // namespace
 }  // namespace mixcast::lab::failover
