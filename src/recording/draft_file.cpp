@@ -20,6 +20,17 @@ void remove_and_die(int signal) {
   std::raise(signal);
 }
 
+// Fails with EEXIST if the name is taken. Not every file system knows RENAME_NOREPLACE, but all know O_EXCL.
+bool rename_to_new(const Path& from, const Path& to) {
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return true;
+  if (!Fd{::open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)}) return false;
+  if (::rename(from.c_str(), to.c_str()) == 0) return true;
+  const int cause = errno;
+  ::unlink(to.c_str());
+  errno = cause;
+  return false;
+}
+
 }  // namespace
 
 DraftFile::DraftFile(Path name)
@@ -38,8 +49,8 @@ DraftFile::~DraftFile() {
 
 Result<> DraftFile::publish() const {
   Disk disk;
-  if (disk.sync(Fd{::open(path_.c_str(), O_RDONLY | O_CLOEXEC)}) &&
-      ::rename(path_.c_str(), name_.c_str()) == 0 && disk.sync_entry(name_))
+  if (disk.sync(Fd{::open(path_.c_str(), O_RDONLY | O_CLOEXEC)}) && rename_to_new(path_, name_) &&
+      disk.sync_entry(name_))
     return {};
   return fail_errno("cannot write {}", name_.string());
 }

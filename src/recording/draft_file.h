@@ -14,7 +14,7 @@ class DraftFile {
 
   // It has the name's extension.
   [[nodiscard]] const Path& path() const { return path_; }
-  // Makes it durable, since the archive may be pruned next.
+  // Makes it durable, since the archive may be pruned next. Fails if a file has taken the name meanwhile.
   Result<> publish() const;
 
  private:
