@@ -66,3 +66,40 @@ test("another sampling rate is carried over, and another codec is refused with n
     assert.match(await exportTo(show, "mixed.mp4"), /^1 .*from H.264 to MPEG-2 at \d{4}-.*--event/);
     assert.deepEqual(filesOf(show), ["rates.mp4"]);
   }));
+
+async function soundOf(show, file) {
+  const probe = show.run("ffprobe", ["-v", "error", "-select_streams", "a", "-show_entries", "stream=codec_name,sample_rate,channels", "-of", "csv=p=0", file]);
+  await probe.exited;
+  return probe.out.trim();
+}
+
+test("sound that is encoded anew has the best rate and channels of its encoders", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 1 -ar 16000", "-t 1 -ac 2", "-t 1 -ar 96000 -ac 6", "-t 1");
+    assert.match(await exportTo(show, "all.mp4"), /^0 .*encoded anew/);
+    assert.equal(await soundOf(show, "all.mp4"), "aac,96000,6");
+  }));
+
+test("sound that the file's format cannot hold is encoded anew", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 1 -mpegts_flags latm", "-t 1 -c:a libopus");
+    for (const [event, file] of [[1, "latm.mp4"], [1, "latm.mov"], [2, "opus.mov"]]) {
+      assert.match(await exportTo(show, file, "--event", event), /^0 .*cannot hold .*encoded anew/);
+      assert.equal(await soundOf(show, file), "aac,48000,2");
+      assert.ok((await timesOf(show, file, "a")).length >= 48000 / 1024);
+    }
+  }));
+
+// FFmpeg itself takes the error for the sound's end, and exits with 0.
+test("an export fails if FFmpeg cannot read all of the sound", () =>
+  Show.of(async (show) => {
+    await record(show, "-t 20 -preset ultrafast");
+    const wrapper = `#!/bin/sh
+for word; do case $word in file:/proc/*) sound=$(readlink \${word#file:});; esac; done
+PATH=\${PATH#*:} exec strace -qqf -o /dev/null -P "\${sound% (deleted)}" -P "$sound" -e inject=read:error=EIO:when=3 ffmpeg "$@"`;
+    writeFileSync(join(show.folder, "ffmpeg"), wrapper, { mode: 0o755 });
+    const program = show.run("env", [`PATH=${show.folder}:${process.env.PATH}`, MIXCAST, "archive", "export", "--data", show.data, "--out", "all.mp4"]);
+    assert.equal(await program.exited, 1);
+    assert.match(program.err, /Input\/output error/);
+    assert.deepEqual(filesOf(show), ["ffmpeg"]);
+  }));
