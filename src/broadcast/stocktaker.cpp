@@ -22,11 +22,7 @@ std::vector<Metric> metrics_of(const Conditions& now) {
       {"reached_from_outside", "1 if viewers have come in from outside, and not fallen silent.",
        now.door.state == DoorState::kReached},
       {"missing_relays", "Relays that were named with --relay, and are not there.",
-       now.missing_relays.size()},
-      {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !now.stands_by()},
-      {"origin_term", "The latest term. It rises with every election.", now.standby ? now.standby->term : 0},
-      {"failover_missing", "1 if there should be a standby, and none could take over.",
-       now.standby && now.standby->no_failover}};
+       now.missing_relays.size()}};
 }
 
 }  // namespace

@@ -20,7 +20,10 @@ class Stocktaker {
       : options_(options), identity_(identity), gauge_(options.origin, options.config) {}
 
   void note(Instant now, const Segment& published) { gauge_.note(now, published); }
-  void note(const standby::Status& status) { standby_ = status; }
+  void note(const standby::Status& status) {
+    standby_ = status;
+    gauge_.note(status);
+  }
   // Once a second.
   [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own);
 

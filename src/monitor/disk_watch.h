@@ -6,6 +6,9 @@
 
 namespace mixcast {
 
+// At most a century, so that no disk is too large for a Duration.
+[[nodiscard]] Duration time_to_fill(std::uint64_t bytes, Rate stream);
+
 // How long the archive's disk will last. It is asked on another thread, since a disk may hang.
 class DiskWatch {
  public:

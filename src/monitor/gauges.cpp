@@ -115,21 +115,27 @@ Result<> run_gauged_viewer(ViewerOptions options, ViewerConfig config, const Rep
 
 Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
   disk_.refresh();
+  if (standby_) copies_.note(now, standby_->copied.bytes, standby_->copied.born);
   const auto lasts = disk_lasts(now);
-  Vitals vitals{{sent(stats.bytes_sent),
-                 dropped(stats.dropped),
-                 neighbors(stats.neighbors),
-                 uplink(uplink_),
-                 delay(delay_),
-                 {"origin_published_segments_total", "Segments stored and published.", stats.published},
-                 {"origin_sent_packets_total", "Coded packets sent.", stats.coded_sent},
-                 {"origin_silent_trackers", "Trackers that do not answer.", stats.silent_trackers.size()},
-                 {"input_bytes_per_second", "The rate of the input.", input_.rate(now)},
-                 {"input_keyframe_interval_seconds", "The longest recent time between keyframes.",
-                  input_.keyframe_interval(now)},
-                 {"disk_time_left_seconds", "Until the archive fills its disk; infinite if it will not.",
-                  lasts ? to_seconds(*lasts) : std::numeric_limits<double>::infinity()}},
-                ailment(now, stats)};
+  Vitals vitals{
+      {sent(stats.bytes_sent),
+       dropped(stats.dropped),
+       neighbors(stats.neighbors),
+       uplink(uplink_),
+       delay(delay_),
+       {"origin_published_segments_total", "Segments stored and published.", stats.published},
+       {"origin_sent_packets_total", "Coded packets sent.", stats.coded_sent},
+       {"origin_silent_trackers", "Trackers that do not answer.", stats.silent_trackers.size()},
+       {"origin_acting", "1 if this origin publishes, 0 if it stands by.", !standby_ || standby_->acting},
+       {"origin_term", "The latest term. It rises with every election.", standby_ ? standby_->term : 0},
+       {"failover_missing", "1 if there should be a standby, and none could take over.",
+        standby_ && standby_->no_failover},
+       {"input_bytes_per_second", "The rate of the input.", input_.rate(now)},
+       {"input_keyframe_interval_seconds", "The longest recent time between keyframes.",
+        input_.keyframe_interval(now)},
+       {"disk_time_left_seconds", "Until the archive fills its disk; infinite if it will not.",
+        lasts ? to_seconds(*lasts) : std::numeric_limits<double>::infinity()}},
+      ailment(now, stats)};
   if (const auto free = disk_.free_bytes())
     vitals.metrics.emplace_back("disk_free_bytes", "Room on the archive's disk.", *free);
   if (standby_) {

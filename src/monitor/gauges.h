@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "monitor/copy_meter.h"
 #include "monitor/disk_watch.h"
 #include "monitor/input_meter.h"
 #include "monitor/vitals.h"
@@ -57,7 +58,7 @@ class OriginGauge {
   [[nodiscard]] const InputMeter& input() const { return input_; }
   [[nodiscard]] std::uint64_t disk_free() const { return disk_.free_bytes().value_or(0); }
   [[nodiscard]] std::optional<Duration> disk_lasts(Instant now) const {
-    return disk_.lasts(input_.rate(now));
+    return disk_.lasts(std::max(input_.rate(now), copies_.rate(now)));
   }
 
  private:
@@ -67,6 +68,7 @@ class OriginGauge {
   std::size_t trackers_;
   Duration delay_;
   InputMeter input_;
+  CopyMeter copies_;
   DiskWatch disk_;
   std::optional<standby::Status> standby_;
 };

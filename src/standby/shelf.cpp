@@ -29,6 +29,7 @@ bool Shelf::add_copy(Instant now, const Segment& segment) {
   if (contains(taken_, segment.id)) return false;
   taken_.add(segment.id);
   unwritten_.emplace_back(now, segment);
+  copied_.add(segment);
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "standby/copied.h"
 #include "standby/io.h"
 
 namespace mixcast::standby {
@@ -40,6 +41,7 @@ class Shelf {
   [[nodiscard]] const Numbers& taken() const { return taken_; }
   // What it lends: all that it holds but fresh copies, which a third partner gets from their publisher.
   [[nodiscard]] const Numbers& offered() const { return offered_; }
+  [[nodiscard]] const Copied& copied() const { return copied_; }
   [[nodiscard]] const Segment* in_memory(SegmentId id) const;
   // Since when a copy has waited for the disk, or kNever.
   [[nodiscard]] Instant waiting_since() const {
@@ -55,6 +57,7 @@ class Shelf {
   Numbers offered_;
   Progress stored_;
   Notes notes_;
+  Copied copied_;
   std::deque<Segment> published_;
   std::deque<std::pair<Instant, Segment>> unwritten_;
   std::size_t writing_ = 0;  // The first so many of those.

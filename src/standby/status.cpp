@@ -60,6 +60,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   const State& own = election.state();
   Status status{.acting = own.acts(),
                 .term = own.highest_term,
+                .copied = copier.shelf().copied(),
                 .no_failover = why_no_failover(now, own, partners, registrar),
                 .one_disk = election.clearance().alone()};
   if (own.withholds) {

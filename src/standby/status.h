@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "standby/copied.h"
 #include "standby/partners.h"
 
 namespace mixcast::standby {
@@ -23,6 +24,7 @@ struct Status {
   bool acting = false;
   Term term = 0;
   std::vector<Partner> partners;
+  Copied copied;
   bool partner_acts = false;  // By its heartbeats, or by the record in etcd.
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;
