@@ -198,11 +198,11 @@ Finding about_standby(const Conditions& now) {
 
 Finding about_disk(const Conditions& now) {
   if (now.disk_lasts.value_or(kTimeToFreeDisk) >= kTimeToFreeDisk) return std::nullopt;
-  return Advice{kDisk, kWarning, "Disk nearly full",
-                fmt::format("The disk will be full in {} min, and that stops the show. Free some room, as "
-                            "with `mixcast archive "
-                            "prune --keep-mb N`, or restart with --oldest-gives-way.",
-                            *now.disk_lasts / 1min)};
+  return Advice{
+      kDisk, kWarning, "Disk nearly full",
+      fmt::format("The disk will be full in {} min, and that stops the show. Free some room, as "
+                  "with `mixcast archive prune --data {} --keep-mb N`, or restart with --oldest-gives-way.",
+                  *now.disk_lasts / 1min, now.data)};
 }
 
 }  // namespace

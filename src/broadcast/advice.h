@@ -41,6 +41,7 @@ struct Conditions {
   Door door;
   std::vector<Address> silent_trackers;
   std::vector<Address> missing_relays;     // Of those that the organizer has named.
+  std::string data;                        // The archive's folder.
   std::optional<Duration> disk_lasts;      // Nothing if it will not fill.
   std::optional<standby::Status> standby;  // Nothing if this is the only origin.
 

@@ -62,6 +62,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .door = door(now, own),
           .silent_trackers = silent_trackers,
           .missing_relays = missing_relays,
+          .data = options_.origin.data.string(),
           .disk_lasts = gauge_.disk_lasts(now),
           .standby = standby_};
 }

@@ -15,7 +15,7 @@ namespace mixcast {
 namespace {
 
 struct ArchiveFlags {
-  Path data = default_data();
+  Path data;
   Path out;
   Excerpt excerpt;
   bool accept_holes = false;
@@ -79,6 +79,15 @@ Result<> export_excerpt(const ArchiveFlags& flags) {
   });
 }
 
+// A server may have had a flag that we cannot see, so a folder that nobody has typed is named.
+void find_folder(const CLI::App& command, ArchiveFlags& flags) {
+  if (command.count("--data") > 0) return;
+  const auto folder = servers_data();
+  if (!folder) throw CLI::RuntimeError{folder.error(), 1};
+  flags.data = *folder;
+  inform(fmt::format("the archive is {}", folder->string()));
+}
+
 void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
   command.add_option("--out", flags.out, "A new .mp4 or .mkv file, with breaks closed up; needs FFmpeg")
       ->type_name("FILE");
@@ -124,8 +133,12 @@ void add_archive_command(CLI::App& app) {
   archive.require_subcommand(1);
   const auto add = [&](const char* name, const char* purpose) -> CLI::App& {
     CLI::App& command = *archive.add_subcommand(name, purpose);
-    command.add_option("--data", flags->data, "The archive's folder; by default ~/.local/state/mixcast")
+    command
+        .add_option("--data", flags->data,
+                    "The archive's folder; by default broadcast's: from MIXCAST_DATA or MIXCAST_CONFIG, or "
+                    "~/.local/state/mixcast")
         ->type_name("DIR");
+    command.parse_complete_callback([flags, &command] { find_folder(command, *flags); });
     return command;
   };
   set_action(add("list", "Print one JSON line for each segment"),

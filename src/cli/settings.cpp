@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <CLI/CLI.hpp>
+#include "cli/command.h"
 
 namespace mixcast {
 namespace {
@@ -102,7 +102,33 @@ std::string example_of(const CLI::Option& option) {
   return fmt::format(R"(["{}"])", fmt::join(CLI::detail::split(value, ','), R"(", ")"));
 }
 
+// Empty if neither role has that setting.
+Result<Path> servers_setting(const char* key, const char* variable) {
+  if (const char* text = std::getenv(variable)) return text;
+  const char* file = std::getenv("MIXCAST_CONFIG");
+  if (file == nullptr) return Path{};
+  return parse(file).and_then([&](const toml::table& tables) -> Result<Path> {
+    const auto ours = tables["broadcast"][key].value<std::string>();
+    const auto origins = tables["origin"][key].value<std::string>();
+    if (ours && origins && ours != origins)
+      return fail("{}: [broadcast] and [origin] differ in '{}', so give --{}", file, key, key);
+    return ours.value_or(origins.value_or(""));
+  });
+}
+
 }  // namespace
+
+Result<Path> servers_data() {
+  return servers_setting("data", "MIXCAST_DATA").map([](const Path& data) {
+    return data.empty() ? default_data() : data;
+  });
+}
+
+Result<Path> servers_key(const Path& given) {
+  const auto key = given.empty() ? servers_setting("key", "MIXCAST_KEY") : given;
+  if (!key || !key->empty()) return key;
+  return servers_data().map([](const Path& data) { return data / "event.key"; });
+}
 
 Result<> preset(CLI::App& role, const std::optional<std::string>& file) {
   if (!is_role(&role)) return {};

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "base/result.h"
+#include "os/system.h"
 
 namespace CLI {
 class App;
@@ -15,6 +15,11 @@ namespace mixcast {
 
 // Before the command line is parsed: gives the role's options their values from the file and the environment.
 Result<> preset(CLI::App& role, const std::optional<std::string>& file);
+
+// For the commands that work on a server's files. Each is the path that `broadcast` or `origin` would take
+// from this environment and its MIXCAST_CONFIG, or else the default. A key that is `given` comes first.
+Result<Path> servers_data();
+Result<Path> servers_key(const Path& given);
 
 // A TOML file with every setting of every role, described and commented out.
 std::string describe_settings(const CLI::App& program);

@@ -2,6 +2,7 @@
 
 #include "archive/key_file.h"
 #include "cli/command.h"
+#include "cli/settings.h"
 #include "roles/event_link.h"
 #include "standby/host/handover.h"
 
@@ -31,7 +32,7 @@ void add_partners(CLI::App& command, std::vector<Address>& partners) {
 }
 
 Result<> hand_over(const HandoverFlags& flags) {
-  const auto key = read_key_file(flags.key_file.empty() ? default_data() / "event.key" : flags.key_file);
+  const auto key = servers_key(flags.key_file).and_then(read_key_file);
   if (!key) return fail("{}", key.error());
   const auto request = flags.force ? standby::Request::kForce : standby::Request::kHandOver;
   return resolve(flags.origin)
@@ -83,8 +84,7 @@ void add_handover_command(CLI::App& app) {
       ->type_name("HOST:PORT")
       ->capture_default_str();
   command
-      .add_option("--key", flags->key_file,
-                  "The event's secret key; by default ~/.local/state/mixcast/event.key")
+      .add_option("--key", flags->key_file, "The event's secret key; by default the one that broadcast made")
       ->type_name("FILE");
   command.add_flag("--force", flags->force,
                    "Order that very server on, fit or not, and with one disk if need be; if it lacks part of "

@@ -2,6 +2,7 @@
 
 #include "archive/key_file.h"
 #include "cli/command.h"
+#include "cli/settings.h"
 #include "crypto/base64.h"
 #include "roles/event_link.h"
 #include "ticket/jwt.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr std::size_t kMaxKeyFileBytes = 4096;
 
 struct TicketFlags {
-  Path key_file = default_data() / "event.key";
+  Path key_file;
   double valid_hours = 24;
   int count = 1;
   bool relay = false;
@@ -36,6 +37,7 @@ Result<> check_link(const std::string& link, const ChannelId& channel) {
 }
 
 Result<> issue(const TicketFlags& flags, const EventKey& event) {
+  if (!ticket::is_writable_seat(flags.subject)) return fail("--subject is not UTF-8");
   const EventKey issuer = ticket::own_issuer(real_crypto(), event);
   const EventTime expires = wall_clock() + from_seconds(flags.valid_hours * 3600);
   for (int i = 0; i < flags.count; ++i) {
@@ -74,7 +76,7 @@ void add_ticket_command(CLI::App& app) {
   command.add_option("--link", flags->link, "Print each as part of this link to the event")
       ->type_name("LINK");
   set_action(command, [flags] {
-    return read_key_file(flags->key_file).and_then([&](const EventKey& event) {
+    return servers_key(flags->key_file).and_then(read_key_file).and_then([&](const EventKey& event) {
       return check_link(flags->link, event.channel).and_then([&] { return issue(*flags, event); });
     });
   });

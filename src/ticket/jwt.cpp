@@ -100,6 +100,8 @@ std::optional<Key> key_in_jwk(std::string_view text) {
 
 }  // namespace
 
+bool is_writable_seat(const std::string& seat) { return from_part(to_part(Json(seat))) == seat; }
+
 std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const ChannelId& channel,
                          const Ticket& ticket) {
   Json claims{

@@ -16,6 +16,8 @@ struct Ticket {
   bool relay = false;  // Its holder may let others in, as a tracker does: `scope` is "mixcast:relay".
 };
 
+// JSON holds only UTF-8. Names that differ in other bytes would become one seat.
+[[nodiscard]] bool is_writable_seat(const std::string& seat);
 [[nodiscard]] std::string write_ticket(const Crypto& crypto, const EventKey& issuer, const ChannelId& channel,
                                        const Ticket& ticket);
 [[nodiscard]] tl::expected<Ticket, Flaw> read_ticket(const Crypto& crypto, const Key& issuer,

@@ -56,6 +56,12 @@ TEST_F(Judging, WhatViewersDoNotFeelIsAmberButHealthy) {
   EXPECT_EQ(verdict.ailment, std::nullopt);
 }
 
+TEST_F(Judging, TheAdviceToPruneNamesTheArchive) {
+  now.data = "/srv/final";
+  now.disk_lasts = 20min;
+  EXPECT_THAT(advise(now).at(0).text, HasSubstr("prune --data /srv/final "));
+}
+
 TEST_F(Judging, ATipLeavesTheBadgeGreen) {
   now.burst = 600ms;
   const Verdict verdict = after(5);
