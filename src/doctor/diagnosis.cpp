@@ -59,11 +59,16 @@ Remark why_no_event(const Trackers& trackers) {
 }
 
 Remark why_no_video(const Trial& trial) {
+  if (const auto flaw = trial.stats.ticket_flaw) {
+    return {Remark::kProblem, fmt::format("You are not let in: {}.", reason_for(*flaw)),
+            "Use the whole link that came with your ticket, or ask the organizer."};
+  }
   if (trial.most_neighbors == 0) {
     return {Remark::kProblem,
             "The tracker answers, but no neighbor could be reached." +
                 (trial.retry_reason.empty() ? "" : " (" + trial.retry_reason + ")"),
-            "A firewall or NAT may block UDP between viewers, or the organizer's --public address is wrong."};
+            "The broadcast may be stopped or interrupted: `mixcast watch` waits for it. If it is on air,\n"
+            "a firewall or NAT may block UDP between viewers, or the organizer's --public address is wrong."};
   }
   if (trial.stats.coded_received == 0) {
     return {Remark::kProblem, "Neighbors answer, but no video comes.",

@@ -41,6 +41,14 @@ TEST(Diagnosis, BlamesTheRightPartyWhenNothingPlays) {
               HasSubstr("encoder is not sending"));
 }
 
+TEST(Diagnosis, AFirewallIsNotTheOnlyCauseOfHavingNoNeighbors) {
+  Findings findings{.trackers = {answering(running())}, .trial = Trial{}};
+  EXPECT_THAT(said(findings), HasSubstr("broadcast may be stopped"));
+  findings.trial->stats.ticket_flaw = ticket::Flaw::kMissing;
+  EXPECT_THAT(said(findings), HasSubstr("needs a ticket"));
+  EXPECT_THAT(said(findings), Not(HasSubstr("firewall")));
+}
+
 TEST(Diagnosis, ASymmetricNatAndADeadTrackerAreNoProblemIfVideoPlays) {
   const std::string text = said({.trackers = {answering(running(5)), answering(running(6)), {.name = "c:1"}},
                                  .trial = Trial{.first_played = 1s}});
