@@ -1,5 +1,8 @@
 #include "router/port_mapper.h"
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <mutex>
@@ -7,12 +10,23 @@
 
 #include "net/route.h"
 #include "os/stop.h"
+#include "os/system.h"
 
 namespace mixcast {
 namespace {
 
 constexpr Duration kLease = 10min;
 constexpr Duration kFarewell = 400ms;
+constexpr Duration kRetryClaim = 200ms;
+
+// One at a time in this machine's network can hold it, and it ends with its process. Empty if another does.
+Fd claim(Port port) {
+  sockaddr_un name{.sun_family = AF_UNIX};  // Its first byte stays 0, so it is no file.
+  fmt::format_to(name.sun_path + 1, "mixcast-forward-{}-{}", port.transport_name(), port.number);
+  Fd held{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  const bool won = ::bind(held.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+  return won || errno != EADDRINUSE ? std::move(held) : Fd{};
+}
 
 bool is_behind_router(const Address& listen, const Address& peer) {
   if (!peer.is_v4() || peer.is_loopback() || peer.is_private()) return false;
@@ -30,9 +44,11 @@ class PortMapper::Worker {
 
   void run() {
     leave_signals_to_others();
+    claim_ = claim(port_);
     do set(renew());
-    while (!wait(renewal_, [&] { return stopping_; }));
-    if (router_) router_->unmap();
+    while (rest());
+    if (router_ && claim_) router_->unmap();
+    claim_ = {};
     set({});
   }
 
@@ -48,6 +64,16 @@ class PortMapper::Worker {
   }
 
  private:
+  // Until the next renewal, which is due at once when another has left and closed the port. False to stop.
+  bool rest() {
+    const Duration step = claim_ ? renewal_ : kRetryClaim;
+    for (Duration rested{}; rested < renewal_; rested += step) {
+      if (wait(step, [&] { return stopping_; })) return false;
+      if (!claim_ && (claim_ = claim(port_))) break;
+    }
+    return true;
+  }
+
   State renew() {
     if (State renewed = router_ ? map() : State{}; renewed.outer) return renewed;
     State best{.story = fmt::format("no router offers to open {} port {} by UPnP or NAT-PMP",
@@ -89,6 +115,7 @@ class PortMapper::Worker {
   Port port_;
   Duration renewal_;
   std::unique_ptr<Router> router_;
+  Fd claim_;
   // Shared.
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -14,6 +14,9 @@ namespace mixcast {
 //
 // The lease is short, so that a crash leaves no port open for long. It is renewed far more often than it runs
 // out, since that is also how a restarted router, a new outer address or another network is noticed.
+//
+// Two programs that overlap, as in a restart, share the router's one entry for a port. Only the earlier
+// removes it when it leaves, and the later then asks for it again.
 class PortMapper {
  public:
   struct State {

@@ -54,6 +54,22 @@ TEST_P(PortMapping, ComesBackAfterTheRouterRestartsOrMoves) {
   });
 }
 
+TEST_P(PortMapping, StaysOpenWhicheverOfTwoProgramsLeaves) {
+  const Home& home = add_home(Nat::kUsual, Home::kUnreserved);
+  const Miniupnpd router{home, GetParam()};
+  home.laptop.visit([&] {
+    std::optional<PortMapper> earlier{std::in_place, Port{Home::kPort}, 1h};
+    ASSERT_TRUE(earlier->await(30s).outer);
+    ASSERT_TRUE(PortMapper(Port{Home::kPort}, 1h).await(30s).outer);
+    EXPECT_TRUE(router.has_mapping());
+
+    const PortMapper later{{Home::kPort}, 1h};
+    ASSERT_TRUE(later.await(30s).outer);
+    earlier.reset();
+    EXPECT_TRUE(run_until([&] { return router.has_mapping(); }));
+  });
+}
+
 using Asking = PortMapping;
 
 TEST_F(Asking, IsLeftOutByViewAndWhenRefusedButDoneOnRequest) {
