@@ -41,7 +41,7 @@ class TwoTerms : public testing::Test {
 
   // The first of the successor's frames that was played.
   SegmentId goes_on_with() {
-    screen.run_until(20s);
+    screen.run_until(30s);
     return screen.ages.lower_bound(kTermSpan)->first - kTermSpan;
   }
 
@@ -60,10 +60,32 @@ TEST_F(TwoTerms, AStandbyWhoseInputIsLateRepeatsNoFrame) {
   EXPECT_EQ(goes_on_with(), 100);
 }
 
+TEST_F(TwoTerms, NorDoesOneWhoseInputIsAsLateAsASpliceAllows) {
+  take_over(90, 8s);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
+TEST_F(TwoTerms, NorDoesItWithTimestampsFromAnotherStart) {
+  take_over(90, 8s, kWrapping + 60 * kTsTicksPerSecond);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
 TEST_F(TwoTerms, NorDoesItAfterASegmentOfManyFrames) {
   screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 106));
   take_over(103, 0ms);
   EXPECT_EQ(goes_on_with(), 106);
+}
+
+TEST_F(TwoTerms, AfterAnExactSpliceTheVeryNextFrameIsPlayed) {
+  screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 101));
+  take_over(101, 0ms, kWrapping + 60 * kTsTicksPerSecond);
+  EXPECT_EQ(goes_on_with(), 101);
+}
+
+TEST_F(TwoTerms, AFrameThatWasSkippedIsNotPlayedAfterItsSuccessors) {
+  screen.deliver_as(100, 101 * kFrame, 200ms, frames(101, 104));
+  take_over(90, 1500ms);
+  EXPECT_EQ(goes_on_with(), 104);
 }
 
 TEST_F(TwoTerms, TheRestOfARepeatedFrameIsNotPlayedEither) {
@@ -97,6 +119,14 @@ TEST_F(TwoTerms, ASourceThatLoopsIsNoRepeat) {
   screen.deliver_as(kTermSpan + 300, 110 * kFrame, 200ms, frames(300, 301));
   screen.run_until(10s);
   EXPECT_TRUE(screen.ages.contains(kTermSpan + 300));
+}
+
+TEST_F(TwoTerms, ASecondOriginWithoutTermsRepeatsNoFrameEither) {
+  constexpr SegmentId kRun = 4000;
+  for (int frame = 75; frame < 200; ++frame)
+    screen.deliver_as(kRun + frame, frame * kFrame + 500ms, 200ms, frames(frame, frame + 1));
+  screen.run_until(20s);
+  EXPECT_EQ(screen.ages.lower_bound(kRun)->first - kRun, std::prev(screen.ages.lower_bound(kRun))->first + 1);
 }
 
 TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {

@@ -1,17 +1,22 @@
 #include "mesh/playback/repeat_filter.h"
 
 #include "base/term.h"
-#include "media/ts_packet.h"
+#include "media/alignment.h"
 
 namespace mixcast {
 namespace {
 
 // Two origins that read a frame at once may date it this differently.
 constexpr Duration kOriginSkew = 100ms;
-// Of a standby's input. It is also the longest that a wrong guess stops the picture.
-constexpr std::chrono::seconds kLongestLag = 3s;
-// Several keyframe intervals, so that the pictures of a still are seen to recur.
-constexpr std::size_t kRemembered = 512;
+// Where the pictures leave doubt, a standby's input is taken to be no later than this. It is the longest that
+// a wrong guess stops the picture.
+constexpr std::chrono::seconds kGuessedLag = 3s;
+// Twice the most skew at 60 frames a second, so that the pictures of a still or a loop are seen to recur.
+constexpr std::size_t kRemembered = 1024;
+// Within one run, numbers rise more slowly than this. The next run begins at one for each millisecond.
+constexpr Duration kLeastSpacing = 10ms;
+constexpr SegmentId kLargestBurst = 100;
+constexpr std::int64_t kShortestFrame = kTsTicksPerSecond / 120;
 // Past a keyframe's parameter sets, which are always the same.
 constexpr std::size_t kHashedBytes = 512;
 
@@ -25,34 +30,59 @@ constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
 void RepeatFilter::note_played(const HeldSegment& segment) {
   id_ = segment.header().id;
   born_ = segment.body()->born();
+  refused_ = false;
   for (const Picture& picture : pictures_in(segment)) shown_.push_back(picture);
   while (shown_.size() > kRemembered) shown_.pop_front();
 }
 
-bool RepeatFilter::repeats(const HeldSegment& segment) const {
-  if (!id_ || !is_new_term(*id_, segment.header().id)) return false;
+bool RepeatFilter::repeats(const HeldSegment& segment) {
+  const bool repeat = begins_run(segment) && is_repeat(segment);
+  refused_ = refused_ || repeat;
+  return repeat;
+}
+
+bool RepeatFilter::is_repeat(const HeldSegment& segment) const {
   const Duration later = segment.body()->born() - born_;
-  if (later < kOriginSkew) return true;
-  if (shown_.empty() || later > kLongestLag + kOriginSkew) return false;
-  // A segment in which no picture begins is the rest of one that was not played.
+  // Only after an exact splice does a run begin between keyframes, and then it may have the very next frame.
+  const bool goes_on = !shown_.empty() && !segment.header().keyframe && !refused_ && later > 0s;
+  if (later < kOriginSkew && !goes_on) return true;
+  if (shown_.empty() || later > kMostSkew + kOriginSkew) return false;
+  // A segment in which no picture begins is the rest of one: of the last that we showed, or of one skipped.
   const std::vector<Picture> pictures = pictures_in(segment);
-  return pictures.empty() || was_shown(pictures.front());
+  return pictures.empty() ? later >= kOriginSkew : was_shown(pictures.front());
+}
+
+bool RepeatFilter::begins_run(const HeldSegment& segment) const {
+  if (!id_) return false;
+  const Duration later = std::max<Duration>(segment.body()->born() - born_, 0s);
+  return is_new_term(*id_, segment.header().id) ||
+         (!shown_.empty() && segment.header().id - *id_ > kLargestBurst + later / kLeastSpacing);
 }
 
 bool RepeatFilter::was_shown(const Picture& picture) const {
-  const auto recent = [&](const Picture& each) {
-    return since(each.dts, shown_.back().dts) <= kLongestLag.count() * kTsTicksPerSecond;
-  };
-  if (std::ranges::count(shown_, picture) > 0) return true;
-  // Bytes that recur, or that we showed longer ago, are those of a still or a loop.
-  if (std::ranges::count(shown_, picture.hash, &Picture::hash) == 1)
-    return recent(*std::ranges::find(shown_, picture.hash, &Picture::hash));
+  // Bytes that we showed longer ago are those of a loop, or of a source that has begun again.
+  if (std::ranges::count(shown_, picture.hash, &Picture::hash) == 1) {
+    const Picture& twin = *std::ranges::find(shown_, picture.hash, &Picture::hash);
+    return picture.born - twin.born <= kMostSkew + kOriginSkew &&
+           since(twin.dts, shown_.back().dts) <= kMostSkew / 1s * kTsTicksPerSecond;
+  }
+  // Those of a still recur, but with other timestamps.
+  const auto same = [&](const Picture& each) { return each.hash == picture.hash && each.dts == picture.dts; };
+  if (std::ranges::count_if(shown_, same) == 1) return true;
+  if (picture.born - born_ > kGuessedLag + kOriginSkew) return false;
+  if (std::ranges::any_of(shown_, same)) return true;
   // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
   // another base.
+  std::int64_t step = kTsTicksPerSecond / 20;
+  for (std::size_t i = 1; i < shown_.size(); ++i) {
+    const std::int64_t each = since(shown_[i - 1].dts, shown_[i].dts);
+    if (each >= kShortestFrame) step = std::min(step, each);
+  }
   const auto at_that_time = [&](const Picture& each) {
-    return since(each.dts, picture.dts) < kTsTicksPerSecond / 20;
+    return std::abs(ticks_between(each.dts, picture.dts)) <= step * 3 / 4;
   };
-  return recent(picture) && std::ranges::none_of(shown_, at_that_time);
+  return since(picture.dts, shown_.back().dts) <= kGuessedLag.count() * kTsTicksPerSecond &&
+         std::ranges::none_of(shown_, at_that_time);
 }
 
 std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& segment) {
@@ -63,7 +93,7 @@ std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& 
        rest = rest.subspan(kTsPacketBytes)) {
     const TsPacket packet{rest.first(kTsPacketBytes)};
     if (const auto dts = packet.dts(); dts && (*packet.pes_stream() & 0xf0) == 0xe0) {
-      pictures.push_back({*dts});
+      pictures.push_back({*dts, 0, segment.body()->born()});
       pid = packet.pid();
       hashed = 0;
     }

@@ -7,7 +7,7 @@
 namespace mixcast {
 
 // Keeps a moment from playing twice. An origin that has been replaced may go on for a while, so its successor
-// can begin with frames that we have already shown.
+// can begin with frames that we have already shown. So can a second origin with the same key and input.
 //
 // Births cannot tell that alone: they say when each origin read a frame, and a standby's input may be late.
 // The encoder's timestamps (DTS) can, but over RTMP each origin's have a base of their own. The pictures'
@@ -15,22 +15,26 @@ namespace mixcast {
 class RepeatFilter {
  public:
   void note_played(const HeldSegment& segment);
-  [[nodiscard]] bool repeats(const HeldSegment& segment) const;
+  // Of the next that is to be played.
+  [[nodiscard]] bool repeats(const HeldSegment& segment);
 
  private:
   struct Picture {
     std::int64_t dts = 0;
     std::uint64_t hash = 0;  // Of its first bytes.
-    bool operator==(const Picture&) const = default;
+    EventTime born;
   };
 
   [[nodiscard]] static std::vector<Picture> pictures_in(const HeldSegment& segment);
+  [[nodiscard]] bool is_repeat(const HeldSegment& segment) const;
+  [[nodiscard]] bool begins_run(const HeldSegment& segment) const;
   [[nodiscard]] bool was_shown(const Picture& picture) const;
 
   // Of the last segment that was played.
   std::optional<SegmentId> id_;
   EventTime born_;
   std::deque<Picture> shown_;
+  bool refused_ = false;  // A segment since then.
 };
 
 }  // namespace mixcast
