@@ -6,15 +6,14 @@
 namespace mixcast::lab::failover {
 namespace {
 
-constexpr int kKeyframeEvery = 1s / kFrameTime;
 constexpr std::size_t kPictureBytes = 2 * kTsPacketBytes;
 constexpr std::size_t kTableBytes = 2 * kTsPacketBytes;
 
 }  // namespace
 
-Footage::Footage(Duration length) {
+Footage::Footage(Duration length, Duration keyframe_interval) {
   for (std::size_t offset = 0; size() * kFrameTime < length; offset += frames_.back().size) {
-    const bool keyframe = size() % kKeyframeEvery == 0;
+    const bool keyframe = size() % (keyframe_interval / kFrameTime) == 0;
     frames_.push_back({size() * kFrameTime, offset, kPictureBytes + (keyframe ? kTableBytes : 0), keyframe});
   }
   stream_ = render_stream(frames_, 1);

@@ -7,7 +7,7 @@ namespace mixcast::lab::failover {
 // The encoder's MPEG-TS, in tiny frames of which no two are alike.
 class Footage {
  public:
-  explicit Footage(Duration length);
+  Footage(Duration length, Duration keyframe_interval);
 
   // The frames that `media` consists of. Bytes that are no whole frame count as -1.
   [[nodiscard]] std::vector<int> frames_in(ByteView media) const;

@@ -84,8 +84,8 @@ Server::Outbox Server::turn(Instant now) {
 
   for (std::optional<Cut> cut; now >= origin_->next_number_at() && (cut = gather(now)); ++storing_) {
     Segment& segment = outbox.to_store.emplace_back(origin_->number(std::move(*cut)));
-    segment.previous = partnership_.take_spliced_after().value_or(last_numbered_);
-    last_numbered_ = segment.id;
+    segment.previous = std::exchange(last_numbered_, segment.id);
+    partnership_.note_numbered(segment);
   }
   transmit(now, outbox);
   return outbox;

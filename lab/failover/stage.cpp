@@ -15,7 +15,7 @@ const Address kViewer{address_of(kAudience).ip, 1};
 
 Stage::Stage(const Setup& setup)
     : setup(setup),
-      footage(setup.length),
+      footage(setup.length, setup.keyframe_interval),
       checkers(footage, agenda, setup.sabotage == Sabotage::kViewerTakesAll),
       random_(setup.seed),
       machines_(setup.servers),

@@ -42,6 +42,7 @@ struct Setup {
   Rate copy_rate = Rate::kbps(2000);  // The stream has about 80.
   std::array<Duration, kMostServers> input_lag{};
   Duration length = 2min;  // Of the encoder's stream.
+  Duration keyframe_interval = 1s;
   Sabotage sabotage = Sabotage::kNone;
 
   [[nodiscard]] std::vector<Address> trackers() const {

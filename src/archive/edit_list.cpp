@@ -4,7 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "archive/reel.h"
+#include "archive/kept/filler.h"
 #include "base/term.h"
 #include "media/alignment.h"
 
@@ -14,8 +14,10 @@ namespace {
 // Cuts runs into shots, and their segments at the borders of frames.
 class Shots {
  public:
-  void add_run(int term, SegmentId previous, std::span<const Clip> segments, const FrameIndex& index) {
+  void add_run(int term, SegmentId previous, Joint joint, std::span<const Clip> segments,
+               const FrameIndex& index) {
     segments_ = segments;
+    joint_ = joint;
     position_ = 0;
     const std::vector<Take> takes = index.takes();
     const std::int64_t lead_in = takes.empty() ? index.size() : takes.front().front().begin;
@@ -25,8 +27,18 @@ class Shots {
     }
     for (const Take& take : takes) add_shot({term, previous, take, take});
     if (position_ == index.size()) return;
-    all_.push_back({term, previous});
+    add_shot({term, previous});
     add_parts_until(index.size(), nullptr);
+  }
+
+  // Marks all as that stretch of kept input.
+  std::vector<const Shot*> keep_as(std::size_t stretch) {
+    std::vector<const Shot*> kept;
+    for (Shot& shot : all_) {
+      shot.kept = stretch;
+      kept.push_back(&shot);
+    }
+    return kept;
   }
 
   [[nodiscard]] const std::deque<Shot>& all() const { return all_; }
@@ -53,6 +65,7 @@ class Shots {
 
   void add_shot(const Shot& shot) {
     all_.push_back(shot);
+    if (position_ == 0) all_.back().joint = joint_;
     for (const VideoFrame& frame : shot.take) add_parts_until(frame.end, &frame);
   }
 
@@ -73,6 +86,7 @@ class Shots {
   Clip rest_;
   std::span<const Clip> segments_;
   std::int64_t position_ = 0;
+  Joint joint_ = Joint::kUnsaid;
 };
 
 // An origin with a standby begins a new term whenever it starts.
@@ -89,19 +103,45 @@ bool follows_at_once(const Part& before, const Shot& shot) {
   return step > 0 && 2 * step < 3 * (shot.take[1].dts - shot.take[0].dts);
 }
 
-void append(std::vector<Clip>& clips, const Clip& clip) {
-  const bool continues = !clips.empty() && clips.back().segment == clip.segment &&
-                         clips.back().offset + clips.back().size == clip.offset;
-  continues ? void(clips.back().size += clip.size) : clips.push_back(clip);
+bool continues(const Clip& before, const Clip& clip) {
+  return before.segment == clip.segment && before.offset + before.size == clip.offset;
+}
+
+void append(EditList& list, const Part& part) {
+  const bool after_fill = !list.fills.empty() && list.fills.back().before_clip == list.clips.size();
+  if (part.shot->kept == 0) {
+    const bool joins = !after_fill && !list.clips.empty() && continues(list.clips.back(), part.clip);
+    return joins ? void(list.clips.back().size += part.clip.size) : list.clips.push_back(part.clip);
+  }
+  const bool joins = after_fill && list.fills.back().stretch == part.shot->kept &&
+                     continues(list.fills.back().clip, part.clip);
+  joins ? void(list.fills.back().clip.size += part.clip.size)
+        : list.fills.push_back({list.clips.size(), part.shot->kept, part.clip, part.goes_on});
 }
 
 }  // namespace
 
+Segment cut_out(const Segment& segment, const Clip& clip) {
+  const ByteView media = ByteView{segment.media}.subspan(clip.offset, clip.size);
+  return {segment.id, segment.born, clip.keyframe, clip.size, {media.begin(), media.end()}};
+}
+
 void Editor::add(const Segment& segment) {
-  if (runs_.empty() || segment.id != runs_.back().segments.back().segment + 1)
-    runs_.push_back({.previous = segment.previous});
-  runs_.back().segments.push_back({segment.id, 0, segment.media.size(), segment.born, segment.keyframe});
-  runs_.back().index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
+  if (runs_.empty() || segment.id != runs_.back().segments.back().segment + 1 ||
+      segment.joint != Joint::kUnsaid)
+    runs_.push_back({segment.previous, segment.joint});
+  runs_.back().add(segment);
+}
+
+std::size_t Editor::add_kept(std::span<const Segment> cuts, bool continues) {
+  if (!continues) stretches_.push_back({.previous = cuts.front().previous});
+  for (const Segment& cut : cuts) stretches_.back().add(cut);
+  return stretches_.size();
+}
+
+void Editor::Run::add(const Segment& segment) {
+  segments.push_back({segment.id, 0, segment.media.size(), segment.born, segment.keyframe});
+  index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
 }
 
 EditList Editor::finish() const {
@@ -113,7 +153,7 @@ EditList Editor::finish() const {
     term += is_new_term(last.segment, first.segment) ||
             (first.born < last.born && term_of(first.segment, first.born) != 0);
     last = run.segments.back();
-    shots.add_run(term, run.previous, run.segments, run.index);
+    shots.add_run(term, run.previous, run.joint, run.segments, run.index);
   }
 
   Reel reel;
@@ -122,12 +162,20 @@ EditList Editor::finish() const {
     if (!reel.lay(shot)) loose.insert(&shot);
   }
 
+  std::vector<Part> parts = reel.parts();
+  std::deque<Shots> kept;
+  for (const Run& stretch : stretches_) {
+    kept.emplace_back().add_run(0, 0, Joint::kUnsaid, stretch.segments, stretch.index);
+    fill_in(parts, kept.back().keep_as(kept.size()), stretch.previous);
+  }
+
   EditList list{.guesses = reel.guesses()};
   std::map<const Shot*, std::size_t> breaks;  // The clips at which those begin.
   std::map<std::size_t, Hole> holes;
-  for (const Part* before = nullptr; const Part& part : reel.parts()) {
+  for (const Part* before = nullptr; const Part& part : parts) {
     const bool opens_shot = part.position == part.shot->parts.front().position;
-    append(list.clips, part.clip);
+    append(list, part);
+    if (part.shot->kept != 0) continue;
     if (opens_shot && loose.contains(part.shot)) {
       const std::size_t at = breaks[part.shot] = list.clips.size() - 1;
       // An origin that was elected knowing of nothing before it cannot vouch for the gap.
@@ -155,6 +203,10 @@ EditList Editor::finish() const {
   }
   for (const auto& [at, hole] : holes)
     at == 0 ? void(list.begins_after = hole.last_missing) : list.holes.push_back(hole);
+  // What was kept from the time of a pruned beginning goes with it.
+  std::erase_if(list.fills, [&](const Fill& fill) {
+    return fill.before_clip == 0 && list.begins_after > stretches_[fill.stretch - 1].previous;
+  });
   list.replaced = left_out_of(list.clips);
   return list;
 }

@@ -27,6 +27,8 @@ struct Clip {
   bool keyframe = false;
 };
 
+[[nodiscard]] Segment cut_out(const Segment& segment, const Clip& clip);
+
 // Segments that were published and are not here, with no other version in their place.
 struct Hole {
   std::size_t before_clip = 0;  // Never the first: retention removes the beginning.
@@ -40,12 +42,21 @@ struct Guess {
   EventTime to;
 };
 
+// Kept input (kept/files.h) that no segment has.
+struct Fill {
+  std::size_t before_clip = 0;
+  std::size_t stretch = 0;
+  Clip clip;             // Of one of that stretch's cuts.
+  bool goes_on = false;  // From the clip before, and so belongs to that one's event.
+};
+
 // How to play an archive so that every published moment comes once, and in order.
 //
 // An origin that has been replaced, and does not know yet, leaves a second version of what its successor
 // publishes. The later term's version is the elected one. The earlier fills in wherever that has nothing.
 struct EditList {
   std::vector<Clip> clips;
+  std::vector<Fill> fills;
   std::vector<Hole> holes;
   std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
@@ -57,14 +68,19 @@ class Editor {
  public:
   // Every stored segment, in the order of their numbers.
   void add(const Segment& segment);
+  // The cuts of one file of kept input. Returns their stretch.
+  std::size_t add_kept(std::span<const Segment> cuts, bool continues);
   [[nodiscard]] EditList finish() const;
 
  private:
-  // Consecutive numbers, and so one unbroken stream of bytes.
+  // Consecutive numbers without a splice, and so one unbroken stream of bytes.
   struct Run {
     SegmentId previous = 0;  // Of its first segment.
+    Joint joint = Joint::kUnsaid;
     std::vector<Clip> segments;
     FrameIndex index;
+
+    void add(const Segment& segment);
   };
 
   [[nodiscard]] bool holds(SegmentId id) const;
@@ -73,6 +89,7 @@ class Editor {
   [[nodiscard]] std::vector<SegmentRange> left_out_of(const std::vector<Clip>& clips) const;
 
   std::deque<Run> runs_;
+  std::deque<Run> stretches_;  // Of kept input.
 };
 
 }  // namespace mixcast

@@ -2,27 +2,14 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "media/alignment.h"
 
 namespace mixcast {
 namespace {
 
-// Two origins usually date one moment less differently than this.
-constexpr Duration kUsualSkew = 100ms;
-
 EventTime born_of(const Part& part) { return part.clip.born; }
-
-// What the part has from `begin` to `end`, which may be nothing.
-Part slice(Part part, std::int64_t begin, std::int64_t end) {
-  const auto size = static_cast<std::int64_t>(part.clip.size);
-  const std::int64_t skipped = std::clamp(begin, part.position, part.position + size) - part.position;
-  part.clip.size = std::clamp(end, part.position + skipped, part.position + size) - part.position - skipped;
-  part.clip.offset += skipped;
-  part.clip.keyframe = part.clip.keyframe && skipped == 0;
-  part.position += skipped;
-  return part;
-}
 
 // How a shot lies on an older one by the same encoder.
 struct Fit {
@@ -30,19 +17,20 @@ struct Fit {
   // The positions in the older one at which the shot begins and ends, if it has those frames.
   std::optional<std::int64_t> begin;
   std::optional<std::int64_t> end;
+  bool confirmed = false;
 };
 
 std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
   const auto recent = [since = born_of(shot.parts.front()).time_since_epoch() - 2 * kMostSkew](Take take) {
-    return Take{std::ranges::lower_bound(take, since, {}, &VideoFrame::born), take.end()};
+    return born_between(take, since, Duration::max());
   };
   const Take older = older_shot.take;
-  const auto offset = align(recent(older_shot.timeline), recent(shot.timeline));
-  if (!offset) return std::nullopt;
-  Fit fit{*offset};
-  if (const auto [index, found] = find_frame(older, shot.take.front().dts - *offset); found)
+  const auto alignment = align(recent(older_shot.timeline), recent(shot.timeline));
+  if (!alignment) return std::nullopt;
+  Fit fit{.offset = alignment->offset, .confirmed = alignment->confirmed};
+  if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found)
     fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
-  if (const auto [index, found] = find_frame(older, shot.take.back().dts - *offset); found)
+  if (const auto [index, found] = find_frame(older, shot.take.back().dts - fit.offset); found)
     fit.end = end_of(shot.take.back(), older[index], true);
   return fit;
 }
@@ -50,9 +38,19 @@ std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
 // Merges a shot with the older parts that it may overlap.
 class Overlay {
  public:
-  Overlay(const Shot& shot, std::vector<Part> older) : shot_(shot), older_(std::move(older)) {
+  // `anchored`: the shot is known to begin before all of them.
+  Overlay(const Shot& shot, std::vector<Part> older, bool anchored)
+      : shot_(shot), older_(std::move(older)), begun_(anchored) {
+    std::set<int> same_encoder;
     for (const Part& part : older_) {
       if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot);
+      if (!is_shared(part)) continue;
+      last_shared_ = &part;
+      same_encoder.insert(part.shot->term);
+    }
+    // Across a step in the timestamps, an origin's other shots only seem to be another encoder's.
+    for (auto& [each, fit] : fits_) {
+      if (!fit && same_encoder.contains(each->term)) apart_.insert(each);
     }
   }
 
@@ -67,7 +65,12 @@ class Overlay {
     if (kept_ == 0) return older_;
     for (const Part& part : older_) {
       const std::optional<Fit>& fit = fits_[part.shot];
-      fit ? place_by_dts(part, *fit) : place_by_birth(part);
+      begun_ = begun_ || is_shared(part);
+      if (apart_.contains(part.shot) || (fit && is_misled(part, *fit))) {
+        place_by_order(part);
+      } else {
+        fit ? place_by_dts(part, *fit) : place_by_birth(part);
+      }
     }
     place_shot_until(kept_);
     return merged_;
@@ -89,12 +92,33 @@ class Overlay {
            std::ranges::none_of(std::views::values(fits_), overlaps);
   }
 
+  // Whether the pictures show that the shot has this frame too.
+  [[nodiscard]] bool is_shared(const Part& part) const {
+    const std::optional<Fit>& fit = fits_.at(part.shot);
+    return fit && fit->confirmed && find_frame(shot_.take, part.frame->dts + fit->offset).found;
+  }
+
+  [[nodiscard]] bool precedes_shared(const Part& part) const { return last_shared_ && &part < last_shared_; }
+
+  // Whether its timestamp alone would put it on the wrong side of the shot, as after a step back.
+  [[nodiscard]] bool is_misled(const Part& part, const Fit& fit) const {
+    const auto [index, found] = find_frame(shot_.take, part.frame->dts + fit.offset);
+    if (fit.confirmed || found) return false;
+    return index == 0 ? begun_ : index == shot_.take.size() && precedes_shared(part);
+  }
+
+  // The older parts are in order among themselves.
+  void place_by_order(const Part& part) {
+    if (!precedes_shared(part)) place_shot_until(kept_);
+    keep(part);
+  }
+
   // Another encoder's version that outlasts the shot can be decoded only from one of its keyframes.
   void end_at_other_encoders_keyframe() {
     const EventTime end = born_of(shot_.parts.back());
     EventTime keyframe = EventTime::min();
     for (const Part& part : older_) {
-      if (fits_[part.shot]) continue;
+      if (fits_[part.shot] || apart_.contains(part.shot)) continue;
       const bool outlasts = born_of(part) > end + kUsualSkew;
       const bool opens_shot = part.position == part.shot->parts.front().position;
       if (outlasts ? opens_shot : part.clip.keyframe) keyframe = born_of(part);
@@ -151,6 +175,9 @@ class Overlay {
 
   const Shot& shot_;
   std::vector<Part> older_;
+  bool begun_;  // The shot begins before the part that is being placed.
+  const Part* last_shared_ = nullptr;
+  std::set<const Shot*> apart_;
   std::map<const Shot*, std::optional<Fit>> fits_;  // Nothing for another encoder's.
   EventTime hidden_until_ = EventTime::max();       // Of the other encoders' parts.
   std::size_t kept_ = shot_.parts.size();           // Of the shot's.
@@ -161,17 +188,28 @@ class Overlay {
 
 }  // namespace
 
+Part slice(Part part, std::int64_t begin, std::int64_t end) {
+  const auto size = static_cast<std::int64_t>(part.clip.size);
+  const std::int64_t skipped = std::clamp(begin, part.position, part.position + size) - part.position;
+  part.clip.size = std::clamp(end, part.position + skipped, part.position + size) - part.position - skipped;
+  part.clip.offset += skipped;
+  part.clip.keyframe = part.clip.keyframe && skipped == 0;
+  part.position += skipped;
+  return part;
+}
+
 bool Reel::lay(const Shot& shot) {
   const Part& first = shot.parts.front();
-  // What its origin had published itself, or has gone on from, is before it for certain. But a run that began
-  // at a keyframe may only have heard of the segment that it names, and not have seen which moments that
-  // holds.
-  const bool goes_on = first.position == 0 && !first.clip.keyframe;
+  // What its origin had published itself, or has gone on from, is before it for certain. In an archive that
+  // does not record splices, a run that began at a keyframe may only have heard of the segment that it names.
+  const bool exact = shot.joint == Joint::kExact || (first.position == 0 && !first.clip.keyframe);
+  const bool goes_on = exact || shot.joint == Joint::kLoose;
   const auto settled = std::ranges::find_if(std::views::reverse(parts_), [&](const Part& part) {
     return part.shot->term == shot.term || (goes_on && part.clip.segment == shot.previous) ||
            born_of(part) < born_of(first) - 2 * kMostSkew;
   });
-  Overlay overlay{shot, {settled.base(), parts_.end()}};
+  const bool anchored = exact && settled != parts_.rend() && settled->clip.segment == shot.previous;
+  Overlay overlay{shot, {settled.base(), parts_.end()}, anchored};
   parts_.erase(settled.base(), parts_.end());
   std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
   if (overlay.guess()) guesses_.push_back(*overlay.guess());

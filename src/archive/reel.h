@@ -12,7 +12,11 @@ struct Part {
   const Shot* shot = nullptr;
   const VideoFrame* frame = nullptr;  // None if the shot has no timestamps.
   std::int64_t position = 0;          // Counted like the frame's.
+  bool goes_on = false;               // As in a Fill.
 };
+
+// What the part has from `begin` to `end`, which may be nothing.
+[[nodiscard]] Part slice(Part part, std::int64_t begin, std::int64_t end);
 
 // What one origin published without a break in its numbers or timestamps.
 struct Shot {
@@ -22,6 +26,8 @@ struct Shot {
   // The take whose timestamps it has: its own, unless it is only the rest of a frame that another shot began.
   Take timeline;
   std::vector<Part> parts;
+  Joint joint = Joint::kUnsaid;  // Only in a run's first shot.
+  std::size_t kept = 0;          // For kept input: its stretch, counted from 1.
 };
 
 // Shots laid over each other, as on a film editor's bench. Each hides the moments that it holds, and nothing

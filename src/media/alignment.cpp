@@ -14,6 +14,13 @@ constexpr int kMostCompared = 600;
 // A packet lost on the way to one server spoils a picture, and must not make it another encoder.
 constexpr int kPicturesPerFlaw = 20;
 
+// Two muxers may pack one encoder's sound differently. So where pictures and timestamps agree, other sound
+// refutes them only from this skew on, where the timestamps may be those of a loop that has begun again.
+constexpr Duration kShortestLoop = 2s;
+
+// So many different ones, all in the right place, are no chance.
+constexpr std::size_t kTellingSounds = 2;
+
 // Among this many frames a still picture repeats, though H.264 counts them in each header, usually to 16.
 constexpr std::size_t kStillRepeats = 48;
 // That count takes longer than this, even at 60 frames a second.
@@ -25,7 +32,8 @@ struct Evidence {
   int other_pictures = 0;
   // Where frames fall between two of the other take's. One such place is a gap in that one's input.
   std::set<std::size_t> unpaired;
-  int same_sound = 0;  // Less the frames whose sound differs.
+  int same_sound = 0;              // Less the frames whose sound differs.
+  std::set<std::uint64_t> sounds;  // Those that agree. Silence is only one.
 
   [[nodiscard]] bool confirms() const {
     return same_pictures > 0 && other_pictures * kPicturesPerFlaw <= same_pictures;
@@ -56,6 +64,7 @@ Evidence compare(Take one, Take other, std::int64_t offset) {
     evidence.other_pictures += complete && frame.picture != twin.picture;
     if (complete && (frame.sound != 0 || twin.sound != 0))
       evidence.same_sound += frame.sound == twin.sound ? 1 : -1;
+    if (complete && frame.sound == twin.sound && frame.sound != 0) evidence.sounds.insert(frame.sound);
   }
   return evidence;
 }
@@ -85,7 +94,7 @@ bool rules_out_still(std::size_t frames, std::int64_t shift) {
 
 }  // namespace
 
-std::optional<std::int64_t> align(Take one, Take other) {
+std::optional<Alignment> align(Take one, Take other) {
   if (one.empty() || other.empty()) return std::nullopt;
   // If the timestamps are the same, the offset is zero, or as many wraps as only one of the two has seen.
   const std::int64_t born_apart = (other.front().born - one.front().born) / 1ms * kTsTicksPerSecond / 1000;
@@ -100,19 +109,30 @@ std::optional<std::int64_t> align(Take one, Take other) {
                                                                       candidates.begin()->first - zero);
   if (skew <= kMostSkew) candidates.emplace(zero, skew);
 
-  // A still picture fits in many places. Then the sound decides, then equal timestamps, then the least skew.
-  using Rank = std::tuple<bool, bool, bool, Duration>;
-  std::multimap<Rank, std::int64_t> confirmed;
+  // A still picture fits in many places. Then equal timestamps decide, then the sound, then the least skew.
+  using Rank = std::tuple<bool, bool, bool, bool, Duration>;
+  std::multimap<Rank, Alignment> confirmed;
+  int by_sound = 0;
   for (const auto& [offset, implied] : candidates) {
     const Evidence evidence = compare(one, other, offset);
-    const Rank rank{evidence.same_sound < 0, evidence.other_pictures != 0, offset != zero, implied};
-    if (evidence.confirms()) confirmed.emplace(rank, offset);
+    const bool other_sound = evidence.same_sound < 0;
+    if (!evidence.confirms() || (other_sound && (offset != zero || implied > kShortestLoop))) continue;
+    const bool telling = evidence.sounds.size() >= kTellingSounds;
+    by_sound += telling;
+    confirmed.emplace(Rank{other_sound, evidence.other_pictures != 0, offset != zero, !telling, implied},
+                      Alignment{offset, implied, true});
   }
-  // Where the timestamps say that the takes do not overlap, only pictures that fit nowhere else overrule
-  // them.
-  const bool overruled = unmistakable && !confirmed.empty();
-  if (!overruled && skew <= kMostSkew && compare(one, other, zero).says_nothing()) return zero;
+  // Where the timestamps say that the takes do not overlap, only pictures or sounds that fit nowhere else
+  // overrule them.
+  const bool overruled = (unmistakable && !confirmed.empty()) || by_sound == 1;
+  if (!overruled && skew <= kMostSkew && compare(one, other, zero).says_nothing())
+    return Alignment{zero, skew};
   return confirmed.empty() ? std::nullopt : std::optional{confirmed.begin()->second};
+}
+
+Take born_between(Take take, Duration from, Duration to) {
+  const auto begin = std::ranges::lower_bound(take, from, {}, &VideoFrame::born);
+  return {begin, std::ranges::upper_bound(begin, take.end(), to, {}, &VideoFrame::born)};
 }
 
 FramePlace find_frame(Take take, std::int64_t dts) {

@@ -12,9 +12,21 @@ namespace mixcast {
 // One encoder's frame is taken to reach two servers no further apart than this.
 inline constexpr Duration kMostSkew = 8s;
 
-// What to add to a timestamp in `one` to get that of the same moment in `other`. Nothing if two encoders made
-// them. They need not overlap if their timestamps are the same.
-[[nodiscard]] std::optional<std::int64_t> align(Take one, Take other);
+// Two origins usually date one moment less differently than this.
+inline constexpr Duration kUsualSkew = 100ms;
+
+struct Alignment {
+  std::int64_t offset =
+      0;            // What to add to a timestamp in one take to get that of the same moment in the other.
+  Duration skew{};  // How differently the two would have dated it.
+  // They share a frame. If not, the timestamps only suggest which take comes first, and a step back misleads.
+  bool confirmed = false;
+};
+
+// Nothing if two encoders made them, or if their sound differs where their pictures agree.
+[[nodiscard]] std::optional<Alignment> align(Take one, Take other);
+
+[[nodiscard]] Take born_between(Take take, Duration from, Duration to);
 
 struct FramePlace {
   std::size_t index = 0;  // Of the frame with that timestamp, or else of the first later one.

@@ -39,6 +39,7 @@ class FrameIndex {
 
   // Oldest first. They are valid until the index changes.
   [[nodiscard]] std::vector<Take> takes() const;
+  [[nodiscard]] std::span<const VideoFrame> frames() const { return frames_; }
   // Whether a frame that begins there or later is at least one frame too far from the one before. Only a
   // steady frame rate can show that. An encoder that drops frames by itself looks the same.
   [[nodiscard]] bool skips_from(std::int64_t position) const;

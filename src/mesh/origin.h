@@ -51,6 +51,8 @@ class Origin final : public Node {
   // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`,
   // nor, until `patience_ends`, before every lane has a root.
   void start_afresh(Instant birth, Instant patience_ends);
+  // Instead, for one whose stream goes on from its predecessor's last frame.
+  void go_on(Instant now) { policy_.expect_roots(now); }
   // The highest that a successor must not use.
   [[nodiscard]] SegmentId last_number() const {
     return std::max(last_number_, announcer_.first_segment().value_or(0));

@@ -5,10 +5,12 @@
 
 #include "archive/archive_reader.h"
 #include "recording/excerpt.h"
+#include "recording/fills.h"
 
 namespace mixcast {
 
-// What an export takes from an archive: every published moment of an excerpt once, as the edit list says.
+// What an export takes from an archive: every published moment of an excerpt once, as the edit list says, and
+// the kept input that was never published.
 class Recording {
  public:
   // It reads through the archive. What an origin adds later is not part of the recording.
@@ -35,6 +37,7 @@ class Recording {
 
   Path folder_;
   std::vector<Clip> clips_;
+  Fills fills_;
   std::set<std::string> holes_;
   std::set<std::string> losses_;
   std::vector<SegmentRange> replaced_;

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <deque>
+#include <functional>
 
 #include "media/continuity.h"
 #include "media/cutter.h"
@@ -16,7 +17,8 @@ namespace mixcast {
 // none: when it holds too many, it stops reading.
 class Ingest {
  public:
-  Ingest(Instant now, int fd);
+  // `on_cut` sees each cut as soon as it is made.
+  Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut = {});
 
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
@@ -50,6 +52,7 @@ class Ingest {
   void warn_of_losses(Instant now);
 
   int fd_;
+  std::function<void(const Cut&)> on_cut_;
   Bytes buffer_;
   InputDater dater_;
   TsFramer framer_;

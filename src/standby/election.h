@@ -14,6 +14,7 @@ struct Fitness {
   Instant reached_audience = kLongAgo;  // When a packet last left that a viewer or a tracker answered.
   Instant last_input = kLongAgo;
   bool input_ended = false;
+  bool is_spent = false;  // Its input has ended, and it is not for this member to end the event.
   Duration input_span{};
   bool input_is_seamless = false;  // It reaches back to the newest segment on disk.
   Term highest_term = 0;           // That its disk or the trackers know of.

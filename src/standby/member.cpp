@@ -61,6 +61,7 @@ void Member::advance(Instant now, const Health& health) {
                      .reached_audience = health.reached_audience,
                      .last_input = health.last_input,
                      .input_ended = health.input_ended,
+                     .is_spent = health.is_spent,
                      .input_span = span,
                      .input_is_seamless = span > 0s && health.cover.from <= copier_.shelf().stored().born,
                      .highest_term = health.highest_term,

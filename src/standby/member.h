@@ -25,6 +25,7 @@ struct Health {
   Instant reached_audience = kLongAgo;
   Instant last_input = kLongAgo;
   bool input_ended = false;
+  bool is_spent = false;
   Term highest_term = 0;
   Cover cover;
 };

@@ -42,6 +42,8 @@ class Reserve {
   [[nodiscard]] std::optional<Cut> poll_cut();
 
   [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
+  // Its birth, or when it is to be expected if the input goes on.
+  [[nodiscard]] Instant next_keyframe_after(Instant time) const;
   [[nodiscard]] Instant oldest_birth() const { return cuts_.empty() ? kNever : cuts_.front().cut.born; }
   // The one with the highest number.
   [[nodiscard]] const Segment* last_published() const {
@@ -64,6 +66,9 @@ class Reserve {
 
   [[nodiscard]] const Segment* before(const Segment& segment) const;
   [[nodiscard]] std::vector<const Segment*> ends_of_versions() const;
+  [[nodiscard]] std::vector<Take> takes_until(const Segment& last, Duration offset, FrameIndex& index) const;
+  [[nodiscard]] std::optional<std::int64_t> end_of_twin(Take theirs) const;
+  [[nodiscard]] std::int64_t reach_by_timestamps(std::span<const Take> theirs) const;
   [[nodiscard]] Reach reach_of(const Segment& last, Duration offset) const;
   [[nodiscard]] std::int64_t first_born_after(Instant time) const;
   void split_at(std::int64_t position);

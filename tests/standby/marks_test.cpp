@@ -169,6 +169,63 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
   }
 }
 
+TEST(Failover, AStandbyWhoseInputEndsBeforeItHasTakenOverPublishesTheRest) {
+  Show show;
+  show.open();
+  Partnership& standby = show.machine(kB).server->partnership();
+  const std::size_t stored = show.machine(kB).disk.segments.size();
+  show.kill(kA);
+  show.run_for(300ms);
+  show.machine(kB).unfed = 1;
+  standby.end_input();
+  show.run_for(5s);
+  EXPECT_FALSE(standby.dismissal());
+  EXPECT_TRUE(standby.may_end(show.agenda.now()));
+  EXPECT_GT(show.machine(kB).disk.segments.size(), stored + 1);
+  EXPECT_TRUE(show.holds_every_frame(kB));
+}
+
+TEST(Failover, AStandbyThatGetsTheFirstInputPublishesItsBeginning) {
+  Show show;
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.start(kA);
+  show.run_for(3s);
+  show.start(kB);
+  show.run_for(6900ms);
+  ASSERT_TRUE(show.acts(kA));
+  show.machine(kB).unfed = 0;
+  show.run_for(4s);
+  ASSERT_TRUE(show.acts(kB));
+  EXPECT_TRUE(show.holds_every_frame(kB, 10s / kFrameTime));
+}
+
+TEST(Failover, AfterAnExactSpliceViewersDoNotWaitForAKeyframeThatIsFar) {
+  Show show{{.keyframe_interval = 10s}};
+  show.start(kA);
+  show.run_for(2s);
+  show.start(kB);
+  show.run_for(19s);
+  ASSERT_TRUE(show.acts(kA) && show.ready(kB));
+  show.kill(kA);
+  EXPECT_LT(show.pause_in(8s), 1s);
+  EXPECT_THAT(show.checkers.violations(), ::testing::IsEmpty());
+}
+
+TEST(Failover, AStandbyWhoseInputEndedLongAgoDoesNotEndTheEventAndGivesUp) {
+  Show show;
+  show.open();
+  Partnership& standby = show.machine(kB).server->partnership();
+  show.machine(kB).unfed = 1;
+  standby.end_input();
+  show.run_for(10s);
+  show.kill(kA);
+  show.run_for(30s);
+  EXPECT_FALSE(show.acts(kB) || standby.gives_up(show.agenda.now()));
+  show.run_for(32s);
+  EXPECT_FALSE(standby.dismissal());
+  EXPECT_TRUE(standby.gives_up(show.agenda.now()));
+}
+
 TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
   Show show{{.own_trackers = false}};
   show.open();

@@ -75,6 +75,45 @@ TEST_F(Splicing, TimestampsMayWrap) {
   EXPECT_TRUE(goes_on_with(show.frames(100, 200)));
 }
 
+TEST_F(Splicing, TimestampsMayStepBackBeforeTheBeginningOfOurInput) {
+  const Footage later = film({.first_stamp = 5s});
+  std::ranges::copy(later.frames(0, 100), show.stream.begin());
+  read(show, 50, 140);
+  publish(show, 0, 125);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(125, 140)));
+}
+
+TEST_F(Splicing, WaitsForInputThatHasNotYetReachedSuchAStep) {
+  std::ranges::copy(film({.first_stamp = 5s}).frames(0, 100), show.stream.begin());
+  read(show, 50, 95, 1s);
+  publish(show, 0, 110);
+  EXPECT_EQ(splice(), Splice::kNotYet);
+  read(show, 95, 140, 1s);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(110, 140)));
+}
+
+// As over RTMP, after a handover.
+TEST_F(Splicing, WhatWasPublishedMayHaveTimestampsFromTwoStarts) {
+  const Footage other = film({.first_stamp = 1500ms});
+  std::vector<Segment> successors =
+      numbered(other.cuts(other.starts[60], other.starts[120]), 2, publish(show, 0, 60));
+  successors.front().joint = Joint::kExact;
+  for (const Segment& segment : successors) reserve.note_published(segment);
+  read(show, 0, 140);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(show.frames(120, 140)));
+}
+
+TEST_F(Splicing, PicturesThatLoopUnderOtherSoundWereNotPublished) {
+  show = film({.loop = 125});
+  publish(show, 0, 100);
+  read(show, 125, 240);
+  ASSERT_EQ(splice(), Splice::kAtKeyframe);
+  EXPECT_TRUE(goes_on_with(show.frames(125, 240)));
+}
+
 TEST_F(Splicing, OneSpoiltPictureDoesNotMakeAnotherEncoder) {
   publish(show, 0, 40);
   show.stream[show.starts[30] + 41] ^= 1;

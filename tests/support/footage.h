@@ -66,6 +66,7 @@ struct Scene {
   bool still = false;  // All pictures are alike.
   bool silent = false;
   Duration first_stamp = 1s;
+  int loop = 100'000;  // The pictures recur after so many.
 };
 
 // Each frame ends in filler, as at a constant bitrate, and is followed by sound.
@@ -73,7 +74,7 @@ inline Footage film(const Scene& scene, int frames = 300) {
   Footage footage;
   for (int i = 0; i < frames; ++i) {
     Bytes picture = frame(8, i % kGop == 0, scene.first_stamp + i * kFrameTime);
-    std::ranges::copy(noise(8, scene.encoder * 100'000 + (scene.still ? 0 : i)), &picture[40]);
+    std::ranges::copy(noise(8, scene.encoder * 100'000 + (scene.still ? 0 : i % scene.loop)), &picture[40]);
     Bytes audio = sound();
     std::ranges::copy(join({{0, 0, 0, 0, 0}, noise(8, scene.silent ? 0 : i)}), &audio[10]);
     footage.add(join({i % kGop == 0 ? tables() : Bytes{}, picture, audio}));

@@ -7,8 +7,9 @@
 
 namespace mixcast {
 
-// Marks a test as expected to fail, for a bug in the README's known issues. `expectations` says what should hold, and
-// the test turns red once all of it does. Check the test's own setup outside, so that nothing else passes for the bug.
+// Marks a test as expected to fail, for a bug in the README's known issues. `expectations` says what should
+// hold, and the test turns red once all of it does. Check the test's own setup outside, so that nothing else
+// passes for the bug.
 template <typename Expectations>
 void known_issue(Expectations expectations) {
   ::testing::TestPartResultArray results;
@@ -22,7 +23,8 @@ void known_issue(Expectations expectations) {
       return;
     }
   }
-  ADD_FAILURE() << "This known issue no longer shows. Make this a plain test, and take the issue out of the README.";
+  ADD_FAILURE()
+      << "This known issue no longer shows. Make this a plain test, and take the issue out of the README.";
 }
 
 }  // namespace mixcast

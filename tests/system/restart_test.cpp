@@ -74,6 +74,26 @@ TEST_F(OriginRestart, WithAnEmptyDiskNoMarkAFreshTrackerAndItsClockSetBack) {
       clock.wrapper());
 }
 
+TEST_F(OriginRestart, WhatItReadWhileItWaitedForATrackerOutlastsAKill) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  tracker.reset();
+  Program& second = start_origin();
+  ASSERT_TRUE(run_until([&] { return fed.size() > 1'000'000; }));
+  const Bytes read{fed.end() - 20'000, fed.end()};
+  const auto exports_it = [&] {
+    Program exported{{"archive", "export", "--data", data}};
+    const Bytes output = exported.wait() ? exported.output() : Bytes{};
+    return !std::ranges::search(output, read).empty();
+  };
+  EXPECT_TRUE(run_until(exports_it));
+  second.signal(SIGKILL);
+  ASSERT_TRUE(second.wait());
+  EXPECT_THAT(second.events("published"), ::testing::IsEmpty());
+  EXPECT_TRUE(exports_it());
+}
+
 TEST_F(OriginRestart, WithATornLastRecord) {
   restart([&] {
     std::ofstream{fs::directory_iterator{data} -> path(), std::ios::app} << "MXSG and no more";

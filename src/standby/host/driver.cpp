@@ -29,18 +29,22 @@ Address address_towards(const Address& partner, const Address& listen) {
 }
 
 Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKey& key, const Address& listen,
-                                             const Path& data, const Retention& retention) {
+                                             const Path& data, const Retention& retention,
+                                             KeeperThread& keeper) {
   auto etcd = Etcd::open(config.etcd);
   if (!etcd) return fail("--etcd: {}", etcd.error());
-  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention}};
+  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention, keeper}};
   return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
     driver->links_.emplace(std::move(links));
     return std::move(driver);
   });
 }
 
-Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention)
-    : etcd_(std::move(etcd)), etcd_key_("/mixcast/" + to_hex(channel)), library_(data, retention, mailbox_) {}
+Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention,
+               KeeperThread& keeper)
+    : etcd_(std::move(etcd)),
+      etcd_key_("/mixcast/" + to_hex(channel)),
+      library_(data, retention, mailbox_, std::bind_front(&KeeperThread::add_stored, &keeper)) {}
 
 void Driver::deliver(Instant now, Member& member) {
   for (Input& input : mailbox_.take()) {

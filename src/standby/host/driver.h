@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/kept/keeper_thread.h"
 #include "standby/host/etcd.h"
 #include "standby/host/library.h"
 #include "standby/host/links.h"
@@ -23,7 +24,7 @@ class Driver {
  public:
   static Result<std::unique_ptr<Driver>> open(const Config& config, const EventKey& key,
                                               const Address& listen, const Path& data,
-                                              const Retention& retention);
+                                              const Retention& retention, KeeperThread& keeper);
 
   // Before Member::advance(), and after it. Neither blocks.
   void deliver(Instant now, Member& member);
@@ -32,7 +33,8 @@ class Driver {
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 
  private:
-  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention);
+  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention,
+         KeeperThread& keeper);
 
   void carry_out(const EtcdCall& call);
 

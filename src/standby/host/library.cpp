@@ -11,8 +11,8 @@ constexpr std::uint64_t kLeastRoom = 2 << 20;
 
 }  // namespace
 
-Library::Library(Path data, Retention retention, Mailbox& mailbox)
-    : data_(std::move(data)), retention_(retention), mailbox_(mailbox) {
+Library::Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied)
+    : data_(std::move(data)), retention_(retention), mailbox_(mailbox), on_copied_(std::move(on_copied)) {
   reader_.post([this](const std::stop_token& stop) { take_stock(stop); });
 }
 
@@ -77,7 +77,7 @@ Result<> Library::store(std::span<const Segment> copies) {
   }
   if (copies.front().id != std::exchange(last_copy_, copies.back().id) + 1) copies_->end_chunk();
   Result<> committed = copies_->commit(copies);
-  if (!committed) copies_.reset();
+  committed ? void(std::ranges::for_each(copies, on_copied_)) : copies_.reset();
   return committed;
 }
 

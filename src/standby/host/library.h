@@ -9,7 +9,10 @@ namespace mixcast::standby {
 // Does a member's work on the archive's folder. Reading has a thread of its own, since it may take long.
 class Library {
  public:
-  Library(Path data, Retention retention, Mailbox& mailbox);
+  // Called on another thread, with each copy that has become durable.
+  using OnCopied = std::function<void(const Segment&)>;
+
+  Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied);
 
   void carry_out(const Read& read);
   void carry_out(Write write);
@@ -26,6 +29,7 @@ class Library {
   const Path data_;
   const Retention retention_;
   Mailbox& mailbox_;
+  const OnCopied on_copied_;
   // The writer's own.
   Disk disk_;
   std::optional<Archive> copies_;

@@ -1,0 +1,186 @@
+#include "archive/kept/filler.h"
+
+#include <boost/icl/interval_set.hpp>
+#include <map>
+
+#include "media/alignment.h"
+
+namespace mixcast {
+namespace {
+
+using Positions = boost::icl::interval_set<std::int64_t>;
+
+std::int64_t end_of(const Part& part) { return part.position + static_cast<std::int64_t>(part.clip.size); }
+
+// Where a part of the reel lies in the kept input.
+struct Place {
+  std::int64_t begin = 0;
+  std::int64_t end = 0;
+  const VideoFrame* twin = nullptr;  // None if the kept input lacks that frame.
+};
+
+class Filler {
+ public:
+  Filler(const std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after)
+      : reel_(reel), kept_(kept), after_(after) {
+    for (const Shot* shot : kept) std::ranges::copy(shot->parts, std::back_inserter(parts_));
+    if (after_ != 0) find_clock_error();
+    for (const Part& part : reel) {
+      const std::optional<Place>& place = places_.emplace_back(locate(part));
+      if (place) present_.add(Positions::interval_type::right_open(place->begin, place->end));
+    }
+  }
+
+  std::vector<Part> merge() {
+    for (std::size_t next = 0; next <= reel_.size(); ++next) {
+      if (is_break(next)) insert(begin_before(next), end_before(next), next);
+      if (next < reel_.size()) merged_.push_back(reel_[next]);
+    }
+    return std::move(merged_);
+  }
+
+ private:
+  struct Fit {
+    Take take;
+    std::int64_t offset = 0;
+  };
+
+  // If a lone origin went on to publish this input, its next segment has one of these frames.
+  void find_clock_error() {
+    const auto next =
+        std::ranges::find_if(reel_, [&](const Part& part) { return is_later(part) && part.frame; });
+    if (next == reel_.end()) return;
+    const auto twin = std::ranges::find_if(parts_, [&](const Part& part) {
+      return part.frame && ticks_between(part.frame->dts, next->frame->dts) == 0 &&
+             part.frame->opening == next->frame->opening;
+    });
+    if (twin != parts_.end()) clock_error_ = twin->frame->born - next->frame->born;
+  }
+
+  [[nodiscard]] bool is_later(const Part& part) const {
+    return !part.shot->kept && part.clip.segment > after_;
+  }
+
+  [[nodiscard]] std::optional<Fit> fit(const Shot& shot) const {
+    std::optional<Fit> best;
+    for (Duration least = Duration::max(); const Shot* each : kept_) {
+      if (shot.timeline.empty() || each->take.empty()) continue;
+      std::vector<VideoFrame> ours;
+      std::ranges::copy(near(each->take, shot.timeline, clock_error_), std::back_inserter(ours));
+      for (VideoFrame& frame : ours) frame.born -= clock_error_;
+      const auto alignment = align(near(shot.timeline, each->take, -clock_error_), ours);
+      if (!alignment || !alignment->confirmed || alignment->skew >= least) continue;
+      best = {each->take, alignment->offset};
+      least = alignment->skew;
+    }
+    return best;
+  }
+
+  // What `take` may share with `other`, if its births are later by `error`.
+  static Take near(Take take, Take other, Duration error) {
+    return born_between(take, other.front().born + error - 2 * kMostSkew,
+                        other.back().born + error + 2 * kMostSkew);
+  }
+
+  std::optional<Place> locate(const Part& part) {
+    if (!fits_.contains(part.shot)) fits_[part.shot] = fit(*part.shot);
+    const std::optional<Fit>& fit = fits_[part.shot];
+    if (!fit || part.frame == nullptr) return std::nullopt;
+    const VideoFrame& frame = *part.frame;
+    const auto [index, found] = find_frame(fit->take, frame.dts + fit->offset);
+    if (!found) {
+      const std::int64_t at = index < fit->take.size() ? fit->take[index].begin : fit->take.back().end;
+      return Place{at, at};
+    }
+    const VideoFrame& twin = fit->take[index];
+    const auto inside = [&](std::int64_t position) {
+      return std::clamp(twin.video_begin + position - frame.video_begin, twin.begin, twin.end);
+    };
+    return Place{part.position <= frame.begin ? twin.begin : inside(part.position),
+                 end_of(part) < frame.end ? inside(end_of(part)) : mixcast::end_of(frame, twin, true), &twin};
+  }
+
+  // Before that part of the reel. Two muxers may divide one stream differently, so frames that follow each
+  // other leave no room, whatever their sizes say.
+  [[nodiscard]] bool is_break(std::size_t next) const {
+    if (next == 0 || next == reel_.size()) return true;
+    const Shot& shot = *reel_[next].shot;
+    if (&shot != reel_[next - 1].shot)
+      return shot.joint != Joint::kExact || shot.previous != reel_[next - 1].clip.segment;
+    const auto &before = places_[next - 1], &after = places_[next];
+    if (!before || !after) return false;
+    return before->twin == nullptr || after->twin == nullptr || after->twin - before->twin > 1;
+  }
+
+  [[nodiscard]] std::int64_t begin_before(std::size_t next) const {
+    if (next > 0 && places_[next - 1]) return places_[next - 1]->end;
+    const bool has_turn =
+        (next == 0 || !is_later(reel_[next - 1])) && (next == reel_.size() || is_later(reel_[next]));
+    if (after_ != 0 && !has_turn) return end_of(parts_.back());
+    return first_that([&](const Part& part) {
+      return part.clip.keyframe && (after_ != 0 || next == 0 ||
+                                    part.clip.born - skew_at(next) > reel_[next - 1].clip.born + kUsualSkew);
+    });
+  }
+
+  [[nodiscard]] std::int64_t end_before(std::size_t next) const {
+    if (next < reel_.size() && places_[next]) return places_[next]->begin;
+    if (next < reel_.size() && follows_kept(reel_[next])) return end_of(parts_.back());
+    return first_that([&](const Part& part) {
+      return after_ == 0 && next < reel_.size() && part.frame && part.position == part.frame->begin &&
+             part.clip.born - (next > 0 ? skew_at(next - 1) : 0s) > reel_[next].clip.born - kUsualSkew;
+    });
+  }
+
+  // Whether its timestamp goes on from where the kept input ends.
+  [[nodiscard]] bool follows_kept(const Part& part) const {
+    if (part.frame == nullptr || parts_.back().frame == nullptr) return false;
+    const VideoFrame& last = *parts_.back().frame;
+    const std::int64_t step = ticks_between(last.dts, part.frame->dts);
+    return step > 0 && step < kTsTicksPerSecond / 4 &&
+           std::chrono::abs(part.frame->born - last.born) <= kMostSkew;
+  }
+
+  // How much later the kept input has that part of the reel, if that is known.
+  [[nodiscard]] Duration skew_at(std::size_t index) const {
+    const bool known = index < reel_.size() && places_[index] && places_[index]->twin;
+    return known ? places_[index]->twin->born - reel_[index].frame->born : 0s;
+  }
+
+  [[nodiscard]] std::int64_t first_that(const auto& condition) const {
+    const auto part = std::ranges::find_if(parts_, condition);
+    return part == parts_.end() ? end_of(parts_.back()) : part->position;
+  }
+
+  void insert(std::int64_t begin, std::int64_t end, std::size_t next) {
+    if (begin >= end) return;
+    const auto wanted = Positions::interval_type::right_open(begin, end);
+    for (const auto& lacking : Positions{wanted} - present_) {
+      for (const Part& whole : parts_) {
+        Part part = slice(whole, first(lacking), last(lacking) + 1);
+        if (part.clip.size == 0) continue;
+        part.goes_on = next > 0 && places_[next - 1];
+        merged_.push_back(part);
+      }
+    }
+    present_.add(wanted);
+  }
+
+  const std::vector<Part>& reel_;
+  std::span<const Shot* const> kept_;
+  SegmentId after_;
+  std::vector<Part> parts_;  // Of all the kept shots.
+  Duration clock_error_{};
+  std::map<const Shot*, std::optional<Fit>> fits_;
+  std::vector<std::optional<Place>> places_;  // One for each part of the reel.
+  Positions present_;
+  std::vector<Part> merged_;
+};
+
+}  // namespace
+
+void fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after) {
+  if (!kept.empty()) reel = Filler{reel, kept, after}.merge();
+}
+
+}  // namespace mixcast

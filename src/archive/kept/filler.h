@@ -1,0 +1,14 @@
+#pragma once
+
+#include "archive/reel.h"
+
+namespace mixcast {
+
+// Puts into the reel's breaks what one stretch of kept input has and the reel lacks. It removes nothing.
+//
+// Where the pictures show which moments the stretch shares with the reel, it fills a break to the very
+// packet. Otherwise it goes by the births, from a keyframe. A lone origin's input, whose births may be from a
+// wrong clock, goes after the segment that it names.
+void fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after);
+
+}  // namespace mixcast

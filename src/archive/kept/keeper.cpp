@@ -1,0 +1,162 @@
+#include "archive/kept/keeper.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "media/alignment.h"
+
+namespace mixcast {
+namespace {
+
+// A file goes only when all of it has been published, so it holds no more than a few seconds.
+constexpr std::size_t kFileBytes = 1 << 20;
+// Left free for copies, since only those can make kept input needless.
+constexpr std::uint64_t kLeastRoom = 3 << 20;
+// Beyond this, what the disk refuses is given up.
+constexpr std::size_t kMostUnwritten = 128 << 20;
+// More segments than a missing frame's context can lie in.
+constexpr SegmentId kContextNumbers = 1000;
+
+}  // namespace
+
+Keeper::Keeper(Config config, Disk& disk)
+    : config_(std::move(config)),
+      disk_(disk),
+      salt_(Salt{Reader{fresh_seed()}.u64()}),
+      past_{.first = std::numeric_limits<SegmentId>::max()},
+      live_{Backlog{config_.alone}},
+      next_cut_(1) {
+  list_kept(config_.data)
+      .and_then([&](const auto& files) { return read_kept(files, std::bind_front(&Keeper::adopt, this)); })
+      .or_else(warn);
+}
+
+void Keeper::adopt(const Path& file, std::span<const Segment> cuts, bool continues) {
+  Stretch& stretch = continues ? found_.back() : found_.emplace_back(Backlog{cuts.front().previous != 0});
+  File& adopted = stretch.files.emplace_back(file, Frames{stretch.backlog.frames()});
+  for (const Segment& cut : cuts) {
+    const Duration born = cut.born.time_since_epoch();
+    adopted.frames.last = stretch.backlog.add(cut.media, born, cut.keyframe);
+    adopted.bytes += cut.size;
+    past_.first = std::min(past_.first, std::max<SegmentId>(cut.previous - kContextNumbers, 0));
+    past_.births.add(
+        boost::icl::interval<std::int64_t>::closed((born - kMostSkew).count(), (born + kMostSkew).count()));
+  }
+  next_cut_ = std::max(next_cut_, cuts.back().id + 1);
+}
+
+void Keeper::add_cut(const Cut& cut) {
+  const Duration born = cut.born.time_since_epoch();
+  const Frames frames{live_.backlog.frames(), live_.backlog.add(cut.media, born, cut.keyframe)};
+  Segment record{next_cut_++, EventTime{born}, cut.keyframe, cut.size, cut.media};
+  record.previous = config_.alone ? std::max<SegmentId>(config_.stored.number, 1) : 0;
+  unwritten_bytes_ += cut.size;
+  unwritten_.emplace_back(std::move(record), frames);
+}
+
+void Keeper::add_stored(const Segment& segment) {
+  stored_.add(segment);
+  config_.stored.number = std::max(config_.stored.number, segment.id);
+}
+
+Result<> Keeper::sweep(Instant due) {
+  const Duration settled = due.time_since_epoch() - 2 * kMostSkew;
+  stored_.sort();
+  for (Stretch& stretch : found_) stretch.backlog.strike_off(stored_, 0s, Duration::max());
+  live_.backlog.strike_off(stored_, offset_, settled);
+  stored_.forget();
+  remove_needless();
+  return write_due(due.time_since_epoch());
+}
+
+void Keeper::remove_needless() {
+  const auto tidy = [](Stretch& stretch) {
+    std::erase_if(stretch.files, [&](const File& file) {
+      if (stretch.backlog.needs(file.frames.first, file.frames.last)) return false;
+      ::unlink(file.path.c_str());
+      return true;
+    });
+  };
+  std::ranges::for_each(found_, tidy);
+  std::erase_if(found_, [](const Stretch& stretch) { return stretch.files.empty(); });
+  tidy(live_);
+}
+
+Result<> Keeper::write_due(Duration due) {
+  const Backlog& backlog = live_.backlog;
+  const auto drop = [&](std::size_t count) {
+    for (; count > 0; --count, unwritten_.pop_front()) unwritten_bytes_ -= unwritten_.front().first.size;
+  };
+  while (!unwritten_.empty()) {
+    std::vector<Segment> cuts;
+    Frames frames = unwritten_.front().second;
+    for (std::size_t bytes = 0; const auto& [cut, its] : unwritten_) {
+      if (bytes >= kFileBytes || !backlog.needs(its.first, its.last, due)) break;
+      cuts.push_back(cut);
+      cuts.back().born += offset_;
+      frames.last = its.last;
+      bytes += cut.size;
+    }
+    const Result<> written = cuts.empty() ? Result<>{} : append(cuts, frames);
+    const bool may_be_needed =
+        backlog.needs(frames.first, frames.last) || frames.last + Backlog::kContext >= backlog.frames();
+    if ((!written || (cuts.empty() && may_be_needed)) && unwritten_bytes_ <= kMostUnwritten) return written;
+    drop(std::max<std::size_t>(cuts.size(), 1));
+  }
+  return {};
+}
+
+Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
+  const Path folder = kept_in(config_.data);
+  const auto failure = [&] { return fail_errno("cannot keep unpublished input in {}", folder.string()); };
+  std::size_t bytes = 0;
+  for (const Segment& cut : cuts) bytes += cut.size;
+  if (!make_room(bytes)) return failure();
+  std::deque<File>& files = live_.files;
+  const bool is_new =
+      files.empty() || files.back().next != cuts.front().id || files.back().bytes >= kFileBytes;
+  File file = is_new ? File{chunk_path(folder, cuts.front().id, salt_), frames} : files.back();
+  if (is_new) ::mkdir(folder.c_str(), 0755);
+
+  const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CLOEXEC | (is_new ? O_CREAT : 0), 0644)};
+  const Bytes records = encode_commit(cuts, salt_, file.bytes);
+  if (!fd || !disk_.write(fd, file.bytes, records) || !disk_.sync(fd) ||
+      (is_new && !(disk_.sync_entry(file.path) && disk_.sync_entry(folder)))) {
+    auto failed = failure();
+    // A sync that has failed may lie the next time, so the next try begins a new file.
+    is_new ? void(::unlink(file.path.c_str())) : void(files.back().next = 0);
+    return failed;
+  }
+  file.frames.last = frames.last;
+  file.bytes += records.size();
+  file.next = cuts.back().id + 1;
+  (is_new ? files.emplace_back() : files.back()) = file;
+  return {};
+}
+
+// Where the organizer has allowed it, the oldest kept input goes like the oldest segments.
+bool Keeper::make_room(std::size_t bytes) {
+  const Retention& retention = config_.retention;
+  const std::uint64_t needed = bytes + (config_.alone || retention.oldest_gives_way ? 0 : kLeastRoom);
+  const auto has_room = [&] { return disk_.free_bytes(config_.data).value_or(needed) >= needed; };
+  std::uint64_t kept = 0;
+  std::deque<File>* oldest = live_.files.empty() ? nullptr : &live_.files;
+  for (const File& file : live_.files) kept += file.bytes;
+  for (Stretch& stretch : std::views::reverse(found_)) {
+    for (const File& file : stretch.files) kept += file.bytes;
+    if (!stretch.files.empty()) oldest = &stretch.files;
+  }
+  const bool gives_way = retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data);
+  if (oldest != nullptr &&
+      (gives_way || kept - oldest->front().bytes > retention.keep_bytes.value_or(UINT64_MAX))) {
+    ::unlink(oldest->front().path.c_str());
+    oldest->pop_front();
+  }
+  const bool enough = has_room();
+  errno = ENOSPC;
+  return enough;
+}
+
+}  // namespace mixcast

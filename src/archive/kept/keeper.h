@@ -1,0 +1,78 @@
+#pragma once
+
+#include "archive/disk.h"
+#include "archive/high_water.h"
+#include "archive/kept/backlog.h"
+#include "archive/kept/files.h"
+#include "archive/retention.h"
+
+namespace mixcast {
+
+// Puts input on the disk that has not reached the archive soon after it was read, and removes it from there
+// once it has (files.h). While all goes well it writes nothing. Every call may block on the disk.
+class Keeper {
+ public:
+  // Input waits this long to be published, and then for the next sweep and a sync.
+  static constexpr Duration kPatience = 400ms;
+
+  struct Config {
+    Path data;
+    Retention retention;
+    bool alone = true;
+    HighWater stored;  // At the start.
+  };
+
+  // It goes on looking after the files that it finds.
+  Keeper(Config config, Disk& disk);
+
+  // The event clock less the host's, as well as that is known.
+  void set_clock(Duration offset) { offset_ = offset; }
+  void add_cut(const Cut& cut);
+  // Once it is durable.
+  void add_stored(const Segment& segment);
+  // Writes what is missing and was born before `due`. What cannot be written waits for the next sweep.
+  Result<> sweep(Instant due);
+
+  // The stored segments that may hold what the found files have. They should be given to add_stored().
+  struct Past {
+    SegmentId first = 0;
+    boost::icl::interval_set<std::int64_t> births;
+  };
+  [[nodiscard]] const Past& past() const { return past_; }
+
+ private:
+  struct Frames {
+    std::int64_t first = 0;
+    std::int64_t last = 0;
+  };
+  struct File {
+    Path path;
+    Frames frames;
+    std::size_t bytes = 0;
+    SegmentId next = 0;  // The cut that may be appended, if any.
+  };
+  struct Stretch {
+    Backlog backlog;
+    std::deque<File> files;
+  };
+
+  void adopt(const Path& file, std::span<const Segment> cuts, bool continues);
+  void remove_needless();
+  Result<> write_due(Duration due);
+  Result<> append(std::span<const Segment> cuts, Frames frames);
+  [[nodiscard]] bool make_room(std::size_t bytes);
+
+  Config config_;
+  Disk& disk_;
+  Salt salt_;
+  Duration offset_{};
+  StoredFrames stored_;
+  std::deque<Stretch> found_;
+  Past past_;
+  Stretch live_;  // Its births are by the host's clock.
+  std::deque<std::pair<Segment, Frames>> unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  SegmentId next_cut_;
+};
+
+}  // namespace mixcast

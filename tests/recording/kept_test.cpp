@@ -1,0 +1,199 @@
+// Input that was read and never published: what a server keeps of it, and what an export makes of that.
+
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "archive/kept/keeper.h"
+#include "recording/recording.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+class Kept : public ::testing::Test {
+ protected:
+  struct FullDisk : Disk {
+    std::optional<std::uint64_t> free_bytes(const Path&) override { return free; }
+    std::optional<std::uint64_t> free;
+  };
+
+  Kept() { std::ignore = Archive::open(folder, disk); }
+
+  void start(bool alone, Retention retention = {}) {
+    keeper.emplace(Keeper::Config{folder, retention, alone, {.number = last}}, disk);
+  }
+  void read(const Footage& input, int from, int to, Duration lag = {}) {
+    for (const Cut& cut : input.cuts(input.starts[from], input.starts[to], lag)) keeper->add_cut(cut);
+  }
+  // As one run, which follows the one before.
+  void store(const std::vector<Cut>& cuts) {
+    const std::vector<Segment> segments = numbered(cuts, ++term, last);
+    ASSERT_TRUE(Archive::open(folder, disk)->commit(segments));
+    for (const Segment& segment : segments) keeper->add_stored(segment);
+    last = segments.back().id;
+  }
+  void store(int from, int to) { store(show.cuts(show.starts[from], show.starts[to])); }
+  void sweep(Instant due = kNever) { ASSERT_TRUE(keeper->sweep(due)); }
+
+  [[nodiscard]] std::vector<Path> files() const { return list_kept(folder).value(); }
+  [[nodiscard]] bool exports(const Bytes& expected, const Excerpt& excerpt = {}) const {
+    Bytes all;
+    const auto add = [&](const Segment& clip) {
+      return all.insert(all.end(), clip.media.begin(), clip.media.end()), Result<>{};
+    };
+    return Recording::open(folder, excerpt).value().play(add) && all == expected;
+  }
+
+  Footage show = film({}, 600);
+  Scratch scratch;
+  Path folder = scratch / "archive";
+  FullDisk disk;
+  std::optional<Keeper> keeper;
+  Term term = 0;
+  SegmentId last = 0;
+};
+
+TEST_F(Kept, NothingIsWrittenOfWhatIsPublishedInTime) {
+  start(false);
+  read(show, 0, 110);
+  store(0, 100);
+  sweep(Instant{kShowBegins.time_since_epoch() + 100 * kFrameTime});
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Kept, WhatWaitsIsExportedAndIsRemovedOnceItIsPublished) {
+  start(true);
+  read(show, 0, 100);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 100)));
+  store(0, 60);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 100)));
+  store(60, 100);
+  sweep();
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Kept, ALoneOriginsInputHasItsPlaceWhateverItsClockSaid) {
+  start(true);
+  store(0, 100);
+  for (const auto& [from, error] : {std::pair{125, 1h}, std::pair{200, -1h}}) {
+    start(true);
+    read(show, from, from + 60, error);
+    sweep();
+  }
+  store(200, 230);
+  start(true);
+  store(300, 400);
+  EXPECT_TRUE(exports(
+      join({show.frames(0, 100), show.frames(125, 185), show.frames(200, 260), show.frames(300, 400)})));
+}
+
+TEST_F(Kept, ALaterProcessRemovesWhatTurnsOutToBePublished) {
+  start(false);
+  read(show, 0, 100);
+  sweep();
+  start(false);
+  store(0, 100);
+  sweep();
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Kept, FramesThatOnlyTheStandbyGotAreInTheirPlaceHoweverLateItsInputIs) {
+  for (const Duration lag : {-4s, 0s, 4s}) {
+    std::filesystem::remove_all(folder);
+    last = 0;
+    std::vector<Cut> cuts = show.cuts(0, show.stream.size());
+    cuts.erase(cuts.begin() + 300, cuts.begin() + 420);
+    cuts.erase(cuts.begin() + 110, cuts.begin() + 117);
+    start(false);
+    store(cuts);
+    read(show, 0, 600, lag);
+    sweep();
+    EXPECT_TRUE(exports(show.stream)) << lag / 1s;
+    EXPECT_TRUE(exports(show.frames(75, 150), {.from = "0:04", .to = "0:05"})) << lag / 1s;
+  }
+}
+
+// As over RTMP.
+TEST_F(Kept, TheSoundPlacesAStillPictureWithOtherTimestamps) {
+  show = film({.still = true});
+  const Footage ours = film({.still = true, .first_stamp = 3s});
+  start(false);
+  store(0, 110);
+  store(125, 300);
+  read(ours, 0, 300, 700ms);
+  sweep();
+  EXPECT_TRUE(exports(join({show.frames(0, 110), ours.frames(110, 125), show.frames(125, 300)})));
+}
+
+TEST_F(Kept, TheRestOfAFrameIsFilledInToThePacket) {
+  start(false);
+  store(show.cuts(0, show.starts[60] + 3 * kTsPacketBytes));
+  store(75, 200);
+  read(show, 0, 200);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 200)));
+}
+
+TEST_F(Kept, AGapMayHoldAStepBackInTheTimestamps) {
+  std::ranges::copy(film({.first_stamp = 5s}).frames(0, 100), show.stream.begin());
+  start(false);
+  store(0, 90);
+  store(125, 200);
+  read(show, 0, 200, 1s);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 200)));
+}
+
+TEST_F(Kept, WhatTwoProcessesHaveKeptComesOnce) {
+  start(false);
+  store(0, 100);
+  read(show, 0, 160);
+  sweep();
+  start(false);
+  read(show, 125, 200, 300ms);
+  sweep();
+  store(200, 300);
+  EXPECT_TRUE(exports(show.frames(0, 300)));
+}
+
+TEST_F(Kept, AnotherEncodersInputIsKeptOnlyForBreaksAndBeginsAtAKeyframe) {
+  const Footage other = film({.encoder = 2}, 600);
+  start(false);
+  store(0, 110);
+  store(200, 600);
+  read(other, 0, 600);
+  sweep();
+  EXPECT_TRUE(exports(join({show.frames(0, 110), other.frames(125, 198), show.frames(200, 600)})));
+  EXPECT_LT(std::filesystem::file_size(files().at(0)), other.stream.size() / 3);
+}
+
+TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {
+  start(true);
+  read(show, 0, 100);
+  disk.free = 0;
+  EXPECT_FALSE(keeper->sweep(kNever));
+  disk.free.reset();
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 100)));
+}
+
+TEST_F(Kept, DamageFailsTheExport) {
+  start(true);
+  read(show, 0, 50);
+  sweep();
+  read(show, 50, 100);
+  sweep();
+  Bytes bytes = contents(files().at(0));
+  bytes[5000] ^= 1;
+  put(files().at(0), bytes);
+  Recording recording = Recording::open(folder).value();
+  EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+  EXPECT_THAT(recording.holes(), ::testing::Contains(::testing::HasSubstr("is damaged")));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
