@@ -2,12 +2,16 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 namespace mixcast {
 namespace {
 
 constexpr int kUrlSafe = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
 std::optional<Bytes> decode(std::string_view text, const char* ignored, int variant) {
+  // libsodium 1.0.18 reads every byte above ASCII as the alphabet's last letter.
+  if (std::ranges::any_of(text, [](unsigned char letter) { return letter >= 0x80; })) return std::nullopt;
   Bytes bytes(text.size() + 1);
   std::size_t size = 0;
   if (sodium_base642bin(bytes.data(), bytes.size(), text.empty() ? "" : text.data(), text.size(), ignored,

@@ -67,6 +67,15 @@ TEST(Jwt, OnlyTheIssuersEd25519SignatureCounts) {
   EXPECT_EQ(flaw_of(token("[]")), Flaw::kMalformed);
 }
 
+// Otherwise each spelling would be a seat.
+TEST(Jwt, ATicketHasOneSpelling) {
+  for (int variant = 0; variant < 8; ++variant) {
+    const std::string good = token(claims(fmt::format(R"(,"variant":{})", variant)));
+    for (std::size_t at = good.rfind('.') + 1; at < good.size(); ++at)
+      EXPECT_NE(flaw_of(std::string{good}.replace(at, 1, "\x80")), std::nullopt);
+  }
+}
+
 TEST(Jwt, NoPartOfATicketIsOne) {
   const std::string good = token(claims());
   for (std::size_t size = 0; size < good.size(); ++size)
