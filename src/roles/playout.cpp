@@ -42,6 +42,7 @@ Result<> Playout::advance() {
     // The clock is read last, since the process may have been paused at any point.
     if ((!started_ && !segment.keyframe) || host_now() > played->latest) {
       events_.add(Skipped{segment.id, segment.id});
+      ++dropped_;
     } else if (room) {
       result = play(*played);
     } else {
@@ -53,6 +54,11 @@ Result<> Playout::advance() {
 
 void Playout::drain() {
   if (outlet_) outlet_->drain(1s);
+}
+
+std::uint64_t Playout::waiting() const {
+  return std::ranges::count_if(queue_,
+                               [](const auto& entry) { return std::holds_alternative<Played>(entry); });
 }
 
 Instant Playout::next_wakeup(Instant now) const { return queue_.empty() ? kNever : now + kRetry; }

@@ -26,6 +26,10 @@ class Playout {
   void drain();
 
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  // How many of the segments that it was given to play it has skipped.
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  // How many it has neither played nor skipped yet.
+  [[nodiscard]] std::uint64_t waiting() const;
   [[nodiscard]] Instant next_wakeup(Instant now) const;
   [[nodiscard]] pollfd interest() const { return outlet_ ? outlet_->interest() : pollfd{-1}; }
 
@@ -38,6 +42,7 @@ class Playout {
   EventLog& events_;
   std::size_t pipe_bytes_ = 0;  // Zero if it is not a pipe.
   std::deque<std::variant<Played, Skipped>> queue_;
+  std::uint64_t dropped_ = 0;
   bool started_ = false;
   Instant retry_at_ = kNever;
 };

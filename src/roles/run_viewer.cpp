@@ -83,7 +83,9 @@ class ViewerHost {
   }
 
   void report_stats() {
-    const ViewerStats stats = viewer_.take_stats();
+    ViewerStats stats = viewer_.take_stats();
+    stats.played -= playout_.dropped() + playout_.waiting();
+    stats.skipped += playout_.dropped();
     events_.add(stats);
     if (std::exchange(ticket_flaw_, stats.ticket_flaw) != stats.ticket_flaw && ticket_flaw_)
       warn(reason_for(*ticket_flaw_));

@@ -77,6 +77,15 @@ TEST_F(Playing, InputThatWaitedForASlowStartIsDatedWhenItCame) {
   EXPECT_LT(first, started + 2s);
 }
 
+TEST_F(Playing, WhatAStuckPlayerMissesIsNotCountedAsPlayed) {
+  start_origin();
+  Pipe player = Pipe::open();
+  Program& viewer = start_viewer(std::move(player.writing));
+  ASSERT_TRUE(run_until([&] { return viewer.events("skipped").size() > 60; }));
+  const Json stats = viewer.events("stats").back();
+  EXPECT_LE(stats["played"].get<std::size_t>(), viewer.events("played").size());
+}
+
 TEST_F(Playing, APausedViewerPlaysNothingOld) {
   start_origin();
   Program& viewer = start_viewer();
