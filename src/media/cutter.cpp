@@ -14,7 +14,9 @@ constexpr Duration kMaxWaitForVideo = 45ms;
 constexpr Duration kMeanSpacing = 25ms;
 constexpr Duration kSpacingCredit = 3 * kMeanSpacing;  // So that frames that come unevenly need not wait.
 constexpr Duration kMaxTablesWait = 250ms;
-constexpr std::size_t kMaxTablesBytes = 16 * kTsPacketBytes;
+// A constant rate puts many null packets between the tables and their keyframe, which must begin in that
+// segment.
+constexpr std::size_t kMaxTablesBytes = kMaxSegmentBytes - kTsPacketBytes;
 // Keeps a segment under the contract's 1 s when input comes faster than real time.
 constexpr std::int64_t kMaxDtsSpan = kTsTicksPerSecond / 2;
 // A segment is as old as its first byte, so a backlog's last old frame must not take live ones with it.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "media/ts_framer.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -71,6 +72,24 @@ TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {
 
   EXPECT_THAT(segments, ElementsAre(keyframe(5), frame(4), keyframe(6)));
   EXPECT_THAT(waits, ElementsAre(1ms, 1ms, 34ms));
+}
+
+TEST_F(Cutting, AKeyframeKeepsItsTablesAcrossTheStuffingOfAConstantRate) {
+  Bytes stuffed = tables();
+  for (int count = 0; count < 200; ++count) stuffed = join({stuffed, packet(0x1fff)});
+  stuffed = join({stuffed, frame(6, true)});
+  write(keyframe(5));
+  write(stuffed);
+
+  EXPECT_THAT(segments, ElementsAre(keyframe(5), stuffed));
+}
+
+TEST_F(Cutting, APlaceToStartPlayingHasTablesAlsoIfTheyComeOnATimer) {
+  write(keyframe(5));
+  write(join({tables(), frame(4)}));
+  write(frame(6, true));
+  ASSERT_THAT(keyframes, ElementsAre(true, false, true));
+  known_issue([&] { EXPECT_EQ(TsPacket{ByteView{segments.back()}.first(kTsPacketBytes)}.pid(), kPatPid); });
 }
 
 TEST_F(Cutting, TablesThatLeadNowhereAreNotHeldForever) {

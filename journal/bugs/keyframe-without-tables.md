@@ -1,0 +1,13 @@
+# At a constant rate, playback began without the tables
+
+**How it showed.** With FFmpeg's `-muxrate`, five of five viewers and eight of eight HLS chunks began with a keyframe that had no PAT or PMT before it.
+
+**Cause.** The cutter held the tables for 16 packets, and the null packets before the keyframe counted.
+
+**Fix.** It holds them for as much as fits in a segment. A muxer that sends tables on a timer, and not before each keyframe, is a known issue.
+
+**Test.** `Cutting.AKeyframeKeepsItsTablesAcrossTheStuffingOfAConstantRate`.
+
+**Found by** an independent tester.
+
+**Cost.** What follows a PAT waits for the next picture, for at most 250 ms as before.
