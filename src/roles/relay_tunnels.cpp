@@ -33,8 +33,9 @@ void RelayTunnels::check_ticket(Instant now, const Address& from, const tracking
   if (!reply.proven) return;
   if (const auto* secrets = trackers.wallet().secrets()) desk_.set_secrets(*secrets);
   desk_.sweep(now, 0);
-  reply.refusal =
-      desk_.admit(now, {trackers.beacon()->tickets, reply.time, wall_clock()}, from, request, reply);
+  tracking::TicketDesk::Event event{trackers.beacon()->tickets, reply.time, wall_clock()};
+  if (const auto* own = trackers.wallet().pass()) event.latest_issue = ticket::read_pass(*own).issued;
+  reply.refusal = desk_.admit(now, event, from, request, reply);
 }
 
 }  // namespace mixcast

@@ -57,7 +57,7 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
   }
   (*seat)->second.held_until = now + kMissedHeartbeats * reply.heartbeat;
   if (!request.wants_pass) return Refusal::kNone;
-  reply.pass = pass_for(now, *event.time, *seat);
+  reply.pass = pass_for(now, event, *seat);
   reply.net_folder =
       ticket::mask_folder(crypto_, (*seat)->second.ticket, *reply.pass,
                           secrets_->net_folder(crypto_, ticket::read_pass(*reply.pass).issued));
@@ -146,11 +146,12 @@ void TicketDesk::vacate(Seats::iterator seat) {
   if (found != by_address_.end() && found->second == seat) by_address_.erase(found);
 }
 
-const ticket::SignedPass& TicketDesk::pass_for(Instant now, EventTime time, Seats::iterator found) {
+const ticket::SignedPass& TicketDesk::pass_for(Instant now, const Event& event, Seats::iterator found) {
   auto& [tag, seat] = *found;
   if (now - seat.signed_at >= ticket::kRenewal / 2) {
-    seat.pass =
-        ticket::sign_pass(crypto_, secrets_->passes(), seat.holder, {tag, time, time + (seat.expires - now)});
+    seat.pass = ticket::sign_pass(
+        crypto_, secrets_->passes(), seat.holder,
+        {tag, std::min(*event.time, event.latest_issue), *event.time + (seat.expires - now)});
     seat.signed_at = now;
   }
   return seat.pass;

@@ -19,6 +19,8 @@ class TicketDesk {
     std::optional<ticket::PublicKeys> keys;
     std::optional<EventTime> time;
     EventTime wall_clock;
+    // A relay dates no pass later than its own. A newer one would tell of trackers that may be down.
+    EventTime latest_issue = ticket::kForever;
   };
 
   TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers);
@@ -59,7 +61,7 @@ class TicketDesk {
   [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
   [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);
   void vacate(Seats::iterator seat);
-  [[nodiscard]] const ticket::SignedPass& pass_for(Instant now, EventTime time, Seats::iterator seat);
+  [[nodiscard]] const ticket::SignedPass& pass_for(Instant now, const Event& event, Seats::iterator seat);
 
   const Crypto& crypto_;
   ChannelId channel_;

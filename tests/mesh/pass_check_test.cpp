@@ -150,5 +150,15 @@ TEST_F(Passes, OutlastAnyOutageOfTheTrackersAndTheRushAfterIt) {
   EXPECT_TRUE(linked(caller));
 }
 
+TEST_F(Passes, OutlastAnOutageInWhichATrackerIsBackNowAndThenForAMoment) {
+  Host& unlucky = call(2);
+  for (int returns = 0; returns < 3; ++returns) {
+    run_for(100s);
+    renew(hosts[0], 1);
+  }
+  run_for(5min);
+  EXPECT_TRUE(linked(unlucky));
+}
+
 }  // namespace
 }  // namespace mixcast

@@ -54,10 +54,7 @@ void PassCheck::write(Writer& out) const {
 
 void PassCheck::tick(Instant now) {
   if (!keys_) return;
-  if (newest_ && now >= next_step_) {
-    std::shift_right(newest_->begin(), newest_->end(), 1);
-    next_step_ = now + ticket::kRenewal;
-  }
+  if (newest_ && now >= next_step_) step(now);
   const auto& all = neighbors_.all();
   for (std::size_t i = all.size(); i-- > 0;) {
     if (now - all[i]->opened < kPatience || (own_ && good(*all[i]))) continue;
@@ -84,6 +81,18 @@ void PassCheck::note_issue(EventTime issued) {
   if (issued == ticket::kForever) return;
   if (!newest_) newest_.emplace().fill(issued);
   newest_->front() = std::max(newest_->front(), issued);
+}
+
+// Passes age only while renewals have come for two steps in a row. A tracker that is back for a moment has
+// not given everyone the time to renew.
+void PassCheck::step(Instant now) {
+  auto& [latest, last, oldest] = *newest_;
+  if (latest >= std::exchange(latest_at_step_, latest) + ticket::kRenewal / 2) {
+    oldest = std::exchange(last, latest);
+  } else {
+    last = oldest;
+  }
+  next_step_ = now + ticket::kRenewal;
 }
 
 // With a status, since the neighbor has ignored all earlier ones.

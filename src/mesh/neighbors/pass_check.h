@@ -44,6 +44,7 @@ class PassCheck {
 
   void take(const Neighbor& from, const ticket::SignedPass& held);
   void note_issue(EventTime issued);
+  void step(Instant now);
   void show(const Neighbor& to);
   [[nodiscard]] bool good(const Neighbor& neighbor, Duration margin = {}) const;
 
@@ -55,6 +56,7 @@ class PassCheck {
   EventTime clock_;
   // The newest issue that we have seen: now, at the last step, and at the one before.
   std::optional<std::array<EventTime, 3>> newest_;
+  EventTime latest_at_step_;
   Instant next_step_ = kLongAgo;
 };
 
