@@ -53,12 +53,13 @@ void shift_stamp(ByteSpan at, std::int64_t shift) {
   at[4] = time << 1 | 1;
 }
 
-void retime(ByteSpan pes, int track, Timeline& timeline) {
+void retime(ByteSpan pes, int track, Duration pause, Timeline& timeline) {
   const bool has_dts = pes.size() >= 19 && (pes[7] & 0x40) != 0;
   if (pes.size() < 14 || (pes[7] & 0x80) == 0) return;
   const ByteSpan pts = pes.subspan(9);
   const ByteSpan dts = pes.subspan(has_dts ? 14 : 9);
-  const std::int64_t shift = timeline.place(track, read_stamp(dts), read_stamp(pts));
+  const std::int64_t shift =
+      timeline.place(track, read_stamp(dts), read_stamp(pts), pause / 1ms * kTsTicksPerSecond / 1000);
   shift_stamp(pts, shift);
   if (has_dts) shift_stamp(dts, shift);
 }
@@ -82,6 +83,10 @@ void for_each_packet(ByteView bytes, Visit visit) {
 Result<> Splitter::add(const Segment& segment) {
   begun_ = begun_ || segment.keyframe;  // Pruning leaves frames that nothing can decode.
   if (!begun_) return {};
+  born_ = segment.born;
+  if (segment.id != std::exchange(last_id_, segment.id) + 1) {
+    for (Track& track : tracks_) track.unbroken_since.reset();
+  }
   Result<> outcome;
   for_each_packet(segment.media, [&](const TsPacket& packet) {
     if (!program_.is_table(packet)) return route(packet);
@@ -129,9 +134,14 @@ void Splitter::route(const TsPacket& packet) {
   const ByteSpan copy = ByteSpan{track.output}.last(kTsPacketBytes);
   copy[1] &= 0xe0;
   copy[2] = kTrackPid;
+  const int counter = bytes[3] & 0x0f;
+  if (!packet.payload().empty() && counter != (std::exchange(track.counter, counter) + 1) % 16)
+    track.unbroken_since.reset();
   if (!packet.pes_stream()) return;
+  const Duration pause =
+      std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
   ++track.pes_packets;
-  retime(copy.last(packet.payload().size()), found->second, timeline_);
+  retime(copy.last(packet.payload().size()), found->second, pause, timeline_);
   if (const auto format = aac_format(packet.payload())) track.aac_formats.insert(*format);
 }
 

@@ -21,6 +21,9 @@ class Splitter {
     Bytes output;             // For the caller to take.
     std::int64_t pes_packets = 0;
     std::set<int> aac_formats;  // A file can describe only one.
+    int counter = 0;            // The continuity counter of its last packet,
+    std::optional<EventTime>
+        unbroken_since;  // and the birth of its last PES packet, if nothing is missing since.
   };
 
   // Fails where a track changes its codec, since no file can follow that.
@@ -40,6 +43,8 @@ class Splitter {
   std::vector<Track> tracks_;
   Timeline timeline_;
   std::set<int> left_out_;
+  SegmentId last_id_ = 0;
+  EventTime born_;
   bool begun_ = false;
   Bytes before_tables_;
 };

@@ -13,8 +13,9 @@ namespace mixcast {
 // The other tracks follow that shift, and move it only as far as they must so as not to overlap themselves.
 class Timeline {
  public:
-  // What to add to both stamps of a track's next PES packet, modulo 2^33.
-  [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts);
+  // What to add to both stamps of a track's next PES packet, modulo 2^33. `pause` is how long an unbroken
+  // input had nothing for this track, as between slides: a step of that length is no leap.
+  [[nodiscard]] std::int64_t place(int track, std::int64_t dts, std::int64_t pts, std::int64_t pause = 0);
 
  private:
   struct Track {
