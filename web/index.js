@@ -8,14 +8,17 @@ import { HlsPlayer } from "./player/hls_player.js";
 import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 
+const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
+
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
 const ticket = link?.options.get("ticket");
-const hasHls = relays.length > 0 && HlsPlayer.available();
 const sharing = byId("sharing");
 const screen = new Screen(() => route.peer.openVideo());
 const linkSecret = ticket ? keptLinkSecret() : undefined;
 let route = null;
+let hls = null; // Its player, while that is on the screen. The route goes on beside it.
+let endedAt = null; // When the end was last heard of.
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
 function sharesByDefault() {
@@ -50,35 +53,61 @@ function leave() {
   route = null;
 }
 
-function fallBackOnHls() {
-  leave();
+// Nothing verifies HLS. So it comes only from the sites that the event names, never from the link's.
+const hlsSites = () => (HlsPlayer.available() && screen.event.fallbacks) || [];
+
+function startHls() {
+  hls = new HlsPlayer(hlsSites(), ticket);
+  screen.player.use(hls);
   screen.showWay("plain");
-  const player = new HlsPlayer(relays, ticket);
-  screen.player.use(player);
-  setInterval(() => screen.update(player.status), 100);
+}
+
+function stopHls() {
+  if (!hls) return;
+  hls = null;
+  screen.player.use();
+}
+
+// A proxy may pass a relay's plain answers, but not its WebSocket. If any way has ever connected, the line is just down.
+async function considerHls() {
+  const isLastResort = () => !hls && endedAt === null && !route?.hasConnected;
+  if (!isLastResort()) return;
+  const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, ticket)));
+  if (isLastResort() && answers.some(({ url }) => url)) startHls();
+}
+
+function end() {
+  leave();
+  stopHls();
+  endedAt = performance.now();
+  screen.update({ state: "ended" });
+}
+
+function handleStatus(status) {
+  if (status.state === "ended") return end();
+  if (status.state === "live") {
+    endedAt = null;
+    stopHls();
+  }
+  if (hls || endedAt !== null) return;
+  screen.showWay(route.relay ? "tunneled" : "mesh");
+  screen.update(status);
 }
 
 function join() {
-  route = new Route(relays, {
-    openPeer,
-    onMove({ peer, relay }) {
-      window.peer = peer;
-      screen.showWay(relay ? "tunneled" : "mesh");
-    },
-    onStatus: (status) => (status.state === "broken" && hasHls ? fallBackOnHls() : screen.update(status)),
-    // A proxy may pass a relay's plain answers, but not its WebSocket.
-    async onNoAnswer(relay) {
-      if (hasHls && (await HlsPlayer.find(relay, ticket)).url && route) fallBackOnHls();
-    },
-  });
+  route = new Route(relays, { openPeer, onMove: ({ peer }) => (window.peer = peer), onStatus: handleStatus, onNoAnswer: considerHls });
 }
 
+// After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
 function handleEvent(event) {
   screen.describe(event);
+  if (event.ended) return end();
+  if (["open", "full"].includes(event.tunnel) && performance.now() - endedAt > FRESH_ANSWER_MS) endedAt = null;
+  if (!route && canRun()) join();
   route?.setSiteTunnel(event.tunnel === "open" ? new URL(".", location).href : null);
-  if (!event.ended) return;
-  leave();
-  screen.update({ state: "ended" });
+  if (canRun() || hls || endedAt !== null) return;
+  if (hlsSites().length > 0) startHls();
+  else screen.update({ state: "unsupported" });
 }
 
 sharing.checked = storage.get("sharing") ?? sharesByDefault();
@@ -91,7 +120,10 @@ addEventListener("pagehide", leave);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 if (window.parent !== window) serveEmbedder(screen);
 
-screen.update({ state: !link ? "link" : canRun() || hasHls ? "joining" : "unsupported" });
-if (link && canRun()) join();
-else if (hasHls) fallBackOnHls();
+screen.update({ state: link ? "joining" : "link" });
+if (link && canRun()) {
+  screen.showWay("mesh");
+  join();
+}
 if (link) followEvent(link.id, handleEvent);
+setInterval(() => hls && (hls.status.state === "ended" ? end() : screen.update(hls.status)), 100);

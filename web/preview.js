@@ -2,21 +2,13 @@
 
 import { byId } from "./page.js";
 import { LivePlayer } from "./player/player.js";
-
-const LONGEST_SILENCE_MS = 2000;
+import { fetchSegments } from "./player/segments.js";
 
 export function showPreview() {
-  let cameAt = -Infinity;
-  const noteArrival = (chunk, next) => {
-    cameAt = performance.now();
-    next.enqueue(chunk);
-  };
-  const open = async () => (await fetch("preview.ts")).body.pipeThrough(new TransformStream({ transform: noteArrival }));
-  const player = new LivePlayer(byId("preview"), open, { muted: true });
+  const player = new LivePlayer(byId("preview"), () => fetchSegments("preview.ts"), { muted: true });
   setInterval(() => {
     if (document.body.dataset.state !== "offline") player.steer();
     // A frozen picture would say that all is well.
-    const shown = player.controls.paused || (player.showing && performance.now() - cameAt < LONGEST_SILENCE_MS);
-    player.controls.available = byId("no-preview").hidden = shown;
+    player.controls.available = byId("no-preview").hidden = player.controls.paused || player.showing;
   }, 100);
 }

@@ -6,8 +6,10 @@
 const MESH_HEAD_START_MS = 2000; // A tracker answers within six round trips.
 const TUNNEL_LIMIT_MS = 3000; // For a WebSocket to open.
 const NEIGHBOR_LIMIT_MS = 8000; // Alone for this long, we are behind a NAT that no neighbor can pass.
+const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
 
 export class Route {
+  hasConnected = false; // By any way.
   peer;
   relay; // Undefined for the mesh.
   #relays;
@@ -17,7 +19,7 @@ export class Route {
   #meshUnsupported = false;
   #since = null;
 
-  // `owner` has openPeer(relay), and is called back: onMove(route), onStatus(status) and onNoAnswer(relay).
+  // `owner` has openPeer(relay), and is called back: onMove(route), onStatus(status) and onNoAnswer().
   constructor(relays, owner) {
     const first = Math.floor(Math.random() * relays.length); // The audience spreads over them.
     this.#relays = [...relays.slice(first), ...relays.slice(0, first)];
@@ -42,6 +44,9 @@ export class Route {
 
   #handleStatus(peer) {
     const { state, connected, neighbors } = peer.status;
+    if (!this.peer) return;
+    this.hasConnected ||= Boolean(connected);
+    if (state === "broken") return this.#replace(peer);
     if (peer === this.#mesh && this.relay && connected) this.#move(undefined);
     if (peer !== this.peer) return;
     const now = performance.now();
@@ -50,9 +55,21 @@ export class Route {
     const limit = connected ? NEIGHBOR_LIMIT_MS : this.relay ? TUNNEL_LIMIT_MS : MESH_HEAD_START_MS;
     const givenUp = state === "unsupported" || now - this.#since > limit;
     const next = givenUp ? this.#nextWay() : this.relay;
+    if (givenUp && this.relay && !connected) {
+      this.#since = now;
+      this.#owner.onNoAnswer();
+    }
     if (next === this.relay) return this.#owner.onStatus(peer.status);
-    if (this.relay && !connected) this.#owner.onNoAnswer(this.relay);
     this.#move(next);
+  }
+
+  // It will send no more statuses.
+  #replace(peer) {
+    if (peer === this.#mesh) this.#mesh = null;
+    if (peer !== this.peer) return;
+    this.#owner.onStatus(peer.status);
+    this.#owner.onNoAnswer();
+    setTimeout(() => peer === this.peer && this.#move(this.#nextWay()), RETRY_MS);
   }
 
   // Whoever reaches a tracker can reach the origin too, and needs no tunnel to it.

@@ -1,7 +1,18 @@
 // Fetches from the safety net what src/safety asks for.
 
+import { join } from "./player/segments.js";
+
+const MOST_BYTES = 300_000; // As in src/safety/names.h.
 const LIMIT_MS = 3000; // A relay holds a request for half of this.
 const FRESH_MS = 1500; // A start that has waited longer for the viewer is too old to play.
+
+// The net is not trusted, and a small answer may unpack to any size.
+async function readBeginning(reader) {
+  const parts = [];
+  for (let room = MOST_BYTES, part; room > 0 && (part = (await reader.read()).value); room -= part.length) parts.push(part.subarray(0, room));
+  reader.cancel().catch(() => {});
+  return join(parts).buffer;
+}
 
 export class SafetyNet {
   #site;
@@ -25,7 +36,7 @@ export class SafetyNet {
   async #fetch(path) {
     try {
       const answer = await fetch(this.#site + path, { cache: "no-store", credentials: "omit", signal: AbortSignal.timeout?.(LIMIT_MS) });
-      const body = await answer.arrayBuffer();
+      const body = await readBeginning(answer.body.getReader());
       return answer.ok ? body : new ArrayBuffer(0);
     } catch {
       return new ArrayBuffer(0);

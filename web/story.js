@@ -3,6 +3,7 @@
 const PATIENCE_MS = 8000; // For every way in to be tried, before the page names a cause.
 const HICCUP_MS = 2000; // A shorter break gets only a spinner.
 
+const BROKEN = "the viewer could not be loaded, or has failed";
 const BY_ITSELF = "It will play here by itself. There is no need to reload.";
 
 // For each state: the badge, then the headline and the detail that cover the picture.
@@ -23,7 +24,7 @@ const WORDS = {
   link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
   unsupported: () => ["Cannot join", "This browser can’t join", "Try a current Chrome, Edge or Firefox, with WebRTC allowed."],
   unplayable: () => ["No player", "This browser can’t play the video", "Try a current Chrome, Edge or Firefox."],
-  broken: () => ["Stopped", "Something went wrong", "Reload the page to join again."],
+  broken: () => ["Stopped", "Something went wrong", "This page keeps trying. If that does not help, reload it."],
   offline: () => ["Offline", "mixcast is not running", "Start “mixcast watch” again, and this page picks up."],
 };
 
@@ -46,8 +47,9 @@ export class Story {
   // One of the states above. `status` is the viewer's, `event` is from event.js, and `now` counts from the page's start.
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
-    if (event.ended) return "ended";
-    if (!["joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
+    if (status.state === "ended") [this.#liveAt, this.reason] = [null, ""]; // What comes now is another event.
+    if (status.state === "broken") this.reason = BROKEN;
+    if (!["broken", "joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
     // "No neighbor answers" comes in turn with its own cause.
     if (status.state === "retrying" && !/no neighbor/.test(status.reason)) this.reason = status.reason;
     if (this.#liveAt === null) return this.#beforeVideo(now, status, event);
@@ -67,6 +69,7 @@ export class Story {
     if (new Date(event.starts_at) > Date.now()) return "upcoming";
     if (/not begun|no video yet/.test(this.reason)) return "waiting";
     if (now < PATIENCE_MS) return "joining";
+    if (this.reason === BROKEN) return "broken";
     if (/upload|too many/.test(this.reason)) return "busy";
     if (!/no tracker/.test(this.reason)) return "waiting";
     if (connected || event.tunnel === "open") return "joining";

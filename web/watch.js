@@ -1,9 +1,10 @@
 // Runs index.html for `mixcast watch`, which serves it in place of index.js.
 
 import { byId, poll, show } from "./page.js";
+import { fetchSegments } from "./player/segments.js";
 import { Screen } from "./screen.js";
 
-const screen = new Screen(async () => (await fetch("unbroken.ts")).body);
+const screen = new Screen(() => fetchSegments("unbroken.ts"));
 
 screen.showWay("native");
 byId("other-players").hidden = false;

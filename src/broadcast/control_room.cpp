@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "http/assets.h"
+#include "os/system.h"
 #include "watch/feed.h"
 
 namespace mixcast {
@@ -50,7 +51,7 @@ struct ControlRoom::Site {
               .body = status.dump(-1, ' ', false, json::error_handler_t::replace)};
     }
     if (name == "preview.ts")
-      return {.type = "video/mp2t", .stream = std::bind_front(&PlayerFeed::add_page, &preview)};
+      return {.type = "video/mp2t", .stream = [this](auto page) { preview.add_page(host_now(), page); }};
     if (name == "end" && request.method == "POST") {
       end_requested = true;
       return {};
@@ -114,8 +115,9 @@ void ControlRoom::notice(std::string text) {
 }
 
 void ControlRoom::preview(Segment segment) {
-  server_.post(
-      [site = site_, segment = std::move(segment)]() mutable { site->preview.play(std::move(segment)); });
+  server_.post([site = site_, segment = std::move(segment)]() mutable {
+    site->preview.play(host_now(), {}, std::move(segment));
+  });
 }
 
 bool ControlRoom::end_requested() const { return site_->end_requested; }

@@ -68,6 +68,10 @@ Result<http::Response> read_poster(const Path& path) {
 
 }  // namespace
 
+Result<> check_poster(const Path& poster) {
+  return read_poster(poster).map([](const http::Response&) {});
+}
+
 struct WatchPage::Site {
   const std::string folder;  // Only those who have the link know it.
   const http::Response poster;
@@ -108,11 +112,12 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   if (!fragment) return fail("{}", fragment.error());
   auto poster = read_poster(options.poster);
   if (!poster) return fail("{}", poster.error());
-  const std::shared_ptr<Site> site{
-      new Site{.folder = fmt::format("/{}/", to_hex(event.channel)),
-               .poster = std::move(*poster),
-               .starts_at = options.starts_at,
-               .event = {{"title", options.title}, {"poster", options.poster.empty() ? "" : "poster"}}}};
+  const std::shared_ptr<Site> site{new Site{.folder = fmt::format("/{}/", to_hex(event.channel)),
+                                            .poster = std::move(*poster),
+                                            .starts_at = options.starts_at,
+                                            .event = {{"title", options.title},
+                                                      {"fallbacks", options.fallbacks},
+                                                      {"poster", options.poster.empty() ? "" : "poster"}}}};
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})

@@ -17,6 +17,8 @@ struct WatchPageOptions {
   std::string safety_net;              // The URL of one, or of a CDN in front of it.
 };
 
+Result<> check_poster(const Path& poster);
+
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
 // event after its "#". Anyone can edit a link, so the page takes what it says about the event from
 // CHANNEL/event.json here. At /socket are the origin's tunnels.

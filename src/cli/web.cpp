@@ -18,11 +18,15 @@ void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpos
     };
     return command.add_option_function<std::string>(flag, set, help)->type_name("FILE");
   };
-  CLI::Option* chain =
-      file("--web-cert", &http::Certificate::chain, "A certificate chain, to serve it by HTTPS");
-  CLI::Option* key = file("--web-key", &http::Certificate::key, "That certificate's secret key");
-  chain->needs(key);
-  key->needs(chain);
+  file("--web-cert", &http::Certificate::chain, "A certificate chain, to serve it by HTTPS");
+  file("--web-key", &http::Certificate::key, "That certificate's secret key");
+}
+
+// Not by the parser, since one flag may come from a file and the other from the command line.
+Result<> check_web(const http::PublicPort& web) {
+  if (web.certificate && (web.certificate->chain.empty() || web.certificate->key.empty()))
+    return fail("--web-cert and --web-key require each other");
+  return http::check_certificate(web.certificate);
 }
 
 }  // namespace mixcast

@@ -7,5 +7,6 @@ namespace mixcast {
 
 // --web, --web-cert and --web-key. What they fill must outlive the parsing.
 void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpose);
+Result<> check_web(const http::PublicPort& web);
 
 }  // namespace mixcast

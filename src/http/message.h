@@ -27,6 +27,10 @@ class Stream {
  public:
   virtual ~Stream() = default;
   virtual void send(std::shared_ptr<const Bytes> chunk) = 0;
+  // A client that has not taken the chunks before this one within `patience` is dropped.
+  virtual void send_within(Duration /*patience*/, std::shared_ptr<const Bytes> chunk) {
+    send(std::move(chunk));
+  }
   // After what has been sent.
   virtual void end() = 0;
 };

@@ -16,6 +16,9 @@ struct Certificate {
   std::string key;
 };
 
+// Fails if the files cannot be used.
+Result<> check_certificate(const std::optional<Certificate>& certificate);
+
 // As an organizer names it.
 struct PublicPort {
   std::optional<Address> listen;

@@ -1,5 +1,7 @@
 #include "relay/hls.h"
 
+#include "media/ts_packet.h"
+
 namespace mixcast {
 namespace {
 
@@ -10,15 +12,17 @@ constexpr std::size_t kMaxChunkBytes = 32 << 20;
 // A chunk stays for as long again after it has left the playlist.
 constexpr std::size_t kListed = 8;
 constexpr std::size_t kKept = 2 * kListed;
-// A segment holds at most 1 s. After a longer silence, timestamps may start afresh.
+// A segment holds at most 1 s. A longer step, in births or in timestamps, is a break.
 constexpr Duration kLongestStep = 1500ms;
 // Of the last segment before a break, whose true length nothing tells.
 constexpr Duration kFrame = 33ms;
+constexpr int kFirstVideoStream = 0xe0;
 
 }  // namespace
 
 void Hls::add(const Segment& segment) {
-  if (open_ && (segment.id != last_id_ + 1 || segment.born - last_born_ > kLongestStep ||
+  const bool jumps = note_timestamps(segment);
+  if (open_ && (jumps || segment.id != last_id_ + 1 || segment.born - last_born_ > kLongestStep ||
                 open_->media->size() > kMaxChunkBytes))
     break_off();
   if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
@@ -46,9 +50,29 @@ std::optional<std::string> Hls::playlist() const {
   return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
 }
 
+Duration Hls::listed_length() const {
+  Duration length{};
+  for (std::size_t back = 1; back <= std::min(chunks_.size(), kListed); ++back)
+    length += chunks_[chunks_.size() - back].length;
+  return length;
+}
+
 std::shared_ptr<const std::string> Hls::chunk(std::string_view name) const {
   const auto found = std::ranges::find(chunks_, name, &Chunk::name);
   return found == chunks_.end() ? nullptr : found->media;
+}
+
+// Whether the pictures' timestamps jump, as when an encoder has reconnected.
+bool Hls::note_timestamps(const Segment& segment) {
+  bool jumps = false;
+  for (ByteView rest = segment.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
+    const TsPacket packet{rest.first(kTsPacketBytes)};
+    const auto dts = packet.dts();
+    if (!dts || packet.pes_stream() != kFirstVideoStream) continue;
+    const std::int64_t step = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
+    jumps = jumps || step < 0 || step > kLongestStep * kTsTicksPerSecond / 1s;
+  }
+  return jumps;
 }
 
 // The sequence begins at the clock, so that it does not go back when the relay is started again.

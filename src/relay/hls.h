@@ -21,6 +21,8 @@ class Hls {
 
   // Nothing until there is a chunk.
   [[nodiscard]] std::optional<std::string> playlist() const;
+  // How long the listed chunks play.
+  [[nodiscard]] Duration listed_length() const;
   // Null if it is not in the window.
   [[nodiscard]] std::shared_ptr<const std::string> chunk(std::string_view name) const;
 
@@ -35,6 +37,7 @@ class Hls {
     std::shared_ptr<std::string> media = std::make_shared<std::string>();
   };
 
+  [[nodiscard]] bool note_timestamps(const Segment& segment);
   void begin(const Segment& keyframe);
   void finish(EventTime at);
   void break_off();
@@ -43,6 +46,7 @@ class Hls {
   std::optional<Chunk> open_;
   SegmentId last_id_ = 0;
   EventTime last_born_;
+  std::optional<std::int64_t> last_dts_;
   Duration longest_ = 1s;
   bool ended_ = false;
 };

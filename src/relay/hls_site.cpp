@@ -46,7 +46,12 @@ http::Response HlsSite::respond(Instant host_time, EventTime now, const http::Re
   response.cache = !entry_.open || response.status != 200 ? "no-store"
                    : request.path.ends_with(kPlaylist)    ? "public, max-age=1"
                                                           : "public, max-age=60, immutable";
+  if (response.status == 200) last_served_ = host_time;
   return response;
+}
+
+Duration HlsSite::still_wanted(Instant host_time) const {
+  return host_time < last_served_ + kIdle ? hls_.listed_length() : Duration{};
 }
 
 http::Response HlsSite::route(Instant host_time, EventTime now, const http::Request& request) {

@@ -20,6 +20,8 @@ class HlsSite {
   // Until this is known, nobody is served.
   void set_entry(const EntryRule& entry) { entry_ = entry; }
   [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
+  // How long players may go on asking for what is there now. They are some chunks behind.
+  [[nodiscard]] Duration still_wanted(Instant host_time) const;
 
  private:
   struct Session {
@@ -41,6 +43,7 @@ class HlsSite {
   ChannelId channel_;
   Seed seed_;
   Hls hls_;
+  Instant last_served_ = kLongAgo;
   EntryRule entry_;
   std::map<std::string, Session, std::less<>> sessions_;  // By folder.
   FairRate checks_{1000, 100ms, 100};  // Of tickets. They take a tenth of the server's thread.

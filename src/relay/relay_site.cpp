@@ -1,5 +1,9 @@
 #include "relay/relay_site.h"
 
+#include <future>
+#include <thread>
+
+#include "os/stop.h"
 #include "os/system.h"
 #include "relay/hls_site.h"
 #include "relay/net_site.h"
@@ -47,6 +51,14 @@ void RelaySite::update(const ViewerStats& stats) {
     site->hls.set_entry(entry);
     site->net.set_open(entry.open);
   });
+}
+
+void RelaySite::see_players_out() {
+  const auto wanted = std::make_shared<std::promise<Duration>>();
+  std::future<Duration> answer = wanted->get_future();
+  server_.post([site = site_, wanted] { wanted->set_value(site->hls.still_wanted(host_now())); });
+  for (const Instant until = host_now() + answer.get(); host_now() < until && !stop_requested();)
+    std::this_thread::sleep_for(100ms);
 }
 
 TunnelMail& RelaySite::connect_mail() { return site_->sockets.connect_mail(server_); }

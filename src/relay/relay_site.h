@@ -19,6 +19,8 @@ class RelaySite {
   void show(const ViewerEvent& event);
   void add(const Body& body, const ticket::Secrets* secrets);
   void update(const ViewerStats& stats);
+  // After the event: serves on until HLS players have had its end, or a stop is requested.
+  void see_players_out();
 
  private:
   struct Site;

@@ -101,7 +101,9 @@ class Peer {
     viewer_.limit_upload(most);
     showing_.set_max_upload(most);
   }
-  void open_video(int id) { showing_.feed().add_page(video_ = std::make_shared<WorkerStream>(id)); }
+  void open_video(int id) {
+    showing_.feed().add_page(read_clock(), video_ = std::make_shared<WorkerStream>(id));
+  }
 
   void handle_open(ConnectionId id) {
     const Instant now = read_clock();

@@ -4,6 +4,8 @@ namespace mixcast {
 namespace {
 
 constexpr Duration kLongestSilence = 1100ms;  // A segment holds at most 1 s.
+constexpr Duration kOldest = 6s;              // Promise 2.
+constexpr std::size_t kLabelBytes = 24;
 constexpr std::size_t kMaxRemembered = 512;
 constexpr int kSecondsBetweenNulls = 5;
 
@@ -27,18 +29,19 @@ void end_all(auto& streams) {
 
 void PlayerFeed::add_player(std::weak_ptr<http::Stream> stream) { add(players_.waiting, std::move(stream)); }
 
-void PlayerFeed::add_page(std::weak_ptr<http::Stream> stream) {
-  for (const Chunk& chunk : since_keyframe_) stream.lock()->send(chunk);
+void PlayerFeed::add_page(Instant now, std::weak_ptr<http::Stream> stream) {
+  for (const Recent& recent : since_keyframe_) stream.lock()->send(recent.labeled(now));
   add(since_keyframe_.empty() ? pages_.waiting : pages_.receiving, std::move(stream));
 }
 
-void PlayerFeed::play(Segment segment) {
+void PlayerFeed::play(Instant now, Duration age, Segment segment) {
   note_break(segment);
   idle_seconds_ = 0;
-  const Chunk chunk = std::make_shared<const Bytes>(std::move(segment.media));
-  remember(chunk, segment.keyframe);
-  players_.send(chunk, segment.keyframe);
-  pages_.send(chunk, segment.keyframe);
+  const Recent recent{segment.id, now - age, std::make_shared<const Bytes>(std::move(segment.media))};
+  remember(recent, segment.keyframe);
+  for (const auto& player : players_.admit(segment.keyframe))
+    player.lock()->send_within(kOldest - age, recent.media);
+  for (const auto& page : pages_.admit(segment.keyframe)) page.lock()->send(recent.labeled(now));
 }
 
 void PlayerFeed::keep_alive() {
@@ -72,15 +75,26 @@ void PlayerFeed::note_break(const Segment& next) {
   last_born_ = next.born;
 }
 
-void PlayerFeed::remember(const Chunk& chunk, bool keyframe) {
+void PlayerFeed::remember(const Recent& recent, bool keyframe) {
   if (keyframe || since_keyframe_.size() == kMaxRemembered) since_keyframe_.clear();
-  if (keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(chunk);
+  if (keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(recent);
 }
 
-void PlayerFeed::Clients::send(const Chunk& chunk, bool keyframe) {
+const PlayerFeed::Streams& PlayerFeed::Clients::admit(bool keyframe) {
   if (keyframe) move_all(waiting, receiving);
   std::erase_if(receiving, [](const auto& stream) { return stream.expired(); });
-  for (const auto& stream : receiving) stream.lock()->send(chunk);
+  return receiving;
+}
+
+PlayerFeed::Chunk PlayerFeed::Recent::labeled(Instant now) const {
+  Bytes bytes(kLabelBytes + media->size());
+  Writer out{bytes};
+  out.u64(id);
+  out.u64(now.time_since_epoch() / 1ms);
+  out.u32(std::max<Duration>(now - born, 0ms) / 1ms);
+  out.u32(media->size());
+  out.bytes(*media);
+  return std::make_shared<const Bytes>(std::move(bytes));
 }
 
 }  // namespace mixcast

@@ -12,13 +12,16 @@ namespace mixcast {
 class PlayerFeed {
  public:
   // For VLC and its kind. It begins at the next keyframe, since they never make up for an older one, and it
-  // goes on across breaks.
+  // goes on across breaks. One that reads so slowly that its video would be too old is dropped.
   void add_player(std::weak_ptr<http::Stream> stream);
   // For the page. It begins at the last keyframe, for a picture at once, and ends at the next break: a skip,
   // an origin's restart, or a silence after which timestamps may start afresh.
-  void add_page(std::weak_ptr<http::Stream> stream);
+  // So that the page can hide what is repeated or too old, a label precedes each segment
+  // (web/player/segments.js): its number in 8 bytes, `now` in 8, its age in 4, and its size in 4. Times are
+  // in ms.
+  void add_page(Instant now, std::weak_ptr<http::Stream> stream);
 
-  void play(Segment segment);
+  void play(Instant now, Duration age, Segment segment);
   // Once a second. Through a long break it sends players null packets, or they would time out.
   void keep_alive();
   void end();
@@ -31,15 +34,24 @@ class PlayerFeed {
     Streams waiting;  // For a keyframe.
     Streams receiving;
 
-    void send(const Chunk& chunk, bool keyframe);
+    // Those who get the next segment.
+    const Streams& admit(bool keyframe);
+  };
+
+  struct Recent {
+    SegmentId id = 0;
+    Instant born;
+    Chunk media;
+
+    [[nodiscard]] Chunk labeled(Instant now) const;
   };
 
   void note_break(const Segment& next);
-  void remember(const Chunk& chunk, bool keyframe);
+  void remember(const Recent& recent, bool keyframe);
 
   Clients players_;
   Clients pages_;
-  std::vector<Chunk> since_keyframe_;
+  std::vector<Recent> since_keyframe_;
   std::optional<SegmentId> last_id_;
   EventTime last_born_;
   int idle_seconds_ = 0;

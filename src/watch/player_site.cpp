@@ -9,12 +9,13 @@ namespace {
 
 http::Response respond(const std::shared_ptr<Showing>& showing, const http::Request& request) {
   const Instant now = host_now();
+  PlayerFeed* const feed = &showing->feed();
   const auto stream = [&](auto add) -> http::Response {
     if (showing->ended(now)) return {.status = 410, .body = "the event has ended\n"};
-    return {.type = "video/mp2t", .stream = std::bind_front(add, &showing->feed())};
+    return {.type = "video/mp2t", .stream = add};
   };
-  if (request.path == "/live.ts") return stream(&PlayerFeed::add_player);
-  if (request.path == "/unbroken.ts") return stream(&PlayerFeed::add_page);
+  if (request.path == "/live.ts") return stream(std::bind_front(&PlayerFeed::add_player, feed));
+  if (request.path == "/unbroken.ts") return stream([feed](auto page) { feed->add_page(host_now(), page); });
   if (request.path == "/status.json") return {.type = "application/json", .body = showing->status_json(now)};
   // It is the watch page, with another script in charge.
   if (request.path == "/index.js") return http::serve_asset("watch.js");
@@ -35,8 +36,10 @@ Result<PlayerSite> PlayerSite::open(const Address& address, std::optional<Rate> 
 }
 
 void PlayerSite::show(ViewerEvent event) {
-  server_.post([showing = showing_, event = std::move(event)]() mutable {
-    showing->note(host_now(), std::move(event));
+  server_.post([showing = showing_, event = std::move(event), posted = host_now()]() mutable {
+    const Instant now = host_now();
+    if (auto* played = std::get_if<Played>(&event)) played->age += now - posted;
+    showing->note(now, std::move(event));
   });
 }
 

@@ -29,7 +29,7 @@ void Showing::note(Instant now, ViewerEvent event) {
   if (const auto* played = std::get_if<Played>(&event); played != nullptr && now > played->latest)
     event = Skipped{played->segment.id, played->segment.id};
   progress_.note(now, event);
-  if (auto* played = std::get_if<Played>(&event)) feed_.play(std::move(played->segment));
+  if (auto* played = std::get_if<Played>(&event)) feed_.play(now, played->age, std::move(played->segment));
   if (std::holds_alternative<Ended>(event)) feed_.end();
 }
 

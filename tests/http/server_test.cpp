@@ -68,6 +68,16 @@ TEST_F(ServerTest, AStreamEndsAfterAllThatWasSentWhateverOthersSend) {
   EXPECT_THAT(answer, EndsWith("\r\n\r\nab"));
 }
 
+TEST_F(ServerTest, AClientThatLagsGetsNothingThatHasGrownOld) {
+  const Fd client = ask(server, kRequest);
+  with_stream([](Stream& body) {
+    body.send_within(1h, std::make_shared<Bytes>(Bytes{'a'}));
+    body.send_within(-1ms, std::make_shared<Bytes>(Bytes{'b'}));
+    body.end();
+  });
+  EXPECT_THAT(read_to_end(client), EndsWith("\r\n\r\na"));
+}
+
 TEST(Server, AHeldRequestGetsTheBetterAnswerOrAtLastTheFirst) {
   bool ready = false;
   Server server = *Server::start(Address::loopback(0), [&](const Request& request) {

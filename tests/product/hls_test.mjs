@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hasWasm, openPage, says } from "./browser.mjs";
-import { Show, until } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 
 function startRelay(show, site, ...flags) {
   return show.mixcast("relay", show.link, "--upload-kbps", 20000, "--listen", site, "--web", site, ...flags);
@@ -64,4 +64,19 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
     await says(old, "#badge", /Live/);
     await origin.stop("SIGKILL");
     await says(old, "#headline", /right back/);
+  }));
+
+test("a player that is some chunks behind gets the event's last picture", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 60);
+    await show.broadcast("--input", "clip.ts");
+    const site = `${show.newHost()}:8080`;
+    const relay = startRelay(show, site);
+    const playlist = async () => (await fetch(`http://${site}/live.m3u8`)).text();
+    await until("eight chunks are listed", async () => (await playlist()).match(/#EXTINF/g)?.length === 8);
+    await show.endEvent();
+    const last = await until("the playlist ends", async () => (await playlist()).match(/(\S+)\n#EXT-X-ENDLIST/)?.[1]);
+    await sleep(2000);
+    assert.equal((await fetch(`http://${site}/${last}`)).status, 200);
+    assert.equal(await relay.exited, 0);
   }));

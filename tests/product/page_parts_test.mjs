@@ -3,8 +3,11 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 
+import { Gate, isOverdue } from "../../web/player/gate.js";
 import { Route } from "../../web/route.js";
+import { SafetyNet } from "../../web/safety_net.js";
 import { Story } from "../../web/story.js";
+import { uptime } from "../../web/time.js";
 
 const SITE = "https://live.example.org/";
 
@@ -36,6 +39,68 @@ test("a fan with UDP does not take that tunnel, however long they wait", (contex
   const { route, mesh, report } = routeAt(context);
   for (const atS of [0, 60]) report(mesh, atS, { connected: true, neighbors: 0 });
   assert.equal(route.peer, mesh);
+});
+
+test("a viewer that could not be loaded is tried again", (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const { route, mesh, report } = routeAt(context);
+  for (let failures = 0; failures < 2; ++failures) {
+    const broken = route.peer;
+    report(broken, failures, { state: "broken" });
+    context.mock.timers.tick(1000);
+    assert.notEqual(route.peer, broken);
+  }
+  assert.deepEqual([route.relay, route.peer === mesh], [undefined, false]);
+});
+
+// Sets both of a page's clocks. `sleep(ms)` moves only the wall clock.
+function clocksOf(context) {
+  let [now, slept] = [0, 0];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(Date, "now", () => now + slept);
+  uptime();
+  return { pass: (ms) => (now += ms), sleep: (ms) => (slept += ms) };
+}
+
+// A stream through the gate. The function sends a segment, and resolves to what comes out.
+function streamThrough(gate) {
+  let sender;
+  const reader = gate.admit(new ReadableStream({ start: (controller) => (sender = controller) })).getReader();
+  return async (id, sentMs, ageMs) => {
+    sender.enqueue({ id, sentMs, ageMs });
+    return (await reader.read()).value;
+  };
+}
+
+test("the gate knows what an earlier viewer has played, but not a later event's numbers", async (context) => {
+  const [clocks, gate] = [clocksOf(context), new Gate()];
+  assert.equal((await streamThrough(gate)(100n, 0, 500)).repeated, false);
+  const send = streamThrough(gate);
+  assert.equal((await send(100n, 70_000, 300)).repeated, true);
+  assert.equal((await send(101n, 70_000, 600)).repeated, false);
+  clocks.pass(60_000);
+  assert.equal((await streamThrough(gate)(5n, 0, 500)).repeated, false);
+});
+
+test("video grows old in a queue, and in the machine's sleep", async (context) => {
+  const clocks = clocksOf(context);
+  const send = streamThrough(new Gate());
+  assert.equal(isOverdue((await send(1n, 0, 5500)).bornAt), false);
+  clocks.pass(800);
+  assert.equal(isOverdue((await send(2n, 33, 5500)).bornAt), true);
+  const { bornAt } = await send(3n, 800, 500);
+  assert.equal(isOverdue(bornAt), false);
+  clocks.sleep(20_000);
+  assert.equal(isOverdue(bornAt), true);
+  assert.equal(await send(4n, 833, 500), undefined);
+});
+
+test("the page reads only as much of the safety net's answer as it can use", async (context) => {
+  let readMb = 0;
+  const pull = (body) => (++readMb < 100 ? body.enqueue(new Uint8Array(1e6)) : body.close());
+  context.mock.method(globalThis, "fetch", async () => new Response(new ReadableStream({ pull })));
+  assert.equal((await new SafetyNet(SITE, null).get("start")).byteLength, 300_000);
+  assert.ok(readMb < 5);
 });
 
 test("the words stand still while the viewer's reasons take turns", () => {

@@ -3,17 +3,25 @@
 
 const CLOCK_BITS = 24;
 
-// The top 16 rows carry the wall clock, as the test pattern's do. At each whole second the next 16 flash, and a
-// quiet tone turns loud.
+// The top 16 rows carry the wall clock, as the test pattern's do. At each whole second the next 16 flash.
+const bit = (n) => `drawbox=x=iw*${n}/${CLOCK_BITS}:w=iw/${CLOCK_BITS}:h=16:c=white:t=fill:enable='mod(floor(round(t*1000)/${2 ** n}),2)'`;
+const picture = [
+  "realtime,drawbox=h=32:c=black:t=fill",
+  "drawbox=y=16:h=16:c=white:t=fill:enable='lt(mod(n,30),6)'",
+  "settb=1/1000,setpts=RTCTIME/1000",
+  ...Array.from({ length: CLOCK_BITS }, (_, n) => bit(n)),
+  "settb=1/30,setpts=N",
+];
+
+// It takes little of a core.
+export function smallStampedSource(show, codec, url) {
+  const sources = "-f lavfi -i testsrc2=size=384x216:rate=30 -f lavfi -i sine=r=48000";
+  const muxer = "-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts";
+  return show.ffmpeg(`${sources} -vf ${picture} -threads 1 -c:v ${codec} -sc_threshold 0 -b:v 500k -c:a aac -b:a 64k ${muxer} ${url}`);
+}
+
+// With each flash, a quiet tone turns loud.
 export function stampedSource(show, x264Options, url) {
-  const bit = (n) => `drawbox=x=iw*${n}/${CLOCK_BITS}:w=iw/${CLOCK_BITS}:h=16:c=white:t=fill:enable='mod(floor(round(t*1000)/${2 ** n}),2)'`;
-  const picture = [
-    "realtime,drawbox=h=32:c=black:t=fill",
-    "drawbox=y=16:h=16:c=white:t=fill:enable='lt(mod(n,30),6)'",
-    "settb=1/1000,setpts=RTCTIME/1000",
-    ...Array.from({ length: CLOCK_BITS }, (_, n) => bit(n)),
-    "settb=1/30,setpts=N",
-  ];
   const sound = "aevalsrc='sin(2*PI*440*t)*if(lt(mod(t,1),0.2),0.8,0.1)':s=48000";
   const sources = `-f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi -i ${sound}`;
   const video = `-c:v libx264 -preset veryfast -threads 4 -b:v 2300k -maxrate 2300k -bufsize 2300k -sc_threshold 0 ${x264Options}`;
@@ -75,6 +83,10 @@ function tapPicture(clockBits) {
       video.requestVideoFrameCallback((now, frame) => resolve({ ...read(video), shownAt: Math.max(now, frame.expectedDisplayTime) }));
       setTimeout(resolve, giveUpAt - performance.now(), null);
     });
+  window.visibleClock = () => {
+    const surface = document.querySelector(".screen :is(canvas, video)");
+    return surface.readyState < surface.HAVE_CURRENT_DATA || getComputedStyle(surface).visibility === "hidden" ? null : read(surface).clock;
+  };
   window.nextPicture = () => {
     const surface = document.querySelector(".screen :is(canvas, video)");
     return (surface instanceof HTMLVideoElement ? fromVideo : fromCanvas)(surface, performance.now() + 1000);
@@ -87,6 +99,19 @@ export function pictureAge(page) {
     const picture = await window.nextPicture();
     return picture && Math.round(Date.now() + picture.shownAt - performance.now() - picture.clock) % 2 ** bits;
   }, CLOCK_BITS);
+}
+
+// Begins to record. The function that it returns gives the clock and the age of each picture that could be seen.
+export async function recordPictures(page) {
+  await page.evaluate((bits) => {
+    window.pictures = [];
+    (function look() {
+      requestAnimationFrame(look);
+      const clock = window.visibleClock();
+      if (clock && clock !== window.pictures.at(-1)?.clock) window.pictures.push({ clock, age: (Date.now() - clock) % 2 ** bits });
+    })();
+  }, CLOCK_BITS);
+  return () => page.evaluate(() => window.pictures);
 }
 
 export async function installProbe(page) {

@@ -42,6 +42,24 @@ TEST(Hls, ASkipIsADiscontinuityUpToTheNextKeyframe) {
   EXPECT_EQ(*hls.chunk("0.ts"), "ab");
 }
 
+// With one packet, which begins a picture that has this timestamp.
+Segment stamped(SegmentId id, std::int64_t ticks) {
+  Segment result = segment(id);
+  result.media = {0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5};
+  for (const std::int64_t byte :
+       {ticks >> 29 | 0x21, ticks >> 22, ticks >> 14 | 1, ticks >> 7, ticks << 1 | 1})
+    result.media.push_back(static_cast<std::uint8_t>(byte));
+  result.media.resize(188);
+  return result;
+}
+
+TEST(Hls, TimestampsThatStartAfreshAreADiscontinuity) {
+  Hls hls;
+  for (SegmentId id = 0; id <= 12; ++id) hls.add(stamped(id, 45'000 * static_cast<std::int64_t>(id % 8)));
+  EXPECT_THAT(hls.playlist().value(),
+              EndsWith("0.ts\n#EXTINF:1.533,\n4.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n8.ts\n"));
+}
+
 TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {
   const Hls hls = after({{0, 1}, {4, 80}});
   EXPECT_THAT(hls.playlist().value(),

@@ -11,7 +11,10 @@ namespace {
 using testing::ElementsAre;
 
 struct Client : http::Stream {
-  void send(std::shared_ptr<const Bytes> chunk) override { got.push_back(chunk->front()); }
+  // A null packet is told by its first byte, and a segment by its only one, which may follow a label.
+  void send(std::shared_ptr<const Bytes> chunk) override {
+    got.push_back(chunk->size() == 188 ? chunk->front() : chunk->back());
+  }
   void end() override { ended = true; }
 
   std::vector<int> got;
@@ -22,7 +25,8 @@ struct FeedTest : testing::Test {
   // Every tenth segment is a keyframe.
   void play(std::initializer_list<std::uint8_t> ids, Duration late = {}) {
     for (const std::uint8_t id : ids) {
-      feed.play({.id = id, .born = EventTime{id * 33ms + late}, .keyframe = id % 10 == 0, .media = {id}});
+      feed.play({}, {},
+                {.id = id, .born = EventTime{id * 33ms + late}, .keyframe = id % 10 == 0, .media = {id}});
     }
   }
 
@@ -49,7 +53,7 @@ TEST_F(FeedTest, APlayerBeginsAtTheNextKeyframeAndAgainAfterASkip) {
 
 TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
   play({9, 10, 11});
-  feed.add_page(client);
+  feed.add_page({}, client);
   play({12, 20});
   EXPECT_THAT(client->got, ElementsAre(10, 11, 12));
   EXPECT_TRUE(client->ended);
@@ -58,7 +62,7 @@ TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
 TEST_F(FeedTest, ASilenceEndsThePageButCostsAPlayerNothing) {
   const auto page = std::make_shared<Client>();
   feed.add_player(client);
-  feed.add_page(page);
+  feed.add_page({}, page);
   play({10, 11});
   play({12}, 3s);
   EXPECT_THAT(client->got, ElementsAre(10, 11, 12));
@@ -68,9 +72,36 @@ TEST_F(FeedTest, ASilenceEndsThePageButCostsAPlayerNothing) {
 
 TEST_F(FeedTest, APageThatComesAfterASkipWaitsForAKeyframe) {
   play({10, 11, 19});
-  feed.add_page(client);
+  feed.add_page({}, client);
   play({20});
   EXPECT_THAT(client->got, ElementsAre(20));
+}
+
+TEST_F(FeedTest, APageIsToldEachSegmentsNumberAndPresentAge) {
+  struct Page : Client {
+    void send(std::shared_ptr<const Bytes> chunk) override { bytes = *chunk; }
+    Bytes bytes;
+  };
+  const auto page = std::make_shared<Page>();
+  feed.play(Instant{1s}, 500ms, {.id = 7, .keyframe = true, .media = {42}});
+  feed.add_page(Instant{9s}, page);
+  Reader label{page->bytes};
+  EXPECT_EQ(label.u64(), 7);
+  EXPECT_EQ(label.u64(), 9000);
+  EXPECT_EQ(label.u32(), 8500);
+  EXPECT_EQ(label.u32(), 1);
+  EXPECT_EQ(label.u8(), 42);
+}
+
+TEST_F(FeedTest, APlayerMayLagOnlyUntilItsVideoIsSixSecondsOld) {
+  struct Player : Client {
+    void send_within(Duration most, std::shared_ptr<const Bytes>) override { patience = most; }
+    std::optional<Duration> patience;
+  };
+  const auto player = std::make_shared<Player>();
+  feed.add_player(player);
+  feed.play({}, 1500ms, {.keyframe = true, .media = {1}});
+  EXPECT_EQ(player->patience, 4500ms);
 }
 
 TEST(Showing, ASegmentThatHasGrownOldOnItsWayIsSkipped) {

@@ -28,7 +28,7 @@ target_link_options(viewer.wasm PRIVATE -mexec-model=reactor
 
 set_property(TARGET viewer.wasm PROPERTY LINK_DEPENDS ${PROJECT_SOURCE_DIR}/imports.txt)
 
-file(GLOB scripts CONFIGURE_DEPENDS *.js package*.json)
+file(GLOB scripts CONFIGURE_DEPENDS *.js ../time.js package*.json)
 add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
   COMMAND ${root}/tools/npm-install ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR}
   COMMAND NODE_PATH=node_modules node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/worker.js --bundle --minify

@@ -7,6 +7,7 @@ import { PictureTrack, SoundTrack } from "./tracks.js";
 
 const LONGEST_STEP_MS = 2000; // Between two pictures' timestamps. More, or any step back, is another encoder.
 const MAX_FAILURES = 3; // Of the decoders, in a row.
+const STILL_AFTER_MS = 1100;
 const PROVEN_AFTER_MS = 10_000;
 
 // One stream, from a keyframe to a break.
@@ -47,14 +48,14 @@ class Run {
     try {
       this.#reader = (await open()).getReader();
       for (let chunk; !this.#ended && (chunk = (await this.#reader.read()).value); this.advance()) {
-        this.#guarded(() => this.#add(demuxer.push(chunk)));
+        this.#guarded(() => this.#add(demuxer.push(chunk), chunk));
       }
     } catch {
       // To the player, a stream that fails has ended.
     }
   }
 
-  #add(frames) {
+  #add(frames, { repeated, bornAt }) {
     const now = performance.now();
     for (const frame of frames) {
       if (frame.kind === "picture") {
@@ -63,7 +64,7 @@ class Run {
         this.#lastDts = frame.dts;
       }
       // Sound that is far from the picture belongs to the encoder before or after.
-      if (Math.abs(frame.pts - (this.#lastDts ?? Infinity)) < LONGEST_STEP_MS) this.#tracks[frame.kind].add(now, frame);
+      if (Math.abs(frame.pts - (this.#lastDts ?? Infinity)) < LONGEST_STEP_MS) this.#tracks[frame.kind].add(now, { ...frame, repeated, bornAt });
     }
   }
 
@@ -102,8 +103,9 @@ export class CodecPlayer {
     everyRefresh();
   }
 
+  // Whether the picture has moved in the last second.
   get showing() {
-    return Boolean(this.#run?.picture.shown);
+    return performance.now() - this.#run?.picture.shownAt < STILL_AFTER_MS;
   }
 
   get bufferS() {
@@ -130,7 +132,7 @@ export class CodecPlayer {
 
   steer() {
     if (this.#run?.over) this.#endRun();
-    if (this.failed) return this.#speaker.close();
+    if (this.failed) return;
     this.#run ??= new Run(this.#open, this.element, this.#speaker, this.#reserveMs);
     this.#run.advance();
   }
@@ -138,6 +140,12 @@ export class CodecPlayer {
   // Keeps the last picture. The next steer() begins afresh, at live.
   stop() {
     if (this.#run) this.#endRun();
+  }
+
+  close() {
+    this.stop();
+    this.#speaker.close();
+    this.failed = true;
   }
 
   #endRun() {

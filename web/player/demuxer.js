@@ -1,6 +1,8 @@
 // Takes MPEG-TS apart into H.264 pictures and AAC frames. It hands over a picture with its last byte, where
 // the libraries wait for the next ones: that is 100 ms (journal/player.md).
 
+import { join } from "./segments.js";
+
 const PACKET_BYTES = 188;
 const H264 = 0x1b;
 const AAC = 0x0f;
@@ -13,12 +15,6 @@ export class UnsupportedStream extends Error {}
 
 const u16 = (bytes, at) => (bytes[at] << 8) | bytes[at + 1];
 const stampMs = (bytes, at) => (((bytes[at] >> 1) & 7) * 2 ** 30 + (u16(bytes, at + 1) >> 1) * 2 ** 15 + (u16(bytes, at + 3) >> 1)) / 90;
-
-function join(parts) {
-  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
-  return whole;
-}
 
 // A muxer pads only the last packet of a PES packet, though the standard does not say so.
 function isPadded(packet) {
@@ -55,6 +51,18 @@ function* aacFrames(data, pts) {
     at += length;
   }
 }
+
+// The { pts, dts } in ms of each picture and piece of sound that begins in `segment`, whatever the codecs.
+export function* stampsIn(segment) {
+  for (let at = 0; at + PACKET_BYTES <= segment.length; at += PACKET_BYTES) {
+    const packet = segment.subarray(at, at + PACKET_BYTES);
+    const pes = packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4);
+    if (!(packet[1] & 0x40) || pes.length < 19 || u16(pes, 0) !== 0 || pes[2] !== 1 || !(pes[7] & 0x80)) continue;
+    if (pes[3] >= 0xc0 && pes[3] < 0xf0) yield { pts: stampMs(pes, 9), dts: stampMs(pes, pes[7] & 0x40 ? 14 : 9) };
+  }
+}
+
+export const msBetween = (from, to) => to - from - WRAP_MS * Math.round((to - from) / WRAP_MS);
 
 export class Demuxer {
   #rest = new Uint8Array(); // Less than a packet.

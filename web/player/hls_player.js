@@ -4,7 +4,6 @@
 import { VideoPlayer } from "./video_player.js";
 
 const RETRY_MS = 3000;
-const STALL_MS = 1000;
 
 export class HlsPlayer extends VideoPlayer {
   static available = () => document.createElement("video").canPlayType("application/vnd.apple.mpegurl") !== "";
@@ -22,7 +21,7 @@ export class HlsPlayer extends VideoPlayer {
 
   #status = { state: "joining" };
   #url = null;
-  #movedAt = -Infinity;
+  #closed = false;
 
   // It keeps trying, each relay in turn.
   constructor(relays, ticket) {
@@ -30,21 +29,26 @@ export class HlsPlayer extends VideoPlayer {
     let turn = Math.floor(Math.random() * relays.length);
     const attempt = async () => {
       const { url, ...status } = await HlsPlayer.find(relays[turn++ % relays.length], ticket);
+      if (this.#closed) return;
       this.stop();
       [this.#url, this.#status] = [url, url ? { state: "live" } : status];
       if (!url) setTimeout(attempt, RETRY_MS);
     };
     this.element.id = "hls";
     this.element.onended = () => (this.#status = { state: "ended" });
-    this.element.ontimeupdate = ({ target }) => target.readyState >= target.HAVE_FUTURE_DATA && (this.#movedAt = performance.now());
     this.element.onerror = () => setTimeout(attempt, RETRY_MS);
     attempt();
   }
 
   // In place of a viewer's. A playlist that has stopped growing is no error to the browser: the picture just stands.
   get status() {
-    const stalled = this.#status.state === "live" && this.started && performance.now() - this.#movedAt > STALL_MS;
+    const stalled = this.#status.state === "live" && this.started && !this.showing;
     return stalled ? { state: "paused" } : this.#status;
+  }
+
+  close() {
+    this.#closed = true;
+    super.close();
   }
 
   steer() {

@@ -1,6 +1,9 @@
 // Keeps a <video> at the live edge, through mpegts.js. mixcast hands over each frame at its playback time, so the buffer here
 // only has to cover this machine's own hiccups.
 
+import { uptime } from "../time.js";
+import { msBetween, stampsIn } from "./demuxer.js";
+import { isOverdue, OLDEST_MS } from "./gate.js";
 import { VideoPlayer } from "./video_player.js";
 
 const TARGET_BUFFER_S = 0.25;
@@ -9,9 +12,34 @@ const JUMP_ABOVE_S = 0.6; // or jump, if that would take long.
 const HURRY_RATE = 1.15;
 const DAWDLE_RATE = 0.95; // While the fan's reserve is built up.
 const STUCK_MS = 1500;
+const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
+const FRAME_S = 0.02;
 
-// What mpegts.js wants in place of a URL. `stopped` is an AbortSignal that ends the stream.
-function loaderOf(open, stopped) {
+// One stream, and where on the <video>'s timeline it may be shown.
+class Run {
+  #first = null; // The first timestamp.
+  #leastMs = 0; // From there to the earliest, which mpegts.js makes the timeline's zero.
+  #spentMs = null; // From there to the last of what is repeated or too old.
+  over = false;
+  bornAt = Infinity; // Of the newest segment.
+  delayMs = 0; // Its age when it came.
+
+  get showFromS() {
+    return this.#spentMs === null ? 0 : (this.#spentMs - this.#leastMs) / 1000 + FRAME_S;
+  }
+
+  note(segment) {
+    [this.bornAt, this.delayMs] = [segment.bornAt, uptime() - segment.bornAt];
+    for (const { pts, dts } of stampsIn(segment)) {
+      this.#first ??= dts;
+      this.#leastMs = Math.min(this.#leastMs, msBetween(this.#first, dts));
+      if (segment.repeated || isOverdue(segment.bornAt)) this.#spentMs = Math.max(this.#spentMs, msBetween(this.#first, pts));
+    }
+  }
+}
+
+// What mpegts.js wants in place of a URL.
+function loaderOf(open, run) {
   return class extends mpegts.BaseLoader {
     #reader = null;
 
@@ -20,7 +48,8 @@ function loaderOf(open, stopped) {
       let total = 0;
       try {
         this.#reader = (await open()).getReader();
-        for (let chunk; this.isWorking() && !stopped.aborted && (chunk = (await this.#reader.read()).value); total += chunk.length) {
+        for (let chunk; this.isWorking() && !run.over && (chunk = (await this.#reader.read()).value); total += chunk.length) {
+          run.note(chunk);
           if (this.isWorking()) this._onDataArrival(chunk.slice().buffer, total, total + chunk.length);
         }
       } catch {
@@ -42,27 +71,30 @@ export class MsePlayer extends VideoPlayer {
 
   #openStream;
   #source = null;
-  #stopper = null;
+  #run = null;
   #position = 0;
   #movedAt = 0;
-  #drained = false;
 
   constructor(open) {
     super();
     this.#openStream = open;
+    for (const type of ["loadeddata", "seeked"]) this.element.addEventListener(type, () => this.#begin());
   }
 
   stop() {
     super.stop();
-    this.#stopper?.abort();
+    if (this.#run) this.#run.over = true;
+    this.#run = null;
   }
 
   steer() {
-    if (this.element.currentTime !== this.#position || (this.showing && this.element.paused)) {
+    if (this.element.currentTime !== this.#position || (this.started && this.element.paused)) {
       this.#position = this.element.currentTime;
       this.#movedAt = performance.now();
     }
-    if (!this.started || this.#drained || this.#stuck()) this.#open();
+    this.#stopIfOverdue();
+    if (!this.#run || this.#run.over || this.#stuck()) this.#open();
+    else if (!this.started) this.#begin();
     else if (!this.element.paused) this.#chase();
   }
 
@@ -72,11 +104,49 @@ export class MsePlayer extends VideoPlayer {
     return performance.now() - this.#movedAt > STUCK_MS;
   }
 
+  get #overdue() {
+    return isOverdue(this.#run.bornAt - 1000 * (this.bufferS + HELD_BACK_S));
+  }
+
+  // All of the buffer's marks shrink when the viewer's delay leaves little room.
+  get #scale() {
+    const roomS = (OLDEST_MS - this.#run.delayMs) / 1000 - this.reserveS - 2 * HELD_BACK_S;
+    return Math.max(0.25, Math.min(roomS / JUMP_ABOVE_S, 1));
+  }
+
+  // A new stream is hidden and silent until it has been wound past all that must not be shown.
+  #begin() {
+    const video = this.element;
+    if (this.started || !this.#run || video.seeking || !video.buffered.length) return;
+    const { showFromS } = this.#run;
+    if (video.currentTime >= showFromS && video.currentTime >= video.buffered.start(0) - FRAME_S && !this.#overdue) {
+      video.style.visibility = "";
+      this.start();
+      return this.#watchAge(this.#run);
+    }
+    const endS = video.buffered.end(video.buffered.length - 1);
+    const aimS = Math.max(showFromS + FRAME_S, video.buffered.start(0), endS - this.reserveS - TARGET_BUFFER_S * this.#scale);
+    if (aimS > video.currentTime && aimS < endS) video.currentTime = aimS;
+  }
+
+  // At each refresh, since a browser that wakes plays on at once.
+  #watchAge(run) {
+    this.#stopIfOverdue();
+    if (run === this.#run) requestAnimationFrame(() => this.#watchAge(run));
+  }
+
+  #stopIfOverdue() {
+    const video = this.element;
+    if (!this.started || video.paused || video.readyState < video.HAVE_FUTURE_DATA || !this.#overdue) return;
+    video.style.visibility = "hidden";
+    this.stop();
+  }
+
   #chase() {
     const video = this.element;
     if (video.seeking) return;
-    const spareS = this.bufferS - this.reserveS;
-    if (spareS > JUMP_ABOVE_S) video.currentTime += spareS - TARGET_BUFFER_S;
+    const spareS = (this.bufferS - this.reserveS) / this.#scale;
+    if (spareS > JUMP_ABOVE_S) video.currentTime += (spareS - TARGET_BUFFER_S) * this.#scale;
     else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
     else if (spareS < 0) video.playbackRate = DAWDLE_RATE;
     else if (spareS < TARGET_BUFFER_S) video.playbackRate = 1;
@@ -85,13 +155,14 @@ export class MsePlayer extends VideoPlayer {
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
     mpegts.LoggingControl.enableAll = false;
+    this.stop();
     this.#source?.destroy();
-    this.#drained = false;
-    this.#stopper = new AbortController();
+    this.element.style.visibility = "hidden";
+    const run = (this.#run = new Run());
     this.#source = mpegts.createPlayer(
       { type: "mpegts", isLive: true, url: "live.ts" },
       {
-        customLoader: loaderOf(this.#openStream, this.#stopper.signal),
+        customLoader: loaderOf(this.#openStream, run),
         enableStashBuffer: false,
         lazyLoad: false,
         autoCleanupSourceBuffer: true,
@@ -100,10 +171,9 @@ export class MsePlayer extends VideoPlayer {
       },
     );
     for (const event of [mpegts.Events.LOADING_COMPLETE, mpegts.Events.ERROR]) {
-      this.#source.on(event, () => (this.#drained = true));
+      this.#source.on(event, () => (run.over = true));
     }
     this.#source.attachMediaElement(this.element);
     this.#source.load();
-    this.start();
   }
 }

@@ -2,29 +2,36 @@
 
 import { CodecPlayer } from "./codec_player.js";
 import { Controls } from "./controls.js";
+import { Gate } from "./gate.js";
 import { MsePlayer } from "./mse_player.js";
 
-// "Fewer glitches": the viewer can stall for this long before the picture does.
-const STEADY_RESERVE_S = 1.5;
+// "Fewer glitches": the viewer can stall for this long before the picture does,
+const STEADY_RESERVE_MS = 1500;
+// as far as that and the viewer's delay stay under this, which leaves the players their own buffer.
+const MOST_STEADY_DELAY_MS = 5200;
+const RESERVE_STEP_MS = 500;
+const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
 
 export class LivePlayer {
   controls;
+  #gate = new Gate();
   #open;
   #player;
+  #reserveMs = STEADY_RESERVE_MS;
 
-  // It puts its picture and its controls into `screen`. `open` gives a ReadableStream of MPEG-TS, or a promise of
-  // one. That stream begins with a keyframe, brings each segment as the viewer plays it, and ends at every break.
+  // It puts its picture and its controls into `screen`. `open` gives a ReadableStream as from segments.js, or a promise
+  // of one. That stream begins with a keyframe, brings each segment as the viewer plays it, and ends at every break.
   // `options` are for the Controls.
   constructor(screen, open, options) {
-    this.#open = open;
-    this.#player = CodecPlayer.available() ? new CodecPlayer(open) : new MsePlayer(open);
+    this.#open = async () => this.#gate.admit(await open());
     this.controls = new Controls(screen, () => this.#obey(), options);
+    this.use();
     screen.prepend(this.#player.element);
-    this.#obey();
   }
 
+  // It keeps trying all the same.
   get canPlay() {
-    return !(this.#player instanceof MsePlayer) || MsePlayer.available();
+    return this.#hasPlayer && (this.showing || this.#gate.unseenMs < UNPLAYABLE_AFTER_MS);
   }
 
   get showing() {
@@ -44,23 +51,42 @@ export class LivePlayer {
   // Call several times a second while video is arriving.
   steer() {
     if (this.#player.failed) this.use(new MsePlayer(this.#open));
-    if (this.canPlay && !this.controls.paused) this.#player.steer();
+    if (this.#hasPlayer && !this.controls.paused) this.#player.steer();
+    if (this.showing || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
+    this.#fitReserve();
   }
 
-  // Goes on with another kind of player.
-  use(player) {
-    this.#player.stop();
-    this.#player.element.replaceWith(player.element);
+  // Goes on with another kind of player, by default the best for the viewer's stream.
+  use(player = CodecPlayer.available() ? new CodecPlayer(this.#open) : new MsePlayer(this.#open)) {
+    this.#player?.close();
+    this.#player?.element.replaceWith(player.element);
     this.#player = player;
+    player.onPause = (paused) => this.controls.set({ paused });
     this.#obey();
+  }
+
+  get #hasPlayer() {
+    return !(this.#player instanceof MsePlayer) || MsePlayer.available();
+  }
+
+  // In steps, since each change moves the picture.
+  #fitReserve() {
+    const room = MOST_STEADY_DELAY_MS - this.#gate.delayMs;
+    if (room >= this.#reserveMs && room < this.#reserveMs + RESERVE_STEP_MS) return;
+    this.#reserveMs = Math.max(0, Math.min(room - RESERVE_STEP_MS / 2, STEADY_RESERVE_MS));
+    this.#setReserve();
+  }
+
+  #setReserve() {
+    this.#player.setReserve(this.controls.steady ? this.#reserveMs / 1000 : 0);
   }
 
   // Browsers allow sound only once the person has clicked something, so this sets the volume on every change.
   #obey() {
-    const { paused, muted, volume, steady } = this.controls;
+    const { paused, muted, volume } = this.controls;
     if (paused) this.#player.stop();
     this.#player.setVolume(muted ? 0 : volume);
-    this.#player.setReserve(steady ? STEADY_RESERVE_S : 0);
+    this.#setReserve();
   }
 }

@@ -1,6 +1,8 @@
 // A stream's two tracks, from the demuxer through WebCodecs to the canvas and the speaker. Each tells the clock
 // what it needs, and follows it. Frames wait undecoded, since a hardware decoder lends out only a few pictures.
 
+import { isOverdue } from "./gate.js";
+
 const DECODE_AHEAD_MS = 100;
 const CANVAS_TO_SCREEN_MS = 20; // A refresh, and the wait for it.
 const MAX_DECODE_MS = 100;
@@ -26,7 +28,8 @@ export class PictureTrack {
   #decoding = new Map(); // By timestamp.
   #decoded = [];
   #decodeMs = 5;
-  shown = false;
+  #spentPts = -Infinity; // The latest of a repeated picture. Pictures come out of order.
+  shownAt = -Infinity;
   heldMs = 0; // From a picture's arrival to the screen.
 
   constructor(clock, canvas, error) {
@@ -41,6 +44,7 @@ export class PictureTrack {
 
   add(now, picture) {
     this.#waiting.push({ ...picture, arrived: now });
+    if (picture.repeated) this.#spentPts = Math.max(this.#spentPts, picture.pts);
     this.#clock.notePicture(now, now + this.#decodeMs + CANVAS_TO_SCREEN_MS - picture.dts);
   }
 
@@ -48,7 +52,7 @@ export class PictureTrack {
     const drawing = now + CANVAS_TO_SCREEN_MS - this.#clock.offset;
     while (this.#waiting[0]?.dts <= drawing + DECODE_AHEAD_MS) this.#decode(now, this.#waiting.shift());
     const due = this.#decoded.splice(0, this.#decoded.findLastIndex(({ pts }) => pts <= drawing) + 1);
-    if (due.length) this.#draw(now, due.at(-1));
+    if (due.at(-1)?.pts > this.#spentPts && !isOverdue(due.at(-1).bornAt)) this.#draw(now, due.at(-1));
     for (const { frame } of due) frame.close();
   }
 
@@ -57,11 +61,11 @@ export class PictureTrack {
     for (const { frame } of this.#decoded.splice(0)) frame.close();
   }
 
-  #decode(now, { pts, dts, key, codec, data, arrived }) {
+  #decode(now, { pts, dts, key, codec, data, arrived, bornAt }) {
     if (codec && (codec !== this.#codec || this.#decoder.decodeQueueSize > MAX_UNDECODED)) this.#configure(codec);
     if (!this.#codec) return;
     const timestamp = Math.round(pts * 1000);
-    this.#decoding.set(timestamp, { pts, arrived, expected: now + pts - dts });
+    this.#decoding.set(timestamp, { pts, arrived, bornAt, expected: now + pts - dts });
     this.#decoder.decode(new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp, data }));
   }
 
@@ -88,7 +92,7 @@ export class PictureTrack {
     if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
     this.#canvas.getContext("2d", { alpha: false }).drawImage(frame, 0, 0, width, height);
     this.heldMs = smooth(this.heldMs, now + CANVAS_TO_SCREEN_MS - arrived);
-    this.shown = true;
+    this.shownAt = now;
   }
 }
 
@@ -113,6 +117,7 @@ export class SoundTrack {
   }
 
   add(now, sound) {
+    if (sound.repeated) return;
     this.#waiting.push(sound);
     const earliest = this.#speaker.earliest;
     if (earliest !== null) this.#clock.noteSound(now, earliest + this.#marginMs - sound.pts);
@@ -127,7 +132,8 @@ export class SoundTrack {
     close(this.#decoder);
   }
 
-  #decode({ pts, config, data }) {
+  #decode({ pts, config, data, bornAt }) {
+    if (isOverdue(bornAt)) return;
     if (String(config.description) !== this.#format) this.#decoder.configure(config);
     this.#format = String(config.description);
     this.#decoding.push(pts);

@@ -1,13 +1,29 @@
 // What the players that show a <video> have in common.
 
+const STILL_AFTER_MS = 1100;
+const PAUSED_AFTER_MS = 300; // A browser that refuses sound pauses too, but then we play on without.
+
 export class VideoPlayer {
   element = Object.assign(document.createElement("video"), { playsInline: true });
   started = false;
-  showing = false; // Once it has a picture, also while it seeks.
   reserveS = 0;
+  onPause; // Called with true or false when the browser pauses or resumes by itself, as for a media key.
+  #movedAt = -Infinity;
 
   constructor() {
-    this.element.onloadeddata = () => (this.showing = this.started);
+    const video = this.element;
+    video.ontimeupdate = () => video.videoWidth > 0 && !video.paused && video.readyState >= video.HAVE_CURRENT_DATA && (this.#movedAt = performance.now());
+    video.onpause = () => this.#tellIfPaused();
+    video.onplay = () => {
+      if (this.started || video.paused) return;
+      video.pause(); // What it holds is old by now.
+      this.onPause(false);
+    };
+  }
+
+  // Whether the picture has moved in the last second.
+  get showing() {
+    return this.started && performance.now() - this.#movedAt < STILL_AFTER_MS;
   }
 
   get bufferS() {
@@ -35,22 +51,36 @@ export class VideoPlayer {
 
   // Plays a new source.
   start() {
-    [this.started, this.showing] = [true, false];
+    [this.started, this.#movedAt] = [true, -Infinity];
     this.#play();
   }
 
   // Keeps the last picture. The next steer() begins afresh, at live.
   stop() {
-    this.started = this.showing = false;
+    this.started = false;
     this.element.pause();
+  }
+
+  close() {
+    this.stop();
+    this.element.removeAttribute("src");
+    this.element.load();
   }
 
   // Browsers allow sound only once the person has clicked something.
   #play() {
     this.element.play().catch((error) => {
-      if (error.name !== "NotAllowedError" || this.element.muted) return;
+      if (error.name !== "NotAllowedError") return;
+      if (this.element.muted) return this.#tellIfPaused();
       this.element.muted = true;
       this.#play();
     });
+  }
+
+  // A browser may pause a hidden, silent video to save power. That is not the fan's wish.
+  #tellIfPaused() {
+    const video = this.element;
+    const isPaused = () => this.started && video.paused && !video.ended && !video.error && !(document.hidden && video.muted);
+    setTimeout(() => isPaused() && this.onPause(true), PAUSED_AFTER_MS);
   }
 }

@@ -1,0 +1,47 @@
+// Keeps the page from showing a moment twice, or too late.
+//
+// Each stream begins at the last keyframe, since a decoder needs that. So after a pause, a break or a change of way,
+// it repeats what a player has had before. The gate outlasts streams, viewers and players, and marks each segment:
+//
+//   repeated  a player has had it, or a later one. It is decoded, but neither drawn nor heard.
+//   bornAt    its birth by uptime(). Nor is it drawn or heard once isOverdue() says so.
+
+import { uptime } from "../time.js";
+
+export const OLDEST_MS = 5950; // The promise, less a refresh or two.
+const LONGEST_TRANSIT_MS = 1000;
+const LONGEST_SEGMENT_MS = 1000;
+
+export const isOverdue = (bornAt) => uptime() - bornAt > OLDEST_MS;
+
+export class Gate {
+  #newest = { id: -1, bornAt: -Infinity };
+  delayMs = 0; // The age at which the newest segment came.
+  unseenMs = 0; // How much new video has passed. The player sets it to 0 while it shows pictures.
+
+  // `segments` is a ReadableStream as from segments.js. The result ends early if segments are held up on their way.
+  admit(segments) {
+    let offset = Infinity; // From the sender's clock to ours, by the quickest segment.
+    const transform = (segment, next) => {
+      const now = uptime();
+      offset = Math.min(offset, now - segment.sentMs);
+      if (now - segment.sentMs - offset > LONGEST_TRANSIT_MS) return next.terminate();
+      segment.bornAt = segment.sentMs + offset - segment.ageMs;
+      segment.repeated = !this.#isNew(segment);
+      if (!segment.repeated) this.#note(now, segment);
+      next.enqueue(segment);
+    };
+    return segments.pipeThrough(new TransformStream({ transform }));
+  }
+
+  // Numbers decide, since two viewers' clocks differ a little. But a later event may have lower ones.
+  #isNew({ id, bornAt }) {
+    return id > this.#newest.id || bornAt - this.#newest.bornAt > OLDEST_MS;
+  }
+
+  #note(now, { id, bornAt }) {
+    this.unseenMs += Math.max(0, Math.min(bornAt - this.#newest.bornAt, LONGEST_SEGMENT_MS));
+    this.delayMs = now - bornAt;
+    this.#newest = { id, bornAt };
+  }
+}

@@ -1,0 +1,33 @@
+// Reads what a viewer sends its page (src/watch/feed.h): MPEG-TS, with a label before each segment.
+
+const LABEL_BYTES = 24;
+
+export function join(parts) {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+  return whole;
+}
+
+export class SegmentReader {
+  #rest = new Uint8Array();
+
+  // Yields each segment's bytes, which also have its `id`, `sentMs` on the sender's clock, and its `ageMs` then.
+  *push(chunk) {
+    this.#rest = this.#rest.length ? join([this.#rest, chunk]) : chunk;
+    while (this.#rest.length >= LABEL_BYTES) {
+      const label = new DataView(this.#rest.buffer, this.#rest.byteOffset);
+      const end = LABEL_BYTES + label.getUint32(20, true);
+      if (this.#rest.length < end) return;
+      const segment = this.#rest.subarray(LABEL_BYTES, end);
+      this.#rest = this.#rest.subarray(end);
+      yield Object.assign(segment, { id: label.getBigUint64(0, true), sentMs: Number(label.getBigInt64(8, true)), ageMs: label.getUint32(16, true) });
+    }
+  }
+}
+
+// A ReadableStream of the segments at `url`.
+export async function fetchSegments(url) {
+  const reader = new SegmentReader();
+  const transform = (chunk, next) => [...reader.push(chunk)].forEach((segment) => next.enqueue(segment));
+  return (await fetch(url)).body.pipeThrough(new TransformStream({ transform }));
+}
