@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "archive/key_file.h"
 #include "broadcast/identity.h"
 #include "cli/role.h"
 #include "cli/web.h"
@@ -17,6 +18,7 @@ constexpr int kDefaultUploadKbps = 10'000;
 struct BroadcastFlags {
   BroadcastOptions options{.origin = {.listen = Address::v4(0, 7700)}, .control = Address::loopback(8701)};
   std::vector<std::string> inputs = kDefaultInputs;
+  bool caps_net = false;
 };
 
 // SRT sets the length. The rest is so that it can stand in a URL as it is.
@@ -27,18 +29,21 @@ bool is_good_stream_key(const std::string& key) {
   return key.size() >= 10 && key.size() <= 64 && std::ranges::all_of(key, plain);
 }
 
-// The folder need not exist yet. Permissions alone do not tell, least of all to root.
-Result<> check_writable(const Path& folder) {
+// A key that is missing is made at the start.
+Result<> check_key(OriginOptions& origin) {
+  if (origin.key_file.empty()) origin.key_file = origin.data / "event.key";
   std::error_code ignored;
-  Path existing = std::filesystem::absolute(folder, ignored);
-  while (!std::filesystem::exists(existing, ignored) && existing.has_relative_path())
-    existing = existing.parent_path();
-  std::string trial = existing / ".mixcast-XXXXXX";
-  if (Fd{mkstemp(trial.data())})
-    ::unlink(trial.c_str());
-  else if (errno != ENOSPC)
-    return fail_errno("--data: cannot write in {}", existing.string());
-  return {};
+  if (std::filesystem::exists(origin.key_file, ignored) &&
+      !std::filesystem::is_empty(origin.key_file, ignored))
+    return read_key_file(origin.key_file).map([](const EventKey&) {});
+  if (origin.standby.partners.empty()) return {};
+  return fail("partners need one key. Make it with `mixcast keygen`, and copy it to {} on each",
+              origin.key_file.string());
+}
+
+Result<> check_link_size(const BroadcastOptions& options) {
+  if (options.tracker_names.size() < EventLink::kMaxTrackers) return {};
+  return fail("--tracker: a link names at most {} trackers, and this server is one", EventLink::kMaxTrackers);
 }
 
 Result<> check(BroadcastFlags& flags) {
@@ -58,13 +63,19 @@ Result<> check(BroadcastFlags& flags) {
   if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
     return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");
   }
+  if (flags.caps_net && options.page.safety_net.empty())
+    return fail("--safety-net-kbps requires --safety-net");
   if (options.origin.listen.port == 0) return fail("--listen: the link needs a fixed port, not 0");
   if (options.origin.data.empty()) options.origin.data = default_data();
   options.uplink_assumed = options.config.uplink == Rate{};
   if (options.uplink_assumed) options.config.uplink = Rate::kbps(kDefaultUploadKbps);
   return check_writable(options.origin.data)
+      .and_then([&] { return check_link_size(options); })
+      .and_then([&] { return check_web(options.page.web); })
+      .and_then([&] { return check_poster(options.page.poster); })
       .and_then([&] { return look_up_names(options); })
       .and_then([&] { return check_standby(options.origin.standby); })
+      .and_then([&] { return check_key(options.origin); })
       .and_then([&] { return check_reachable(options.origin.listen, options.config.event.trackers); });
 }
 
@@ -122,15 +133,18 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
-  CLI::Option* net = command
-                         .add_option("--safety-net", options.page.safety_net,
-                                     "A relay's --web, or a CDN in front of it: browsers start from there, "
-                                     "and take from there what the mesh misses")
-                         ->type_name("URL");
+  command
+      .add_option("--safety-net", options.page.safety_net,
+                  "A relay's --web, or a CDN in front of it: browsers start from there, "
+                  "and take from there what the mesh misses")
+      ->type_name("URL");
   add_kbps(
-      command, "--safety-net-kbps", [flags](Rate rate) { flags->options.config.event.net_cap = rate; },
-      "The most that all browsers together take from it")
-      ->needs(net);
+      command, "--safety-net-kbps",
+      [flags](Rate rate) {
+        flags->options.config.event.net_cap = rate;
+        flags->caps_net = true;
+      },
+      "The most that all browsers together take from it");
   command.add_flag("--exit-at-end", options.exit_at_end,
                    "Do not stay to tell latecomers that the event has ended");
   command

@@ -17,7 +17,9 @@ void add_relays(CLI::App& command, std::vector<Address>& relays) {
   const auto parse = [&](const std::vector<std::string>& texts) {
     relays.clear();
     for (const std::string& text : texts) {
-      const auto relay = resolve(text + ":0");
+      const auto relay = resolve(text + ":0").or_else([&](const std::string&) {
+        return Address::parse("[" + text + "]:0");  // CLI11 takes the brackets for a list's.
+      });
       if (!relay)
         throw CLI::ValidationError{
             "--relay", fmt::format("'{}' is not a known name, or an address without a port", text)};
@@ -136,6 +138,20 @@ Path default_data() {
   if (const char* state = std::getenv("XDG_STATE_HOME")) return Path{state} / "mixcast";
   const char* home = std::getenv("HOME");
   return Path{home != nullptr ? home : "."} / ".local/state/mixcast";
+}
+
+// Permissions alone do not tell, least of all to root.
+Result<> check_writable(const Path& folder) {
+  std::error_code ignored;
+  Path existing = std::filesystem::absolute(folder, ignored);
+  while (!std::filesystem::exists(existing, ignored) && existing.has_relative_path())
+    existing = existing.parent_path();
+  std::string trial = existing / ".mixcast-XXXXXX";
+  if (Fd{mkstemp(trial.data())})
+    ::unlink(trial.c_str());
+  else if (errno != ENOSPC)
+    return fail_errno("--data: cannot write in {}", existing.string());
+  return {};
 }
 
 Result<> check_reachable(const Address& listen, const std::vector<Address>& trackers) {

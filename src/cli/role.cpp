@@ -112,7 +112,7 @@ void add_check_command(CLI::App& app) {
 void parse_with_settings(CLI::App& app, std::vector<std::string> words) {
   if (words.size() > 1 && words[0] == "check" && !words[1].starts_with('-')) {
     words.erase(words.begin());
-    words.emplace_back("--check");
+    words.insert(words.begin() + 1, "--check");  // At the end, another flag could take it for its value.
   }
   for (CLI::App* command :
        app.get_subcommands([&](CLI::App* each) { return !words.empty() && each->check_name(words[0]); })) {

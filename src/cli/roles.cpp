@@ -5,6 +5,7 @@
 #include "cli/give_up.h"
 #include "cli/role.h"
 #include "monitor/gauges.h"
+#include "net/udp_socket.h"
 #include "roles/run_origin.h"
 #include "roles/run_tracker.h"
 #include "roles/run_viewer.h"
@@ -28,11 +29,14 @@ struct ViewFlags {
 Result<> check_origin(OriginFlags& flags) {
   return check_reachable(flags.options.listen, flags.config.event.trackers)
       .and_then([&] { return check_standby(flags.options.standby); })
+      .and_then([&] { return check_writable(flags.options.data); })
       .and_then([&] { return read_key_file(flags.options.key_file); })
       .map([&](const EventKey& key) { flags.config.event.key = key; });
 }
 
 Result<> start_origin(OriginFlags& flags, const Report& report) {
+  // Before the router is asked: a start that is refused would close the port of the one that runs.
+  if (const auto port = UdpSocket::bind(flags.options.listen); !port) return fail("{}", port.error());
   OriginGauge gauge{flags.options, flags.config};
   const auto mapper = map_port(flags.port_mapping, flags.options.listen, flags.config.event.trackers);
   flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };

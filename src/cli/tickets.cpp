@@ -45,7 +45,8 @@ Result<> issue(const TicketFlags& flags, const EventKey& event) {
         ticket::write_ticket(real_crypto(), issuer, event.channel,
                              {flags.subject.empty() ? random_seat() : flags.subject, expires, flags.relay});
     if (token.size() > ticket::kMaxTicketBytes) return fail("--subject is too long");
-    fmt::print("{}\n", flags.link.empty() ? token : with_ticket(flags.link, token));
+    if (std::puts((flags.link.empty() ? token : with_ticket(flags.link, token)).c_str()) == EOF)
+      return fail_errno("cannot write to stdout");
   }
   if (std::fflush(stdout) != 0) return fail_errno("cannot write to stdout");
   return {};

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::string_view kScheme = "mixcast://";
 constexpr std::string_view kTicketOption = "ticket=";
-constexpr std::size_t kMaxTrackers = 8;
 
 // What mail and chat programs, and people, put around a link.
 std::string_view trimmed(std::string_view text) {

@@ -11,6 +11,8 @@ namespace mixcast {
 // All that a viewer needs: mixcast://HOST:PORT[,HOST:PORT...]/CHANNEL, with a host for each tracker.
 // The hosts are trusted for nothing. What plays is checked against the channel id.
 struct EventLink {
+  static constexpr std::size_t kMaxTrackers = 8;
+
   std::vector<std::string> trackers;
   ChannelId channel{};
   std::string ticket;  // From a "?ticket=" at its end. to_string() leaves it out.

@@ -52,6 +52,42 @@ TEST_F(BadInput, AWrongFlagKeyOrAddressGivesOneLine) {
   expect_refusal(with(view, "--events", scratch / "no" / "such"), "--events");
 }
 
+TEST_F(BadInput, CheckRefusesWhatCouldNotStart) {
+  const lab::Command check{"check", "broadcast", "--data", data, "--public", "127.0.0.1"};
+  put(scratch / "junk", Bytes{'x'});
+  expect_refusal(with(check, "--key", scratch / "junk"), "junk");
+  expect_refusal(with(check, "--poster", "none.jpg"), "--poster");
+  expect_refusal(with(with(check, "--web-cert", "none.pem"), "--web-key", "none.key"), "none.pem");
+  expect_refusal(with(with(with(check, "--key", "none.key"), "--partner", "127.0.0.1:1"), "--etcd",
+                      "http://127.0.0.1:1"),
+                 "one key");
+  lab::Command origin = with(origin_command(origin_address), "--data", "/proc/none");
+  origin.insert(origin.begin(), "check");
+  expect_refusal(origin, "--data");
+
+  lab::Command crowded = check;
+  for (int port = 1; port <= 8; ++port)
+    crowded.insert(crowded.end(), {"--tracker", fmt::format("127.0.0.1:{}", port)});
+  expect_refusal(crowded, "at most 8");
+  expect_refusal({"check", "broadcast", "--data", data, "--title"}, "--title");
+}
+
+TEST_F(BadInput, CheckPassesWhatCouldStart) {
+  const lab::Command check{"check", "broadcast", "--data", data, "--public", "127.0.0.1"};
+  const std::string settings = "[broadcast]\nsafety_net = 'http://cdn.example.org/'\n";
+  put(scratch / "net.toml", Bytes{settings.begin(), settings.end()});
+  EXPECT_EQ(Program{with(with(check, "--config", scratch / "net.toml"), "--safety-net-kbps", "1000")}.wait(),
+            0);
+  EXPECT_EQ(Program{with(check, "--relay", "[::1]")}.wait(), 0);
+}
+
+TEST_F(BadInput, TicketsForAFullDiskGiveAnErrorAndNoCrash) {
+  ASSERT_EQ((Program{{"keygen", "--out", scratch / "other.key"}}.wait()), 0);
+  Program office{{"ticket", "--key", scratch / "other.key", "--count", "1000"},
+                 {.output = Fd{::open("/dev/full", O_WRONLY)}}};
+  EXPECT_EQ(office.wait(), 1);
+}
+
 TEST_F(BadInput, HelpShowsTheDefaultDelay) {
   for (const auto& command : {lab::Command{"--help"}, lab::Command{"origin", "--help"}}) {
     Program help{command};

@@ -80,6 +80,16 @@ TEST_F(OrganizerAtHome, TheRouterIsAskedAndTheHealthFollowsTheLine) {
   expect_health(" 503 ", "no network");
 }
 
+TEST_F(OrganizerAtHome, ASecondStartIsRefusedAndLeavesTheFirstOnesPortsOpen) {
+  const Home& home = add_home(Nat::kUsual, Home::kUnreserved);
+  const Home& fans = add_home();
+  const Miniupnpd router{home, kNatPmp};
+  broadcast_at(home, {"--input", "test"});
+  ASSERT_EQ(run_at(home, {"broadcast", "--data", data, "--input", "test"})->wait(), 1);
+  const auto fan = run_at(fans, {"watch", printed("Link to share"), "--events", lab::kEventsPath});
+  EXPECT_TRUE(plays(*fan, 30)) << broadcast->errors();
+}
+
 TEST_F(Homes, AnEncoderReachesSrtAtTheServersSecondAddress) {
   const Home& home = add_home();
   Program broadcast{{"broadcast", "--data", data, "--public", "203.0.113.1", "--stream-key", "0123456789"}};
