@@ -24,6 +24,13 @@ export async function until(what, probe, limitS = 40) {
   throw new Error(`timed out waiting until ${what}${failure}`);
 }
 
+// Marks a check as expected to fail, for a bug in the README's known issues. It turns the test red once it holds.
+export async function knownIssue(check) {
+  const failure = await check().then(() => null, (error) => error);
+  if (!failure) throw new Error("This known issue no longer shows. Make this a plain test, and take the issue out of the README.");
+  console.log(`Failed as expected: ${failure.message}`);
+}
+
 export const getJson = async (url) => (await fetch(url)).json();
 
 export class Program {

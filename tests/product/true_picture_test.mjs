@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { chooseFewerGlitches, hasWasm, openPage, pictureAge, says } from "./browser.mjs";
-import { Show, sleep, until } from "./harness.mjs";
+import { knownIssue, Show, sleep, until } from "./harness.mjs";
 import { recordPictures, smallStampedSource } from "./probe.mjs";
 
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
@@ -66,6 +66,14 @@ story("when the browser pauses the video, the page says so", async (show) => {
 story("a picture that cannot be decoded is not called live", async (show) => {
   await broadcast(show, { codec: "mpeg2video -g 30" });
   await says(await openPage(show, show.page), "#headline", /can’t play the video/);
+});
+
+story("a joiner's page plays a stream whose keyframes are not IDR frames", async (show) => {
+  await broadcast(show, { codec: "libx264 -preset ultrafast -tune zerolatency -g 30 -intra-refresh 1" });
+  await until("the one IDR frame is long gone", async () => (await show.controlRoom()).samples.filter(({ stream_kbps }) => stream_kbps > 0).length > 7);
+  const page = await openPage(show, show.page);
+  await says(page, "#badge", /Live|No player/);
+  await knownIssue(async () => assert.equal(await page.textContent("#badge"), "Live"));
 });
 
 story("a page that was opened after the rehearsal plays the final", async (show) => {
