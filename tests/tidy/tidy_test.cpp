@@ -39,7 +39,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"http", {"base"}},
     {"ingest", {"base", "media", "net", "os"}},
     {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
-    {"relay", {"base", "crypto", "mesh", "ticket", "http", "os", "roles", "safety"}},
+    {"relay", {"base", "crypto", "media", "mesh", "ticket", "http", "os", "roles", "safety"}},
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
     {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
     {"broadcast",
