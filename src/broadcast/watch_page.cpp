@@ -36,7 +36,7 @@ std::string query_of(const WatchPageOptions& options) {
 
 // A page cannot look names up, so its link has the trackers' addresses.
 Result<std::string> fragment_for(const EventLink& event, const WatchPageOptions& options) {
-  return event.resolve_trackers().map([&](const std::vector<Address>& trackers) {
+  return event.resolve_trackers(1min).map([&](const std::vector<Address>& trackers) {
     EventLink numeric = event;
     numeric.trackers.clear();
     for (const Address& tracker : trackers) numeric.trackers.push_back(tracker.to_string());

@@ -3,9 +3,13 @@
 #include <netdb.h>
 
 #include <algorithm>
+#include <future>
 #include <memory>
+#include <thread>
 
 #include "net/socket_address.h"
+#include "os/stop.h"
+#include "os/system.h"
 
 namespace mixcast {
 namespace {
@@ -38,6 +42,32 @@ Result<Address> resolve(const std::string& host_and_port) {
   const addrinfo* v4 = first;
   while (v4 != nullptr && v4->ai_family != AF_INET) v4 = v4->ai_next;
   return Address{to_address((v4 != nullptr ? v4 : first)->ai_addr).ip, *port};
+}
+
+Result<std::vector<Address>> resolve_all(const std::vector<std::string>& names, Duration patience,
+                                         Result<Address> (*look_up)(const std::string&)) {
+  std::vector<std::shared_future<Result<Address>>> answers;
+  for (const std::string& name : names) {
+    std::packaged_task<Result<Address>()> task{[=] {
+      leave_signals_to_others();
+      return look_up(name);
+    }};
+    answers.push_back(task.get_future());
+    std::thread{std::move(task)}.detach();  // A lookup cannot be cancelled.
+  }
+  const auto is_in = [](const auto& answer) { return answer.wait_for(0s) == std::future_status::ready; };
+  const auto is_found = [&](const auto& answer) { return is_in(answer) && answer.get().has_value(); };
+  const Instant until = host_now() + patience;
+  while (!std::ranges::all_of(answers, is_in) &&
+         (host_now() < until || std::ranges::none_of(answers, is_found)))
+    std::this_thread::sleep_for(1ms);
+
+  std::vector<Address> found;
+  for (const auto& answer : answers) {
+    if (is_found(answer) && std::ranges::count(found, *answer.get()) == 0) found.push_back(*answer.get());
+  }
+  if (found.empty()) return fail("{}", answers.empty() ? "no name is given" : answers.back().get().error());
+  return found;
 }
 
 std::optional<std::uint16_t> port_of(const std::string& host_and_port) {

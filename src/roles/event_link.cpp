@@ -60,15 +60,8 @@ std::string EventLink::to_string() const {
   return fmt::format("{}{}/{}", kScheme, fmt::join(trackers, ","), to_hex(channel));
 }
 
-Result<std::vector<Address>> EventLink::resolve_trackers() const {
-  std::vector<Address> found;
-  Result<Address> address;
-  for (const std::string& tracker : trackers) {
-    address = resolve(tracker);
-    if (address && std::ranges::count(found, *address) == 0) found.push_back(*address);
-  }
-  if (found.empty()) return fail("{}", address.error());
-  return found;
+Result<std::vector<Address>> EventLink::resolve_trackers(Duration patience) const {
+  return resolve_all(trackers, patience);
 }
 
 Address any_address_for(const std::vector<Address>& trackers) {

@@ -22,7 +22,7 @@ struct EventLink {
   static Result<EventLink> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
   // It fails only if no tracker's name can be looked up.
-  [[nodiscard]] Result<std::vector<Address>> resolve_trackers() const;
+  [[nodiscard]] Result<std::vector<Address>> resolve_trackers(Duration patience = 1500ms) const;
 };
 
 // Any port, in a family that reaches all of these.
