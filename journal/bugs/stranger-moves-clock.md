@@ -6,12 +6,12 @@ restart, and a ticket holder played nothing.
 **Cause.** Any one retelling was believed for up to 24 h.
 
 **Fix.** The origin takes a retelling to at most 10 minutes beyond the latest of its disk, the signed beacon and the servers' wall clocks. Numbers
-rise far slower than the clock, so that still passes all that a run has used. The wire is unchanged.
+rise far slower than the clock, so that still passes all that a run has used. If it is told of a far longer run while every wall clock is provably
+behind, it waits for one to be set right. The wire is unchanged.
 
-**Test.** `Restart.AStrangersWordMovesTheClockOnlyByMinutes`, `LastResort.ALiarMovesTheClockOnlyByMinutes`.
+**Test.** `Restart.AStrangersWordMovesTheClockOnlyByMinutes`, `LastResort.ALiarMovesTheClockOnlyByMinutes`, `Hearsay.*`.
 
 **Found by.** An independent tester.
 
-**Cost.** Viewers vouch for less. If all trackers restart, the disk and the key's mark are lost, and all servers' clocks are set back by hours, the
-event clock steps back. Numbers then fall if the run had over 600,000 segments (5.5 hours at 30 a second). A time signed into the beacon would close
-that.
+**Cost.** Viewers vouch for less, which leaves a known issue: numbers can fall after a run of over 600,000 segments, if all trackers restart, the disk
+and the key's mark are lost, and all clocks are set back to about that run's start. A time signed into the beacon would close that.

@@ -32,6 +32,7 @@ constexpr Edition edition_of(const Beacon& beacon) { return 2 * beacon.first_seg
 constexpr Edition edition_of(const std::optional<SignedBeacon>& held) {
   return held ? edition_of(held->beacon) : 0;
 }
+constexpr bool has_ended(Edition edition) { return edition % 2 == 1; }
 // The first segment of an edition's run.
 constexpr SegmentId run_of(Edition edition) { return edition / 2; }
 

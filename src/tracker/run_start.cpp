@@ -13,6 +13,8 @@ constexpr Duration kImprecision = 250ms;
 
 // Of a wait beyond the longest delay, this much is made good. It numbers more than an origin holds.
 constexpr Duration kMostCredit = 2s;
+// At least, over a long run.
+constexpr int kMillisecondsPerNumber = 10;
 
 using Reading = std::optional<EventTime>;
 
@@ -56,6 +58,17 @@ Reading confirmed_wall_clock(Instant now, std::span<const Testimony> testimonies
   return latest;
 }
 
+// None if it matters whether the viewers are right, and no server can tell.
+Reading believed_retelling(Instant now, std::span<const Testimony> testimonies, const OwnKnowledge& own,
+                           EventTime floor) {
+  const Reading retold = clock_of_newest_run(now, testimonies, &Testimony::retold_clock);
+  EventTime wall = own.wall_clock;
+  for (const Testimony& each : testimonies) wall = std::max(wall, *advanced(now, each, each.wall_clock));
+  if (wall + kMostHearsay < floor && retold > floor + kMostHearsay * kMillisecondsPerNumber)
+    return std::nullopt;
+  return std::min(retold, Reading{std::max(wall, floor) + kMostHearsay});
+}
+
 // A later run can step forward from a slow clock, but would have to wait for a fast one.
 EventTime earliest_wall_clock(Instant now, std::span<const Testimony> testimonies) {
   EventTime earliest = EventTime::max();
@@ -71,11 +84,7 @@ Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testi
   if (testimonies.empty()) return fail("no tracker answers; check their addresses and their channel");
   const EventTime floor = proved_floor(testimonies, own.last_stored);
   const Reading running = clock_of_newest_run(now, testimonies, &Testimony::running_clock);
-  EventTime trusted = std::max(floor, own.wall_clock);
-  for (const Testimony& each : testimonies)
-    trusted = std::max(trusted, *advanced(now, each, each.wall_clock));
-  const Reading retold = std::min(clock_of_newest_run(now, testimonies, &Testimony::retold_clock),
-                                  Reading{trusted + kMostHearsay});
+  const Reading retold = believed_retelling(now, testimonies, own, floor);
   const Reading wall = confirmed_wall_clock(now, testimonies, own.wall_clock);
   const Reading first_wall = advanced(now, testimonies[0], testimonies[0].wall_clock);
 

@@ -25,7 +25,8 @@ std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& repl
   cookie_ = reply.cookie;
   cookie_arrived_ = arrived;
   heartbeat_ = std::clamp<Duration>(reply.heartbeat, 1s, 20s);
-  edition_ = reply.edition;
+  if (std::exchange(edition_, reply.edition) != reply.edition) ended_before_us_ = false;
+  ended_before_us_ |= reply.refusal == Refusal::kNoOrigin && has_ended(reply.edition);
   lacks_clock_ = !reply.time;
   refusal_ = reply.refusal;
   flaw_ = reply.flaw;

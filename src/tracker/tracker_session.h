@@ -26,6 +26,10 @@ class TrackerSession {
   [[nodiscard]] std::uint32_t token() const { return matcher_.token(); }
   [[nodiscard]] bool responsive() const { return matcher_.answered() && refusal_ == Refusal::kNone; }
   [[nodiscard]] bool has_cookie() const { return cookie_arrived_ != kLongAgo; }
+  // Whether this tracker has turned us away as newcomers, because that run had ended.
+  [[nodiscard]] bool ended_before_us(Edition edition) const {
+    return ended_before_us_ && edition == edition_;
+  }
   // Whether it lacked the event clock when it last answered.
   [[nodiscard]] bool lacks_clock() const { return lacks_clock_; }
   [[nodiscard]] Edition edition() const { return edition_; }
@@ -53,7 +57,8 @@ class TrackerSession {
   bool asking_ = false;
   bool urgent_ = false;
   bool changed_ = false;
-  bool echoing_ = false;
+  bool ended_before_us_ : 1 = false;
+  bool echoing_ : 1 = false;
   bool lacks_clock_ = false;
 };
 

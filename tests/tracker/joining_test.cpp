@@ -196,5 +196,27 @@ TEST(Load, LagUnderHeavyTrafficShedsIntroductionsAndThenJoiners) {
 
 TEST(Load, AClientIsSmall) { EXPECT_LT(sizeof(TrackerClient) + 2 * sizeof(tracking::TrackerSession), 1200); }
 
+TEST(Ending, ATrackerThatMissedItDoesNotMakeItTheNextEventsEnd) {
+  World world;
+  Host& origin = world.start_event();
+  world.tracker(0).line.cut = true;
+  world.call(origin,
+             [&](Instant now) { origin.origin->end_event(now, *origin.origin->first_segment() + 9); });
+  world.run_for(1s);
+  world.kill(origin);
+  world.tracker(0).line.cut = false;
+  world.run_for(15s);
+
+  const Host& early = world.add_viewer();
+  world.run_for(10s);
+  EXPECT_FALSE(early.viewer->beacon() && early.viewer->beacon()->end);
+
+  Host& next = world.start_event();
+  world.run_for(5s);
+  world.call(next, [&](Instant now) { next.origin->end_event(now, *next.origin->first_segment() + 9); });
+  world.run_for(5s);
+  EXPECT_EQ(early.viewer->beacon().value().end, *next.origin->first_segment() + 9);
+}
+
 }  // namespace
 }  // namespace mixcast::tracker_test

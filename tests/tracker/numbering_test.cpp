@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 #include "tracker/run_start.h"
 
@@ -149,13 +150,24 @@ TEST_F(Restart, AStrangersWordMovesTheClockOnlyByMinutes) {
   EXPECT_NEAR(to_seconds(jump_of({.last_stored = last_birth - 3s})), 600, 1);
 }
 
-TEST_F(Restart, NumbersRiseAfterALongRunThoughOnlyViewersKnowTheTime) {
-  const SegmentId first = kEpoch.time_since_epoch() / 1ms;
+// Whether a run of that length, at 60 segments a second, is followed by higher numbers or by none. All that
+// is left of it is what its viewers retell, and the servers' clocks show `wall` since its start.
+bool numbers_rise_after(Duration run, Duration wall) {
+  const SegmentId first = number_at(kEpoch, 0);
   const tracking::Testimony told{
-      .wall_clock = kEpoch - 24h, .beacon = Beacon{.first_segment = first}, .retold_clock = kEpoch + 5h};
-
+      .wall_clock = kEpoch + wall, .beacon = Beacon{.first_segment = first}, .retold_clock = kEpoch + run};
   const auto start = tracking::choose_run_start({}, {&told, 1}, {.wall_clock = told.wall_clock});
-  EXPECT_GT(number_at(start.value(), 0), first + 30 * (5h / 1s));
+  return !start || number_at(*start, 0) > first + 60 * (run / 1s);
+}
+
+TEST(Hearsay, NumbersDoNotFallWhenOnlyViewersKnowTheTime) {
+  for (const Duration run : {1h, 2h, 20h}) {
+    for (const Duration wall : {-24h, -1h, 2h}) EXPECT_TRUE(numbers_rise_after(run, wall));
+  }
+}
+
+TEST(Hearsay, NumbersDoNotFallWhenAllClocksAreSetBackToTheStartOfALongRun) {
+  known_issue([] { EXPECT_TRUE(numbers_rise_after(6h, 0h)); });
 }
 
 TEST_F(Restart, WaitsWhileOneFreshTrackerDisagreesAndGoesOnWhenViewersReturn) {
