@@ -9,7 +9,7 @@ keyframe's last piece. Viewers take a birth that falls for a lie.
 **Fix.** The origin never lets a birth fall. Only silence of the video is a stall, also in the middle of a frame. The lab fails any run without
 attackers in which somebody is banned.
 
-**Test.** `Origin.BirthsRiseWithNumbersHoweverTheInputIsDated`, `InputDater.AKeyframeThatComesAtAConstantRateIsNoStall`,
+**Test.** `OriginOnAir.BirthsRiseWithNumbersHoweverTheInputIsDated`, `InputDater.AKeyframeThatComesAtAConstantRateIsNoStall`,
 `InputDater.TheRestOfAFrame...`, `Bans.AnyFailsARunInWhichNobodyIsHostile`.
 
 **Found by.** An independent tester.

@@ -8,29 +8,47 @@
 namespace mixcast {
 namespace {
 
-// Viewers ban whoever passes on a segment that breaks this.
-TEST(Origin, BirthsRiseWithNumbersHoweverTheInputIsDated) {
-  const Crypto& crypto = lab::stand_in_crypto();
-  const EventKey key = crypto.event_key({});
-  const Address there = Address::v4(0x0a000001, 7000);
-  const EventTime wall{1'800'000'000s};
-  Instant now{1h};
-  Tracker tracker(now, crypto, {.channel = key.channel, .wall_clock = wall}, {});
-  Origin origin(
-      now, crypto,
-      {.event = {.key = key, .trackers = {there}, .wall_clock = wall}, .uplink = Rate::kbps(10'000)}, {});
-  std::array<std::uint8_t, kMaxDatagram> buffer;
-  const auto carry = [&](Node& from, Node& to) {
-    while (const auto sent = from.poll_transmit(now, buffer))
-      to.handle_datagram(now, {there, ByteSpan{buffer}.first(sent->size), now});
-  };
-  carry(origin, tracker);
-  carry(tracker, origin);
-  ASSERT_TRUE(origin.ready());
-  now += 1s;
+// An origin of an event in step at 1,800 ms, whose tracker has just answered.
+class OriginOnAir : public testing::Test {
+ protected:
+  void SetUp() override {
+    Tracker tracker(now_, crypto_, {.channel = key_.channel, .wall_clock = kWall}, {});
+    carry(origin_, tracker);
+    carry(tracker, origin_);
+    ASSERT_TRUE(origin_.ready());
+    now_ += 5s;
+  }
+  void carry(Node& from, Node& to) {
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    while (const auto sent = from.poll_transmit(now_, buffer))
+      to.handle_datagram(now_, {there_, ByteSpan{buffer}.first(sent->size), now_});
+  }
+  bool pushes(Duration age) {
+    return origin_.publish(now_, origin_.number({.born = now_ - age, .size = 188, .media = Bytes(188)}))
+        .has_value();
+  }
 
-  const Segment first = origin.number({.born = now});
-  EXPECT_GT(origin.number({.born = now - 370ms}).born, first.born);
+  static constexpr EventTime kWall{1'800'000'000s};
+  const Crypto& crypto_ = lab::stand_in_crypto();
+  const EventKey key_ = crypto_.event_key({});
+  const Address there_ = Address::v4(0x0a000001, 7000);
+  Instant now_{1h};
+  Origin origin_{now_,
+                 crypto_,
+                 {.event = {.key = key_, .trackers = {there_}, .delay = 1800ms, .wall_clock = kWall},
+                  .uplink = Rate::kbps(10'000)},
+                 {}};
+};
+
+// Viewers ban whoever passes on a segment that breaks this.
+TEST_F(OriginOnAir, BirthsRiseWithNumbersHoweverTheInputIsDated) {
+  const Segment first = origin_.number({.born = now_});
+  EXPECT_GT(origin_.number({.born = now_ - 370ms}).born, first.born);
+}
+
+TEST_F(OriginOnAir, WithUploadToSparePushesAllThatCanStillBeOnTime) {
+  EXPECT_FALSE(pushes(1700ms));
+  EXPECT_TRUE(pushes(1550ms));
 }
 
 }  // namespace
