@@ -67,8 +67,8 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
   command
       .add_option_function<int>(
           "--delay-ms", [&](int ms) { config.event.delay = ms * 1ms; },
-          fmt::format("Have all viewers play in step, this far behind live (at most {}). By default each "
-                      "chooses its own delay",
+          fmt::format("Have all viewers play in step, this far behind live (at most {}; under 3000, lines "
+                      "that hiccup miss frames). By default each chooses its own delay",
                       kMaxDelay / 1ms))
       ->type_name("N")
       ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms).description(""));

@@ -57,6 +57,13 @@ TEST(Admission, WhatLackedBeforeAnOutageIsForgottenAfterIt) {
   EXPECT_GE(viewer.stay(kStarved), 1500ms);
 }
 
+TEST(Admission, AJoinersWaitDoesNotShedItJustAfterItsFirstPicture) {
+  Viewer viewer;
+  for (int tick = 0; tick < 100; ++tick) viewer.admission.update(viewer.now += tuning::kTick, kStarved);
+  viewer.admission.update(viewer.now += tuning::kTick, {});
+  EXPECT_GE(viewer.stay(kStarved), 2500ms);
+}
+
 TEST(Admission, GiversAreTheLastOutAndTheFirstIn) {
   Viewer giver{.giving = 1};
   Viewer taker{.giving = 0};

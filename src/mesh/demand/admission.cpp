@@ -24,7 +24,8 @@ constexpr Duration kTry = 1500ms;
 void Admission::update(Instant now, const Outlook& outlook) {
   const Duration step = std::min(now - std::exchange(updated_, now), 2 * tuning::kTick);
   if (state_ == State::kTrying && outlook.served) return enter(State::kWatching);
-  has_watched_ = has_watched_ || outlook.whole;
+  // What it has waited as a joiner must not shed it just as its picture comes.
+  if (outlook.whole && !std::exchange(has_watched_, true) && state_ == State::kWatching) pressure_ = 0ms;
   const bool content = state_ == State::kWatching && (outlook.whole || !outlook.sold_out);
   pressure_ = std::max<Duration>(pressure_ + (content ? -step : step), 0ms);
   if (pressure_ > dwell(outlook)) enter(state_ == State::kWaiting ? State::kTrying : State::kWaiting);
