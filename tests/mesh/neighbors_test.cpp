@@ -7,6 +7,7 @@
 #include "mesh/neighbors/loss_detector.h"
 #include "mesh/neighbors/receive_clock.h"
 #include "mesh/neighbors/seats.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -159,6 +160,17 @@ TEST(Seats, AnOutageHandsBackNoSeatThatHasGoneToAnother) {
   ASSERT_TRUE(seats.take(kStart + 600ms, {1}, SeatUse::kBrokenLane, 5s));
   seats.note_outage(kStart, kStart + 1s);
   EXPECT_FALSE(seats.take(kStart + 1s, {0}, SeatUse::kBrokenLane, 5s));
+}
+
+TEST(Seats, LatePacketsOfFormerNeighborsMakeNoMoreThanTwenty) {
+  Seats seats{kViewerSeats, 64};
+  take_all(seats, kStart, SeatUse::kBrokenLane);
+  ASSERT_EQ(take_all(seats, kStart + 2s, SeatUse::kBrokenLane, kViewerSeats), kViewerSeats);
+  for (const std::uint16_t former : {0, 1}) seats.extend({former}, kStart + 3s);
+
+  int held = 0;
+  for (std::uint16_t link = 0; link < 64; ++link) held += seats.held_by(kStart + 2s, {link});
+  known_issue([&] { EXPECT_LE(held, 20); });
 }
 
 }  // namespace
