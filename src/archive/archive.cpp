@@ -6,20 +6,15 @@
 
 #include <thread>
 
+#include "archive/notes.h"
+
 namespace mixcast {
 namespace {
 
 constexpr std::size_t kZerosAhead = 512 << 10;
-
-bool create_folders(const Path& folder, Disk& disk) {
-  Path partial;
-  for (const Path& name : folder) {
-    partial /= name;
-    if (::access(partial.c_str(), F_OK) == 0) continue;
-    if (::mkdir(partial.c_str(), 0755) != 0 || !disk.sync_entry(partial)) return false;
-  }
-  return true;
-}
+// Some file systems count a removed file's room as free only seconds later, and with snapshots never.
+constexpr Duration kWaitForRoom = 1s;
+constexpr int kMostGivenWay = 6;  // Times, for one write.
 
 Result<Fd> lock_folder(const Path& folder) {
   Fd lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
@@ -41,8 +36,8 @@ bool was_pruned(const Fd& chunk) {
 
 }  // namespace
 
-Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention) {
-  return open_in(folder, folder, disk, retention).and_then([&](Archive archive) {
+Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention, SegmentId witnessed) {
+  return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
     return read_high_water(folder).map([&](const HighWater& water) {
       archive.high_water_ = water;
       return std::move(archive);
@@ -51,14 +46,17 @@ Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retentio
 }
 
 Result<Archive> Archive::open_copies(const Path& folder, Disk& disk, Retention retention) {
-  return open_in(folder, copies_in(folder), disk, retention);
+  return open_in(folder, copies_in(folder), disk, retention, kAllSynced);
 }
 
-Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& disk, Retention retention) {
+Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& disk, Retention retention,
+                                 SegmentId witnessed) {
   if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
   return lock_folder(folder).and_then([&](Fd lock) {
     Archive archive{root, folder, std::move(lock), disk, retention};
-    return archive.recover().map([&] { return std::move(archive); });
+    return archive.recover(std::max(witnessed, highest_synced(folder))).map([&] {
+      return std::move(archive);
+    });
   });
 }
 
@@ -78,6 +76,7 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   }
   end_ += records.size();
   last_segment_ = segments.back().id;
+  newest_.advance(last_segment_);
   for (const Segment& segment : segments) high_water_.add(segment);
   return {};
 }
@@ -98,13 +97,21 @@ bool Archive::write(const Bytes& records) {
 
 // Another program may take the room that make_room() had left.
 bool Archive::with_room(const std::function<bool()>& attempt) {
-  while (!attempt()) {
+  Instant give_way_at = kLongAgo;
+  for (int removed = 0; !attempt(); std::this_thread::sleep_for(10ms)) {
     const int cause = errno;
-    const bool retry = (cause == ENOSPC || cause == EDQUOT) && retention_.give_way(root_);
+    if (cause != ENOSPC && cause != EDQUOT) return false;
+    if (host_now() < give_way_at) continue;
+    const bool gave_way = ++removed <= kMostGivenWay && retention_.give_way(root_, full_at_);
     errno = cause;
-    if (!retry) return false;
+    if (!gave_way) return false;
+    give_way_at = host_now() + kWaitForRoom;
   }
   return true;
+}
+
+Result<> Archive::note_stop() {
+  return chunk_ && last_segment_ > 0 ? write_note(root_, NoteKind::kStop, last_segment_) : Result<>{};
 }
 
 void Archive::end_chunk() {
@@ -120,24 +127,31 @@ void Archive::cut_tail() {
 }
 
 // Only the newest chunk can be torn, since each run begins a new one after this.
-Result<> Archive::recover() {
+Result<> Archive::recover(SegmentId synced) {
   auto paths = list_chunks(folder_);
   if (!paths) return fail("{}", paths.error());
   for (; !paths->empty() && last_segment_ < 0; paths->pop_back()) {
-    if (auto recovered = recover_chunk(paths->back()); !recovered) return recovered;
+    if (auto recovered = recover_chunk(paths->back(), synced); !recovered) return recovered;
   }
-  return {};
+  // The next commit overwrites what may be the only sign of a lost end.
+  const SegmentId newest = newest_.number();
+  if (newest <= std::max(last_segment_, read_notes(root_).value_or(Notes{}).floor)) return {};
+  return write_note(root_, NoteKind::kReached, newest);
 }
 
-Result<> Archive::recover_chunk(const Path& path) {
-  const auto chunk = read_chunk(path);
+Result<> Archive::recover_chunk(const Path& path, SegmentId synced) {
+  const auto chunk = read_chunk(path, synced);
   if (!chunk) return fail("{}", chunk.error());
   if (!chunk->segments.empty()) last_segment_ = chunk->segments.back().id;
   for (const std::size_t offset : chunk->damage) {
     warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
   }
-  if (chunk->tail == Tail::kTorn)
-    warn(fmt::format("cutting a torn write off {} at byte {}", path.string(), chunk->end));
+  if (chunk->tail == Tail::kTorn) {
+    const bool kept = set_aside(path, chunk->end);
+    if (!kept && chunk->tail_has_records) return fail_errno("cannot set the end of {} aside", path.string());
+    warn(fmt::format("{} is torn or damaged from byte {} on; that is {}", path.string(), chunk->end,
+                     kept ? "set aside in a file whose name ends in .torn" : "cut off"));
+  }
 
   // The last run may have died between a write and its sync.
   const Fd file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
@@ -146,6 +160,15 @@ Result<> Archive::recover_chunk(const Path& path) {
   }
   if (chunk->end == 0) ::unlink(path.c_str());
   return {};
+}
+
+bool Archive::set_aside(const Path& path, std::size_t offset) {
+  const auto bytes = read_file(path, SIZE_MAX);
+  if (!bytes || bytes->size() < offset) return false;
+  const Path aside = fmt::format("{}.{}.torn", path.string(), offset);
+  const Fd file{::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  return file && with_room([&] { return disk_.write(file, 0, ByteView{*bytes}.subspan(offset)); }) &&
+         disk_.sync(file) && disk_.sync_entry(aside);
 }
 
 bool Archive::open_chunk(SegmentId first) {

@@ -6,6 +6,7 @@
 
 #include "archive/archive_chunk.h"
 #include "archive/high_water.h"
+#include "archive/newest.h"
 #include "archive/retention.h"
 
 namespace mixcast {
@@ -14,8 +15,10 @@ namespace mixcast {
 // After a failure it must not be used again: a sync that has failed once may lie the next time.
 class Archive {
  public:
-  // Creates the folder if need be, locks it against other origins, and cuts off a torn last write.
-  static Result<Archive> open(const Path& folder, Disk& disk, Retention retention = {});
+  // Creates the folder if need be, locks it against other origins, and sets a torn last write aside.
+  // `witnessed` is a number that is known from elsewhere to have been stored.
+  static Result<Archive> open(const Path& folder, Disk& disk, Retention retention = {},
+                              SegmentId witnessed = 0);
   // Likewise for the second writer of that folder's archive, which stores the copies.
   static Result<Archive> open_copies(const Path& folder, Disk& disk, Retention retention = {});
   Archive(Archive&&) = default;
@@ -25,6 +28,8 @@ class Archive {
   Result<> commit(std::span<const Segment> segments);
   // The next commit goes to a new chunk, and may have any numbers.
   void end_chunk();
+  // Notes a clean stop after the last commit, if there was one.
+  Result<> note_stop();
 
   // Of our commits, and of all that open() found, copies included.
   [[nodiscard]] const HighWater& high_water() const { return high_water_; }
@@ -35,11 +40,14 @@ class Archive {
         folder_(std::move(folder)),
         lock_(std::move(lock)),
         disk_(disk),
-        retention_(retention) {}
+        retention_(retention),
+        newest_(folder_) {}
 
-  static Result<Archive> open_in(const Path& root, const Path& folder, Disk& disk, Retention retention);
-  Result<> recover();
-  Result<> recover_chunk(const Path& path);
+  static Result<Archive> open_in(const Path& root, const Path& folder, Disk& disk, Retention retention,
+                                 SegmentId witnessed);
+  Result<> recover(SegmentId synced);
+  Result<> recover_chunk(const Path& path, SegmentId synced);
+  [[nodiscard]] bool set_aside(const Path& path, std::size_t offset);
   bool open_chunk(SegmentId first);
   [[nodiscard]] bool write(const Bytes& records);
   [[nodiscard]] bool with_room(const std::function<bool()>& attempt);
@@ -50,6 +58,7 @@ class Archive {
   Fd lock_;
   Disk& disk_;
   Retention retention_;
+  Newest newest_;
   Fd chunk_;
   Salt salt_{};
   std::size_t full_at_ = 0;  // A commit that would begin beyond this goes to a new chunk.

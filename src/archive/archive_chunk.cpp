@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "archive/newest.h"
+
 namespace mixcast {
 namespace {
 
@@ -142,7 +144,7 @@ Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t of
   return bytes;
 }
 
-Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt) {
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
   Chunk chunk;
   std::vector<Segment> doubtful;  // Readable, but behind a hole that may be a torn write.
   for (std::size_t offset = 0; offset < bytes.size();) {
@@ -154,19 +156,22 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt) {
     const bool behind_hole = offset != chunk.end;
     offset = record->end;
     doubtful.push_back(std::move(record->segment));
-    if (behind_hole && !record->opens_commit) continue;
+    if (behind_hole && !record->opens_commit && doubtful.back().id > synced) continue;
     if (behind_hole) chunk.damage.push_back(chunk.end);
     std::ranges::move(doubtful, std::back_inserter(chunk.segments));
     doubtful.clear();
     chunk.end = offset;
   }
   chunk.tail = kind_of(bytes.subspan(chunk.end));
+  chunk.tail_has_records = !doubtful.empty();
   return chunk;
 }
 
-Result<Chunk> read_chunk(const Path& path) {
+Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
   return salt_in_name(path).and_then([&](std::optional<Salt> salt) {
-    return read_file(path, 4 * kChunkBytes).map([&](const Bytes& bytes) { return parse_chunk(bytes, salt); });
+    return read_file(path, 4 * kChunkBytes).map([&](const Bytes& bytes) {
+      return parse_chunk(bytes, salt, synced);
+    });
   });
 }
 
@@ -199,8 +204,11 @@ Result<std::vector<ChunkFile>> list_archive(const Path& folder) {
     for (const Path& path : *paths) {
       std::error_code pruned;
       const std::uint64_t bytes = std::filesystem::file_size(path, pruned);
-      // Copies are not written in the order of their numbers, so a crash may have torn any of them.
-      files.push_back({path, first_in_chunk(path), pruned ? 0 : bytes, copies || path == paths->back()});
+      // Copies are not written in the order of their numbers, so a crash may have torn any of them. But each
+      // had been synced by its publisher.
+      const bool is_open = !copies && path == paths->back();
+      files.push_back({path, first_in_chunk(path), pruned ? 0 : bytes, copies || is_open,
+                       is_open ? highest_synced(folder) : kAllSynced});
     }
   }
   std::ranges::stable_sort(files, {}, &ChunkFile::first);

@@ -42,13 +42,17 @@ struct Chunk {
   std::vector<std::size_t> damage;  // Where unreadable bytes begin that had been synced.
   std::size_t end = 0;              // Of the last of `segments`.
   Tail tail = Tail::kNone;          // What follows `end`.
+  bool tail_has_records = false;
 };
 
 // The records of one commit, to be written at `offset`.
 Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset);
-// Without a salt, in the earlier format.
-Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt);
-Result<Chunk> read_chunk(const Path& path);
+// Without a salt, in the earlier format. Unreadable bytes in the last commit are taken for a torn write, and
+// what follows them for a part of it, unless that is numbered up to `synced`, which is known to have been.
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced = -1);
+Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
+
+inline constexpr SegmentId kAllSynced = INT64_MAX;
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt);
 SegmentId first_in_chunk(const Path& path);
@@ -62,6 +66,7 @@ struct ChunkFile {
   SegmentId first = 0;
   std::uint64_t bytes = 0;
   bool may_be_torn = false;
+  SegmentId synced = kAllSynced;  // See parse_chunk().
 };
 
 // The one view of an archive: its own chunks and its copies, in the order of their first numbers.

@@ -11,11 +11,12 @@ namespace {
 using Numbers = boost::icl::interval_set<SegmentId>;
 
 // A reader that an origin overtakes sees zeros with records behind them. Real damage is there a second time.
-Result<Chunk> read_live_chunk(const Path& path) {
-  Result<Chunk> chunk = read_chunk(path);
+Result<Chunk> read_live_chunk(const ChunkFile& file) {
+  Result<Chunk> chunk = read_chunk(file.path, file.synced);
+  if (!chunk) chunk = read_chunk(file.path, file.synced);  // A disk's errors may pass.
   for (std::vector<std::size_t> seen; chunk && !chunk->damage.empty() && chunk->damage != seen;) {
     seen = chunk->damage;
-    chunk = read_chunk(path);
+    chunk = read_chunk(file.path, file.synced);
   }
   return chunk;
 }
@@ -44,7 +45,7 @@ class Merger {
   Merger(const SegmentVisitor& visit, SegmentRange range) : visit_(visit), range_(range) {}
 
   void add(const ChunkFile& file) {
-    auto chunk = read_live_chunk(file.path);
+    auto chunk = read_live_chunk(file);
     if (!chunk) {
       const bool pruned = seen_.empty() && ::access(file.path.c_str(), F_OK) != 0;
       if (!pruned) unreadable_ = fail("{}", chunk.error());

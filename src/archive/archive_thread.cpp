@@ -40,7 +40,7 @@ void ArchiveThread::run(const std::stop_token& stop) {
   Result<> outcome;
   while (outcome) {
     auto batch = wait_for_batch(stop);
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested()) return void(archive_.note_stop().or_else(warn));
     outcome = commit(std::move(batch));
   }
   const std::lock_guard lock{mutex_};

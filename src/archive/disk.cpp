@@ -1,6 +1,7 @@
 #include "archive/disk.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 namespace mixcast {
 
@@ -26,6 +27,18 @@ std::optional<std::uint64_t> Disk::free_bytes(const Path& folder) {
   std::error_code error;
   const std::uint64_t available = std::filesystem::space(folder, error).available;
   return error ? std::nullopt : std::optional{available};
+}
+
+bool create_folders(const Path& folder, Disk& disk) {
+  Path partial;
+  for (const Path& name : folder) {
+    partial /= name;
+    const bool exists = ::access(partial.c_str(), F_OK) == 0;
+    if (!exists && ::mkdir(partial.c_str(), 0755) != 0) return false;
+    // One that exists may be in a folder that we cannot read, or on a file system that cannot be written.
+    if (!disk.sync_entry(partial) && (!exists || errno == EIO)) return false;
+  }
+  return true;
 }
 
 }  // namespace mixcast

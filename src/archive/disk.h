@@ -20,4 +20,7 @@ class Disk {
   [[nodiscard]] virtual std::optional<std::uint64_t> free_bytes(const Path& folder);
 };
 
+// Makes the name of every level durable, also of those that exist: whoever made them need not have.
+[[nodiscard]] bool create_folders(const Path& folder, Disk& disk);
+
 }  // namespace mixcast

@@ -25,7 +25,7 @@ Result<HighWater> read_high_water(const Path& folder) {
   for (std::uint64_t passed = 0; const ChunkFile& file : std::views::reverse(*files)) {
     if (water.time && passed > kEnclosedBytes) break;
     passed += file.bytes;
-    const auto chunk = read_chunk(file.path);
+    const auto chunk = read_chunk(file.path, file.synced);
     if (!chunk) return fail("{}", chunk.error());
     for (const Segment& segment : chunk->segments) water.add(segment);
   }

@@ -1,6 +1,7 @@
 #include "archive/key_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "archive/disk.h"
@@ -18,6 +19,7 @@ constexpr std::string_view kPrefix = "mixcast-secret-key ";
 Result<EventKey> create_key_file(const Path& path) {
   const Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
   if (!file) return fail_errno("cannot create {}", path.string());
+  std::ignore = flock(file.get(), LOCK_EX);  // Of two at once, the second finds the first one's key.
   if (lseek(file.get(), 0, SEEK_END) != 0)
     return fail("{} exists already; remove it to make a new key", path.string());
 
@@ -26,7 +28,9 @@ Result<EventKey> create_key_file(const Path& path) {
   Disk disk;
   if (!std::filesystem::is_regular_file(path) || fchmod(file.get(), 0600) != 0 ||
       !disk.write(file, 0, Bytes{line.begin(), line.end()}) || !disk.sync(file) || !disk.sync_entry(path)) {
-    return fail_errno("cannot write {}", path.string());
+    auto failure = fail_errno("cannot write {}", path.string());
+    std::ignore = ftruncate(file.get(), 0);  // Half a key would block every later try.
+    return failure;
   }
   const EventKey key = real_crypto().event_key(seed);
   KeyMark{path, key.channel}.declare_new();

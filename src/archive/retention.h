@@ -10,7 +10,7 @@ namespace mixcast {
 // What an origin may delete of its archive, copies included. By default, nothing.
 //
 // Only whole chunks go, lowest numbers first, and never the newest. So that one is no great part of what is
-// kept, a small allowance makes small chunks.
+// kept, a small allowance makes small chunks. A floor (notes.h) records how far they have gone.
 struct Retention {
   // The newest this many bytes always stay, and at most a sixteenth more.
   std::optional<std::uint64_t> keep_bytes;
@@ -19,8 +19,8 @@ struct Retention {
 
   // Between chunks: removes what may go, and returns the size for the next one.
   [[nodiscard]] std::size_t make_room(const Path& folder, Disk& disk) const;
-  // After a write that found the disk full. False if nothing may go.
-  [[nodiscard]] bool give_way(const Path& folder) const;
+  // Removes the fewest chunks that hold so many bytes, and at least one. False if nothing may go.
+  [[nodiscard]] bool give_way(const Path& folder, std::uint64_t bytes) const;
 };
 
 // How many of the oldest chunks are not needed to keep the newest `keep_bytes`. The newest always stays.

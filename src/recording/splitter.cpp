@@ -11,6 +11,7 @@ using Kind = ElementaryStream::Kind;
 
 constexpr int kPmtPid = 0x20;
 constexpr int kTrackPid = 0x21;
+constexpr std::size_t kPesPrefixBytes = 6;  // Up to its length.
 constexpr std::size_t kMaxBeforeTables = 16 << 20;
 
 void append_table(Bytes& output, int pid, int table, Bytes body) {
@@ -137,12 +138,33 @@ void Splitter::route(const TsPacket& packet) {
   const int counter = bytes[3] & 0x0f;
   if (!packet.payload().empty() && counter != (std::exchange(track.counter, counter) + 1) % 16)
     track.unbroken_since.reset();
-  if (!packet.pes_stream()) return;
-  const Duration pause =
-      std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
-  ++track.pes_packets;
-  retime(copy.last(packet.payload().size()), found->second, pause, timeline_);
-  if (const auto format = aac_format(packet.payload())) track.aac_formats.insert(*format);
+  if (packet.pes_stream()) {
+    const Duration pause =
+        std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
+    ++track.pes_packets;
+    retime(copy.last(packet.payload().size()), found->second, pause, timeline_);
+    if (const auto format = aac_format(packet.payload())) track.aac_formats.insert(*format);
+  }
+  if (track.stream.kind() != Kind::kVideo) hold_back(track, packet);
+}
+
+// The packet is the last in the track's output.
+void Splitter::hold_back(Track& track, const TsPacket& packet) {
+  const ByteView payload = packet.payload();
+  if (packet.pes_stream()) {
+    if (!std::exchange(track.unfinished, {}).empty()) broken_sound_.push_back(born_);
+    const int length = payload.size() < kPesPrefixBytes ? 0 : payload[4] << 8 | payload[5];
+    track.owed = length == 0 ? std::nullopt : std::optional<std::int64_t>{kPesPrefixBytes + length};
+  }
+  if (!track.owed) return;
+  const auto begin = track.output.end() - kTsPacketBytes;
+  if (*track.owed > 0) track.unfinished.insert(track.unfinished.end(), begin, track.output.end());
+  track.output.erase(begin, track.output.end());
+  *track.owed -= std::ssize(payload);
+  // Some muxers fill the last packet up after the sound, and not before it.
+  const bool whole = *track.owed <= 0 && -*track.owed <= std::ssize(payload) &&
+                     std::ranges::all_of(payload.last(-*track.owed), [](int byte) { return byte == 0xff; });
+  if (whole) std::ranges::copy(std::exchange(track.unfinished, {}), std::back_inserter(track.output));
 }
 
 }  // namespace mixcast

@@ -24,6 +24,9 @@ class Splitter {
     int counter = 0;            // The continuity counter of its last packet,
     std::optional<EventTime>
         unbroken_since;  // and the birth of its last PES packet, if nothing is missing since.
+    // A PES packet of sound waits here until it is whole, since FFmpeg gives up at the first that is not.
+    Bytes unfinished;
+    std::optional<std::int64_t> owed = 0;  // The bytes that it still lacks, if its header says.
   };
 
   // Fails where a track changes its codec, since no file can follow that.
@@ -32,10 +35,13 @@ class Splitter {
   [[nodiscard]] std::vector<Track>& tracks() { return tracks_; }
   // The PIDs that carried something other than picture and sound.
   [[nodiscard]] const std::set<int>& left_out() const { return left_out_; }
+  // When sound came that had been cut short, and is left out.
+  [[nodiscard]] const std::vector<EventTime>& broken_sound() const { return broken_sound_; }
 
  private:
   Result<> assign_tracks(EventTime when);
   void route(const TsPacket& packet);
+  void hold_back(Track& track, const TsPacket& packet);
 
   Program program_;
   std::vector<ElementaryStream> assigned_;
@@ -44,7 +50,8 @@ class Splitter {
   Timeline timeline_;
   std::set<int> left_out_;
   SegmentId last_id_ = 0;
-  EventTime born_;
+  std::vector<EventTime> broken_sound_;
+  EventTime born_;  // Of the latest segment.
   bool begun_ = false;
   Bytes before_tables_;
 };

@@ -58,6 +58,8 @@ class DyingDisk : public Disk {
     return true;
   }
   bool sync_entry(const Path& path) override {
+    if (std::ranges::count(path, "new") == 0)
+      return true;  // How many lie above the test's own folders varies.
     if (!alive()) return false;
     if (fs::is_regular_file(path)) files_[fs::canonical(path)].named = true;
     return true;

@@ -1,6 +1,6 @@
 // A recording holds all that every encoder sent, or the export says why not.
 import assert from "node:assert/strict";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -52,6 +52,28 @@ test("a mute start, then sound, then a backup encoder with other PIDs", () =>
     const chunk = join(show.data, readdirSync(show.data).sort()[0]);
     writeFileSync(chunk, readFileSync(chunk).fill(0, 40_000, 41_000));
     assert.match(await exportTo(show, "damaged.mp4"), /^1 .*is not complete: .* is damaged/);
+  }));
+
+test("a packet that is lost from the sound costs only a moment of it", () =>
+  Show.of(async (show) => {
+    assert.equal(await show.ffmpeg(`${SOURCES} -c:v libx264 -g 30 -pix_fmt yuv420p -c:a aac -t 3 0.ts`).exited, 0);
+    const clip = readFileSync(join(show.folder, "0.ts"));
+    let lost = Math.floor(clip.length / 2 / 188) * 188;
+    while (clip.readUInt16BE(lost + 1) !== 0x4101) lost += 188; // The sound's PID, where a PES packet begins.
+    const origin = await show.broadcast("--input", "-", "--delay-ms", 100);
+    origin.child.stdin.end(Buffer.concat([clip.subarray(0, lost + 188), clip.subarray(lost + 3 * 188)]));
+    assert.equal(await origin.exited, 0, origin.err);
+
+    assert.match(await exportTo(show, "all.mp4"), /^0 .*sound that was cut short is left out/);
+    assert.equal((await timesOf(show, "all.mp4", "v")).length, 90);
+    assert.ok((await timesOf(show, "all.mp4", "a")).length > (2.5 * 48000) / 1024);
+  }));
+
+test("the empty key that a first start leaves on a full disk does not block the next", () =>
+  Show.of(async (show) => {
+    mkdirSync(show.data, { recursive: true });
+    writeFileSync(join(show.data, "event.key"), "");
+    await record(show, "-t 1");
   }));
 
 test("another sampling rate is carried over, and another codec is refused with no file left", () =>

@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "archive/archive_chunk.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
 
@@ -95,9 +96,7 @@ TEST_F(OriginRestart, WhatItReadWhileItWaitedForATrackerOutlastsAKill) {
 }
 
 TEST_F(OriginRestart, WithATornLastRecord) {
-  restart([&] {
-    std::ofstream{fs::directory_iterator{data} -> path(), std::ios::app} << "MXSG and no more";
-  });
+  restart([&] { std::ofstream{list_chunks(data)->back(), std::ios::app} << "MXSG and no more"; });
   expect_archived(first);
 }
 

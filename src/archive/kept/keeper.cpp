@@ -148,7 +148,8 @@ bool Keeper::make_room(std::size_t bytes) {
     for (const File& file : stretch.files) kept += file.bytes;
     if (!stretch.files.empty()) oldest = &stretch.files;
   }
-  const bool gives_way = retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data);
+  const bool gives_way =
+      retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data, bytes);
   if (oldest != nullptr &&
       (gives_way || kept - oldest->front().bytes > retention.keep_bytes.value_or(UINT64_MAX))) {
     ::unlink(oldest->front().path.c_str());
