@@ -46,6 +46,7 @@ void Stage::start(Host host) {
 void Stage::kill(Host host) {
   log(fmt::format("server {} ends", host));
   machines_[host].server.reset();
+  machines_[host].disk.vouched_until = kLongAgo;
   ++pasts_[host].life;
   streams_.close_all(host);
 }

@@ -71,6 +71,7 @@ class Stage {
   void carry_out(Host host, const standby::Read& read);
   void carry_out(Host host, standby::Write write);
   void carry_out(Host host, const standby::Note& note);
+  void carry_out(Host host, const standby::Vouch& vouch) { machines_[host].disk.vouched_until = vouch.until; }
   void carry_out(Host host, const standby::Mark& mark);
   // After `delay`, unless that process has ended by then.
   void for_process(Host host, Duration delay, std::function<void(Machine&)> action);

@@ -56,6 +56,7 @@ struct Setup {
 struct Disk {
   std::map<SegmentId, Segment> segments;
   Notes notes;
+  Instant vouched_until = kLongAgo;
   bool incomplete = false;
   HighWater key_mark;
 };

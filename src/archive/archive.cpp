@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "archive/events.h"
 #include "archive/notes.h"
 
 namespace mixcast {
@@ -64,6 +65,7 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   const SegmentId first = segments.front().id;
   if (first <= last_segment_)
     return fail("segment {} is not newer than those in {}", first, folder_.string());
+  note_long_break(segments.front());
   if ((end_ >= full_at_ || was_pruned(chunk_)) && !open_chunk(first)) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
@@ -110,6 +112,13 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
   return true;
 }
 
+// So that the events keep their numbers when one that nobody ended is pruned.
+void Archive::note_long_break(const Segment& next) const {
+  if (high_water_.time && next.previous == high_water_.number &&
+      next.born - *high_water_.time > kLongestBreak)
+    write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
+}
+
 Result<> Archive::note_stop() {
   return chunk_ && last_segment_ > 0 ? write_note(root_, NoteKind::kStop, last_segment_) : Result<>{};
 }
@@ -133,6 +142,7 @@ Result<> Archive::recover(SegmentId synced) {
   for (; !paths->empty() && last_segment_ < 0; paths->pop_back()) {
     if (auto recovered = recover_chunk(paths->back(), synced); !recovered) return recovered;
   }
+  newest_.advance(last_segment_);
   // The next commit overwrites what may be the only sign of a lost end.
   const SegmentId newest = newest_.number();
   if (newest <= std::max(last_segment_, read_notes(root_).value_or(Notes{}).floor)) return {};

@@ -48,6 +48,7 @@ class Archive {
   Result<> recover(SegmentId synced);
   Result<> recover_chunk(const Path& path, SegmentId synced);
   [[nodiscard]] bool set_aside(const Path& path, std::size_t offset);
+  void note_long_break(const Segment& next) const;
   bool open_chunk(SegmentId first);
   [[nodiscard]] bool write(const Bytes& records);
   [[nodiscard]] bool with_room(const std::function<bool()>& attempt);

@@ -89,12 +89,6 @@ class Shots {
   Joint joint_ = Joint::kUnsaid;
 };
 
-// An origin with a standby begins a new term whenever it starts.
-bool is_lone_restart(SegmentId previous, const Clip& first) {
-  return previous + 1 != first.segment &&
-         (term_of(first.segment, first.born) == 0 || !is_new_term(previous, first.segment));
-}
-
 // Of a shot that names no predecessor. Only an exact splice begins between keyframes.
 bool follows_at_once(const Part& before, const Shot& shot) {
   if (!shot.parts.front().clip.keyframe) return true;
@@ -191,7 +185,7 @@ EditList Editor::finish() const {
     const Part& first = shot.parts.front();
     if (first.position != 0 || shot.previous == 0 || holds(shot.previous)) continue;
     if (const auto own = breaks.find(&shot); own != breaks.end()) {
-      holes[own->second] = {own->second, shot.previous, is_lone_restart(shot.previous, first.clip)};
+      holes[own->second] = {own->second, shot.previous};
     } else if (const auto since = birth_before(shot.previous)) {
       // Another version is here at the end of what is missing, but it need not have all of it.
       for (const std::size_t at : std::views::values(breaks)) {

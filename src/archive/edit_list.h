@@ -31,9 +31,8 @@ struct Clip {
 
 // Segments that were published and are not here, with no other version in their place.
 struct Hole {
-  std::size_t before_clip = 0;  // Never the first: retention removes the beginning.
+  std::size_t before_clip = 0;
   SegmentId last_missing = 0;
-  bool at_restart = false;  // An origin without a standby came back with an old disk.
 };
 
 // The births of what was left out as a second version, though no picture confirms that it is one.

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "archive/key_file.h"
 #include "crypto/hex.h"
 
 namespace mixcast {
@@ -20,6 +21,11 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   std::istringstream fields{line.substr(prefix_.size())};
   if (std::int64_t us = 0; fields >> us) found_.time = EventTime{Duration{us}};
   fields >> found_.number >> found_.term;
+}
+
+SegmentId KeyMark::number_beside(const Path& key_file) {
+  const auto key = read_key_file(key_file);
+  return key ? KeyMark{key_file, key->channel}.found().number : 0;
 }
 
 void KeyMark::declare_new() const {

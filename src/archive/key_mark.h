@@ -15,6 +15,9 @@ class KeyMark {
   // A mark that is missing, or of another key, says nothing.
   KeyMark(const Path& key_file, const ChannelId& channel);
 
+  // The number in the mark of the key in that file, or 0.
+  [[nodiscard]] static SegmentId number_beside(const Path& key_file);
+
   // What it said when it was opened.
   [[nodiscard]] const HighWater& found() const { return found_; }
   // A copy of a new key's mark does not count, since the original may have been used. Nor does one that we

@@ -7,7 +7,7 @@
 namespace mixcast {
 namespace {
 
-constexpr std::array kExtensions{".end", ".stop", ".reached", ".floor"};
+constexpr std::array kExtensions{".end", ".stop", ".reached", ".break", ".floor"};
 
 Path path_of(const Path& folder, NoteKind kind, SegmentId number) {
   return folder / fmt::format("{:015}{}", number, kExtensions[static_cast<std::size_t>(kind)]);
@@ -19,7 +19,7 @@ void Notes::add(NoteKind kind, SegmentId number) {
   if (kind == NoteKind::kFloor) {
     floor = std::max(floor, number);
   } else {
-    (kind == NoteKind::kEnd ? ends : kind == NoteKind::kStop ? stops : reached).insert(number);
+    std::array{&ends, &stops, &reached, &breaks}[static_cast<std::size_t>(kind)]->insert(number);
   }
 }
 

@@ -13,6 +13,7 @@ enum class NoteKind {
   kEnd,      // The organizer ended the event, and this is its last segment.
   kStop,     // An origin stopped cleanly after this segment.
   kReached,  // An origin that started learned that this segment had been stored, and did not find it.
+  kBreak,    // Nothing came for so long after this segment that the next begins another event.
   kFloor,    // All up to this number was pruned on request.
 };
 
@@ -20,6 +21,7 @@ struct Notes {
   std::set<SegmentId> ends;
   std::set<SegmentId> stops;
   std::set<SegmentId> reached;
+  std::set<SegmentId> breaks;
   SegmentId floor = 0;
 
   void add(NoteKind kind, SegmentId number);

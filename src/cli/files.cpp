@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "archive/archive_reader.h"
-#include "archive/events.h"
 #include "archive/key_file.h"
 #include "archive/retention.h"
 #include "cli/command.h"
@@ -39,35 +37,40 @@ Result<> print_entry(const Segment& segment) {
 
 Result<> print_media(const Segment& segment) { return print(std::as_bytes(std::span{segment.media})); }
 
+Result<> weigh(const char* what, const std::vector<std::string>& missing, const ArchiveFlags& flags) {
+  if (flags.accept_holes) std::ranges::for_each(missing, warn);
+  if (flags.accept_holes || missing.empty()) return {};
+  return fail(
+      "the {} is not complete: {}. Take it from a partner or a backup, let this server catch up, or give "
+      "--accept-holes",
+      what, fmt::join(missing, "; "));
+}
+
+Result<> print_list(const ArchiveFlags& flags) {
+  return list_segments(flags.data, print_entry).and_then([&](const std::set<std::string>& holes) {
+    return weigh("list", {holes.begin(), holes.end()}, flags);
+  });
+}
+
 Result<> print_events(const Path& folder) {
-  const auto list = [&](const Recording& recording) { return list_events(folder, recording.clips()); };
-  return Recording::open(folder).and_then(list).and_then([](const std::vector<Event>& events) {
+  return Recording::open(folder).and_then([](const Recording& recording) {
     std::string table = "event  began                length     MB";
-    for (int number = 0; const Event& event : events) {
-      table += fmt::format("\n{:5}  {}  {:>8} {:6}{}", ++number, to_local_time(event.began()),
+    for (const Event& event : recording.events()) {
+      table += fmt::format("\n{:5}  {}  {:>8} {:6}{}", event.number, to_local_time(event.began()),
                            to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
-                           event.ended ? "" : "  not ended");
+                           event.ended() ? "" : "  not ended");
     }
-    return print_line(table);
+    return print_line(table).map([&] { std::ranges::for_each(recording.holes(), warn); });
   });
 }
 
 Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
-  if (recording.begins_after() > flags.excerpt.segments.first)
-    inform(fmt::format("the archive begins after segment {}: the rest was pruned, or is elsewhere",
-                       recording.begins_after()));
+  std::ranges::for_each(recording.remarks(), inform);
   for (const auto [first, last] : recording.replaced())
     inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
-  std::set<std::string> missing = recording.holes();
-  missing.insert(recording.losses().begin(), recording.losses().end());
-  // The contract has stdout carry "the stored stream" also after a restart with an old disk.
-  const bool excused = flags.accept_holes || (recording.holes().empty() && flags.out.empty());
-  if (excused) std::ranges::for_each(missing, warn);
-  if (excused || missing.empty()) return {};
-  return fail(
-      "the export is not complete: {}. Export from a partner, let this server catch up, or give "
-      "--accept-holes",
-      fmt::join(missing, "; "));
+  std::vector<std::string> missing{recording.holes().begin(), recording.holes().end()};
+  if (recording.open_end()) missing.push_back(*recording.open_end());
+  return weigh("export", missing, flags);
 }
 
 Result<> export_excerpt(const ArchiveFlags& flags) {
@@ -86,6 +89,10 @@ void find_folder(const CLI::App& command, ArchiveFlags& flags) {
   if (!folder) throw CLI::RuntimeError{folder.error(), 1};
   flags.data = *folder;
   inform(fmt::format("the archive is {}", folder->string()));
+}
+
+void add_holes_flag(CLI::App& command, ArchiveFlags& flags) {
+  command.add_flag("--accept-holes", flags.accept_holes, "Succeed even if published segments are missing");
 }
 
 void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
@@ -109,7 +116,7 @@ void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
           "--segments", set_segments, "Only these numbers, such as a version that a takeover replaced")
       ->delimiter('-')
       ->type_name("FIRST-LAST");
-  command.add_flag("--accept-holes", flags.accept_holes, "Succeed even if published segments are missing");
+  add_holes_flag(command, flags);
 }
 
 }  // namespace
@@ -141,8 +148,9 @@ void add_archive_command(CLI::App& app) {
     command.parse_complete_callback([flags, &command] { find_folder(command, *flags); });
     return command;
   };
-  set_action(add("list", "Print one JSON line for each segment"),
-             [flags] { return read_archive(flags->data, print_entry); });
+  CLI::App& lister = add("list", "Print one JSON line for each segment");
+  add_holes_flag(lister, *flags);
+  set_action(lister, [flags] { return print_list(*flags); });
   set_action(add("events", "List the events that it holds"), [flags] { return print_events(flags->data); });
   CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
   add_export_flags(exporter, *flags);

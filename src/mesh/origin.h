@@ -61,6 +61,8 @@ class Origin final : public Node {
   // there.
   void retire(Instant now);
   // After the last publish(). The origin serves what viewers still need, and is then finished().
+  // Tells the trackers, so that a later run on an old disk can learn what it lacks.
+  void tell_trackers(SegmentId published) { announcer_.note_published(published); }
   void end_event(Instant now);
 
   void handle_datagram(Instant now, const Datagram& datagram) override;

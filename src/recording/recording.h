@@ -4,6 +4,7 @@
 #include <string>
 
 #include "archive/archive_reader.h"
+#include "archive/chain.h"
 #include "recording/excerpt.h"
 #include "recording/fills.h"
 
@@ -22,16 +23,20 @@ class Recording {
   [[nodiscard]] std::span<const Clip> clips() const { return clips_; }
   // In the organizer's words: what is missing, or may be.
   [[nodiscard]] const std::set<std::string>& holes() const { return holes_; }
-  // Likewise, but lost with the disk of an origin that has no standby, and so for good.
-  [[nodiscard]] const std::set<std::string>& losses() const { return losses_; }
+  // Likewise, if nothing proves that the recording reaches the end of what was published.
+  [[nodiscard]] const std::optional<std::string>& open_end() const { return open_end_; }
+  // What the organizer should know, though nothing that was asked for is known to be missing.
+  [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
+  // Of the whole archive.
+  [[nodiscard]] const std::vector<Event>& events() const { return events_; }
   // As in the edit list.
   [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
-  [[nodiscard]] SegmentId begins_after() const { return begins_after_; }
 
  private:
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
-  void choose(const EditList& list, ClipRange range);
+  void choose(const EditList& list, const ClipRange& range);
+  Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
 
@@ -39,9 +44,14 @@ class Recording {
   std::vector<Clip> clips_;
   Fills fills_;
   std::set<std::string> holes_;
-  std::set<std::string> losses_;
+  std::optional<std::string> open_end_;
+  std::vector<std::string> remarks_;
+  std::vector<Event> events_;
   std::vector<SegmentRange> replaced_;
-  SegmentId begins_after_ = 0;
 };
+
+// Visits every stored segment, and returns which published ones are known to be missing, in the organizer's
+// words.
+Result<std::set<std::string>> list_segments(const Path& folder, const SegmentVisitor& visit);
 
 }  // namespace mixcast

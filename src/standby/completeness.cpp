@@ -61,9 +61,10 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   // What came before our input is not in flight. While a partner can send it, we wait for all of it.
   caught_up_ = reaches_newest && (ours.born >= cover.from || ours.number >= all.highest_within_reach);
 
-  highest_published_ = std::max({highest_published_, all.theirs.number, record.published.number});
+  known_.add(all.theirs);
+  known_.add(record.published);
   if (ours.number >= awaited_) {
-    awaited_ = highest_published_;
+    awaited_ = known_.number;
     awaited_since_ = now;
   }
   lags_ =

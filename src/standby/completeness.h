@@ -28,7 +28,8 @@ class Completeness {
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   [[nodiscard]] bool incomplete() const { return has_hole_ || lags_; }
   // By others, even if no server has it any more.
-  [[nodiscard]] SegmentId highest_published() const { return highest_published_; }
+  [[nodiscard]] SegmentId highest_published() const { return known_.number; }
+  [[nodiscard]] Witness known() const { return {known_.number, known_.born}; }
 
  private:
   bool caught_up_ = false;
@@ -37,7 +38,7 @@ class Completeness {
   EventTime newest_;   // The latest birth that we have heard of, even if whoever told us has forgotten it.
   Instant all_alive_since_ = kNever;
   Instant level_since_ = kNever;
-  SegmentId highest_published_ = 0;
+  Progress known_;
   SegmentId awaited_ = 0;  // What that was when our disk last reached it.
   Instant awaited_since_;
 };

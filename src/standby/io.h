@@ -58,6 +58,10 @@ struct WasNoted {
   Note note;
   Result<> outcome;
 };
+// Until then, its newest segment passes for the event's.
+struct Vouch {
+  Instant until;
+};
 // It takes effect before any later Write.
 struct Mark {
   std::optional<std::string> why_incomplete;
@@ -87,7 +91,7 @@ struct EtcdAnswer {
   Result<Record> record;
 };
 
-using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Note, Mark>;
+using Output = std::variant<EtcdCall, Dial, LinkMessage, HangUp, Read, Write, Note, Vouch, Mark>;
 using Input =
     std::variant<EtcdAnswer, LinkMessage, HangUp, WasRead, WasWritten, WasNoted, WasMarked, Stock, Room>;
 

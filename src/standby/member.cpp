@@ -5,6 +5,7 @@ namespace {
 
 // `mixcast handover` repeats its request, so that it is void soon after the command has given up.
 constexpr Duration kRequestLife = 4 * kHeartbeatPeriod;
+constexpr Duration kVouchLife = 1500ms;
 constexpr const char* kWhyIncomplete = "this server has not copied all that its partner published";
 
 Rank rank_of(const MemberConfig& config) {
@@ -79,6 +80,10 @@ std::optional<Output> Member::poll(Instant now) {
     ++marks_under_way_;
     return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
   }
+  if (now >= may_vouch_ && has_the_newest(now)) {
+    may_vouch_ = now + kHoldingsPeriod;
+    return Vouch{now + kVouchLife};
+  }
   if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
   // Off the air, the uplink is free.
   const bool on_air = state().acts() || find(now, [](const State& each) { return each.acts(); }) != nullptr;
@@ -119,6 +124,15 @@ Receipt Member::receipt(Instant now) const {
   receipt.last = last(*shelf.held().rbegin());
   receipt.taken = last(*shelf.taken().rbegin());
   return receipt;
+}
+
+// A partner or etcd would tell an acting origin of its successor.
+bool Member::has_the_newest(Instant now) const {
+  if (state().role == Role::kActing) {
+    return find(now, [](const State&) { return true; }) != nullptr ||
+           (registrar_.up_since(now) != kNever && now - registrar_.asked() < 2 * kRenewalPeriod);
+  }
+  return find(now, [](const State& each) { return each.acts(); }) != nullptr && gets_copies(now);
 }
 
 bool Member::gets_copies(Instant now) const {

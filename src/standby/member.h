@@ -52,6 +52,7 @@ class Member {
   // Whether a partner may have been elected without our knowing.
   [[nodiscard]] bool may_be_replaced(Instant now) const;
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
+  [[nodiscard]] Witness known() const { return completeness_.known(); }
   [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
   // Whether its disk says the same.
   [[nodiscard]] bool mark_is_stored() const {
@@ -65,6 +66,7 @@ class Member {
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
+  [[nodiscard]] bool has_the_newest(Instant now) const;
   [[nodiscard]] bool gets_copies(Instant now) const;
   [[nodiscard]] Receipt receipt(Instant now) const;
 
@@ -75,6 +77,7 @@ class Member {
   Detour detour_;
   Completeness completeness_;
   Rate copy_rate_;
+  Instant may_vouch_ = kLongAgo;
   bool marked_incomplete_;
   int marks_under_way_ = 0;
   bool wants_end_ = false;

@@ -215,6 +215,7 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   session.audience = status.audience;
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
   session.key = status.key;
+  if (!beacon_) published_before_ = std::max(published_before_, status.published.value_or(0));
   if (!beacon_) {
     take_testimony(now, *sent, session, status);
     return true;
@@ -341,7 +342,8 @@ Announce Announcer::announcement(Instant now, Session& session) {
                                         .spare_lanes = spare_lanes_,
                                         .beacon = *beacon_,
                                         .siblings = siblings_of(session.address),
-                                        .net_cap = config_.net_cap});
+                                        .net_cap = config_.net_cap,
+                                        .published = published_});
   }
   return announce;
 }

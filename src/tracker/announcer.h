@@ -44,6 +44,9 @@ class Announcer {
 
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
+  void note_published(SegmentId id) { published_ = id; }
+  // The highest number that a tracker knew to be published when this run began, or 0.
+  [[nodiscard]] SegmentId published_before() const { return published_before_; }
   void appoint(Instant now, const Appointment& appointment);
   // For one that went on with its predecessor's numbers: begins a run with its own term's.
   void leap(Instant now);
@@ -129,6 +132,8 @@ class Announcer {
   std::vector<Session> sessions_;
   std::uint64_t siblings_secret_;
   tracking::LastResort last_resort_;
+  SegmentId published_ = 0;
+  SegmentId published_before_ = 0;
   int spare_lanes_ = 0;
   Instant decide_at_ = kNever;      // When to stop waiting for the slower trackers.
   Instant hearing_until_ = kNever;  // The same, for viewers.

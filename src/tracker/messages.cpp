@@ -241,6 +241,7 @@ void layout(Io& io, Field<Io, Claim>& claim) {
   io.count(claim.siblings.addresses, kMaxSiblings);
   for (auto& address : claim.siblings.addresses) io.address(address);
   io.kbps(claim.net_cap);
+  io.u48(claim.published);
 }
 
 template <typename Io>
@@ -279,7 +280,7 @@ void layout(Io& io, Field<Io, Status>& status) {
   io.u32(status.sent_us);
   layout(io, status.cookie);
   io.flags(status.accepted, status.rival, status.beacon, status.running_clock, status.retold_clock,
-           status.audience, status.key);
+           status.audience, status.key, status.published);
   io.time(status.wall_clock);
   if (status.rival) io.address(*status.rival);
   if (status.beacon) layout(io, *status.beacon);
@@ -287,6 +288,7 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.retold_clock) io.time(*status.retold_clock);
   if (status.audience) layout(io, *status.audience);
   if (status.key) io.bytes(*status.key);
+  if (status.published) io.u48(*status.published);
   if (!status.audience) return;
   bool on_net = status.audience->net_rate != Rate{};
   io.last_flag(on_net);

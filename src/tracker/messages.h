@@ -112,7 +112,8 @@ struct Claim {
   int spare_lanes = 0;
   SignedBeacon beacon;
   Siblings siblings;
-  Rate net_cap;  // On what all viewers take from the safety net. Zero: none.
+  Rate net_cap;             // On what all viewers take from the safety net. Zero: none.
+  SegmentId published = 0;  // Its highest number so far.
 };
 
 struct SignedClaim {
@@ -143,6 +144,7 @@ struct Status {
   std::optional<EventTime> retold_clock;
   std::optional<AudienceSummary> audience;  // Only if accepted.
   std::optional<Key> key;                   // For an origin that has tickets.
+  std::optional<SegmentId> published;       // The highest that any origin has claimed.
 };
 
 // Tracker to a host of another version, which reads ours in the datagram's head. See version.h.

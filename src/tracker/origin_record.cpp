@@ -38,6 +38,7 @@ bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Ins
   run_->token = claim.token;
   run_->siblings = claim.siblings;
   run_->last_claim = claim.time;
+  if (claim.published > published_.value_or(0)) published_ = claim.published;
   run_->clock.observe(issued + claim.cookie_held, claim.time, datagram.arrived);
   // One more than it has room for, so that a strong viewer can bid for a place.
   run_->offers_left = std::min(claim.spare_lanes, 1'000'000) + 1;
@@ -60,7 +61,7 @@ void OriginRecord::hear_retelling(Instant now, const Address& from, const Retell
 }
 
 Status OriginRecord::status(Instant now, const Address& asker) const {
-  Status status{.wall_clock = wall_clock(now), .beacon = beacon_};
+  Status status{.wall_clock = wall_clock(now), .beacon = beacon_, .published = published_};
   if (now - rival_heard_ < kGone && rival_ != asker) status.rival = rival_;
   if (run_ && now - run_->heard < kGone && run_->address != asker) status.rival = run_->address;
   if (run_) status.running_clock = run_->clock.latest(now);

@@ -53,6 +53,7 @@ class OriginRecord {
   Duration wall_offset_;
   std::optional<SignedBeacon> beacon_;
   std::optional<Run> run_;
+  std::optional<SegmentId> published_;
   std::optional<Duration> retold_offset_;
   Address rival_;  // An origin of an earlier run that is still announcing.
   Instant rival_heard_ = kLongAgo;

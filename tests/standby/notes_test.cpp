@@ -55,6 +55,20 @@ TEST(Notes, AnEmptyDiskTakesItsPartnersFloor) {
   EXPECT_EQ(show.machine(kB).disk.notes.floor, floor);
 }
 
+TEST(Notes, AServerVouchesForItsEndOnlyWhileItWouldHearOfMore) {
+  Show show;
+  const auto vouches = [&](Host host) { return show.machine(host).disk.vouched_until > show.agenda.now(); };
+  show.open();
+  EXPECT_TRUE(vouches(kA) && vouches(kB));
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(3s);
+  EXPECT_TRUE(vouches(kA));
+  EXPECT_FALSE(vouches(kB));
+  show.cut(kA, {kEtcd});
+  show.run_for(3s);
+  EXPECT_FALSE(vouches(kA));
+}
+
 TEST(Notes, WhatTheDiskRefusedToReadIsLentLater) {
   using namespace standby;
   Copier copier{{}, {}};

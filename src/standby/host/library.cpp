@@ -12,7 +12,11 @@ constexpr std::uint64_t kLeastRoom = 2 << 20;
 }  // namespace
 
 Library::Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied)
-    : data_(std::move(data)), retention_(retention), mailbox_(mailbox), on_copied_(std::move(on_copied)) {
+    : data_(std::move(data)),
+      retention_(retention),
+      mailbox_(mailbox),
+      on_copied_(std::move(on_copied)),
+      vouch_file_(VouchFile::open(data_).or_else(warn)) {
   reader_.post([this](const std::stop_token& stop) { take_stock(stop); });
 }
 
@@ -49,6 +53,13 @@ void Library::carry_out(Write write) {
 void Library::carry_out(const Note& note) {
   writer_.post([this, note](const std::stop_token&) {
     mailbox_.put(WasNoted{note, write_note(data_, note.kind, note.number).or_else(warn)});
+  });
+}
+
+void Library::carry_out(const Vouch& vouch) {
+  writer_.post([this, vouch](const std::stop_token&) {
+    if (!vouch_file_) vouch_file_ = VouchFile::open(data_);
+    if (vouch_file_) vouch_file_->renew(vouch.until);
   });
 }
 

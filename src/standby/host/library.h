@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive.h"
+#include "archive/evidence.h"
 #include "standby/host/mailbox.h"
 #include "standby/host/worker.h"
 
@@ -17,6 +18,7 @@ class Library {
   void carry_out(const Read& read);
   void carry_out(Write write);
   void carry_out(const Note& note);
+  void carry_out(const Vouch& vouch);
   void carry_out(const Mark& mark);
   // Reports a Room, and tries again to set a mark that could not be.
   void inspect();
@@ -33,6 +35,7 @@ class Library {
   // The writer's own.
   Disk disk_;
   std::optional<Archive> copies_;
+  Result<VouchFile> vouch_file_;
   SegmentId last_copy_ = 0;
   std::optional<Mark> mark_;  // Not yet on disk.
 

@@ -1,0 +1,108 @@
+#include "archive/chain.h"
+
+#include "base/term.h"
+#include "media/alignment.h"
+
+namespace mixcast {
+namespace {
+
+// Two servers with the same input usually date a frame less differently than this.
+constexpr Duration kDatingDoubt = 1s;
+constexpr std::size_t kRecent = 16;
+
+bool breaks_from(const FrameIndex& frames, std::int64_t position) {
+  const std::vector<Take> takes = frames.takes();
+  return (takes.size() > 1 && takes.back().front().begin >= position) || frames.skips_from(position);
+}
+
+std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
+  return std::ranges::find_if(clips, [&](const Clip& clip) { return clip.segment > id; }) - clips.begin();
+}
+
+}  // namespace
+
+void Chain::add(const Segment& segment) {
+  const bool goes_on =
+      segment.id == last_ + 1 && segment.joint == Joint::kUnsaid && segment.known.number == 0;
+  if (!goes_on || held_.empty())
+    links_.push_back({segment.id, segment.previous, segment.joint, segment.known});
+  for (Doubt& doubt : doubts_) follow(doubt, segment);
+  if (const Witness& known = segment.known;
+      known.number > segment.previous && known.number < segment.id && !contains(held_, known.number)) {
+    Doubt& doubt =
+        doubts_.emplace_back(Doubt{known, segment.id, segment.joint != Joint::kExact, {}, FrameIndex{}});
+    for (const Segment& each : recent_) {
+      if (each.id <= segment.previous)
+        doubt.frames->add(each.media, each.born.time_since_epoch(), each.keyframe);
+    }
+    follow(doubt, segment);
+  }
+  if (recent_.size() == kRecent) recent_.pop_front();
+  recent_.push_back(segment);
+  held_.add(last_ = segment.id);
+  elected_ = term_of(segment.id, segment.born) != 0;
+}
+
+void Chain::follow(Doubt& doubt, const Segment& segment) const {
+  if (!doubt.frames) return;
+  const bool goes_on = segment.id == doubt.first || segment.previous == last_;
+  if (goes_on) {
+    const std::int64_t position = doubt.frames->size();
+    doubt.frames->add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
+    doubt.covered_to = segment.born;
+    doubt.broken = doubt.broken || breaks_from(*doubt.frames, position);
+  }
+  if (!goes_on || doubt.broken || segment.born > doubt.lacking.born + kMostSkew) doubt.frames.reset();
+}
+
+std::set<SegmentId> Chain::missing(const Notes& notes) const {
+  std::set<SegmentId> named = notes.owed();
+  for (const Link& link : std::span{links_}.subspan(begins_archive() ? 1 : 0)) named.insert(link.previous);
+  std::erase_if(named, [&](SegmentId id) { return id <= notes.floor || contains(held_, id); });
+  return named;
+}
+
+std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
+  std::vector<Hole> holes = list.holes;
+  if (list.begins_after != 0) holes.push_back({0, list.begins_after});
+  const auto add = [&](std::size_t before_clip, SegmentId id) {
+    if (std::ranges::count(holes, id, &Hole::last_missing) == 0) holes.push_back({before_clip, id});
+  };
+  for (const SegmentId id : notes.owed()) {
+    if (!contains(held_, id)) add(clip_after(list.clips, id), id);
+  }
+  for (const Doubt& doubt : doubts_) {
+    if (!doubt.broken && doubt.covered_to + kDatingDoubt >= doubt.lacking.born) continue;
+    const auto is_beyond = [&](const Clip& clip) {
+      return clip.segment >= doubt.first && clip.born >= doubt.covered_to;
+    };
+    add(std::ranges::find_if(list.clips, is_beyond) - list.clips.begin(), doubt.lacking.number);
+  }
+  return holes;
+}
+
+bool Chain::end_is_in_doubt(const Evidence& evidence) const {
+  using Company = Evidence::Company;
+  const bool has_partners =
+      evidence.company == Company::kPartners || (evidence.company == Company::kUnsaid && elected_);
+  return has_partners && !evidence.vouched && (held_.empty() || evidence.notes.inside_event(last_));
+}
+
+std::set<SegmentId> Chain::ends(const Notes& notes) const {
+  std::set<SegmentId> ends = notes.ends;
+  for (const Link& link : links_) {
+    if (link.joint == Joint::kBeginsEvent && link.previous != 0) ends.insert(link.previous);
+  }
+  return ends;
+}
+
+std::set<SegmentId> Chain::unwitnessed_restarts(const Notes& notes) const {
+  std::set<SegmentId> firsts;
+  for (const Link& link : links_) {
+    if (link.joint == Joint::kRestarts && link.known.number == 0 && !notes.stops.contains(link.previous))
+      firsts.insert(link.id);
+  }
+  return firsts;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,71 @@
+#include "archive/evidence.h"
+
+#include <fcntl.h>
+
+#include "archive/archive_chunk.h"
+#include "archive/disk.h"
+#include "archive/key_mark.h"
+#include "archive/newest.h"
+
+namespace mixcast {
+namespace {
+
+constexpr const char* kLevel = "level";
+constexpr const char* kAlone = "alone";
+
+bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+bool is_vouched_for(const Path& folder) {
+  const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
+  struct flock lock {
+    .l_type = F_RDLCK
+  };
+  std::array<std::uint8_t, 8> until{};
+  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
+         ::read(file.get(), until.data(), until.size()) > 0 &&
+         host_now() < Instant{Duration{static_cast<std::int64_t>(Reader{until}.u64())}};
+}
+
+}  // namespace
+
+Result<VouchFile> VouchFile::open(const Path& folder) {
+  const Path path = folder / kLevel;
+  Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  if (!file || fcntl(file.get(), F_OFD_SETLK, &lock) != 0 ||
+      (::unlink((folder / kAlone).c_str()) != 0 && errno != ENOENT) || !Disk{}.sync_entry(path))
+    return fail_errno("cannot write {}", path.string());
+  return VouchFile{std::move(file)};
+}
+
+// Where it cannot write, the last vouch lapses.
+void VouchFile::renew(Instant until) const {
+  std::array<std::uint8_t, 8> bytes;
+  Writer{bytes}.u64(until.time_since_epoch().count());
+  std::ignore = Disk{}.write(file_, 0, bytes);
+}
+
+Result<> mark_alone(const Path& folder) {
+  const Path path = folder / kAlone;
+  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)} && Disk{}.sync_entry(path)) return {};
+  return fail_errno("cannot write {}", path.string());
+}
+
+Result<Evidence> read_evidence(const Path& folder) {
+  Evidence evidence{.vouched = is_vouched_for(folder)};
+  evidence.company = is_there(folder / kAlone)   ? Evidence::Company::kAlone
+                     : is_there(folder / kLevel) ? Evidence::Company::kPartners
+                                                 : Evidence::Company::kUnsaid;
+  std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};
+  // An archive from before those files may have its key beside it.
+  if (*newest.rbegin() == 0) newest.insert(KeyMark::number_beside(folder / "event.key"));
+  return read_notes(folder).map([&](Notes notes) {
+    notes.reached.merge(newest);
+    evidence.notes = std::move(notes);
+    return evidence;
+  });
+}
+
+}  // namespace mixcast

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "archive/notes.h"
+
+namespace mixcast {
+
+// A server with partners may be left behind at any moment, so its newest segment is the event's only while it
+// says so, again and again. It does that in a file `level`, which is void when its time is up or its writer
+// gone.
+class VouchFile {
+ public:
+  // Marks the archive as one with partners.
+  static Result<VouchFile> open(const Path& folder);
+
+  void renew(Instant until) const;
+
+ private:
+  explicit VouchFile(Fd file) : file_(std::move(file)) {}
+
+  Fd file_;
+};
+
+// Marks the archive as that of an origin without partners, whose end needs nobody's word.
+Result<> mark_alone(const Path& folder);
+
+// All that an archive's folder knows beside its segments.
+struct Evidence {
+  enum class Company { kUnsaid, kAlone, kPartners };
+
+  Notes notes;  // With what the writers last synced among the reached.
+  Company company = Company::kUnsaid;
+  bool vouched = false;
+};
+
+// Call it before reading the segments, which then are at least as new.
+Result<Evidence> read_evidence(const Path& folder);
+
+}  // namespace mixcast

@@ -1,0 +1,205 @@
+// An export succeeds only on proof that nothing is missing from what was asked for.
+
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "archive/lone_past.h"
+#include "recording/recording.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+namespace fs = std::filesystem;
+
+class Proof : public ::testing::Test {
+ protected:
+  // A segment for each frame. A lone origin's are numbered by their frames.
+  [[nodiscard]] std::vector<Segment> run(int from, int to, SegmentId previous, Term term = 0) const {
+    std::vector<Segment> all = numbered(show.cuts(show.starts[from], show.starts[to]), term);
+    for (Segment& segment : all) segment.previous = std::exchange(previous, segment.id += from);
+    return all;
+  }
+  static SegmentId number(int frame, Term term = 0) { return number_at(kShowBegins, term) + frame; }
+  // Returns its chunk.
+  Path store(std::span<const Segment> segments) {
+    EXPECT_TRUE(Archive::open(data, disk)->commit(segments));
+    return list_chunks(data)->back();
+  }
+  void end_at(SegmentId last) { EXPECT_TRUE(write_note(data, NoteKind::kEnd, last)); }
+  // The rehearsal, and the final in two chunks.
+  std::array<Path, 3> record_two_events() {
+    std::array chunks{store(run(0, 50, 0)), store(run(100, 110, number(49))),
+                      store(run(110, 250, number(109)))};
+    end_at(number(49));
+    end_at(number(249));
+    return chunks;
+  }
+
+  [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
+    return Recording::open(data, excerpt).value();
+  }
+  [[nodiscard]] std::set<std::string> holes(const Excerpt& excerpt = {}) const {
+    return open(excerpt).holes();
+  }
+  // Whether it succeeds.
+  [[nodiscard]] bool list() const {
+    return list_segments(data, [](const Segment&) { return Result<>{}; })->empty();
+  }
+
+  Footage show = film({}, 500);
+  Scratch scratch;
+  Path data = scratch / "data";
+  Disk disk;
+};
+
+TEST_F(Proof, AnEventAnswersForItsBeginning) {
+  fs::remove(record_two_events()[1]);
+  EXPECT_THAT(holes({.event = "last"}), ElementsAre(HasSubstr("are missing")));
+  EXPECT_FALSE(Recording::open(data, {.event = "last", .from = "0:03"}));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+}
+
+TEST_F(Proof, AnEventAnswersForItsEnd) {
+  fs::resize_file(record_two_events()[2], 100'000);
+  fs::remove(data / "newest");
+  EXPECT_THAT(holes({.event = "last"}), ElementsAre(HasSubstr("its end is missing")));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+  EXPECT_FALSE(list());
+}
+
+TEST_F(Proof, AnEventWhoseLastSegmentIsLostStillEndsThere) {
+  const Path first = record_two_events()[0];
+  fs::resize_file(first, fs::file_size(first) - 1);
+  EXPECT_EQ(open({.event = "last"}).clips().front().segment, number(100));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  EXPECT_THAT(holes({.event = "1"}), Not(IsEmpty()));
+}
+
+TEST_F(Proof, TheLastEventIsNotTheOneBeforeALostOne) {
+  for (const Path& chunk : record_two_events()) {
+    if (first_in_chunk(chunk) != number(0)) fs::remove(chunk);
+  }
+  EXPECT_THAT(holes({.event = "last"}), Not(IsEmpty()));
+}
+
+TEST_F(Proof, AnEventsFirstSegmentStandsInForALostNote) {
+  store(run(0, 50, 0));
+  end_at(number(49));
+  std::vector<Segment> final = run(100, 150, 0);
+  LonePast{read_notes(data).value(), number(49)}.link(final[0], 0);
+  store(final);
+  fs::remove(data / fmt::format("{:015}.end", number(49)));
+  EXPECT_EQ(open({.event = "last"}).clips().front().segment, number(100));
+}
+
+TEST_F(Proof, ALostBeginningIsAHoleAndAPrunedOneIsNot) {
+  const auto chunks = record_two_events();
+  fs::remove(chunks[0]);
+  EXPECT_THAT(holes(), ElementsAre(HasSubstr("its beginning is missing")));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  EXPECT_FALSE(list());
+  ASSERT_TRUE(prune_archive(data, 0));
+  EXPECT_THAT(holes(), IsEmpty());
+  EXPECT_THAT(open().remarks(), ElementsAre(HasSubstr("pruned")));
+  EXPECT_TRUE(list());
+}
+
+TEST_F(Proof, APruneMovesNeitherAnEventsNumberNorItsTimes) {
+  std::vector<Segment> unended = run(0, 10, 0);
+  for (Segment& segment : unended)
+    std::tie(segment.born, segment.id) = std::pair{segment.born - 1h, segment.id - 3'600'000};
+  store(unended);
+  store(run(0, 50, unended.back().id));
+  end_at(number(49));
+  store(run(100, 150, number(49)));
+  store(run(150, 250, number(149)));
+  ASSERT_TRUE(prune_archive(data, 0));
+  EXPECT_EQ(open({.event = "3"}).clips().front().segment, number(150));
+  EXPECT_FALSE(Recording::open(data, {.event = "1"}));
+  EXPECT_FALSE(Recording::open(data, {.event = "3", .from = "0:01"}));
+}
+
+TEST_F(Proof, ARangeOfNumbersAnswersForBothItsEdges) {
+  fs::remove(record_two_events()[1]);
+  EXPECT_THAT(holes({.segments = {number(0), number(105)}}), Not(IsEmpty()));
+  EXPECT_THAT(holes({.segments = {number(105), number(120)}}), Not(IsEmpty()));
+  EXPECT_FALSE(Recording::open(data, {.segments = {number(102), number(105)}}));
+  EXPECT_THAT(holes({.segments = {number(10), number(20)}}), IsEmpty());
+  EXPECT_THAT(holes({.segments = {number(110), number(300)}}), IsEmpty());
+}
+
+TEST_F(Proof, ALoneOriginsRestartNeedsNoWitnessButHeedsOne) {
+  for (const SegmentId told : {SegmentId{0}, number(49), number(80)}) {
+    fs::remove_all(data);
+    store(run(0, 50, 0));
+    std::vector<Segment> next = run(100, 150, 0);
+    LonePast{{}, number(49)}.link(next[0], told);
+    store(next);
+    EXPECT_EQ(holes().empty(), told != number(80));
+    EXPECT_EQ(open().remarks().empty(), told != 0);
+    EXPECT_FALSE(open().open_end());
+  }
+}
+
+TEST_F(Proof, WithPartnersTheEndIsStoredOrVouchedFor) {
+  store(run(0, 100, 0, 1));
+  EXPECT_TRUE(open().open_end());
+  EXPECT_FALSE(open({.to = "0:01"}).open_end());
+  {
+    const VouchFile vouch = VouchFile::open(data).value();
+    vouch.renew(host_now());
+    EXPECT_TRUE(open().open_end()) << "its server is frozen or cut off";
+    vouch.renew(host_now() + 1h);
+    EXPECT_FALSE(open().open_end());
+  }
+  EXPECT_TRUE(open().open_end()) << "its server is gone";
+  end_at(number(99, 1));
+  EXPECT_FALSE(open().open_end());
+
+  store(run(100, 150, number(99, 1), 2));
+  EXPECT_TRUE(open({.event = "last"}).open_end());
+  EXPECT_FALSE(open({.event = "1"}).open_end());
+  ASSERT_TRUE(mark_alone(data));
+  EXPECT_FALSE(open().open_end());
+}
+
+TEST_F(Proof, WhatOnlyEtcdKnowsOfIsAHoleUnlessTheNextTermHasAllItsMoments) {
+  for (const int resumes : {60, 62, 200}) {
+    fs::remove_all(data);
+    store(run(0, 60, 0, 1));
+    std::vector<Segment> next = run(resumes, 500, number(59, 1), 2);
+    next[0].joint = Joint::kExact;
+    next[0].known = {number(150, 1), kShowBegins + 150 * kFrameTime};
+    store(next);
+    EXPECT_EQ(holes().empty(), resumes == 60) << resumes;
+  }
+}
+
+// That folder was written by the program at commit 4699904: an event, and one that was killed.
+TEST_F(Proof, AnArchiveFromBeforeNotesAndJointsIsReadAndContinued) {
+  fs::copy(Path{MIXCAST_SOURCE_DIR} / "tests/recording/older_archive", data);
+  ASSERT_EQ(open().events().size(), 2);
+  EXPECT_THAT(holes(), IsEmpty());
+  const std::size_t clips = open().clips().size();
+
+  const HighWater water = Archive::open(data, disk)->high_water();
+  Segment next = run(0, 1, 0)[0];
+  std::tie(next.id, next.born) = std::pair{water.number + 1000, *water.time + 1s};
+  LonePast{read_notes(data).value(), water.number}.link(next, 0);
+  store({&next, 1});
+  EXPECT_EQ(open().clips().size(), clips + 1);
+  EXPECT_THAT(holes(), IsEmpty());
+  EXPECT_TRUE(list());
+
+  fs::remove(list_chunks(data)->at(1));
+  EXPECT_THAT(holes(), Contains(HasSubstr("are missing")));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
