@@ -18,9 +18,15 @@ void copy_folder(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
-std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const fs::path& data) {
-  const std::string exported = output_of(commands.archive("export", data)).value_or("");
-  std::istringstream listing(output_of(commands.archive("list", data)).value_or(""));
+std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const fs::path& data,
+                                                bool was_old) {
+  const auto output = [&](const char* verb) {
+    Command command = commands.archive(verb, data);
+    if (was_old) command.emplace_back("--accept-holes");  // What an old disk has lost is rightly named.
+    return output_of(command).value_or("");
+  };
+  const std::string exported = output("export");
+  std::istringstream listing(output("list"));
   Reader stream(as_bytes(exported));
   std::vector<ArchiveListing::Entry> entries;
   for (std::string line; std::getline(listing, line);) {
@@ -63,9 +69,11 @@ void Disks::end_run(Duration at, Disk next) {
 
 std::vector<ArchiveListing> Disks::list(const Commands& commands) const {
   std::vector<ArchiveListing> listings = runs_;
+  bool was_old = false;
   for (std::size_t run = 0; run < listings.size(); ++run) {
+    was_old = was_old || listings[run].disk_as_of != Duration::max();
     const fs::path folder = run + 1 < listings.size() ? run_path(run) : data();
-    if (fs::exists(folder)) listings[run].entries = read_archive(commands, folder);
+    if (fs::exists(folder)) listings[run].entries = read_archive(commands, folder, was_old);
   }
   return listings;
 }

@@ -9,7 +9,8 @@ namespace mixcast::lab {
 
 // What `mixcast archive` finds in a folder. An entry gets a fingerprint only if the listing and the exported
 // bytes agree.
-std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const std::filesystem::path& data);
+std::vector<ArchiveListing::Entry> read_archive(const Commands& commands, const std::filesystem::path& data,
+                                                bool was_old = false);
 
 // The origin's data folder through its restarts. A copy is set aside as each run ends, and read after the
 // event, so that checking takes no time from it.

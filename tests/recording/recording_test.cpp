@@ -83,7 +83,8 @@ TEST_F(Recorded, NamesDamageThatMayHoldAnExcerptsEnd) {
   store(term(1, 0, 100));
   store(term(2, 100, 200, number(1, 99)));
   std::filesystem::rename(list_chunks(folder)->back(), folder / fmt::format("{:015}.chunk", number(2, 0)));
-  EXPECT_THAT(open({.from = "0:02"}).holes(), ElementsAre(HasSubstr("cannot be read")));
+  EXPECT_THAT(open({.from = "0:02"}).holes(),
+              ElementsAre(HasSubstr("cannot be read"), HasSubstr("its end is missing")));
   EXPECT_THAT(open({.to = "0:01"}).holes(), IsEmpty());
 }
 

@@ -2,6 +2,7 @@
 
 #include "archive/archive.h"
 #include "archive/incomplete.h"
+#include "archive/notes.h"
 #include "tests/support/footage.h"
 #include "tests/system/program.h"
 
@@ -47,9 +48,16 @@ TEST_F(Exporting, FailsWhileTheArchiveIsMarkedAsIncomplete) {
   EXPECT_THAT(exported->errors(), HasSubstr("still catching up"));
 }
 
+TEST_F(Exporting, WritesAllThereIsAndFailsIfAPartnerMayHaveGoneOn) {
+  store(1, 0, 50);
+  EXPECT_EQ(run(), 1);
+  EXPECT_THAT(exported->errors(), HasSubstr("a partner may have published more"));
+  EXPECT_TRUE(exported->output() == show.frames(0, 50));
+}
+
 TEST_F(Exporting, SaysHowToGetAReplacedVersion) {
   const SegmentId last = store(1, 0, 100);
-  store(2, 50, 150, last - 50);
+  ASSERT_TRUE(write_note(data, NoteKind::kEnd, store(2, 50, 150, last - 50)));
   const std::string numbers = fmt::format("{}-{}", last - 49, last);
   EXPECT_EQ(run(), 0);
   EXPECT_THAT(exported->errors(), HasSubstr("--segments " + numbers));

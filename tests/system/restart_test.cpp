@@ -1,6 +1,8 @@
 #include <csignal>
 
 #include "archive/archive_chunk.h"
+#include "archive/high_water.h"
+#include "archive/notes.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
 
@@ -16,7 +18,8 @@ bool says(const Program& program, std::string_view words) {
 class OriginRestart : public Stage {
  protected:
   // `meanwhile` happens while the origin is down.
-  void restart(const std::function<void()>& meanwhile, const lab::Command& wrapper = {}) {
+  void restart(const std::function<void()>& meanwhile, const lab::Command& wrapper = {},
+               int list_status = 0) {
     Program& viewer = start_viewer();
     ASSERT_TRUE(plays(viewer, 10));
     first.signal(SIGKILL);
@@ -33,7 +36,7 @@ class OriginRestart : public Stage {
     EXPECT_EQ(viewer.wait(), 0);
     EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
     expect_exact(viewer, viewer.output());
-    expect_archived(second);
+    expect_archived(second, list_status);
   }
 
   Program& first = start_origin();
@@ -47,13 +50,46 @@ TEST_F(OriginRestart, WithItsDisk) {
 TEST_F(OriginRestart, WithAnOldDisk) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   fs::copy(data, scratch / "old");
-  restart([&] {
-    fs::remove_all(data);
-    fs::rename(scratch / "old", data);
-  });
+  restart(
+      [&] {
+        fs::remove_all(data);
+        fs::rename(scratch / "old", data);
+      },
+      {}, 1);
   Program exported{{"archive", "export", "--data", data}};
-  EXPECT_EQ(exported.wait(), 0);
+  EXPECT_EQ(exported.wait(), 1);
   EXPECT_TRUE(says(exported, "are missing")) << exported.errors();
+  Program accepted{{"archive", "export", "--data", data, "--accept-holes"}};
+  EXPECT_EQ(accepted.wait(), 0);
+  EXPECT_TRUE(says(accepted, "are missing")) << accepted.errors();
+  EXPECT_TRUE(exported.output() == accepted.output());
+}
+
+TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkATrackerKnowsWhatIsMissing) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  fs::copy(data, scratch / "old");
+  fs::copy(scratch / "key.used", scratch / "old.used");
+  run_for(2s);
+  restart(
+      [&] {
+        fs::remove_all(data);
+        fs::rename(scratch / "old", data);
+        fs::rename(scratch / "old.used", scratch / "key.used");
+      },
+      {}, 1);
+  Program exported{{"archive", "export", "--data", data}};
+  EXPECT_EQ(exported.wait(), 1);
+  EXPECT_TRUE(says(exported, "are missing")) << exported.errors();
+}
+
+TEST_F(OriginRestart, ThatEndsTheEventWithoutPublishingStillEndsIt) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGTERM);
+  ASSERT_EQ(first.wait(), 0);
+  Program& second = start_origin();
+  end_input();
+  ASSERT_EQ(second.wait(), 0);
+  EXPECT_EQ(read_notes(data)->last_end(), read_high_water(data)->number);
 }
 
 TEST_F(OriginRestart, WithAnEmptyDiskAndAFreshTracker) {

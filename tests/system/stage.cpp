@@ -140,10 +140,10 @@ void Stage::expect_exact(const Program& viewer, const Bytes& output) const {
   EXPECT_TRUE(rest.empty());
 }
 
-void Stage::expect_archived(const Program& origin) const {
+void Stage::expect_archived(const Program& origin, int list_status) const {
   std::vector<Json> lines = origin.events("published");
   Program list{{"archive", "list", "--data", data}};
-  ASSERT_EQ(list.wait(), 0) << list.errors();
+  ASSERT_EQ(list.wait(), list_status) << list.errors();
   for (Json& line : lines) line.erase("event");
   EXPECT_FALSE(lines.empty());
   EXPECT_THAT(parse_lines(list.text()), ::testing::IsSupersetOf(lines));

@@ -36,7 +36,7 @@ class Stage : public ::testing::Test {
   // Promises 1 and 2, but for the age.
   void expect_exact(const Program& viewer, const Bytes& output) const;
   // Promise 5.
-  void expect_archived(const Program& origin) const;
+  void expect_archived(const Program& origin, int list_status = 0) const;
 
   Scratch scratch;
   const Path data = scratch / "data";
