@@ -25,8 +25,10 @@ struct Retention {
 
 // How many of the oldest chunks are not needed to keep the newest `keep_bytes`. The newest always stays.
 [[nodiscard]] std::size_t prunable(std::span<const ChunkFile> oldest_first, std::uint64_t keep_bytes);
-// Removes those.
-Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes);
+// An open chunk has zeros ahead of its records. A writer allows for them, and so need read nothing.
+enum class Zeros { kCount, kLeaveOut };
+// Removes the chunks that are prunable.
+Result<> prune_archive(const Path& folder, std::uint64_t keep_bytes, Zeros zeros = Zeros::kCount);
 
 // What the chunks take on the disk.
 [[nodiscard]] std::uint64_t archive_bytes(const Path& folder);

@@ -160,7 +160,8 @@ void add_archive_command(CLI::App& app) {
       ->type_name("N")
       ->check(CLI::Range(0, 1'000'000'000).description(""))
       ->required();
-  set_action(prune, [flags] { return prune_archive(flags->data, flags->keep_mb * 1'000'000); });
+  set_action(prune,
+             [flags] { return prune_archive(flags->data, flags->keep_mb * 1'000'000, Zeros::kLeaveOut); });
 }
 
 void add_config_command(CLI::App& app) {

@@ -64,6 +64,16 @@ TEST_F(ServersFiles, TwoRolesThatDifferNeedTheFlag) {
   EXPECT_EQ(list_chunks(usual)->size(), 1);
 }
 
+TEST_F(ServersFiles, PruningBesideTheServerKeepsAllThatItSays) {
+  const Path data = scratch / "running";
+  ASSERT_TRUE(Archive::open(data, disk)->commit(std::array{noise_segment(1, 400'000)}));
+  ASSERT_TRUE(Archive::open(data, disk)->commit(std::array{noise_segment(2, 400'000)}));
+  Archive running = Archive::open(data, disk).value();
+  ASSERT_TRUE(running.commit(std::array{noise_segment(3, 700'000)}));
+  EXPECT_EQ(run("MIXCAST_DATA", data, {"archive", "prune", "--keep-mb", "1"}), 0);
+  EXPECT_EQ(list_chunks(data)->size(), 2);
+}
+
 TEST_F(ServersFiles, TheKeyIsFoundLikewise) {
   ASSERT_TRUE(create_key_file(other / "event.key"));
   EXPECT_EQ(run("MIXCAST_DATA", other, {"ticket"}), 0);
