@@ -28,6 +28,7 @@ struct OriginOptions {
   std::function<void(const Segment&)> on_published;
   std::function<void(const std::string&)> on_warning;      // It is logged in any case.
   std::function<void(const std::string&)> on_news;         // So is this.
+  std::function<void()> on_ended;                          // The event's end is stored.
   std::function<bool()> end_requested;                     // By the organizer, for the partners.
   std::function<standby::Request()> take_request;          // Likewise.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.

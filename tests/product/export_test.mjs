@@ -4,7 +4,7 @@ import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { MIXCAST, Show } from "./harness.mjs";
+import { MIXCAST, Show, until } from "./harness.mjs";
 
 const SOURCES = "-f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine=r=48000";
 
@@ -67,6 +67,18 @@ test("a packet that is lost from the sound costs only a moment of it", () =>
     assert.match(await exportTo(show, "all.mp4"), /^0 .*sound that was cut short is left out/);
     assert.equal((await timesOf(show, "all.mp4", "v")).length, 90);
     assert.ok((await timesOf(show, "all.mp4", "a")).length > (2.5 * 48000) / 1024);
+  }));
+
+test("a stop just after End says that the event has ended only if the archive does", () =>
+  Show.of(async (show) => {
+    assert.equal(await show.ffmpeg(`${SOURCES} -c:v libx264 -g 30 -pix_fmt yuv420p -c:a aac -t 1 0.ts`).exited, 0);
+    const origin = await show.broadcast("--input", "-", "--delay-ms", 100);
+    origin.child.stdin.write(readFileSync(join(show.folder, "0.ts")));
+    const has = (extension) => readdirSync(show.data).some((name) => name.endsWith(extension));
+    await until("it has stored something", () => has(".chunk"));
+    await show.endEvent();
+    assert.equal(await origin.stop(), 0);
+    assert.match(origin.err, has(".end") ? /the event has ended/ : /the event is NOT ended/);
   }));
 
 test("the empty key that a first start leaves on a full disk does not block the next", () =>

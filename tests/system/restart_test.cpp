@@ -3,6 +3,7 @@
 #include "archive/archive_chunk.h"
 #include "archive/high_water.h"
 #include "archive/notes.h"
+#include "tests/support/known_issue.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
 
@@ -80,6 +81,29 @@ TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkATrackerKnowsWhatIsMissing) {
   Program exported{{"archive", "export", "--data", data}};
   EXPECT_EQ(exported.wait(), 1);
   EXPECT_TRUE(says(exported, "are missing")) << exported.errors();
+}
+
+TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkAViewerKnowsWhatIsMissing) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGTERM);
+  ASSERT_TRUE(first.wait());
+  fs::copy(scratch / "key.used", scratch / "old.used");
+  fs::copy(data, scratch / "old");
+  Program& lost = start_origin();
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 10));
+  lost.signal(SIGKILL);
+  ASSERT_TRUE(lost.wait());
+  tracker.reset();
+  fs::remove_all(data);
+  fs::rename(scratch / "old", data);
+  fs::rename(scratch / "old.used", scratch / "key.used");
+
+  Program& second = start_origin();
+  ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
+  Program exported{{"archive", "export", "--data", data}};
+  const auto status = exported.wait();
+  known_issue([&] { EXPECT_EQ(status, 1); });
 }
 
 TEST_F(OriginRestart, ThatEndsTheEventWithoutPublishingStillEndsIt) {
