@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -23,8 +25,11 @@ class Client {
     std::string body;
   };
 
-  // `url` is http:// or https://HOST:PORT.
-  static Result<Client> open(const std::string& url, const ClientTls& tls);
+  // A name's addresses, as text. It may block for long.
+  using Lookup = std::function<std::vector<std::string>(const std::string& name)>;
+
+  // `url` is http:// or https://HOST:PORT. Without `lookup`, the system looks names up.
+  static Result<Client> open(const std::string& url, const ClientTls& tls, Lookup lookup = {});
   Client(Client&&) noexcept;
   ~Client();
 
