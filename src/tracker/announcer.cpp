@@ -15,6 +15,8 @@ constexpr Duration kWaitIfKnown = 30ms;
 constexpr Duration kWaitIfUnknown = 250ms;
 constexpr Duration kTrackerSilence = 4 * kAnnounceInterval;
 constexpr Duration kStaleTestimony = 1min;
+// Viewers of an earlier run call again within this time, and tell its clock.
+constexpr Duration kWaitForViewers = 2s;
 constexpr Duration kFirstWarning = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kAudienceGoesStale = 2s;
@@ -267,6 +269,7 @@ void Announcer::try_to_start(Instant now) {
   if (!appointment_ && !testimonies.empty() && testimonies.size() < sessions_.size() && now < decide_at_)
     return;
   decide_at_ = kNever;
+  if (awaits_viewers(now)) return;
   if (testimonies.empty() && now >= hearing_until_) {
     if (const auto told = last_resort_.testimony(now, config_.last_stored.has_value()))
       testimonies.push_back(*told);
@@ -281,6 +284,16 @@ void Announcer::try_to_start(Instant now) {
   for (const Testimony& each : testimonies)
     highest_term_ = std::max(highest_term_, each.beacon ? each.beacon->term : 0);
   begin_run(now, *start, first_number(*start, now - created_, testimonies, own) + lead_of(highest_term_));
+}
+
+// Our own tracker reads our own wall clock, and so does not confirm it.
+bool Announcer::awaits_viewers(Instant now) const {
+  if (appointment_ || config_.key_is_new || !config_.own_tracker || now - created_ >= kWaitForViewers)
+    return false;
+  return std::ranges::none_of(sessions_, [&](const Session& each) {
+    return each.testimony && (each.address != config_.own_tracker || each.testimony->running_clock ||
+                              each.testimony->retold_clock);
+  });
 }
 
 void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment) {
@@ -307,14 +320,14 @@ void Announcer::watch_for_rival(Instant now, Instant sent, const Status& status)
                           rival_.to_string(), superseded ? "that one until it stops" : "this one"));
   }
   // Every tracker gets time to say that it still hears the other.
-  if (superseded && !beacon_->beacon.end &&
+  if ((superseded || has_lost()) && !beacon_->beacon.end &&
       now - std::max(*superseded_since_, rival_heard_) > kTrackerSilence)
     take_audience_back(now, sent, status);
 }
 
 // The other run's clock may be ahead of ours. Its numbers are behind that clock.
 void Announcer::take_audience_back(Instant now, Instant sent, const Status& status) {
-  const Beacon& other = status.beacon->beacon;
+  const Beacon& other = (status.beacon ? *status.beacon : *beacon_).beacon;
   const EventTime proved = std::max(event_time(now), proved_by(other));
   const EventTime retold = std::min(status.retold_clock.value_or(EventTime{}), proved + kMostHearsay);
   const EventTime start = std::max(proved, status.running_clock.value_or(retold) + (now - sent)) + 1ms;

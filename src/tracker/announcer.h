@@ -27,6 +27,7 @@ struct AnnouncerConfig {
   std::optional<Key> ticket_issuer;      // Watching needs a ticket that this key has signed,
   bool own_tickets = false;              // or else one from ticket::own_issuer().
   Rate net_cap;                          // See Claim.
+  std::optional<Address> own_tracker;    // The one that shares this host, and so its wall clock.
 };
 
 // The outcome of an election.
@@ -73,6 +74,8 @@ class Announcer {
 
   // Known once it is safe to publish.
   [[nodiscard]] std::optional<SegmentId> first_segment() const;
+  // Whether viewers are sent to a rival's later run. Our numbers would run into its, so none may be used.
+  [[nodiscard]] bool has_lost() const { return superseded_since_ && !appointment_; }
   // The event clock, or before the run what it would begin with if it were appointed now.
   [[nodiscard]] std::optional<EventTime> read_clock(Instant now) const;
   // When the latest announcement left that a tracker answered, other than the one at `own`.
@@ -112,6 +115,7 @@ class Announcer {
                                    const tracking::Status& status);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
   void try_to_start(Instant now);
+  [[nodiscard]] bool awaits_viewers(Instant now) const;
   [[nodiscard]] std::vector<tracking::Testimony> recent_testimonies() const;
   [[nodiscard]] tracking::OwnKnowledge own_knowledge(Instant now) const;
   void watch_for_rival(Instant now, Instant sent, const tracking::Status& status);

@@ -85,7 +85,8 @@ void World::restart_origin(Host& host, OriginOptions options) {
                                .last_stored = options.last_stored,
                                .key_is_new = options.key_is_new,
                                .own_tickets = options.tickets,
-                               .net_cap = options.net_cap};
+                               .net_cap = options.net_cap,
+                               .own_tracker = options.own_tracker};
   call(host, [&](Instant now) {
     host.origin = std::make_unique<Announcer>(now, real_crypto(), config, host.contact.id, next_seed());
   });

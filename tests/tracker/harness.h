@@ -60,6 +60,7 @@ struct OriginOptions {
   bool key_is_new = false;
   bool tickets = false;
   Rate net_cap;
+  std::optional<Address> own_tracker;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

@@ -351,6 +351,36 @@ TEST(Rivals, TheFirstNamesTheOtherAndTakesItsAudienceBackWhenThatHasGone) {
   EXPECT_FALSE(first.origin->rival(world.clock_of(first)));
 }
 
+TEST(Rivals, TheFirstUsesNoNumberUntilTheOtherHasGoneEvenIfTheTrackersForgetThatOne) {
+  World world;
+  const Host& first = world.start_event();
+  Host& second = world.start_event();
+  world.run_for(1s);
+  EXPECT_TRUE(first.origin->has_lost());
+  EXPECT_FALSE(second.origin->has_lost());
+
+  const EventTime last_birth = world.event_time(second);
+  world.kill(second);
+  world.restart_trackers();
+  world.run_for(3s);
+  EXPECT_FALSE(first.origin->has_lost());
+  EXPECT_GT(first.origin->first_segment(), last_birth.time_since_epoch() / 1ms);
+}
+
+TEST(NewMachine, ItsSlowClockIsNotConfirmedByItsOwnTrackerWhileViewersKnowBetter) {
+  World world{1};
+  Host& origin = world.start_event();
+  const auto audience = world.add_audience(3);
+  world.run_for(10s);
+  const EventTime last_birth = world.event_time(origin);
+  world.restart_tracker(0, -60s);
+  world.restart_origin(origin, {.wall_clock_error = -60s, .own_tracker = world.tracker(0).contact.address});
+  world.run_for(400ms);
+  for (Host* viewer : audience) world.call(*viewer, [&](Instant now) { viewer->viewer->check_origin(now); });
+  time_to_ready(world, origin);
+  EXPECT_GT(origin.origin->first_segment(), last_birth.time_since_epoch() / 1ms);
+}
+
 TEST(End, AnEarlyViewerOfTheNextEventWaitsForIt) {
   World world;
   Host& origin = world.start_event();
