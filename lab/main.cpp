@@ -126,6 +126,7 @@ CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
   command.add_option("--count", options.count, "How many; a single one is told in full")
       ->check(CLI::PositiveNumber);
   command.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
+  command.add_flag("--harsh", options.harsh, "Also disks that hang, and inputs that are up to 7 s late");
   return command;
 }
 

@@ -15,7 +15,7 @@ T one_of(Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.below(choices.size())];
 }
 
-Setup draw_setup(Random& random, Sabotage sabotage) {
+Setup draw_setup(Random& random, Sabotage sabotage, bool harsh) {
   Setup setup{.seed = random.next(),
               .servers = random.chance(0.2) ? 3 : 2,
               .own_trackers = random.chance(0.5),
@@ -25,6 +25,7 @@ Setup draw_setup(Random& random, Sabotage sabotage) {
               .copy_rate = Rate::kbps(one_of(random, {600, 2000})),
               .sabotage = sabotage};
   for (Duration& lag : setup.input_lag) lag = one_of<Duration>(random, {0ms, 0ms, 80ms, 300ms, 2s});
+  for (Duration& lag : setup.input_lag) lag = harsh ? one_of<Duration>(random, {lag, lag, 4s, 7s}) : lag;
   return setup;
 }
 
@@ -42,6 +43,12 @@ class Nemesis {
                                     &Nemesis::cut, &Nemesis::cut, &Nemesis::cut, &Nemesis::starve,
                                     &Nemesis::fill_disk, &Nemesis::hurt_etcd, &Nemesis::restore_etcd,
                                     &Nemesis::hand_over, &Nemesis::hand_over, &Nemesis::back_up}))();
+  }
+
+  void hang_disk() {
+    span_ = random_.between(100ms, kLongestFault);
+    host_ = pick_server();
+    raise(stage_.machine(host_).hung, fmt::format("server {}'s disk hangs", host_));
   }
 
   // As systemd would.
@@ -137,9 +144,9 @@ class Nemesis {
 
 }  // namespace
 
-std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage) {
+std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage, bool harsh) {
   Random random{seed};
-  auto stage = std::make_unique<Stage>(draw_setup(random, sabotage));
+  auto stage = std::make_unique<Stage>(draw_setup(random, sabotage, harsh));
   const Setup& setup = stage->setup;
   stage->log(fmt::format(
       "{} servers, own trackers: {}, even if unfit: {}, latency {} ms, inputs {}, {} and {} ms late",
@@ -152,7 +159,7 @@ std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage) {
   while (stage->agenda.now() < kStart + kTroubles) {
     stage->run_for(random.chance(0.3) ? random.between(0ms, 600ms) : random.between(0ms, longest_gap));
     nemesis.restart_quitters();
-    nemesis.strike();
+    harsh&& random.chance(0.15) ? nemesis.hang_disk() : nemesis.strike();
   }
   stage->run_for(kLongestFault + 1s);
   nemesis.restart_quitters();
@@ -167,7 +174,7 @@ int run_campaign(const CampaignOptions& options) {
   std::size_t terms = 0, published = 0, destroyed = 0;
   const auto work = [&] {
     for (int index = next++; index < options.count; index = next++) {
-      const auto stage = run_schedule(options.seed + index);
+      const auto stage = run_schedule(options.seed + index, Sabotage::kNone, options.harsh);
       const std::lock_guard lock{mutex};
       for (const std::string& line : stage->diary()) {
         if (options.count == 1) fmt::print("{}\n", line);

@@ -69,7 +69,10 @@ Server::Outbox Server::turn(Instant now) {
   }
 
   if (shared_port_) partnership_.note_viewer_reached(shared_port_->tracker().viewer_reached());
-  if (inbox.reaches_viewers && state().acts()) partnership_.note_viewer_reached(now);  // As its neighbors.
+  // As its neighbors, whose links outlast a silence by some seconds.
+  if (inbox.reaches_viewers && state().acts()) neighbor_heard_ = now;
+  if (state().acts() && now - neighbor_heard_ < tuning::kLinkTimeout)
+    partnership_.note_neighbors(now, neighbor_heard_);
   feed(now);
   for (standby::Input& input : std::exchange(inbox.inputs, {}))
     partnership_.member().handle(now, std::move(input));
@@ -78,6 +81,7 @@ Server::Outbox Server::turn(Instant now) {
   while (auto output = partnership_.member().poll(now)) outbox.outputs.push_back(std::move(*output));
   while (auto news = partnership_.poll_news()) outbox.news.push_back(std::move(*news));
   if (partnership_.take_renewal(now)) {
+    gatherer_ = {};
     config_.event.wall_clock = wall_clock_at(now);
     origin_.emplace(now, stand_in_crypto(), config_, next_seed());
   }

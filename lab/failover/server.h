@@ -56,6 +56,7 @@ class Server {
   Gatherer gatherer_;
   SegmentId last_numbered_;
   int storing_ = 0;
+  Instant neighbor_heard_ = kLongAgo;
 };
 
 // The key that all of a simulation's servers have.

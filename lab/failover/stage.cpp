@@ -48,6 +48,7 @@ void Stage::kill(Host host) {
   machines_[host].server.reset();
   machines_[host].disk.vouched_until = kLongAgo;
   ++pasts_[host].life;
+  pasts_[host].disk_work.clear();
   streams_.close_all(host);
 }
 
@@ -89,6 +90,11 @@ void Stage::step() {
   turn_audience();
   for (Host host = 0; host < setup.servers; ++host) {
     encode(host);
+    for (auto& work = pasts_[host].disk_work; machines_[host].hung == 0 && !work.empty();) {
+      const auto action = std::move(work.front());
+      work.pop_front();
+      action(machines_[host]);
+    }
     if (machines_[host].server && machines_[host].frozen == 0) turn(host);
     watch(host);
   }
@@ -166,7 +172,7 @@ void Stage::turn_audience() {
 
 void Stage::store(Host host, Segment segment) {
   const Term term = machines_[host].server->state().term;
-  for_process(host, setup.disk_time, [=, this, segment = std::move(segment)](Machine& machine) {
+  on_disk(host, [=, this, segment = std::move(segment)](Machine& machine) {
     if (machine.full > 0) {
       machine.gave_up = true;
       return kill(host);
@@ -204,7 +210,7 @@ void Stage::carry_out(Host host, const standby::Read& read) {
 }
 
 void Stage::carry_out(Host host, standby::Write write) {
-  for_process(host, setup.disk_time, [=, this, write = std::move(write)](Machine& machine) mutable {
+  on_disk(host, [=, this, write = std::move(write)](Machine& machine) mutable {
     for (Segment& copy : write.copies) {
       copy.dealing.reset();
       const bool dropped = setup.sabotage == Sabotage::kDiskDropsCopies && random_.chance(0.01);
@@ -218,24 +224,30 @@ void Stage::carry_out(Host host, standby::Write write) {
 }
 
 void Stage::carry_out(Host host, const standby::Note& note) {
-  for_process(host, setup.disk_time, [=](Machine& machine) {
+  on_disk(host, [=](Machine& machine) {
     machine.disk.notes.add(note.kind, note.number);
     machine.server->inbox.inputs.emplace_back(standby::WasNoted{note});
   });
 }
 
 void Stage::carry_out(Host host, const standby::Mark& mark) {
-  for_process(
-      host, setup.disk_time, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
-        log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));
-        machine.disk.incomplete = incomplete && setup.sabotage != Sabotage::kDiskDropsMarks;
-        machine.server->inbox.inputs.emplace_back(standby::WasMarked{});
-      });
+  on_disk(host, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
+    log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));
+    machine.disk.incomplete = incomplete && setup.sabotage != Sabotage::kDiskDropsMarks;
+    machine.server->inbox.inputs.emplace_back(standby::WasMarked{});
+  });
 }
 
 void Stage::for_process(Host host, Duration delay, std::function<void(Machine&)> action) {
   agenda.after(delay, [=, this, life = pasts_[host].life, action = std::move(action)] {
     if (pasts_[host].life == life) action(machines_[host]);
+  });
+}
+
+void Stage::on_disk(Host host, std::function<void(Machine&)> action) {
+  for_process(host, setup.disk_time, [=, this](Machine& machine) {
+    if (machine.hung == 0 && pasts_[host].disk_work.empty()) return action(machine);
+    pasts_[host].disk_work.push_back(action);
   });
 }
 

@@ -16,6 +16,7 @@ class Stage {
     int frozen = 0;
     int unfed = 0;
     int full = 0;
+    int hung = 0;          // Its disk finishes nothing meanwhile.
     bool gave_up = false;  // Its process ended by itself, on a full disk.
   };
 
@@ -53,6 +54,7 @@ class Stage {
     bool awaits_keyframe = false;
     int next_frame = 0;
     Term term = 0;
+    std::deque<std::function<void(Machine&)>> disk_work;
     Instant had_room = kLongAgo;
     Instant ordered = kLongAgo;
     std::array<Instant, kMostServers> in_touch_since{};
@@ -75,6 +77,8 @@ class Stage {
   void carry_out(Host host, const standby::Mark& mark);
   // After `delay`, unless that process has ended by then.
   void for_process(Host host, Duration delay, std::function<void(Machine&)> action);
+  // The same for work that syncs, in the order in which it was given.
+  void on_disk(Host host, std::function<void(Machine&)> action);
   void answer(Host host, Duration delay, standby::Input input);
 
   Random random_;

@@ -94,8 +94,8 @@ struct Etcd {
   std::map<Term, SegmentId> alone_from;  // As last written in each term, even if it has been forgotten since.
 
   standby::Record serve(const standby::EtcdCall& call) {
-    if (call.swap && call.swap->revision == record.revision) {
-      record = *call.swap;
+    if (call.swap.revision == record.revision) {
+      record = call.swap;
       ++record.revision;
       alone_from[record.term] = record.alone_from;
     }

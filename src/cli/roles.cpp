@@ -37,6 +37,8 @@ Result<> check_origin(OriginFlags& flags) {
 Result<> start_origin(OriginFlags& flags, const Report& report) {
   // Before the router is asked: a start that is refused would close the port of the one that runs.
   if (const auto port = UdpSocket::bind(flags.options.listen); !port) return fail("{}", port.error());
+  flags.options.standby.partners =
+      standby::others_among(flags.options.standby.partners, flags.options.listen);
   OriginGauge gauge{flags.options, flags.config};
   const auto mapper = map_port(flags.port_mapping, flags.options.listen, flags.config.event.trackers);
   flags.options.on_published = [&](const Segment& segment) { gauge.note(host_now(), segment); };

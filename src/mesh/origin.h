@@ -76,6 +76,7 @@ class Origin final : public Node {
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] OriginStats stats() const;
   [[nodiscard]] bool has_neighbors() const { return neighbors_.size() > 0; }
+  [[nodiscard]] Instant neighbor_heard() const { return neighbors_.heard(); }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:

@@ -149,6 +149,7 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
   if (standby_ && !standby_->acting) {
     if (standby_->no_fit_server) return standby_->no_fit_server;
     if (standby_->no_failover) return "there is no failover: " + *standby_->no_failover;
+    if (standby_->not_ready) return standby_->not_ready;
     return unless(standby_->partner_acts, "no origin has been elected");
   }
   if (standby_ && standby_->withheld) return standby_->withheld;

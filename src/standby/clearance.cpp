@@ -28,6 +28,7 @@ bool could_confirm(const Partner& partner) {
 }
 
 void Clearance::begin_term(SegmentId alone_from) {
+  waiting_.clear();
   alone_from_ = alone_from;
   granted_ = alone_from != 0;
   kept_up_since_ = kNever;

@@ -19,6 +19,13 @@ struct Fitness {
   bool input_is_seamless = false;  // It reaches back to the newest segment on disk.
   Term highest_term = 0;           // That its disk or the trackers know of.
   Progress stored;
+  bool inside_event = false;  // Its disk ends there.
+  bool disk_hangs = false;
+  bool wants_end = false;
+  Instant reached_viewers = kLongAgo;  // As `reached_audience`, but trackers do not count.
+  bool lost_viewers = false;
+  // It has no tracker of its own for viewers to call, but the trackers count some.
+  bool has_viewers_elsewhere = false;
 };
 
 struct Takeover {
@@ -58,6 +65,12 @@ class Election {
   [[nodiscard]] const Clearance& clearance() const { return clearance_; }
   // The term whose segments it may confirm, or 0.
   [[nodiscard]] Term confirmed_term() const;
+  // Whether etcd says that the organizer has ended the event since this member started.
+  [[nodiscard]] bool end_is_in_etcd() const { return end_is_in_etcd_; }
+  // Whether it heard of that only from etcd, and so may hold input from after the end.
+  [[nodiscard]] bool missed_end() const { return missed_end_; }
+  // For one that acts: whether no partner can miss the organizer's end, so that it may be announced.
+  [[nodiscard]] bool end_is_safe() const { return end_is_safe_; }
   // Whether it may soon have to stand, since the acting origin has gone quiet.
   [[nodiscard]] bool misses_holder() const { return misses_holder_; }
   // Whether nobody acts because it waits for a partner with more input to catch up.
@@ -74,9 +87,11 @@ class Election {
 
   void observe(const View& view);
   [[nodiscard]] Flaw find_flaw(const View& view) const;
+  [[nodiscard]] bool is_fit(const Fitness& fitness) const;
   void stand_by(const View& view);
   void watch_holder(const View& view, const Partner* holder);
   [[nodiscard]] bool should_replace(const View& view, const Partner& holder) const;
+  [[nodiscard]] bool has_its_viewers(const View& view, const State& holder) const;
   [[nodiscard]] bool should_fill_vacancy(const View& view) const;
   [[nodiscard]] Duration head_start_of_others(const View& view) const;
   [[nodiscard]] bool partner_has_more_input(const View& view) const;
@@ -86,6 +101,7 @@ class Election {
   void await_predecessor(const View& view);
   [[nodiscard]] bool lacks_what_others_confirmed(const View& view) const;
   void act(const View& view);
+  void secure_end(const View& view);
   void propose(const View& view, Term term, SegmentId alone_from);
   [[nodiscard]] bool asked(Instant now, Request request) const {
     return request_ == request && now < asked_until_;
@@ -107,7 +123,14 @@ class Election {
   Instant audience_since_ = kNever;
   Instant partner_behind_ = kLongAgo;  // When one was last seen catching up.
   Instant stored_at_ = kLongAgo;       // When our disk last got a newer segment.
+  Instant viewers_since_ = kNever;
   bool gives_way_ = false;
+  bool knows_past_ = false;
+
+  bool saw_event_run_ = false;  // In the record. Otherwise an end there is an earlier event's.
+  bool end_is_in_etcd_ = false;
+  bool missed_end_ = false;
+  bool end_is_safe_ = false;
 
   // Of the holder of the highest term.
   Instant watching_since_;  // Silence before this says nothing of it.

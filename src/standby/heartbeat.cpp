@@ -21,12 +21,14 @@ void write_state(Writer& out, const State& state) {
   out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
   out.u32(state.input_span / 1ms);
   out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2 |
-         int{state.receipt.level} << 3 | int{state.withholds} << 4);
+         int{state.receipt.level} << 3 | int{state.withholds} << 4 | int{state.has_input} << 5);
   out.u64(static_cast<std::uint64_t>(state.successor));
   out.u32(state.receipt.term);
   out.u48(state.receipt.first);
   out.u48(state.receipt.last);
   out.u48(state.receipt.taken);
+  out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
+  out.u32(state.acting_term);
 }
 
 State read_state(Reader& in) {
@@ -45,9 +47,12 @@ State read_state(Reader& in) {
   state.wants_end = (flags & 2) != 0;
   state.wants_office = (flags & 4) != 0;
   state.withholds = (flags & 16) != 0;
+  state.has_input = (flags & 32) != 0;
   state.successor = MemberId{in.u64()};
   state.receipt = {in.u32(), in.u48(), in.u48(), in.u48(), (flags & 8) != 0};
-  if (state.role > Role::kEnded || state.flaw > Flaw::kNoCopies || state.highest_term >= kLastTerm)
+  state.viewer_silence = in.u16() * 1ms;
+  state.acting_term = in.u32();
+  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || state.highest_term >= kLastTerm)
     in.reject();
   return state;
 }

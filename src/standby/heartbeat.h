@@ -19,12 +19,14 @@ enum class Role : std::uint8_t {
 enum class Flaw : std::uint8_t {
   kNone,
   kNoEtcd,
-  kNoRoom,      // On its disk.
+  kNoRoom,      // On its disk, or that hangs.
   kBehind,      // It lacks some of the recording, and could not make that good from its own input.
   kNoClock,     // No tracker has told it the event's.
   kOutOfReach,  // Neither a viewer nor a tracker on another host has answered it lately.
   kNoInput,
-  kNoCopies,  // The acting origin's segments do not reach its disk as they are published.
+  kNoCopies,     // The acting origin's segments do not reach its disk as they are published.
+  kUnknownPast,  // Its disk ends inside an event, and neither etcd nor a partner says how far that has come.
+  kLostViewers,  // It acts, and all its neighbors have fallen silent.
 };
 
 // What a member confirms to the acting origin. See Clearance.
@@ -50,13 +52,16 @@ struct State {
   Term rank = 0;
   Progress stored;  // On its disk.
   Duration input_silence{};
-  Duration input_span{};      // How far back its reserve reaches without a break.
+  Duration input_span{};  // How far back its reserve reaches without a break.
+  bool has_input = false;
   bool incomplete = false;    // Its archive is marked so.
-  bool wants_end = false;     // The organizer has ended the event here.
+  bool wants_end = false;     // The organizer has ended the event, here or at a partner.
   bool wants_office = false;  // The organizer has asked for a handover here.
   bool withholds = false;     // It acts, but has neither a partner's receipt nor leave to do without.
   MemberId successor{};       // It asks this one to take over.
   Receipt receipt;
+  Duration viewer_silence{};  // Since a neighbor, or a caller of its own tracker, last answered it.
+  Term acting_term = 0;       // Its own if it acts, or else that of a partner which it hears acting.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

@@ -66,7 +66,15 @@ void Member::advance(Instant now, const Health& health) {
                      .input_span = span,
                      .input_is_seamless = span > 0s && health.cover.from <= copier_.shelf().stored().born,
                      .highest_term = health.highest_term,
-                     .stored = copier_.shelf().stored()});
+                     .stored = copier_.shelf().stored(),
+                     .inside_event = copier_.shelf().inside_event(),
+                     .disk_hangs = health.disk_hangs,
+                     .wants_end = wants_end_,
+                     .reached_viewers = health.reached_viewers,
+                     .lost_viewers = health.lost_viewers,
+                     .has_viewers_elsewhere = health.has_viewers_elsewhere});
+  const auto wishes_end = [](const Partner& each) { return each.heard_before_end && each.state.wants_end; };
+  if (election_.end_is_in_etcd() || find_alive(now, partners_.all(), wishes_end) != nullptr) wish_end();
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
   told.receipt = receipt(now);
@@ -92,6 +100,17 @@ std::optional<Output> Member::poll(Instant now) {
 
 const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
   return find_alive(now, partners_.all(), [&](const Partner& each) { return wanted(each.state); });
+}
+
+const Partner* Member::ender(Instant now, bool any) const {
+  return find_alive(now, partners_.all(), [&](const Partner& each) {
+    return (any || each.heard_before_end) && each.state.role == Role::kEnded;
+  });
+}
+
+bool Member::partner_has_input(Instant since) const {
+  return std::ranges::any_of(
+      partners_.all(), [&](const Partner& each) { return each.answered >= since && each.state.has_input; });
 }
 
 Instant Member::last_heard_owner(Instant now, Term term) const {

@@ -28,6 +28,10 @@ struct Health {
   bool is_spent = false;
   Term highest_term = 0;
   Cover cover;
+  bool disk_hangs = false;
+  Instant reached_viewers = kLongAgo;
+  bool lost_viewers = false;
+  bool has_viewers_elsewhere = false;
 };
 
 // One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
@@ -43,8 +47,13 @@ class Member {
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_break() { completeness_.note_hole(); }
-  // Tells the partners that the organizer has ended the event.
+  // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = true; }
+  [[nodiscard]] bool wants_end() const { return wants_end_; }
+  // A partner that has ended the event since this member started, or with `any` before that too. Or null.
+  [[nodiscard]] const Partner* ender(Instant now, bool any = false) const;
+  // Whether a partner that has answered since then had input.
+  [[nodiscard]] bool partner_has_input(Instant since) const;
 
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
   // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.

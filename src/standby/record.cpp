@@ -17,10 +17,10 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 }  // namespace
 
 std::string to_text(const Record& record) {
-  return fmt::format("term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {}", record.term,
-                     static_cast<std::uint64_t>(record.holder), record.published.number,
+  return fmt::format("term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d}",
+                     record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
                      record.published.born.time_since_epoch() / 1ms, record.reaches_audience,
-                     record.alone_from);
+                     record.alone_from, record.ended);
 }
 
 // Earlier versions wrote fewer fields.
@@ -31,11 +31,12 @@ Result<Record> parse_record(std::string_view text) {
   std::uint64_t born_ms = 0;
   int audience = 0;
   std::uint64_t alone_from = 0;
+  int ended = 0;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
                         take_field(text, " audience ", audience))) &&
-      (text.empty() || take_field(text, " alone_from ", alone_from));
+      (text.empty() || (take_field(text, " alone_from ", alone_from) && take_field(text, " ended ", ended)));
   if (!valid || term >= kLastTerm || (number | born_ms | alone_from) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
@@ -43,7 +44,8 @@ Result<Record> parse_record(std::string_view text) {
                 {static_cast<SegmentId>(number), EventTime{static_cast<std::int64_t>(born_ms) * 1ms}},
                 audience != 0,
                 0,
-                static_cast<SegmentId>(alone_from)};
+                static_cast<SegmentId>(alone_from),
+                ended != 0};
 }
 
 }  // namespace mixcast::standby

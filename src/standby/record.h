@@ -44,6 +44,7 @@ struct Record {
   std::int64_t revision = 0;  // Zero if there is none. In a proposal: that of the record which it replaces.
   // Unless it is zero, the holder publishes from this number on without waiting for a second disk.
   SegmentId alone_from = 0;
+  bool ended = false;  // By the organizer. Any member may add that.
 
   bool operator==(const Record&) const = default;
 };

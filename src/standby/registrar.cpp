@@ -16,7 +16,8 @@ std::optional<EtcdCall> Registrar::poll_call(Instant now, const std::optional<Re
   const bool swaps = proposal && proposal->revision == record_.revision;
   if (calling_since_ || (now < next_read_ && (failing_ || !swaps))) return std::nullopt;
   calling_since_ = now;
-  return EtcdCall{swaps ? proposal : std::nullopt};
+  // To read, we ask for a write that must fail. An etcd that would refuse our candidacy refuses that too.
+  return EtcdCall{swaps ? *proposal : Record{.revision = -1}};
 }
 
 void Registrar::handle_answer(Instant now, const Result<Record>& answer) {

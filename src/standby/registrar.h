@@ -10,7 +10,7 @@ inline constexpr Duration kRenewalPeriod = 500ms;
 
 // Writes `swap` if the record is still at its revision. With or without, the answer is the record afterward.
 struct EtcdCall {
-  std::optional<Record> swap;
+  Record swap;
 };
 
 // Follows the event's record in etcd, one call at a time, and tells whether its holder still renews it.

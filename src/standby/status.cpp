@@ -18,7 +18,7 @@ std::string explain(const std::string& who, Flaw flaw) {
     case Flaw::kNoEtcd:
       return who + " cannot reach etcd";
     case Flaw::kNoRoom:
-      return who + " has no room on its disk";
+      return who + " has no room on its disk, or that hangs";
     case Flaw::kBehind:
       return who + " lacks part of the recording";
     case Flaw::kNoClock:
@@ -29,6 +29,10 @@ std::string explain(const std::string& who, Flaw flaw) {
       return who + " has no input; have the encoder send to both servers";
     case Flaw::kNoCopies:
       return who + " is not level with the recording";
+    case Flaw::kUnknownPast:
+      return who + " cannot tell whether its recording is old, since etcd has no record of it";
+    case Flaw::kLostViewers:
+      return who + " has lost its viewers";
     case Flaw::kNone:
       break;
   }
@@ -36,7 +40,8 @@ std::string explain(const std::string& who, Flaw flaw) {
 }
 
 bool is_unfit(const State& state) {
-  return state.role == Role::kStandby && (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind);
+  return state.role == Role::kStandby &&
+         (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind || state.flaw == Flaw::kUnknownPast);
 }
 
 std::optional<std::string> why_no_failover(Instant now, const State& own, std::span<const Partner> partners,
@@ -63,6 +68,7 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
                 .copied = copier.shelf().copied(),
                 .no_failover = why_no_failover(now, own, partners, registrar),
                 .one_disk = election.clearance().alone()};
+  if (!own.acts() && !own.ready()) status.not_ready = explain("this standby", own.flaw);
   if (own.withholds) {
     status.withheld =
         "Nothing is being published, since no partner confirms that it has stored a copy, and etcd does not "

@@ -28,6 +28,7 @@ struct Status {
   bool partner_acts = false;  // By its heartbeats, or by the record in etcd.
   // Why nobody would take over if the acting origin failed now, and what to do about it.
   std::optional<std::string> no_failover;
+  std::optional<std::string> not_ready;  // The same for this very server, if it stands by.
   std::optional<std::string> no_copies;
   // Set if nobody acts, and nobody will for now unless the organizer orders it: why, and how to.
   std::optional<std::string> no_fit_server;

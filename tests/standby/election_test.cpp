@@ -64,8 +64,8 @@ class Electing : public ::testing::Test {
   void consult_etcd(Server& self) {
     const auto call = self.registrar.poll_call(now, self.election.proposal());
     if (!call) return;
-    if (self.reaches_etcd && call->swap && call->swap->revision == record.revision) {
-      record = *call->swap;
+    if (self.reaches_etcd && call->swap.revision == record.revision) {
+      record = call->swap;
       record.revision = ++revision;
     }
     self.registrar.handle_answer(now, self.reaches_etcd ? Result<Record>{record} : fail("no answer"));

@@ -28,6 +28,15 @@ Address address_towards(const Address& partner, const Address& listen) {
   return {to_address(at).ip, listen.port};
 }
 
+std::vector<Address> others_among(const std::vector<Address>& partners, const Address& listen) {
+  std::vector<Address> others;
+  for (const Address& each : partners) {
+    if (address_towards(each, listen) != each && std::ranges::count(others, each) == 0)
+      others.push_back(each);
+  }
+  return others;
+}
+
 Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKey& key, const Address& listen,
                                              const Path& data, const Retention& retention,
                                              KeeperThread& keeper) {
@@ -73,8 +82,7 @@ void Driver::dispatch(Instant now, Member& member) {
 void Driver::carry_out(const EtcdCall& call) {
   etcd_worker_.post([this, swap = call.swap](const std::stop_token& stop) {
     if (stop.stop_requested()) return;
-    const auto entry =
-        swap ? etcd_.compare_and_swap(etcd_key_, {to_text(*swap), swap->revision}) : etcd_.get(etcd_key_);
+    const auto entry = etcd_.compare_and_swap(etcd_key_, {to_text(swap), swap.revision});
     mailbox_.put(EtcdAnswer{entry.and_then(record_in)});
   });
 }

@@ -19,6 +19,9 @@ struct Config {
 // What partners call a server that listens at `listen`, as far as this host can tell.
 [[nodiscard]] Address address_towards(const Address& partner, const Address& listen);
 
+// One list of partners may serve all servers. Returns those that are not the one at `listen`, each once.
+[[nodiscard]] std::vector<Address> others_among(const std::vector<Address>& partners, const Address& listen);
+
 // Carries out a Member's outputs with a real etcd, real sockets and a real disk, each on another thread.
 class Driver {
  public:

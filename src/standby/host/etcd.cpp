@@ -57,12 +57,6 @@ Result<Etcd> Etcd::open(const EtcdConfig& config) {
   return etcd;
 }
 
-Result<Etcd::Entry> Etcd::get(const std::string& key) {
-  return call("kv/range", {{"key", to_base64(key)}}).map([](const Json& answer) {
-    return entry_at(answer, "");
-  });
-}
-
 Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next) {
   const std::string name = to_base64(key);
   const Json unchanged{{"key", name}, {"target", "MOD"}, {"mod_revision", std::to_string(next.revision)}};

@@ -26,7 +26,6 @@ class Etcd {
 
   static Result<Etcd> open(const EtcdConfig& config);
 
-  Result<Entry> get(const std::string& key);
   // Writes `next.value` if the key is still at `next.revision`. Either way it returns what is there
   // afterward.
   Result<Entry> compare_and_swap(const std::string& key, const Entry& next);

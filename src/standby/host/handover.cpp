@@ -32,19 +32,27 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
   auto socket = UdpSocket::bind(address.is_v4() ? Address::v4(0, 0) : Address{});
   if (!socket) return fail("{}", socket.error());
   Heartbeat question{.stamp = Reader{fresh_seed()}.u64()};
-  std::optional<Term> old_term;
+  std::optional<State> before;  // The first answer to which the request can refer.
+  bool answered = false;
   for (const Instant deadline = host_now() + kPatience; host_now() < deadline + kAftermath;) {
-    question.request = old_term && host_now() < deadline ? request : Request::kNone;
+    question.request = before && host_now() < deadline ? request : Request::kNone;
     const auto state = ask(*socket, partner_key(key, "heartbeats"), address, question);
     if (!state) continue;
-    if (!old_term) old_term = question.state.highest_term = state->highest_term;
-    const bool acts = state->role == Role::kActing;
-    if (request == Request::kForce
-            ? acts && !state->withholds
-            : (acts || state->role == Role::kStandby) && state->highest_term > old_term)
-      return state->highest_term;
+    answered = true;
+    const bool on_air = state->role == Role::kActing && !state->withholds;
+    if (request == Request::kForce) {
+      if (on_air && !before)
+        return fail("the server at {} is on air already; name the standby", address.to_string());
+      if (on_air) return state->term;
+      before = state;
+    } else {
+      // A later term is not enough: it may be old news to that server, and its winner may decline it.
+      if (before && state->acting_term > before->acting_term) return state->acting_term;
+      if (!before && state->acting_term != 0 && state->acting_term == state->highest_term) before = state;
+    }
+    if (before) question.state.highest_term = before->highest_term;
   }
-  if (!old_term) return fail("no origin with this key and a partner answers at {}", address.to_string());
+  if (!answered) return fail("no origin with this key and a partner answers at {}", address.to_string());
   if (request == Request::kForce)
     return fail("it needs etcd and a tracker even so; the control room says more");
   return fail("no standby is ready to take over; the control room says why");

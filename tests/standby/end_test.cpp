@@ -1,0 +1,109 @@
+// When an event is over for all its servers, and when it is not.
+
+#include "tests/standby/show.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+Partnership& at(Show& show, Host host) { return show.machine(host).server->partnership(); }
+
+// Does for that long what run_origin does about the end. Returns whether the event has been ended there.
+bool tend_end(Show& show, Host host, Duration span) {
+  for (Duration time{}; time < span; time += kStep) {
+    show.run_for(kStep);
+    if (!at(show, host).may_end(show.agenda.now())) continue;
+    at(show, host).end_event(show.agenda.now());
+    return true;
+  }
+  return false;
+}
+
+void close_input(Show& show, Host host) {
+  show.machine(host).unfed = 1;
+  at(show, host).end_input();
+}
+
+void press_end(Show& show, Host host) {
+  at(show, host).member().wish_end();
+  close_input(show, host);
+}
+
+TEST(End, AStandbyThatWasCutOffDoesNotGoOnWithTheEvent) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(1s);
+  press_end(show, kA);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  show.run_for(6s);
+  show.kill(kA);
+  const std::size_t published = show.checkers.published();
+  show.paths = {};
+  show.run_for(10s);
+  EXPECT_EQ(show.checkers.published(), published);
+  EXPECT_TRUE(at(show, kB).ends_elsewhere(show.agenda.now()));
+  close_input(show, kB);
+  show.run_for(4s);
+  EXPECT_TRUE(at(show, kB).dismissal());
+
+  show.machine(kB).unfed = 0;
+  show.start(kA);
+  show.machine(kA).unfed = 0;
+  show.kill(kB);
+  show.run_for(5s);
+  EXPECT_GT(show.checkers.published(), published) << "one that is started later begins the next event";
+  EXPECT_FALSE(at(show, kA).ends_elsewhere(show.agenda.now()));
+}
+
+TEST(End, ReachesTheOriginThroughEtcdFromAStandbyThatHasLostItsUdp) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kAudience}, Paths::kUdp);
+  show.run_for(500ms);
+  press_end(show, kB);
+  show.run_for(1s);
+  EXPECT_TRUE(show.acts(kA) && at(show, kA).ends_elsewhere(show.agenda.now()));
+}
+
+TEST(End, IsNotAnnouncedWhileNeitherEtcdNorThePartnerKnowsOfIt) {
+  Show show;
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(200ms);
+  show.etcd.down = 1;
+  show.cut(kA, {kB});
+  press_end(show, kA);
+  EXPECT_FALSE(tend_end(show, kA, 5s));
+  EXPECT_TRUE(show.status(kA).withheld);
+  show.paths = {};
+  EXPECT_TRUE(tend_end(show, kA, 1s));
+}
+
+TEST(End, OfTheLastEventIsNotThatOfAServerWhichHasStartedSince) {
+  Show show;
+  show.open();
+  press_end(show, kA);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  show.run_for(1s);
+  show.restart(kB, show.machine(kB).disk);
+  show.run_for(4s);
+  EXPECT_FALSE(at(show, kB).ends_elsewhere(show.agenda.now()) || at(show, kB).dismissal());
+  show.kill(kA);
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB));
+}
+
+TEST(End, OfOneServersInputEndsNothingWhileItsPartnerHasInputAndIsNotYetReady) {
+  Show show;
+  show.open();
+  show.etcd.down = 1;
+  show.run_for(3s);
+  close_input(show, kA);
+  EXPECT_FALSE(tend_end(show, kA, 4s));
+  show.etcd.down = 0;
+  EXPECT_FALSE(tend_end(show, kA, 4s));
+  EXPECT_TRUE(show.acts(kB));
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover

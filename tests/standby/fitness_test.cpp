@@ -1,0 +1,135 @@
+// Who may act: not a server that cannot know its past, nor one that serves nobody.
+
+#include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+using standby::Request;
+using ::testing::HasSubstr;
+
+TEST(Fitness, ADiskThatEndsInsideAnEventWaitsForItsPartnerOrAnOrderWhenEtcdIsWiped) {
+  for (const bool ordered : {false, true}) {
+    Show show;
+    show.open();
+    const Disk old = show.machine(kB).disk;
+    show.run_for(5s);
+    show.kill(kA);
+    show.restore_etcd({});
+    show.restart(kB, old);
+    show.run_for(10s);
+    EXPECT_FALSE(show.acts(kB));
+    EXPECT_THAT(show.status(kB).no_fit_server.value_or(""), HasSubstr("no record"));
+    ordered ? show.ask(kB, Request::kForce) : show.start(kA);
+    show.run_for(5s);
+    EXPECT_TRUE(show.acts(kA) || show.acts(kB));
+    show.heal_and_check();
+  }
+}
+
+TEST(Fitness, AfterAStoredEndAServerMayActAloneThoughEtcdIsWiped) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  show.kill(kB);
+  show.restore_etcd({});
+  Disk& disk = show.machine(kB).disk;
+  disk.notes.add(NoteKind::kEnd, disk.segments.rbegin()->first);
+  show.start(kB);
+  show.run_for(5s);
+  EXPECT_TRUE(show.acts(kB));
+}
+
+TEST(Fitness, AnOriginWhoseDiskHangsIsReplacedAndIsNotReadyUntilThatIsOver) {
+  for (const bool own_trackers : {false, true}) {
+    Show show{{.own_trackers = own_trackers}};
+    show.open();
+    show.machine(kA).hung = 1;
+    EXPECT_LT(show.pause_in(12s), 2500ms);
+    EXPECT_TRUE(show.acts(kB) && !show.ready(kA));
+    show.machine(kA).hung = 0;
+    show.run_for(5s);
+    EXPECT_TRUE(show.ready(kA));
+    EXPECT_TRUE(show.holds_every_frame(kA));
+    EXPECT_EQ(show.checkers.terms().size(), 2);
+  }
+}
+
+TEST(Fitness, AStandbyWhoseDiskHangsDoesNotHoldUpTheShow) {
+  Show show;
+  show.open();
+  show.machine(kB).hung = 1;
+  EXPECT_LT(show.pause_in(5s), 2 * kFrameTime);
+  EXPECT_TRUE(show.status(kA).one_disk && show.status(kB).not_ready);
+  show.machine(kB).hung = 0;
+  show.run_for(5s);
+  EXPECT_TRUE(show.ready(kB) && !show.status(kA).one_disk);
+}
+
+TEST(Fitness, AnOriginThatReachesItsPartnersTrackerButNoViewerIsReplacedOnce) {
+  Show show;
+  show.open();
+  show.cut(kA, {kAudience});
+  EXPECT_LT(show.pause_in(25s), 2500ms);
+  EXPECT_EQ(show.checkers.terms().size(), 2);
+  show.heal_and_check();
+}
+
+TEST(Fitness, AnOriginThatNoViewerHasEverReachedIsReplacedToo) {
+  Show show;
+  show.cut(kA, {kAudience});
+  show.start(kA);
+  show.run_for(4s);
+  show.start(kB);
+  show.run_for(20s);
+  EXPECT_TRUE(show.acts(kB));
+  EXPECT_EQ(show.checkers.terms().size(), 2);
+}
+
+TEST(Fitness, AnAudienceThatVanishesForBothServersChangesNothing) {
+  Show show;
+  show.open();
+  show.cut(kAudience, {kA, kB});
+  show.run_for(20s);
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+TEST(Fitness, AStandbyWithoutInputDeposesNobodyWhenTheLinkBetweenThemFails) {
+  Show show;
+  show.open();
+  show.machine(kB).unfed = 1;
+  show.run_for(3s);
+  for (int round = 0; round < 8; ++round) {
+    show.cut(kA, {kB});
+    show.run_for(3s);
+    show.paths = {};
+    show.run_for(2060ms);
+  }
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+// With its default timeouts, etcd needs up to 2 s to replace a leader that died with the acting origin.
+TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  show.etcd.down = 1;
+  show.agenda.after(2500ms, [&] { show.etcd.down = 0; });
+  const Duration pause = show.pause_in(8s);
+  ASSERT_TRUE(show.acts(kB));
+  known_issue([&] { EXPECT_LE(pause, 3s); });
+}
+
+TEST(KnownIssue, AnOriginThatLosesItsPartnerAndEtcdTogetherShowsNoPicture) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.etcd.down = 1;
+  const Duration pause = show.pause_in(5s);
+  ASSERT_TRUE(show.status(kA).withheld);
+  known_issue([&] { EXPECT_LE(pause, 3s); });
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover
