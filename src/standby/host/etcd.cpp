@@ -2,15 +2,17 @@
 
 #include <sodium.h>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
+
+#include "standby/host/worker.h"
 
 namespace mixcast::standby {
 namespace {
 
 using Json = nlohmann::json;
 
-// A healthy cluster answers in milliseconds, and one that has lost its leader not for over a second.
-constexpr Duration kPatience = 600ms;
+constexpr Duration kHeadStart = 150ms;  // Of each member over the next.
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
 std::string to_base64(const std::string& bytes) {
@@ -45,14 +47,76 @@ Etcd::Entry entry_at(const Json& answer, const std::string& path) {
           number_at(answer, path + "/kvs/0/mod_revision")};
 }
 
+// One call, as put to several members.
+struct Race {
+  std::mutex mutex;
+  std::condition_variable news;
+  Result<Json> answer = fail("no member answers");
+  std::size_t winner = 0;
+  int failures = 0;
+};
+
 }  // namespace
 
+class Etcd::Member {
+ public:
+  Member(std::string url, EtcdConfig config, http::Client client)
+      : url_(std::move(url)), config_(std::move(config)), client_(std::move(client)) {}
+
+  // False if an earlier call still hangs.
+  bool begin(std::shared_ptr<Race> race, std::size_t index, const std::string& method, const Json& request) {
+    if (busy_.exchange(true)) return false;
+    worker_.post([=, this](const std::stop_token&) {
+      Result<Json> answer = log_in().and_then([&] { return post(method, request); });
+      if (!answer) token_.clear();  // It may have expired.
+      busy_ = false;
+      const std::lock_guard lock{race->mutex};
+      if (race->answer) return;
+      if (!answer) answer = fail("{}: {}", url_, answer.error());
+      race->answer = std::move(answer);
+      race->winner = index;
+      race->failures += race->answer ? 0 : 1;
+      race->news.notify_one();
+    });
+    return true;
+  }
+
+ private:
+  Result<Json> post(const std::string& method, const Json& request) {
+    const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return client_.post("/v3/" + method, body, token_, config_.patience)
+        .and_then([](const http::Client::Answer& answer) -> Result<Json> {
+          Json json = Json::parse(answer.body, nullptr, false);
+          if (answer.status == 200 && json.is_object()) return json;
+          const std::string message = json.is_object() ? text_at(json, "/message") : "";
+          return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
+        });
+  }
+
+  Result<> log_in() {
+    if (config_.user.empty() || !token_.empty()) return {};
+    return post("auth/authenticate", {{"name", config_.user}, {"password", config_.password}})
+        .map([&](const Json& answer) { token_ = text_at(answer, "/token"); });
+  }
+
+  std::string url_;
+  EtcdConfig config_;
+  http::Client client_;
+  std::string token_;
+  std::atomic<bool> busy_ = false;
+  Worker worker_;
+};
+
+Etcd::Etcd() = default;
+Etcd::Etcd(Etcd&&) noexcept = default;
+Etcd::~Etcd() = default;
+
 Result<Etcd> Etcd::open(const EtcdConfig& config) {
-  Etcd etcd{config};
+  Etcd etcd;
   for (const std::string& url : config.urls) {
     auto member = http::Client::open(url, config.tls);
     if (!member) return fail("{}", member.error());
-    etcd.members_.push_back(std::move(*member));
+    etcd.members_.push_back(std::make_unique<Member>(url, config, std::move(*member)));
   }
   return etcd;
 }
@@ -71,29 +135,20 @@ Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& 
 }
 
 Result<Json> Etcd::call(const std::string& method, const Json& request) {
-  Result<Json> answer = log_in().and_then([&] { return post(method, request); });
-  if (answer) return answer;
-  token_.clear();  // It may have expired, and is not known to every member.
-  const std::size_t failed = std::exchange(member_, (member_ + 1) % members_.size());
-  return fail("{}: {}", config_.urls[failed], answer.error());
-}
-
-Result<Json> Etcd::post(const std::string& method, const Json& request) {
-  const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return members_[member_]
-      .post("/v3/" + method, body, token_, kPatience)
-      .and_then([](const http::Client::Answer& answer) -> Result<Json> {
-        Json json = Json::parse(answer.body, nullptr, false);
-        if (answer.status == 200 && json.is_object()) return json;
-        const std::string message = json.is_object() ? text_at(json, "/message") : "";
-        return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
-      });
-}
-
-Result<> Etcd::log_in() {
-  if (config_.user.empty() || !token_.empty()) return {};
-  return post("auth/authenticate", {{"name", config_.user}, {"password", config_.password}})
-      .map([&](const Json& answer) { token_ = text_at(answer, "/token"); });
+  const auto race = std::make_shared<Race>();
+  std::unique_lock lock{race->mutex};
+  int asked = 0;
+  for (std::size_t turn = 0; turn < members_.size() && !race->answer; ++turn) {
+    const std::size_t index = (first_ + turn) % members_.size();
+    if (!members_[index]->begin(race, index, method, request)) continue;
+    ++asked;
+    race->news.wait_for(lock, kHeadStart, [&] { return race->answer || race->failures == asked; });
+  }
+  // The first that fails is free for another try, which may fare better than those that still hang.
+  const int failures = race->failures;
+  race->news.wait(lock, [&] { return race->answer || race->failures == asked || race->failures > failures; });
+  if (race->answer) first_ = race->winner;
+  return race->answer;
 }
 
 }  // namespace mixcast::standby

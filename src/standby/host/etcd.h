@@ -13,10 +13,13 @@ struct EtcdConfig {
   http::ClientTls tls;
   std::string user;  // Empty is no login.
   std::string password;
+  // A healthy cluster answers in milliseconds, and one that has lost its leader not for over a second.
+  Duration patience = 600ms;
 };
 
-// The few calls of etcd's v3 API that an election needs, through its JSON gateway. Each blocks for under a
-// second, and after a failure the next goes to another member.
+// The few calls of etcd's v3 API that an election needs, through its JSON gateway. Each blocks for about the
+// patience at most. While one member is slow to answer, the next is asked too: it may have died with our
+// partner, and the show waits. That is safe, since of two swaps from one revision only one succeeds.
 class Etcd {
  public:
   struct Entry {
@@ -25,6 +28,8 @@ class Etcd {
   };
 
   static Result<Etcd> open(const EtcdConfig& config);
+  Etcd(Etcd&&) noexcept;
+  ~Etcd();
 
   // Writes `next.value` if the key is still at `next.revision`. Either way it returns what is there
   // afterward.
@@ -32,16 +37,13 @@ class Etcd {
 
  private:
   using Json = nlohmann::json;
-  explicit Etcd(EtcdConfig config) : config_(std::move(config)) {}
+  class Member;
+  Etcd();
 
   Result<Json> call(const std::string& method, const Json& request);
-  Result<Json> post(const std::string& method, const Json& request);
-  Result<> log_in();
 
-  EtcdConfig config_;
-  std::vector<http::Client> members_;
-  std::size_t member_ = 0;
-  std::string token_;
+  std::vector<std::unique_ptr<Member>> members_;
+  std::size_t first_ = 0;  // The one that answered last.
 };
 
 }  // namespace mixcast::standby
