@@ -213,6 +213,29 @@ test("an empty standby whose partner is gone says so, and goes on air only when 
     }
   }));
 
+test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [acting, standby] = await pair.settled();
+    await until("it relies on the standby", async () => !(await acting.room()).standby.one_disk);
+    await pair.etcd.stop("SIGKILL");
+    await standby.stop("SIGKILL");
+    await acting.says(/Nothing is being published.*--force/);
+    await until("the room says so", async () => (await acting.room()).standby.withheld);
+
+    await succeeds(show.mixcast("handover", "--force", "--key", "key", `${pair.hosts[acting.index]}:7700`));
+    await pair.plays();
+    await until("it says that there is one disk", async () => (await acting.room()).standby.one_disk);
+    await fetch(`${acting.control}end`, { method: "POST" });
+    await acting.exited;
+    await show.mixcast("archive", "export", "--data", `data${acting.index}`, "--accept-holes", "--out", "show.ts").exited;
+    const [exported, sent] = [(await show.decode("show.ts")).video.slice(0, -5), (await show.decode("clip.ts")).video];
+    const from = sent.indexOf(exported[0]);
+    assert.deepEqual(exported, sent.slice(from, from + exported.length));
+  }));
+
 test("`mixcast origin` is healthy as a standby for as long as it could take over", () =>
   Show.of(async (show) => {
     const pair = new Pair(show);
