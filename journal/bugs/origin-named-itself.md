@@ -9,7 +9,7 @@ air.
 **Fix.** `origin` leaves itself out too. Heartbeats name the term that is seen acting, and `handover` waits for that to rise. `--force` fails where
 there is nothing to order.
 
-**Test.** "`mixcast origin` is healthy as a standby for as long as it could take over", in `tests/product/standby_test.mjs`.
+**Test.** "`mixcast origin` is healthy as a standby for as long as it could take over", in `tests/product/standby_health_test.mjs`.
 
 **Found by** an independent tester.
 

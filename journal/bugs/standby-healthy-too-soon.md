@@ -9,7 +9,7 @@ alarm, or with a read-only user, it stayed 200 and no takeover came.
 whenever it would refuse a real one.
 
 **Test.** "`mixcast origin` is healthy as a standby for as long as it could take over" and "a standby is unhealthy as soon as it could not take over",
-in `tests/product/standby_test.mjs`.
+in `tests/product/standby_health_test.mjs`.
 
 **Found by** an outside review and an independent tester.
 

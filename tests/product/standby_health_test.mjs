@@ -1,0 +1,86 @@
+// What two real servers say of themselves when etcd or the standby fails.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Show, until } from "./harness.mjs";
+import { Pair, succeeds } from "./pair.mjs";
+
+test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [acting, standby] = await pair.settled();
+    await until("it relies on the standby", async () => !(await acting.room()).standby.one_disk);
+    await pair.etcd.stop("SIGKILL");
+    await standby.stop("SIGKILL");
+    await acting.says(/Nothing is being published.*--force/);
+    await until("the room says so", async () => (await acting.room()).standby.withheld);
+
+    await succeeds(show.mixcast("handover", "--force", "--key", "key", `${pair.hosts[acting.index]}:7700`));
+    await pair.plays();
+    await until("it says that there is one disk", async () => (await acting.room()).standby.one_disk);
+    await fetch(`${acting.control}end`, { method: "POST" });
+    await acting.exited;
+    await show.mixcast("archive", "export", "--data", `data${acting.index}`, "--accept-holes", "--out", "show.ts").exited;
+    const [exported, sent] = [(await show.decode("show.ts")).video.slice(0, -5), (await show.decode("clip.ts")).video];
+    const from = sent.indexOf(exported[0]);
+    assert.deepEqual(exported, sent.slice(from, from + exported.length));
+  }));
+
+test("`mixcast origin` is healthy as a standby for as long as it could take over", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await show.makeClip("clip.ts", 90);
+    const channel = (await succeeds(pair.keygen)).trim();
+    const tracker = `${show.newHost()}:7000`;
+    show.mixcast("tracker", "--channel", channel, "--listen", tracker);
+
+    const health = async (host) => {
+      const response = await fetch(`http://${host}:9700/healthz`);
+      return `${response.status} ${await response.text()}`;
+    };
+    for (const [index, host] of pair.hosts.entries()) {
+      const own = ["--key", "key", "--data", `data${index}`, "--listen", `${host}:7700`, "--metrics", `${host}:9700`, "--input", "-"];
+      const others = ["--tracker", tracker, ...pair.hosts.flatMap((each) => ["--partner", `${each}:7700`]), "--etcd", pair.etcdUrl];
+      const origin = show.mixcast("origin", ...own, ...others, "--upload-kbps", 10000);
+      show.ffmpeg("-re -i clip.ts -c copy -f mpegts -", { stdio: ["ignore", origin.child.stdin, "pipe"] });
+      await until(`server ${index} is healthy`, async () => (await health(host)).startsWith("200"));
+    }
+    // Each was named as its own partner too, as in the guide. With three servers, the terms would be 1, 2, 4.
+    const handover = (...words) => show.mixcast("handover", "--key", "key", ...words);
+    for (const term of [2, 3]) {
+      await until("both are healthy", async () => (await Promise.all(pair.hosts.map(health))).every((each) => each.startsWith("200")));
+      const command = handover(`${pair.hosts[0]}:7700`);
+      await succeeds(command);
+      assert.match(command.err, new RegExp(`term ${term}`));
+    }
+    assert.notEqual(await handover("--force", `${pair.hosts[0]}:7700`).exited, 0, "it is on air already");
+    await until("the standby is healthy again", async () => (await health(pair.hosts[1])).startsWith("200"));
+
+    const etcd = async (method, body) => (await fetch(`${pair.etcdUrl}/v3/maintenance/${method}`, { method: "POST", body: JSON.stringify(body) })).json();
+    await etcd("alarm", { action: "ACTIVATE", alarm: "NOSPACE", memberID: (await etcd("status", {})).header.member_id });
+    await until("a full etcd makes the standby unhealthy", async () => /^503 .*space exceeded/.test(await health(pair.hosts[1])));
+
+    await pair.etcd.stop("SIGKILL");
+    await until("the standby says why it is not", async () => /^503 .*etcd does not answer/.test(await health(pair.hosts[1])));
+    assert.match(await health(pair.hosts[0]), /^200/);
+  }));
+
+test("a standby is unhealthy as soon as it could not take over", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await show.makeClip("clip.ts", 90, 30, pair.rate);
+    for (const [index, host] of pair.hosts.entries()) await pair.start(index, "--metrics", `${host}:9700`);
+    pair.feed(pair.hosts);
+    const [, standby] = await pair.settled();
+    const health = async () => (await fetch(`http://${pair.hosts[standby.index]}:9700/healthz`)).status;
+    await until("it is healthy", async () => (await health()) === 200);
+
+    const said = standby.err.length;
+    await pair.etcd.stop("SIGKILL");
+    await until("it is not", async () => (await health()) === 503);
+    assert.doesNotMatch(standby.err.slice(said), /no failover: etcd/i, "the badge and the terminal wait five seconds more");
+  }));
