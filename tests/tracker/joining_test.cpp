@@ -204,6 +204,7 @@ TEST(Ending, ATrackerThatMissedItDoesNotMakeItTheNextEventsEnd) {
              [&](Instant now) { origin.origin->end_event(now, *origin.origin->first_segment() + 9); });
   world.run_for(1s);
   world.kill(origin);
+  world.run_for(1s);
   world.tracker(0).line.cut = false;
   world.run_for(15s);
 
