@@ -4,7 +4,7 @@
 
 **Cause.** Those files were opened only at the start, and `--check` was appended last, where `--title` took it for its value.
 
-**Fix.** The role's own check opens them, and judges flags that need each other after all sources are read. `--check` comes first.
+**Fix.** The role's own check opens them, and judges flags that need each other after all sources are read. `--check` comes first. A pipe is left for the start: our first fix emptied it, as a second tester found.
 
 **Test.** `BadInput.CheckRefusesWhatCouldNotStart`, `CheckPassesWhatCouldStart` and `TicketsForAFullDiskGiveAnErrorAndNoCrash`.
 

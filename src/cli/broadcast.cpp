@@ -32,6 +32,7 @@ bool is_good_stream_key(const std::string& key) {
 // A key that is missing is made at the start.
 Result<> check_key(OriginOptions& origin) {
   if (origin.key_file.empty()) origin.key_file = origin.data / "event.key";
+  if (is_pipe(origin.key_file)) return {};
   std::error_code ignored;
   if (std::filesystem::exists(origin.key_file, ignored) &&
       !std::filesystem::is_empty(origin.key_file, ignored))
@@ -72,7 +73,7 @@ Result<> check(BroadcastFlags& flags) {
   return check_writable(options.origin.data)
       .and_then([&] { return check_link_size(options); })
       .and_then([&] { return check_web(options.page.web); })
-      .and_then([&] { return check_poster(options.page.poster); })
+      .and_then([&] { return is_pipe(options.page.poster) ? Result<>{} : check_poster(options.page.poster); })
       .and_then([&] { return look_up_names(options); })
       .and_then([&] { return check_standby(options.origin.standby); })
       .and_then([&] { return check_key(options.origin); })

@@ -140,6 +140,11 @@ Path default_data() {
   return Path{home != nullptr ? home : "."} / ".local/state/mixcast";
 }
 
+bool is_pipe(const Path& file) {
+  std::error_code ignored;
+  return std::filesystem::is_other(file, ignored);
+}
+
 // Permissions alone do not tell, least of all to root.
 Result<> check_writable(const Path& folder) {
   std::error_code ignored;

@@ -36,6 +36,8 @@ CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<
 // Where `broadcast` keeps its key and its archive.
 Path default_data();
 
+// A pipe, as from a vault, can be read only once. So no check may open it.
+bool is_pipe(const Path& file);
 // For --data, which need not exist yet.
 Result<> check_writable(const Path& folder);
 // Fails if a socket at `listen` could never reach one of them.

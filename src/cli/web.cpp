@@ -26,6 +26,7 @@ void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpos
 Result<> check_web(const http::PublicPort& web) {
   if (web.certificate && (web.certificate->chain.empty() || web.certificate->key.empty()))
     return fail("--web-cert and --web-key require each other");
+  if (web.certificate && (is_pipe(web.certificate->chain) || is_pipe(web.certificate->key))) return {};
   return http::check_certificate(web.certificate);
 }
 

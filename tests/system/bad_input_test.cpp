@@ -81,6 +81,18 @@ TEST_F(BadInput, CheckPassesWhatCouldStart) {
   EXPECT_EQ(Program{with(check, "--relay", "[::1]")}.wait(), 0);
 }
 
+TEST_F(BadInput, AKeyFromAPipeIsLeftForTheStart) {
+  ASSERT_EQ((Program{{"keygen", "--out", scratch / "other.key"}}.wait()), 0);
+  Pipe vault = Pipe::open();
+  ASSERT_TRUE(write_all(vault.writing.get(), contents(scratch / "other.key")));
+  vault.writing = {};
+  Program broadcast{{"broadcast", "--data", data, "--key", "/dev/stdin", "--input", "udp://" + free_address(),
+                     "--listen", free_address(), "--web", "127.0.0.1:0", "--control", "127.0.0.1:0"},
+                    {.input = std::move(vault.reading)}};
+  ASSERT_TRUE(run_until([&] { return broadcast.status() || !broadcast.text().empty(); }));
+  EXPECT_THAT(broadcast.text(), HasSubstr("Link to share")) << broadcast.errors();
+}
+
 TEST_F(BadInput, TicketsForAFullDiskGiveAnErrorAndNoCrash) {
   ASSERT_EQ((Program{{"keygen", "--out", scratch / "other.key"}}.wait()), 0);
   Program office{{"ticket", "--key", scratch / "other.key", "--count", "1000"},
