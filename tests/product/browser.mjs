@@ -109,7 +109,7 @@ export async function untilLive(page, delayMs) {
   const from = Date.now();
   await until("the page shows fresh pictures on time", async () => {
     const age = await pictureAge(page);
-    if (age === null || age > delayMs + 1000) throw new Error(`the picture's age is ${age}`);
+    if (age === null || age > delayMs + 1000) throw new Error(`the picture's age is ${age}, and the page is ${await page.evaluate(() => document.body.dataset.state)}`);
     return Date.now() - age > from && (await page.textContent("#badge")) === "Live";
   });
 }
