@@ -1,12 +1,33 @@
 #include "lab/failover/checkers.h"
 
-#include "archive/edit_list.h"
+#include "archive/chain.h"
 
 namespace mixcast::lab::failover {
+namespace {
+
+// A server's word that it has the newest segment is good for about half as long.
+constexpr Duration kProofLag = 3s;
+
+EditList edit(const Disk& disk) {
+  Editor editor;
+  for (const auto& [id, segment] : disk.segments) editor.add(segment);
+  return editor.finish();
+}
+
+Bytes stream_of(const Disk& disk, const EditList& list) {
+  Bytes stream;
+  for (const Clip& clip : list.clips) {
+    const ByteView media = ByteView{disk.segments.at(clip.segment).media}.subspan(clip.offset, clip.size);
+    stream.insert(stream.end(), media.begin(), media.end());
+  }
+  return stream;
+}
+
+}  // namespace
 
 const char* name_of(Promise promise) {
-  constexpr std::array kNames{"nothing lost", "number once",   "term once", "moment once",
-                              "export whole", "only fit acts", "recovers",  "two disks"};
+  constexpr std::array kNames{"nothing lost",  "number once", "term once", "moment once",  "export whole",
+                              "only fit acts", "recovers",    "two disks", "export proved"};
   return kNames[static_cast<std::size_t>(promise)];
 }
 
@@ -24,6 +45,7 @@ void Checkers::note_published(Host host, const Segment& segment, bool alone) {
   const auto [entry, is_new] =
       published_.emplace(segment.id, Published{segment.media, footage_.frames_in(segment.media)});
   if (!is_new) return violate(Promise::kNumberOnce, fmt::format("server {} used {} again", host, segment.id));
+  entry->second.at = agenda_.now();
   relate(entry->second);
   if (!alone && std::ranges::count(stored_[segment.id], true) < 2)
     violate(Promise::kTwoDisks, fmt::format("server {} published {} from one disk", host, segment.id));
@@ -90,15 +112,8 @@ void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
 }
 
 void Checkers::check_export(Host host, const Disk& disk, bool whole_past) {
-  Editor editor;
-  for (const auto& [id, segment] : disk.segments) editor.add(segment);
-  const EditList list = editor.finish();
-  Bytes stream;
-  for (const Clip& clip : list.clips) {
-    const ByteView media = ByteView{disk.segments.at(clip.segment).media}.subspan(clip.offset, clip.size);
-    stream.insert(stream.end(), media.begin(), media.end());
-  }
-  const std::vector<int> frames = footage_.frames_in(stream);
+  const EditList list = edit(disk);
+  const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
     return violate(Promise::kMomentOnce,
                    fmt::format("server {} exports frame {} after {}", host, back[1], back[0]));
@@ -113,6 +128,24 @@ void Checkers::check_export(Host host, const Disk& disk, bool whole_past) {
         return violate(Promise::kExportWhole,
                        fmt::format("server {} exports frames {} to {} without {}, and succeeds", host,
                                    frames.front(), frames.back(), frame));
+    }
+  }
+}
+
+void Checkers::check_proof(Host host, const Disk& disk) {
+  if (disk.incomplete || agenda_.now() >= disk.vouched_until) return;
+  const EditList list = edit(disk);
+  Chain chain;
+  for (const auto& [id, segment] : disk.segments) chain.add(segment);
+  if (!list.guesses.empty() || !chain.holes(list, disk.notes).empty()) return;
+  const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
+  for (const auto& [id, published] : published_) {
+    for (const int frame : published.frames) {
+      if (agenda_.now() - published.at > kProofLag && !std::ranges::binary_search(frames, frame))
+        return violate(
+            Promise::kExportProved,
+            fmt::format("server {} exports {} frames without {}{}, and succeeds", host, frames.size(), frame,
+                        destroyed_.contains(id) ? ", whose disks are gone" : ""));
     }
   }
 }

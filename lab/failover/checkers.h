@@ -14,7 +14,8 @@ enum class Promise {
   kExportWhole,
   kOnlyFitActs,
   kRecovers,
-  kTwoDisks
+  kTwoDisks,
+  kExportProved
 };
 
 const char* name_of(Promise promise);
@@ -39,6 +40,9 @@ class Checkers {
   // An export never repeats. Unless it fails, it has every published frame that its server has been told of,
   // or has gone past since. Without `whole_past`, it may begin anywhere.
   void check_export(Host host, const Disk& disk, bool whole_past);
+  // An export that succeeds by the archive's own proof has every frame that was published a while ago,
+  // whatever its server has been told, and whatever disks are gone.
+  void check_proof(Host host, const Disk& disk);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
   void violate(Promise promise, const std::string& how);
@@ -61,6 +65,7 @@ class Checkers {
     Bytes media;
     std::vector<int> frames;
     std::array<Relation, kMostServers> relations;
+    Instant at;
   };
 
   void relate(Published& published) const;

@@ -23,7 +23,8 @@ Setup draw_setup(Random& random, Sabotage sabotage, bool harsh) {
               .latency = one_of<Duration>(random, {1ms, 10ms, 40ms}),
               .disk_time = one_of<Duration>(random, {5ms, 5ms, 50ms}),
               .copy_rate = Rate::kbps(one_of(random, {600, 2000})),
-              .sabotage = sabotage};
+              .sabotage = sabotage,
+              .harsh = harsh};
   for (Duration& lag : setup.input_lag) lag = one_of<Duration>(random, {0ms, 0ms, 80ms, 300ms, 2s});
   for (Duration& lag : setup.input_lag) lag = harsh ? one_of<Duration>(random, {lag, lag, 4s, 7s}) : lag;
   return setup;

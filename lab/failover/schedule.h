@@ -5,7 +5,7 @@
 namespace mixcast::lab::failover {
 
 // Draws a setup and 40 s of overlapping faults from the seed, runs them, and concludes. `harsh` adds
-// disks that hang, and inputs that are up to 7 s late.
+// disks that hang, and inputs that are up to 7 s late, and Checkers::check_proof().
 [[nodiscard]] std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage = Sabotage::kNone,
                                                   bool harsh = false);
 

@@ -230,6 +230,10 @@ void Stage::carry_out(Host host, const standby::Note& note) {
   });
 }
 
+void Stage::carry_out(Host host, const standby::Vouch& vouch) {
+  if (machines_[host].hung == 0) machines_[host].disk.vouched_until = vouch.until;
+}
+
 void Stage::carry_out(Host host, const standby::Mark& mark) {
   on_disk(host, [=, this, incomplete = mark.why_incomplete.has_value()](Machine& machine) {
     log(fmt::format("server {}'s archive is marked {}", host, incomplete ? "incomplete" : "complete"));

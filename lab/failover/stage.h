@@ -54,6 +54,7 @@ class Stage {
     bool awaits_keyframe = false;
     int next_frame = 0;
     Term term = 0;
+    bool disk_has_hung = false;
     std::deque<std::function<void(Machine&)>> disk_work;
     Instant had_room = kLongAgo;
     Instant ordered = kLongAgo;
@@ -73,7 +74,7 @@ class Stage {
   void carry_out(Host host, const standby::Read& read);
   void carry_out(Host host, standby::Write write);
   void carry_out(Host host, const standby::Note& note);
-  void carry_out(Host host, const standby::Vouch& vouch) { machines_[host].disk.vouched_until = vouch.until; }
+  void carry_out(Host host, const standby::Vouch& vouch);
   void carry_out(Host host, const standby::Mark& mark);
   // After `delay`, unless that process has ended by then.
   void for_process(Host host, Duration delay, std::function<void(Machine&)> action);

@@ -26,6 +26,7 @@ void Stage::watch(Host host) {
   const Machine& machine = machines_[host];
   Past& past = pasts_[host];
   const auto is_awake = [&](Host each) { return machines_[each].server && machines_[each].frozen == 0; };
+  past.disk_has_hung = past.disk_has_hung || machine.hung > 0;
   if (machine.full == 0 || !is_awake(host)) past.had_room = agenda.now();
   for (Host other = 0; other < setup.servers; ++other) {
     if (other == host || !is_awake(host) || !is_awake(other) || !paths.udp_both_ways(host, other)) {
@@ -59,8 +60,11 @@ void Stage::check_fit(Host host) {
 // Once etcd has forgotten, a server with an empty disk cannot know that the event began before it.
 void Stage::check_exports() {
   if ((agenda.now() - kStart) % kExportPeriod != 0s) return;
-  for (Host host = 0; host < setup.servers; ++host)
-    checkers.check_export(host, machines_[host].disk, !etcd_forgot_);
+  for (Host host = 0; host < setup.servers; ++host) {
+    // A disk that hangs takes no mark. Its export fails for want of its server's word.
+    if (!pasts_[host].disk_has_hung) checkers.check_export(host, machines_[host].disk, !etcd_forgot_);
+    if (setup.harsh) checkers.check_proof(host, machines_[host].disk);
+  }
 }
 
 void Stage::conclude() {

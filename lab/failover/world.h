@@ -44,6 +44,7 @@ struct Setup {
   Duration length = 2min;  // Of the encoder's stream.
   Duration keyframe_interval = 1s;
   Sabotage sabotage = Sabotage::kNone;
+  bool harsh = false;  // See run_schedule().
 
   [[nodiscard]] std::vector<Address> trackers() const {
     if (!own_trackers) return {address_of(kAudience)};
