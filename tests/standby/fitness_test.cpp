@@ -121,6 +121,25 @@ TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 
+TEST(KnownIssue, WhatALoneOriginPublishedWhileEtcdWasDownGoesWithItsDiskUnnoticed) {
+  Show show;
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(1s);
+  show.kill(kB);
+  show.run_for(1s);
+  show.etcd.down = 1;
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(5s);
+  show.restart(kA, {});
+  show.start(kB);
+  show.etcd.down = 0;
+  show.run_for(15s);
+  ASSERT_GT(show.checkers.destroyed(), 0);
+  show.checkers.check_proof(kB, show.machine(kB).disk);
+  known_issue([&] { EXPECT_FALSE(show.checkers.violations().contains(Promise::kExportProved)); });
+}
+
 TEST(KnownIssue, AnOriginThatLosesItsPartnerAndEtcdTogetherShowsNoPicture) {
   Show show;
   show.open();
