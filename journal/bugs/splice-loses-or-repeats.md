@@ -12,6 +12,9 @@ offset. An alignment says whether a shared frame confirms it, and one that is no
 **Test.** `Splicing.WhatWasPublishedMayHaveTimestampsFromTwoStarts`, `Splicing.PicturesThatLoop*`, `Splicing.*Step*`,
 `Editing.ARecordedSpliceIsNotAlignedAgain`, `Editing.OtherSoundShows*` and `Editing.AReplacedVersionMayHoldAStepBack*`.
 
+Over RTMP, a picture that recurs nowhere now joins two versions by itself (`Editing.WithTimestampsFromOtherStartsOneSharedFrame*`). Versions that share
+no frame are still ordered by timestamps that may have different starts. That is a known issue.
+
 **Found by.** An outside review, and an independent check of the promises.
 
 **Cost.** Two muxers that pack one encoder's sound differently count as two encoders, unless their timestamps agree and their inputs are

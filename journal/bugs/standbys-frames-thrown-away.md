@@ -13,4 +13,5 @@ it show `export` its place. With nothing published, a successor begins with its 
 
 **Found by.** An independent check of the promises, and an independent tester.
 
-**Cost.** As there.
+**Cost.** As there. What stays unpublished is copied to the partners, at up to 4 Mbit/s, by two more messages on the links for copies
+(`Kept.WhatTheArchiveHasGonePast*`).

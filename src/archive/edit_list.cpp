@@ -150,7 +150,9 @@ EditList Editor::finish() const {
     shots.add_run(term, run.previous, run.joint, run.segments, run.index);
   }
 
-  Reel reel;
+  Recurring recurring;
+  for (const Run& run : runs_) recurring.add(run.index.frames());
+  Reel reel{std::move(recurring)};
   std::set<const Shot*> loose;  // Nothing is known to lead right up to them.
   for (const Shot& shot : shots.all()) {
     if (!reel.lay(shot)) loose.insert(&shot);

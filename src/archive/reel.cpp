@@ -4,8 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "media/alignment.h"
-
 namespace mixcast {
 namespace {
 
@@ -20,12 +18,12 @@ struct Fit {
   bool confirmed = false;
 };
 
-std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
+std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring& recurring) {
   const auto recent = [since = born_of(shot.parts.front()).time_since_epoch() - 2 * kMostSkew](Take take) {
     return born_between(take, since, Duration::max());
   };
   const Take older = older_shot.take;
-  const auto alignment = align(recent(older_shot.timeline), recent(shot.timeline));
+  const auto alignment = align(recent(older_shot.timeline), recent(shot.timeline), recurring);
   if (!alignment) return std::nullopt;
   Fit fit{.offset = alignment->offset, .confirmed = alignment->confirmed};
   if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found)
@@ -39,11 +37,11 @@ std::optional<Fit> fit(const Shot& shot, const Shot& older_shot) {
 class Overlay {
  public:
   // `anchored`: the shot is known to begin before all of them.
-  Overlay(const Shot& shot, std::vector<Part> older, bool anchored)
+  Overlay(const Shot& shot, std::vector<Part> older, bool anchored, const Recurring& recurring)
       : shot_(shot), older_(std::move(older)), begun_(anchored) {
     std::set<int> same_encoder;
     for (const Part& part : older_) {
-      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot);
+      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot, recurring);
       if (!is_shared(part)) continue;
       last_shared_ = &part;
       same_encoder.insert(part.shot->term);
@@ -209,7 +207,7 @@ bool Reel::lay(const Shot& shot) {
            born_of(part) < born_of(first) - 2 * kMostSkew;
   });
   const bool anchored = exact && settled != parts_.rend() && settled->clip.segment == shot.previous;
-  Overlay overlay{shot, {settled.base(), parts_.end()}, anchored};
+  Overlay overlay{shot, {settled.base(), parts_.end()}, anchored, recurring_};
   parts_.erase(settled.base(), parts_.end());
   std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
   if (overlay.guess()) guesses_.push_back(*overlay.guess());

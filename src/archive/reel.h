@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/edit_list.h"
+#include "media/alignment.h"
 
 namespace mixcast {
 
@@ -37,6 +38,8 @@ struct Shot {
 // birth, and at keyframes.
 class Reel {
  public:
+  explicit Reel(Recurring recurring) : recurring_(std::move(recurring)) {}
+
   // In the order of their numbers. They must outlive the reel. Returns whether what lies before the shot is
   // known to lead right up to it.
   bool lay(const Shot& shot);
@@ -45,6 +48,7 @@ class Reel {
   [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
 
  private:
+  Recurring recurring_;
   std::vector<Part> parts_;
   std::vector<Guess> guesses_;
 };

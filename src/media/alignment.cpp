@@ -30,6 +30,7 @@ constexpr std::int64_t kBeforeStillRepeats = kTsTicksPerSecond / 4;
 struct Evidence {
   int same_pictures = 0;
   int other_pictures = 0;
+  bool has_rare_picture = false;
   // Where frames fall between two of the other take's. One such place is a gap in that one's input.
   std::set<std::size_t> unpaired;
   int same_sound = 0;              // Less the frames whose sound differs.
@@ -43,12 +44,15 @@ struct Evidence {
   }
 };
 
-// The beginnings of two incomplete pictures prove nothing.
-bool look_alike(Take one, const VideoFrame& frame, Take other, const VideoFrame& twin) {
-  return frame.picture == twin.picture && (&frame != &one.back() || &twin != &other.back());
+// The beginnings of two incomplete pictures prove nothing, unless they are rare.
+bool look_alike(Take one, const VideoFrame& frame, Take other, const VideoFrame& twin,
+                const Recurring& recurring) {
+  const int incomplete = (&frame == &one.back()) + (&twin == &other.back());
+  return (frame.picture == twin.picture && incomplete < 2) ||
+         (incomplete > 0 && frame.opening == twin.opening && recurring.is_rare(frame));
 }
 
-Evidence compare(Take one, Take other, std::int64_t offset) {
+Evidence compare(Take one, Take other, std::int64_t offset, const Recurring& recurring) {
   Evidence evidence;
   const Take overlap = one.subspan(find_frame(one, other.front().dts - offset).index);
   for (const VideoFrame& frame : overlap.first(std::min<std::size_t>(overlap.size(), kMostCompared))) {
@@ -60,7 +64,9 @@ Evidence compare(Take one, Take other, std::int64_t offset) {
     }
     const VideoFrame& twin = other[index];
     const bool complete = &frame != &one.back() && &twin != &other.back();
-    evidence.same_pictures += look_alike(one, frame, other, twin);
+    const bool alike = look_alike(one, frame, other, twin, recurring);
+    evidence.same_pictures += alike;
+    evidence.has_rare_picture |= alike && recurring.is_rare(frame);
     evidence.other_pictures += complete && frame.picture != twin.picture;
     if (complete && (frame.sound != 0 || twin.sound != 0))
       evidence.same_sound += frame.sound == twin.sound ? 1 : -1;
@@ -73,12 +79,13 @@ Evidence compare(Take one, Take other, std::int64_t offset) {
 using Candidates = std::map<std::int64_t, Duration>;
 
 // An overlap includes an end of one of the takes. Each frame that looks like such an end suggests an offset.
-void add_lookalikes(Take probed, Take searched, int sign, Candidates& candidates) {
+void add_lookalikes(Take probed, Take searched, int sign, const Recurring& recurring,
+                    Candidates& candidates) {
   const std::size_t last = probed.size() - 1;
   for (const std::size_t probe : {std::size_t{0}, last - (last > 0), last}) {
     for (const VideoFrame& frame : searched) {
       const Duration skew = std::chrono::abs(frame.born - probed[probe].born);
-      if (!look_alike(probed, probed[probe], searched, frame) || skew > kMostSkew) continue;
+      if (!look_alike(probed, probed[probe], searched, frame, recurring) || skew > kMostSkew) continue;
       const std::int64_t offset = sign * (frame.dts - probed[probe].dts);
       const auto near = candidates.lower_bound(offset - kRounding);
       if (near == candidates.end() || near->first > offset + kRounding) candidates.emplace(offset, skew);
@@ -94,7 +101,14 @@ bool rules_out_still(std::size_t frames, std::int64_t shift) {
 
 }  // namespace
 
-std::optional<Alignment> align(Take one, Take other) {
+void Recurring::add(std::span<const VideoFrame> frames) {
+  knows_ = knows_ || frames.size() >= kStillRepeats;
+  for (std::unordered_set<std::uint64_t> seen; const VideoFrame& frame : frames) {
+    if (!seen.insert(frame.opening).second) openings_.insert(frame.opening);
+  }
+}
+
+std::optional<Alignment> align(Take one, Take other, const Recurring& recurring) {
   if (one.empty() || other.empty()) return std::nullopt;
   // If the timestamps are the same, the offset is zero, or as many wraps as only one of the two has seen.
   const std::int64_t born_apart = (other.front().born - one.front().born) / 1ms * kTsTicksPerSecond / 1000;
@@ -103,29 +117,30 @@ std::optional<Alignment> align(Take one, Take other) {
   const Duration skew = std::abs(skew_ticks) * 1000 / kTsTicksPerSecond * 1ms;
 
   Candidates candidates;
-  add_lookalikes(one, other, 1, candidates);
-  add_lookalikes(other, one, -1, candidates);
+  add_lookalikes(one, other, 1, recurring, candidates);
+  add_lookalikes(other, one, -1, recurring, candidates);
   const bool unmistakable = candidates.size() == 1 && rules_out_still(std::max(one.size(), other.size()),
                                                                       candidates.begin()->first - zero);
   if (skew <= kMostSkew) candidates.emplace(zero, skew);
 
-  // A still picture fits in many places. Then equal timestamps decide, then the sound, then the least skew.
+  // A still picture fits in many places. Then equal timestamps decide, then what is rare, then the least
+  // skew.
   using Rank = std::tuple<bool, bool, bool, bool, Duration>;
   std::multimap<Rank, Alignment> confirmed;
-  int by_sound = 0;
+  int telling_ones = 0;
   for (const auto& [offset, implied] : candidates) {
-    const Evidence evidence = compare(one, other, offset);
+    const Evidence evidence = compare(one, other, offset, recurring);
     const bool other_sound = evidence.same_sound < 0;
     if (!evidence.confirms() || (other_sound && (offset != zero || implied > kShortestLoop))) continue;
-    const bool telling = evidence.sounds.size() >= kTellingSounds;
-    by_sound += telling;
+    const bool telling = evidence.sounds.size() >= kTellingSounds || evidence.has_rare_picture;
+    telling_ones += telling;
     confirmed.emplace(Rank{other_sound, evidence.other_pictures != 0, offset != zero, !telling, implied},
                       Alignment{offset, implied, true});
   }
   // Where the timestamps say that the takes do not overlap, only pictures or sounds that fit nowhere else
   // overrule them.
-  const bool overruled = (unmistakable && !confirmed.empty()) || by_sound == 1;
-  if (!overruled && skew <= kMostSkew && compare(one, other, zero).says_nothing())
+  const bool overruled = (unmistakable && !confirmed.empty()) || telling_ones == 1;
+  if (!overruled && skew <= kMostSkew && compare(one, other, zero, recurring).says_nothing())
     return Alignment{zero, skew};
   return confirmed.empty() ? std::nullopt : std::optional{confirmed.begin()->second};
 }

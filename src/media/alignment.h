@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_set>
+
 #include "media/frame_index.h"
 
 // Finds the same moment in two servers' versions of a stream.
@@ -23,8 +25,23 @@ struct Alignment {
   bool confirmed = false;
 };
 
+// The openings of pictures that one server has had more than once, as in a still or a loop.
+class Recurring {
+ public:
+  // All of one run.
+  void add(std::span<const VideoFrame> frames);
+  // Whether that is enough to tell the frame by.
+  [[nodiscard]] bool is_rare(const VideoFrame& frame) const {
+    return knows_ && !openings_.contains(frame.opening);
+  }
+
+ private:
+  std::unordered_set<std::uint64_t> openings_;
+  bool knows_ = false;  // A run was long enough for a still to show.
+};
+
 // Nothing if two encoders made them, or if their sound differs where their pictures agree.
-[[nodiscard]] std::optional<Alignment> align(Take one, Take other);
+[[nodiscard]] std::optional<Alignment> align(Take one, Take other, const Recurring& recurring = {});
 
 [[nodiscard]] Take born_between(Take take, Duration from, Duration to);
 

@@ -75,6 +75,7 @@ class Origin final : public Node {
 
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] OriginStats stats() const;
+  [[nodiscard]] std::optional<Duration> fixed_delay() const { return fixed_delay_; }
   [[nodiscard]] bool has_neighbors() const { return neighbors_.size() > 0; }
   [[nodiscard]] Instant neighbor_heard() const { return neighbors_.heard(); }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
@@ -92,6 +93,7 @@ class Origin final : public Node {
 
   EventKey key_;
   Channel channel_;
+  std::optional<Duration> fixed_delay_;
   Duration delay_;
   Neighborhood neighbors_;
   Store store_;

@@ -3,6 +3,7 @@
 
 #include "media/ts_packet.h"
 #include "tests/mesh/screen.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -127,6 +128,14 @@ TEST_F(TwoTerms, ASecondOriginWithoutTermsRepeatsNoFrameEither) {
     screen.deliver_as(kRun + frame, frame * kFrame + 500ms, 200ms, frames(frame, frame + 1));
   screen.run_until(20s);
   EXPECT_EQ(screen.ages.lower_bound(kRun)->first - kRun, std::prev(screen.ages.lower_bound(kRun))->first + 1);
+}
+
+TEST_F(TwoTerms, AnotherEncoderThatIsLateRepeatsNoMoment) {
+  for (int frame = 90; frame < 200; ++frame)
+    screen.deliver_as(kTermSpan + frame, frame * kFrame + 1s, 200ms,
+                      frames(frame, frame + 1, 900'000'000, 7));
+  const SegmentId first = goes_on_with();
+  known_issue([&] { EXPECT_GE(first, 100); });
 }
 
 TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
+#include "archive/kept/courier.h"
 #include "archive/kept/keeper.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
@@ -169,6 +170,29 @@ TEST_F(Kept, AnotherEncodersInputIsKeptOnlyForBreaksAndBeginsAtAKeyframe) {
   sweep();
   EXPECT_TRUE(exports(join({show.frames(0, 110), other.frames(125, 198), show.frames(200, 600)})));
   EXPECT_LT(std::filesystem::file_size(files().at(0)), other.stream.size() / 3);
+}
+
+TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk) {
+  start(false);
+  store(0, 100);
+  read(show, 0, 300);
+  sweep(Instant{kShowBegins.time_since_epoch() + 150 * kFrameTime});
+  EXPECT_THAT(keeper->settle(), IsEmpty());
+  store(125, 300);
+  sweep();
+
+  const Path partners = scratch / "partner";
+  std::filesystem::create_directory(partners);
+  const auto fetch = [](Courier& asker, Courier& answerer, std::span<const Path> settled) {
+    while (const auto piece = answerer.handle(asker.ask(), settled)) {
+      for (int repeats = 0; repeats < 2; ++repeats) std::ignore = asker.handle(*piece, {});
+    }
+  };
+  Courier ours{folder, disk}, theirs{partners, disk};
+  fetch(theirs, ours, keeper->settle());
+  std::filesystem::remove_all(kept_in(folder));
+  fetch(ours, theirs, {});
+  EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
 TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {

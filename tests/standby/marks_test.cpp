@@ -1,6 +1,7 @@
 // When an archive is marked as incomplete, on the simulator's stage.
 
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -209,6 +210,28 @@ TEST(Failover, AfterAnExactSpliceViewersDoNotWaitForAKeyframeThatIsFar) {
   show.kill(kA);
   EXPECT_LT(show.pause_in(8s), 1s);
   EXPECT_THAT(show.checkers.violations(), ::testing::IsEmpty());
+}
+
+// How much more than two seconds of the stream is pushed in the two seconds after a handover from late input.
+Duration backlog_after_handover(Duration lag) {
+  Show show{{.input_lag = {lag, 0s}}};
+  show.start(kA);
+  show.run_for(6s);
+  show.start(kB);
+  show.run_for(10s);
+  show.ask(kA, Request::kHandOver);
+  const Duration pause = show.pause_in(2s);
+  EXPECT_TRUE(show.acts(kB));
+  return -pause;
+}
+
+TEST(Failover, AHandoverFromLateInputPushesNothingThatViewersWouldPlayTooOld) {
+  EXPECT_LT(backlog_after_handover(4s), 300ms);
+}
+
+TEST(Failover, NorDoesItForAViewerThatHasChosenTheLongestDelay) {
+  const Duration backlog = backlog_after_handover(1500ms);
+  known_issue([&] { EXPECT_LT(backlog, 300ms); });
 }
 
 TEST(Failover, AStandbyWhoseInputEndedLongAgoDoesNotEndTheEventAndGivesUp) {

@@ -63,9 +63,10 @@ std::int64_t Backlog::add(ByteView media, Duration born, bool keyframe) {
 
 void Backlog::strike_off(const StoredFrames& stored, Duration offset, Duration settled) {
   std::erase_if(missing_, [&](const Missing& each) {
-    const bool found = stored.has(each.frame, each.frame.born + offset);
-    if (found) same_encoder_.add(around(each.frame.born, kMostSkew));
-    return found;
+    if (!stored.has(each.frame, each.frame.born + offset)) return false;
+    same_encoder_.add(around(each.frame.born, kMostSkew));
+    last_found_ = std::max(last_found_, each.count);
+    return true;
   });
   // Another encoder's frames are never found. It is enough that their moments are recorded.
   std::erase_if(missing_, [&](const Missing& each) {

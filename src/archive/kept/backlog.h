@@ -52,6 +52,8 @@ class Backlog {
 
   // Whether a missing frame, born before `due`, is among these or has one of them as its context.
   [[nodiscard]] bool needs(std::int64_t first, std::int64_t last, Duration due = Duration::max()) const;
+  // Whether the archive has a frame from beyond the context of that one.
+  [[nodiscard]] bool is_passed(std::int64_t frame) const { return last_found_ > frame + kContext; }
   [[nodiscard]] std::int64_t frames() const { return frames_; }
 
  private:
@@ -63,6 +65,7 @@ class Backlog {
   bool alone_;
   FrameIndex index_;  // Of the last frame, which may still grow.
   std::int64_t frames_ = 0;
+  std::int64_t last_found_ = 0;
   std::deque<Missing> missing_;
   boost::icl::interval_set<std::int64_t> same_encoder_;  // Births near a frame that was found.
 };

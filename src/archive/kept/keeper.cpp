@@ -39,6 +39,7 @@ void Keeper::adopt(const Path& file, std::span<const Segment> cuts, bool continu
   for (const Segment& cut : cuts) {
     const Duration born = cut.born.time_since_epoch();
     adopted.frames.last = stretch.backlog.add(cut.media, born, cut.keyframe);
+    adopted.last_born = cut.born;
     adopted.bytes += cut.size;
     past_.first = std::min(past_.first, std::max<SegmentId>(cut.previous - kContextNumbers, 0));
     past_.births.add(
@@ -59,6 +60,7 @@ void Keeper::add_cut(const Cut& cut) {
 void Keeper::add_stored(const Segment& segment) {
   stored_.add(segment);
   config_.stored.number = std::max(config_.stored.number, segment.id);
+  config_.stored.time = std::max(config_.stored.time.value_or(segment.born), segment.born);
 }
 
 Result<> Keeper::sweep(Instant due) {
@@ -69,6 +71,22 @@ Result<> Keeper::sweep(Instant due) {
   stored_.forget();
   remove_needless();
   return write_due(due.time_since_epoch());
+}
+
+std::vector<Path> Keeper::settle() {
+  std::vector<Path> settled;
+  const auto add = [&](Stretch& stretch, Duration wait) {
+    for (File& file : stretch.files) {
+      if (!stretch.backlog.is_passed(file.frames.last) && config_.stored.time <= file.last_born + wait)
+        continue;
+      file.next = 0;
+      settled.push_back(file.path);
+    }
+  };
+  for (Stretch& stretch : found_) add(stretch, 0s);
+  // By then another encoder's have been removed.
+  add(live_, 3 * kMostSkew);
+  return settled;
 }
 
 void Keeper::remove_needless() {
@@ -130,6 +148,7 @@ Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
     return failed;
   }
   file.frames.last = frames.last;
+  file.last_born = cuts.back().born;
   file.bytes += records.size();
   file.next = cuts.back().id + 1;
   (is_new ? files.emplace_back() : files.back()) = file;

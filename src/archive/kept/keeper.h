@@ -33,6 +33,9 @@ class Keeper {
   // Writes what is missing and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
 
+  // The files that the archive has gone past without them. Nothing more is added to those.
+  [[nodiscard]] std::vector<Path> settle();
+
   // The stored segments that may hold what the found files have. They should be given to add_stored().
   struct Past {
     SegmentId first = 0;
@@ -48,6 +51,7 @@ class Keeper {
   struct File {
     Path path;
     Frames frames;
+    EventTime last_born;
     std::size_t bytes = 0;
     SegmentId next = 0;  // The cut that may be appended, if any.
   };

@@ -37,6 +37,11 @@ std::optional<std::string> KeeperThread::poll_warning() {
   return std::exchange(warning_, std::nullopt);
 }
 
+std::vector<Path> KeeperThread::settled() {
+  const std::lock_guard lock{mutex_};
+  return settled_;
+}
+
 Result<> KeeperThread::finish() {
   thread_ = {};
   return outcome_;
@@ -50,6 +55,7 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   while (!stop.stop_requested()) {
     const Result<> swept = sweep(keeper, std::min<Instant>(last_due_, host_now() - Keeper::kPatience));
     std::unique_lock lock{mutex_};
+    settled_ = keeper.settle();
     if (std::exchange(outcome_, swept) && !swept) warning_ = swept.error();
     changed_.wait_for(lock, stop, kSweepPeriod, [&] { return mail_.bytes > kMuchMail; });
   }

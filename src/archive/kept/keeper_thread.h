@@ -20,6 +20,8 @@ class KeeperThread {
   void add_cut(const Cut& cut);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
+  // As Keeper::settle() last said.
+  [[nodiscard]] std::vector<Path> settled();
   // The organizer has ended the event. What is still on its way to being published need not be kept.
   void close(Instant now) { last_due_ = std::min<Instant>(last_due_, now - Keeper::kPatience); }
   // Writes all else that is missing, and stops. It fails if some of that is not on disk.
@@ -42,6 +44,7 @@ class KeeperThread {
   std::condition_variable_any changed_;
   Mail mail_;
   std::optional<std::string> warning_;
+  std::vector<Path> settled_;
   Result<> outcome_;
   std::jthread thread_;
 };

@@ -45,6 +45,7 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
   std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention, keeper}};
   return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
     driver->links_.emplace(std::move(links));
+    driver->kept_post_.emplace(data, keeper, *driver->links_);
     return std::move(driver);
   });
 }
@@ -58,7 +59,7 @@ Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Rete
 void Driver::deliver(Instant now, Member& member) {
   for (Input& input : mailbox_.take()) {
     if (std::holds_alternative<Room>(input)) next_inspection_ = now + kInspectionPeriod;
-    member.handle(now, std::move(input));
+    if (!kept_post_->takes(input, member.incomplete())) member.handle(now, std::move(input));
   }
 }
 
@@ -67,12 +68,14 @@ void Driver::dispatch(Instant now, Member& member) {
     next_inspection_ = kNever;
     library_.inspect();
   }
+  kept_post_->ask(now);
   const auto route = [&]<typename Kind>(Kind& output) {
     if constexpr (std::is_same_v<Kind, EtcdCall>) {
       carry_out(output);
     } else if constexpr (requires { library_.carry_out(output); }) {
       library_.carry_out(std::move(output));
     } else {
+      if constexpr (!std::is_same_v<Kind, LinkMessage>) kept_post_->note(output);
       links_->carry_out(std::move(output));
     }
   };

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/kept/keeper_thread.h"
 #include "standby/host/etcd.h"
+#include "standby/host/kept_post.h"
 #include "standby/host/library.h"
 #include "standby/host/links.h"
 #include "standby/member.h"
@@ -47,6 +47,7 @@ class Driver {
   Worker etcd_worker_;
   Library library_;
   std::optional<Links> links_;
+  std::optional<KeptPost> kept_post_;
   Instant next_inspection_ = kLongAgo;
 };
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "archive/disk.h"
+#include "archive/kept/files.h"
+
+namespace mixcast {
+
+// Copies kept input that will never be published to the partners, so that it is on two disks like a segment.
+// Every call may block on the disk. Its two messages, little-endian:
+//
+//   'A' | for each file that the asker has: a digest of its name (8) | the bytes that it has, or all ones (4)
+//   'P' | size of the name (1) | name | size of the file (4) | offset (4) | a piece of the file
+class Courier {
+ public:
+  Courier(const Path& data, Disk& disk) : data_(data), disk_(disk) {}
+
+  static bool is_ours(ByteView message) {
+    return !message.empty() && (message[0] == 'A' || message[0] == 'P');
+  }
+
+  [[nodiscard]] Bytes ask() const;
+  // Returns the answer, if there is one. `settled` are this server's files that may be copied.
+  [[nodiscard]] std::optional<Bytes> handle(ByteView message, std::span<const Path> settled);
+
+ private:
+  [[nodiscard]] std::optional<Bytes> answer(Reader& in, std::span<const Path> settled) const;
+  void take(Reader& in);
+  Result<> store(const std::string& name, ByteView bytes);
+
+  Path data_;
+  Disk& disk_;
+  std::map<std::string, Bytes> partial_;
+  std::vector<Path> received_;
+};
+
+}  // namespace mixcast
