@@ -12,6 +12,9 @@ offset. An alignment says whether a shared frame confirms it, and one that is no
 **Test.** `Splicing.WhatWasPublishedMayHaveTimestampsFromTwoStarts`, `Splicing.PicturesThatLoop*`, `Splicing.*Step*`,
 `Editing.ARecordedSpliceIsNotAlignedAgain`, `Editing.OtherSoundShows*` and `Editing.AReplacedVersionMayHoldAStepBack*`.
 
+With one server's clock 40 s ahead, exports had 14 s twice. A run that shares a frame with a replaced version is now dated by that one's clock
+(`Editing.ASecondVersionIsFoundWhateverItsServersClockSaid`).
+
 Over RTMP, a picture that recurs nowhere now joins two versions by itself (`Editing.WithTimestampsFromOtherStartsOneSharedFrame*`). Versions that share
 no frame are still ordered by timestamps that may have different starts. That is a known issue.
 

@@ -10,6 +10,9 @@ standby whose input has ended may fill a vacancy, publishes the rest and the end
 
 **Test.** `OriginRestart.WhatItReadWhileItWaitedForATrackerOutlastsAKill`, `Kept.*`, and `Failover.AStandbyWhoseInputEnd*`.
 
+A first version let a standby end the event if its own input had closed up to 8 s before its partner paused. It now stands only if nothing was published
+beyond its input. It also added a late second encoder's last frames to the export (`Kept.AnotherEncoderThatIsLate*`). A tester found both.
+
 **Found by.** An outside review, and an independent check of the promises.
 
 **Cost.** A thread that digests the stream twice. Nothing is written while all goes well, but a standby whose input is over 0.4 s ahead, or

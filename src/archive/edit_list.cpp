@@ -3,6 +3,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <unordered_map>
 
 #include "archive/kept/filler.h"
 #include "base/term.h"
@@ -138,10 +139,44 @@ void Editor::Run::add(const Segment& segment) {
   index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
 }
 
+Duration Editor::Run::lateness(const Run& other, const Recurring& recurring) const {
+  const auto fork = std::ranges::upper_bound(other.segments, previous, {}, &Clip::segment);
+  if (previous == 0 || fork == other.segments.end()) return 0s;
+  std::unordered_map<std::uint64_t, const VideoFrame*> theirs;
+  for (const VideoFrame& frame :
+       born_between(other.index.frames(), fork->born.time_since_epoch(), Duration::max())) {
+    if (recurring.is_rare(frame)) theirs.emplace(frame.picture, &frame);
+  }
+  for (const VideoFrame& frame : index.frames()) {
+    const auto twin = theirs.find(frame.picture);
+    if (twin != theirs.end() && twin->second->sound == frame.sound) return frame.born - twin->second->born;
+  }
+  return 0s;
+}
+
+// Versions are looked for among similar births. A server that was cut off may have gone by another clock.
+std::deque<Editor::Run> Editor::on_one_clock(const Recurring& recurring) const {
+  std::deque<Run> runs;
+  for (Run run : runs_) {
+    for (const Run& other : runs) {
+      const Duration error = run.lateness(other, recurring);
+      if (std::chrono::abs(error) <= kMostSkew) continue;
+      for (Clip& clip : run.segments) clip.born -= error;
+      run.index.shift_births(-error);
+      break;
+    }
+    runs.push_back(std::move(run));
+  }
+  return runs;
+}
+
 EditList Editor::finish() const {
+  Recurring recurring;
+  for (const Run& run : runs_) recurring.add(run.index.frames());
+  const std::deque<Run> runs = on_one_clock(recurring);
   Shots shots;
   int term = 0;
-  for (Clip last; const Run& run : runs_) {
+  for (Clip last; const Run& run : runs) {
     // An elected run that goes back in time is another origin's, even in numbers that were handed over.
     const Clip& first = run.segments.front();
     term += is_new_term(last.segment, first.segment) ||
@@ -150,8 +185,6 @@ EditList Editor::finish() const {
     shots.add_run(term, run.previous, run.joint, run.segments, run.index);
   }
 
-  Recurring recurring;
-  for (const Run& run : runs_) recurring.add(run.index.frames());
   Reel reel{std::move(recurring)};
   std::set<const Shot*> loose;  // Nothing is known to lead right up to them.
   for (const Shot& shot : shots.all()) {

@@ -32,6 +32,10 @@ void FrameIndex::forget_before(std::int64_t position) {
   frames_.erase(frames_.begin(), std::ranges::lower_bound(frames_, position, {}, &VideoFrame::end));
 }
 
+void FrameIndex::shift_births(Duration by) {
+  for (VideoFrame& frame : frames_) frame.born += by;
+}
+
 std::vector<Take> FrameIndex::takes() const {
   const auto breaks = [](const VideoFrame& one, const VideoFrame& next) {
     return next.dts < one.dts || next.dts - one.dts > kLongestFrame;

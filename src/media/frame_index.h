@@ -36,6 +36,7 @@ class FrameIndex {
   void add(ByteView media, Duration born, bool keyframe);
   // Forgets the frames that end before `position`.
   void forget_before(std::int64_t position);
+  void shift_births(Duration by);
 
   // Oldest first. They are valid until the index changes.
   [[nodiscard]] std::vector<Take> takes() const;

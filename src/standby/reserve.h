@@ -40,6 +40,8 @@ class Reserve {
   // far as `fallback`. `same_run`: our numbers will go on from last_published(), so only its version counts.
   [[nodiscard]] Splice splice(Duration offset, Instant fallback, bool same_run);
   [[nodiscard]] std::optional<Cut> poll_cut();
+  // Whether the published stream has gone on beyond all of our input.
+  [[nodiscard]] bool is_outrun(Duration offset) const;
 
   [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
   // Its birth, or when it is to be expected if the input goes on.

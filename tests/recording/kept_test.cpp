@@ -195,6 +195,14 @@ TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk)
   EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
+TEST_F(Kept, AnotherEncoderThatIsLateAddsNothingAtTheEnd) {
+  start(false);
+  store(0, 104);
+  read(film({.encoder = 2}), 0, 104, 400ms);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 104)));
+}
+
 TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {
   start(true);
   read(show, 0, 100);

@@ -234,13 +234,13 @@ TEST(Failover, NorDoesItForAViewerThatHasChosenTheLongestDelay) {
   known_issue([&] { EXPECT_LT(backlog, 300ms); });
 }
 
-TEST(Failover, AStandbyWhoseInputEndedLongAgoDoesNotEndTheEventAndGivesUp) {
+TEST(Failover, AStandbyWhoseInputEndedEarlierDoesNotEndTheEventAndGivesUp) {
   Show show;
   show.open();
   Partnership& standby = show.machine(kB).server->partnership();
   show.machine(kB).unfed = 1;
   standby.end_input();
-  show.run_for(10s);
+  show.run_for(500ms);
   show.kill(kA);
   show.run_for(30s);
   EXPECT_FALSE(show.acts(kB) || standby.gives_up(show.agenda.now()));

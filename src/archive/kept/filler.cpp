@@ -116,7 +116,8 @@ class Filler {
     if (next > 0 && places_[next - 1]) return places_[next - 1]->end;
     const bool has_turn =
         (next == 0 || !is_later(reel_[next - 1])) && (next == reel_.size() || is_later(reel_[next]));
-    if (after_ != 0 && !has_turn) return end_of(parts_.back());
+    if (after_ != 0 ? !has_turn : next > 0 && next == reel_.size() && may_be_only_late())
+      return end_of(parts_.back());
     return first_that([&](const Part& part) {
       return part.clip.keyframe && (after_ != 0 || next == 0 ||
                                     part.clip.born - skew_at(next) > reel_[next - 1].clip.born + kUsualSkew);
@@ -130,6 +131,12 @@ class Filler {
       return after_ == 0 && next < reel_.size() && part.frame && part.position == part.frame->begin &&
              part.clip.born - (next > 0 ? skew_at(next - 1) : 0s) > reel_[next].clip.born - kUsualSkew;
     });
+  }
+
+  // Of another encoder's input that outlasts the reel.
+  [[nodiscard]] bool may_be_only_late() const {
+    const EventTime end = reel_.back().clip.born;
+    return parts_.front().clip.born < end && parts_.back().clip.born <= end + kMostSkew;
   }
 
   // Whether its timestamp goes on from where the kept input ends.
