@@ -69,6 +69,25 @@ TEST(Notes, AServerVouchesForItsEndOnlyWhileItWouldHearOfMore) {
   EXPECT_FALSE(vouches(kA));
 }
 
+TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB});
+  show.run_for(3s);
+  Partnership& ender = show.machine(show.acts(kB) ? kB : kA).server->partnership();
+  ender.member().note_break();
+  ender.end_event(show.agenda.now());
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(1s);
+  EXPECT_FALSE(ender.stays_for_copies(show.agenda.now())) << "nobody is there to stay for";
+  show.paths = {};
+  show.run_for(500ms);
+  ASSERT_TRUE(ender.stays_for_copies(show.agenda.now()));
+  while (ender.stays_for_copies(show.agenda.now())) show.run_for(kStep);
+  show.run_for(50ms);
+  EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
+}
+
 TEST(Notes, WhatTheDiskRefusedToReadIsLentLater) {
   using namespace standby;
   Copier copier{{}, {}};

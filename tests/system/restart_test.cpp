@@ -103,6 +103,7 @@ TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkAViewerKnowsWhatIsMissing) {
   ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
   Program exported{{"archive", "export", "--data", data}};
   const auto status = exported.wait();
+  ASSERT_TRUE(status == 0 || status == 1);
   known_issue([&] { EXPECT_EQ(status, 1); });
 }
 
