@@ -131,4 +131,15 @@ TEST(Tidy, NoFileHasSwollen) {
   }
 }
 
+// packaging/test-units tries this under a real systemd.
+TEST(Tidy, ThePackagesSettingsAreOnlyForRootAndTheServices) {
+  const auto has = [](const std::string& name, const char* pattern) {
+    std::ifstream file{fs::path{MIXCAST_SOURCE_DIR} / "packaging" / name};
+    return std::regex_search(std::string{std::istreambuf_iterator{file}, {}}, std::regex{pattern});
+  };
+  EXPECT_TRUE(has("build-deb", "-Dm600 .*/etc/mixcast/mixcast.toml"));
+  for (const std::string role : {"broadcast", "relay", "tracker"})
+    EXPECT_TRUE(has("mixcast-" + role + ".service", "LoadCredential=mixcast.toml:")) << role;
+}
+
 }  // namespace
