@@ -23,6 +23,13 @@ class Tickets : public testing::Test {
   void receive(Host& host) {
     world.call(host, [&](Instant) { host.viewer->set_presence({.receiving = true}); });
   }
+  tracking::Reply exchange(const Host& host, const tracking::Request& request) {
+    Bytes bytes(kMaxDatagram);
+    bytes.resize(encode(world.key().channel, request, bytes));
+    world.inject({host.contact.address, world.tracker(0).contact.address, bytes});
+    world.run_for(100ms);
+    return std::get<tracking::Reply>(tracking::decode(world.key().channel, host.inbox.back().bytes).value());
+  }
   static bool has_pass(const Host& host) { return host.viewer->wallet().pass() != nullptr; }
   static std::optional<Flaw> flaw_of(const Host& host) { return host.viewer->wallet().flaw(); }
   static EventTime issued(const Host& host) {
@@ -65,13 +72,7 @@ TEST_F(Tickets, NobodyOnThePathCanReadOrReplayOne) {
   join(ticket);
   world.wiretap = nullptr;
   Host& thief = world.add_host();
-  const auto send = [&](const tracking::Request& request) {
-    Bytes bytes(kMaxDatagram);
-    bytes.resize(encode(world.key().channel, request, bytes));
-    world.inject({thief.contact.address, world.tracker(0).contact.address, bytes});
-    world.run_for(100ms);
-    return std::get<tracking::Reply>(tracking::decode(world.key().channel, thief.inbox.back().bytes).value());
-  };
+  const auto send = [&](const tracking::Request& request) { return exchange(thief, request); };
 
   int envelopes = 0;
   for (const Packet& packet : seen) {
@@ -131,6 +132,29 @@ TEST_F(Tickets, OneCanBeHandedOnAtOnceButNotAgainAndAgain) {
     world.run_for(100ms);
   }
   EXPECT_EQ(passes, 5);
+}
+
+TEST_F(Tickets, OneIdMayMoveButDoesNotLetManyAddressesIn) {
+  const std::string ticket = ticket_of("ada");
+  world.run_for(1s);
+  int admitted = 0;
+  for (int i = 0; i < 20; ++i) {
+    Host& host = world.add_host();
+    tracking::Request request{.id = PeerId{7}};
+    request.cookie = exchange(host, request).cookie;
+    request.ticket = ticket::seal(real_crypto(), Key{1}, origin.origin->ticket_keys()->envelopes,
+                                  request.cookie.mac, bytes_of(ticket));
+    admitted += exchange(host, request).refusal == tracking::Refusal::kNone ? 1 : 0;
+  }
+  EXPECT_EQ(admitted, 5);
+}
+
+TEST_F(Tickets, AViewerThatLeavesIsNotToldThatItsTicketIsInUse) {
+  Host& viewer = join(ticket_of("ada"));
+  receive(viewer);
+  world.call(viewer, [&](Instant now) { viewer.viewer->leave(now); });
+  world.run_for(100ms);
+  EXPECT_EQ(flaw_of(viewer), std::nullopt);
 }
 
 TEST_F(Tickets, PassesAreRenewedThroughRestartsUntilTheTicketExpires) {
