@@ -36,12 +36,21 @@ Result<std::vector<ArchiveThread::Stored>> ArchiveThread::take_stored() {
   return std::exchange(stored_, {});
 }
 
+Duration ArchiveThread::commit_time(Instant now) const {
+  const Duration so_far = now - std::min(commit_began_.load(), now);
+  return now < commit_ended_.load() + 2s ? std::max(so_far, last_commit_took_.load()) : so_far;
+}
+
 void ArchiveThread::run(const std::stop_token& stop) {
   Result<> outcome;
   while (outcome) {
     auto batch = wait_for_batch(stop);
     if (stop.stop_requested()) return void(archive_.note_stop().or_else(warn));
+    commit_began_ = host_now();
     outcome = commit(std::move(batch));
+    commit_ended_ = host_now();
+    last_commit_took_ = commit_ended_.load() - commit_began_.load();
+    commit_began_ = kNever;
   }
   const std::lock_guard lock{mutex_};
   health_ = outcome;

@@ -30,6 +30,8 @@ class ArchiveThread {
 
   // Stored or not, but not yet taken.
   [[nodiscard]] std::size_t pending_bytes() const { return pending_bytes_; }
+  // How long the commit under way has taken, or one that has only just ended.
+  [[nodiscard]] Duration commit_time(Instant now) const;
   // What to wait for before take_stored().
   [[nodiscard]] pollfd interest() const { return {news_.get(), POLLIN}; }
 
@@ -47,6 +49,9 @@ class ArchiveThread {
   // Shared.
   Fd news_;
   std::atomic<Term> term_ = 0;
+  std::atomic<Instant> commit_began_ = kNever;
+  std::atomic<Instant> commit_ended_ = kLongAgo;
+  std::atomic<Duration> last_commit_took_{};
   std::mutex mutex_;
   std::condition_variable_any work_;
   std::vector<Segment> waiting_;

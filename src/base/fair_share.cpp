@@ -6,13 +6,27 @@ namespace mixcast {
 
 bool FairRate::take(Instant now, const Address& from) {
   if (now >= next_sweep_) forget_modest_sites(now);
-  const Address site = site_of(from);
-  const auto use = uses_.find(site);
-  const double taken = use == uses_.end() ? 0 : faded(now, use->second);
-  const double threshold = std::min(level(now) * per_second_, per_site_) * to_seconds(memory());
-  if ((taken > 0 && taken + 1 > threshold) || !bucket_.take(now, 1, per_second_, burst_)) return false;
-  uses_[site] = {taken + 1, now};
+  const double taken = taken_by(now, from);
+  if ((taken > 0 && taken + 1 > threshold(now)) || !bucket_.take(now, 1, per_second_, burst_)) return false;
+  uses_[site_of(from)] = {taken + 1, now};
   return true;
+}
+
+bool FairRate::allows(Instant now, const Address& from) const { return taken_by(now, from) < threshold(now); }
+
+void FairRate::charge(Instant now, const Address& from, double amount) {
+  if (now >= next_sweep_) forget_modest_sites(now);
+  bucket_.take(now, amount, per_second_, 1h);
+  uses_[site_of(from)] = {taken_by(now, from) + amount, now};
+}
+
+double FairRate::taken_by(Instant now, const Address& from) const {
+  const auto use = uses_.find(site_of(from));
+  return use == uses_.end() ? 0 : faded(now, use->second);
+}
+
+double FairRate::threshold(Instant now) const {
+  return std::min(level(now) * per_second_, per_site_) * to_seconds(memory());
 }
 
 double FairRate::level(Instant now) const { return 1 - (1 - bucket_.level(now)) / to_seconds(burst_); }

@@ -131,7 +131,11 @@ class FairRate {
   explicit FairRate(double per_second, Duration burst = 1s, std::optional<double> per_site = {})
       : per_second_(per_second), burst_(burst), per_site_(per_site.value_or(per_second)) {}
 
+  void set_rate(double per_second) { per_second_ = per_site_ = per_second; }
   [[nodiscard]] bool take(Instant now, const Address& from);
+  // For work whose amount is known only afterwards. A charge is never refused, and may leave a debt.
+  [[nodiscard]] bool allows(Instant now, const Address& from) const;
+  void charge(Instant now, const Address& from, double amount);
   // The share of a full bucket that is left.
   [[nodiscard]] double level(Instant now) const;
   // Only what is granted is remembered, for about two memory()s.
@@ -145,6 +149,8 @@ class FairRate {
   };
 
   [[nodiscard]] Duration memory() const { return std::max<Duration>(burst_, 1s); }
+  [[nodiscard]] double taken_by(Instant now, const Address& from) const;
+  [[nodiscard]] double threshold(Instant now) const;
   [[nodiscard]] double faded(Instant now, const Use& use) const;
   void forget_modest_sites(Instant now);
 

@@ -34,6 +34,11 @@ std::string too_fast(Rate stream, Rate bearable, std::string_view why, std::stri
       stream.to_kbps(), why, encoder_kbps(bearable), otherwise);
 }
 
+Finding about_holdup(const Conditions& now) {
+  if (!now.holdup) return std::nullopt;
+  return Advice{kHoldup, kFault, now.holdup->headline, now.holdup->text};
+}
+
 Finding about_bitrate(const Conditions& now) {
   const std::string assumed = !now.uplink_assumed ? ""
                                                   : fmt::format(
@@ -217,8 +222,9 @@ std::vector<Advice> advise(const Conditions& conditions) {
                  conditions.rival->to_string())}};
   }
   std::vector<Advice> advice;
-  for (const auto about : {about_door, about_codecs, about_bitrate, about_keyframes, about_buffer,
-                           about_relays, about_trackers, about_standby, about_disk, about_audience}) {
+  for (const auto about :
+       {about_holdup, about_door, about_codecs, about_bitrate, about_keyframes, about_buffer, about_relays,
+        about_trackers, about_standby, about_disk, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));

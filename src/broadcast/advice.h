@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/units.h"
+#include "monitor/holdup.h"
 #include "monitor/input_format.h"
 #include "standby/status.h"
 
@@ -30,6 +31,8 @@ struct Conditions {
   Duration burst{};  // How long its largest frames take to pass a viewer's uplink.
   Rate uplink;       // The origin's.
   std::int64_t viewers = 0;
+  // Those of them who have the stream or wait for it, but only a few of each site, as in `viewers_upload`.
+  std::optional<std::int64_t> counted;
   std::int64_t shed = 0;         // Those who wait for a place.
   Rate viewers_upload;           // All of theirs together, and the relays'.
   std::optional<Address> rival;  // Of another origin with the same key.
@@ -44,6 +47,7 @@ struct Conditions {
   std::string data;                        // The archive's folder.
   std::optional<Duration> disk_lasts;      // Nothing if it will not fill.
   std::optional<standby::Status> standby;  // Nothing if this is the only origin.
+  std::optional<Holdup> holdup;
 
   [[nodiscard]] bool stands_by() const { return standby && !standby->acting; }
   // With headers, repairs and slack.
@@ -53,7 +57,7 @@ struct Conditions {
     return {uplink.bits_per_second + (uplink < one_copy() ? 0 : viewers_upload.bits_per_second)};
   }
   // An empty room is judged by its first viewer.
-  [[nodiscard]] Rate need() const { return one_copy() * std::max<double>(viewers, 1); }
+  [[nodiscard]] Rate need() const { return one_copy() * std::max<double>(counted.value_or(viewers), 1); }
   // The uplink of the relays that would let in all who wait.
   [[nodiscard]] Rate shortfall() const { return one_copy() * static_cast<double>(shed); }
 
@@ -62,6 +66,7 @@ struct Conditions {
 
 struct Advice {
   enum class Topic {
+    kHoldup,
     kBitrate,
     kKeyframes,
     kBuffer,

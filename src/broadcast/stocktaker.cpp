@@ -51,6 +51,7 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .burst = gauge_.input().burst(now),
           .uplink = options_.config.uplink,
           .viewers = audience.viewers,
+          .counted = audience.receiving + audience.shed,
           .shed = audience.shed,
           .viewers_upload = audience.upload_capacity,
           .rival = stats.rival,
@@ -64,7 +65,8 @@ Conditions Stocktaker::conditions(Instant now, const OriginStats& stats, const T
           .missing_relays = missing_relays,
           .data = options_.origin.data.string(),
           .disk_lasts = gauge_.disk_lasts(now),
-          .standby = standby_};
+          .standby = standby_,
+          .holdup = gauge_.holdup(now)};
 }
 
 Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {

@@ -24,6 +24,7 @@ class Stocktaker {
     standby_ = status;
     gauge_.note(status);
   }
+  void note(const InputWait& wait) { gauge_.note(wait); }
   // Once a second.
   [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own);
 

@@ -19,12 +19,15 @@ int seconds_to_confirm(Advice::Topic topic) {
 }  // namespace
 
 Verdict Judge::weigh(const std::vector<Advice>& advice, bool has_input, bool stands_by) {
-  if (!stands_by && std::exchange(had_input_, has_input) != has_input)
+  const auto holdup = std::ranges::find(advice, Advice::Topic::kHoldup, &Advice::topic);
+  const bool held_up = holdup != advice.end();
+  if (!stands_by && !held_up && std::exchange(had_input_, has_input) != has_input)
     news_.push_back({.text = has_input ? "video is coming in" : "waiting for video from the encoder"});
   Verdict verdict{.advice = confirm(advice)};
   const auto worst = std::ranges::max_element(verdict.advice, {}, &Advice::severity);
   if (!has_input && !stands_by) {
-    verdict.ailment = "nothing is being published";
+    verdict.ailment = held_up ? holdup->text : "nothing is being published";
+    if (held_up) verdict.badge = holdup->headline;
   } else if (worst == verdict.advice.end() || worst->severity == kTip) {
     verdict.state = stands_by ? "standby" : "live";
     verdict.badge = stands_by ? "Standing by" : "On air";

@@ -48,6 +48,7 @@ Result<> start_origin(OriginFlags& flags, const Report& report) {
     const auto& why = status.withheld ? status.withheld : status.no_fit_server;
     if (std::exchange(why_off_air, why) != why && why) warn(*why);
   };
+  flags.options.on_input_wait = [&](const InputWait& wait) { gauge.note(wait); };
   flags.options.on_stats = [&](const OriginStats& stats) {
     if (const auto news = mapper ? mapper->poll_news() : std::nullopt) inform(*news);
     report(gauge.vitals(host_now(), stats));

@@ -68,6 +68,7 @@ class Origin final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
+  void set_wall_clock(Instant now, EventTime time) { announcer_.set_wall_clock(now, time); }
   void note_overhead(Instant now, std::size_t bytes) override { exchange_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;

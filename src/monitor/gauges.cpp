@@ -3,6 +3,9 @@
 namespace mixcast {
 namespace {
 
+// A segment waits for up to two commits, and viewers skip what is over a second late.
+constexpr Duration kSlowestCommit = 700ms;
+
 Metric sent(std::uint64_t bytes) { return {"sent_bytes_total", "Whole IP packets sent to the mesh.", bytes}; }
 Metric dropped(std::uint64_t count) {
   return {"dropped_datagrams_total", "Malformed, replayed and forged datagrams.", count};
@@ -145,6 +148,22 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
   return vitals;
 }
 
+std::optional<Holdup> OriginGauge::holdup(Instant now) const {
+  if (wait_.storing >= kSlowestCommit) {
+    return Holdup{"Disk too slow",
+                  fmt::format("The disk takes {:.1f} s for a write, and nothing is sent before it is stored. "
+                              "Stop whatever else uses it, or give --data a faster one.",
+                              to_seconds(wait_.storing))};
+  }
+  if (wait_.waits_for_number)
+    return Holdup{"Waiting for a number",
+                  "Video comes in, but nothing is being published: it waits for a safe segment number. The "
+                  "log says why."};
+  if (!input_.lacks_pictures(now)) return std::nullopt;
+  return Holdup{"No picture",
+                "The input goes on, but its picture has stopped. Check the encoder's video source."};
+}
+
 std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& stats) const {
   if (standby_ && !standby_->acting) {
     if (standby_->no_fit_server) return standby_->no_fit_server;
@@ -153,6 +172,7 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
     return unless(standby_->partner_acts, "no origin has been elected");
   }
   if (standby_ && standby_->withheld) return standby_->withheld;
+  if (const auto held = holdup(now)) return held->text;
   if (!input_.live(now)) return "nothing is being published";
   if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
   return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,

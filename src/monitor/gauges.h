@@ -4,6 +4,7 @@
 
 #include "monitor/copy_meter.h"
 #include "monitor/disk_watch.h"
+#include "monitor/holdup.h"
 #include "monitor/input_meter.h"
 #include "monitor/vitals.h"
 #include "roles/run_origin.h"
@@ -53,6 +54,8 @@ class OriginGauge {
 
   void note(Instant now, const Segment& published) { input_.add(now, published); }
   void note(const standby::Status& status) { standby_ = status; }
+  void note(const InputWait& wait) { wait_ = wait; }
+  [[nodiscard]] std::optional<Holdup> holdup(Instant now) const;
   // Once a second.
   [[nodiscard]] Vitals vitals(Instant now, const OriginStats& stats);
   [[nodiscard]] const InputMeter& input() const { return input_; }
@@ -70,6 +73,7 @@ class OriginGauge {
   InputMeter input_;
   CopyMeter copies_;
   DiskWatch disk_;
+  InputWait wait_;
   std::optional<standby::Status> standby_;
 };
 

@@ -7,6 +7,8 @@ using Kind = ElementaryStream::Kind;
 
 constexpr int kSequenceParameterSet = 7;
 constexpr int kHighProfile = 100;
+constexpr int kPrivateData = 0x06;
+constexpr int kLanguage = 0x0a;  // A descriptor.
 
 std::optional<int> profile_in(ByteView payload) {
   for (; payload.size() >= 5; payload = payload.subspan(1)) {
@@ -18,22 +20,32 @@ std::optional<int> profile_in(ByteView payload) {
 
 }  // namespace
 
-void FormatSniffer::add(const Segment& segment) {
+bool FormatSniffer::add(const Segment& segment) {
+  bool has_video = false;
   for (ByteView rest = segment.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
     const TsPacket packet{rest.first(kTsPacketBytes)};
     program_.observe(packet);
-    const ElementaryStream* video = packet.random_access() ? program_.first(Kind::kVideo) : nullptr;
-    if (video != nullptr && video->pid == packet.pid())
-      h264_profile_ = profile_in(packet.payload()).value_or(h264_profile_);
+    const ElementaryStream* video = program_.first(Kind::kVideo);
+    if (video == nullptr || video->pid != packet.pid() || packet.payload().empty()) continue;
+    has_video = true;
+    if (packet.random_access()) h264_profile_ = profile_in(packet.payload()).value_or(h264_profile_);
   }
+  return has_video || program_.first(Kind::kVideo) == nullptr;
 }
 
 InputFormat FormatSniffer::format() const {
   const auto codec = [&](Kind kind) {
     return program_.first(kind) != nullptr ? program_.first(kind)->codec() : "";
   };
-  return {!program_.streams().empty(), codec(Kind::kVideo), codec(Kind::kAudio),
-          h264_profile_ > kHighProfile};
+  // So FFmpeg packs sound that MPEG-TS has no name for.
+  const auto is_nameless = [](const ElementaryStream& stream) {
+    return stream.type == kPrivateData &&
+           (stream.descriptors.empty() ||
+            (stream.descriptors.size() == 6 && stream.descriptors[0] == kLanguage));
+  };
+  const bool nameless = !program_.first(Kind::kAudio) && std::ranges::any_of(program_.streams(), is_nameless);
+  return {!program_.streams().empty(), codec(Kind::kVideo),
+          nameless ? "of an unknown kind, such as PCM" : codec(Kind::kAudio), h264_profile_ > kHighProfile};
 }
 
 }  // namespace mixcast

@@ -18,7 +18,8 @@ struct InputFormat {
 // Reads the format from the segments' tables, and from H.264's parameter sets.
 class FormatSniffer {
  public:
-  void add(const Segment& segment);
+  // False if the tables name a video stream, and the segment has nothing of it.
+  bool add(const Segment& segment);
   [[nodiscard]] InputFormat format() const;
 
  private:

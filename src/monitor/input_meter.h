@@ -11,7 +11,10 @@ class InputMeter {
  public:
   void add(Instant now, const Segment& segment);
 
-  [[nodiscard]] bool live(Instant now) const;
+  // Whether pictures come.
+  [[nodiscard]] bool live(Instant now) const { return flows(now) && !lacks_pictures(now); }
+  // Whether only other things do, such as sound.
+  [[nodiscard]] bool lacks_pictures(Instant now) const;
   // These are zero while there is no input, or too little to tell.
   [[nodiscard]] Rate rate(Instant now) const;
   [[nodiscard]] Duration keyframe_interval(Instant now) const;
@@ -30,10 +33,13 @@ class InputMeter {
     void note(Instant now, Duration latest);
   };
 
+  [[nodiscard]] bool flows(Instant now) const;
+
   FormatSniffer sniffer_;
   RateMeter rate_;
   std::uint64_t bytes_ = 0;
   Instant last_input_ = kLongAgo;
+  Instant last_picture_ = kLongAgo;
   Instant last_keyframe_ = kLongAgo;
   EventTime last_born_;
   Burst burst_;

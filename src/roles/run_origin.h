@@ -12,6 +12,12 @@ namespace mixcast {
 
 class TunnelMail;
 
+// Why input that has come may not be published yet.
+struct InputWait {
+  Duration storing{};  // How long the disk takes for a commit, now.
+  bool waits_for_number = false;
+};
+
 struct OriginOptions {
   Address listen;
   Path data;
@@ -34,6 +40,8 @@ struct OriginOptions {
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
   std::function<void(bool full)> on_tunnels;               // Just before on_stats.
+  std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.
+  std::function<void(Tracker)> keep_own_tracker;           // At the very end.
   std::function<void(const OriginStats&)> on_stats;        // Once a second.
 };
 

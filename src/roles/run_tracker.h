@@ -19,5 +19,7 @@ struct TrackerOptions {
 
 // Runs a tracker on this thread until a stop is requested.
 Result<> run_tracker(const TrackerOptions& options);
+// The same for one that has run before.
+Result<> run_tracker(const TrackerOptions& options, Tracker& tracker);
 
 }  // namespace mixcast

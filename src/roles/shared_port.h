@@ -27,6 +27,7 @@ class SharedPort final : public Node {
   [[nodiscard]] bool finished() const override { return origin_.finished(); }
 
   [[nodiscard]] const Tracker& tracker() const { return tracker_; }
+  [[nodiscard]] Tracker& tracker() { return tracker_; }
   [[nodiscard]] bool counts_in(Instant now, const Address& host) { return tracker_.counts_in(now, host); }
 
  private:

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <set>
 #include <unordered_map>
 
 #include "base/address_hash.h"
-#include "base/fair_share.h"
+#include "base/answer_budget.h"
 #include "rtc/dtls.h"
 #include "rtc/sctp.h"
 
@@ -27,6 +28,8 @@ class Gateway final : public Node {
   using Audience = std::function<bool(Instant now, const Address& browser)>;
 
   Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed& seed, Audience audience = {});
+  // For a server. All that it sends but for the node's own messages must fit in this.
+  void set_budget(std::shared_ptr<AnswerBudget> budget) { budget_ = std::move(budget); }
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
@@ -55,6 +58,14 @@ class Gateway final : public Node {
     TokenBucket lookups;
   };
 
+  // Who pays for what is sent next.
+  struct Payer {
+    Instant now;
+    Address address;
+    bool proven = true;
+  };
+
+  [[nodiscard]] bool pay(std::size_t bytes);
   void handle_stun(Instant now, const Datagram& datagram);
   [[nodiscard]] bool take_lookup(Instant now, const Address& from);
   void handle_hello(Instant now, const Datagram& datagram);
@@ -65,7 +76,7 @@ class Gateway final : public Node {
   void take_in(Instant now, const Address& browser, ByteView message);
   [[nodiscard]] Tag cookie_for(Instant now, const Address& caller) const;
   void send_message(Address to, ByteView message);
-  void acknowledge(const Address& address);
+  void acknowledge(Instant now, const Address& address);
   void tick(Instant now);
   void close(Channels::iterator channel);
   [[nodiscard]] DatagramSink wire_to(const Address& address);
@@ -80,6 +91,8 @@ class Gateway final : public Node {
   const Crypto& crypto_;
   Key cookie_key_;
   Audience audience_;
+  std::shared_ptr<AnswerBudget> budget_;
+  std::optional<Payer> payer_;
   FairRate replies_;
   FairRate handshakes_;
   std::optional<DtlsListener> listener_;

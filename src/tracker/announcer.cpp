@@ -50,6 +50,11 @@ Announcer::Announcer(Instant now, const Crypto& crypto, AnnouncerConfig config, 
 
 void Announcer::set_spare_lanes(int count) { spare_lanes_ = count; }
 
+void Announcer::set_wall_clock(Instant now, EventTime time) {
+  config_.wall_clock = time - (now - created_);
+  last_resort_.set_wall_clock(now, time);
+}
+
 void Announcer::appoint(Instant now, const Appointment& appointment) {
   appointment_ = appointment;
   highest_term_ = std::max(highest_term_, appointment.term);

@@ -48,6 +48,8 @@ class Announcer {
   void note_published(SegmentId id) { published_ = id; }
   // The highest number that a tracker knew to be published when this run began, or 0.
   [[nodiscard]] SegmentId published_before() const { return published_before_; }
+  // The host's clock may be set while it waits to begin.
+  void set_wall_clock(Instant now, EventTime time);
   void appoint(Instant now, const Appointment& appointment);
   // For one that went on with its predecessor's numbers: begins a run with its own term's.
   void leap(Instant now);

@@ -1,7 +1,6 @@
 #include "tracker/census.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace mixcast::tracking {
 namespace {
@@ -13,7 +12,6 @@ constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
 
 void Census::count(const Presence& presence, int sign) {
   size_ += sign;
-  if (!presence.relay && !presence.shed) viewers_ += sign;
   if (!presence.receiving) return;
   receiving_ += sign;
   const Rate limit = presence.relay ? kHighestBelievedRelay : kHighestBelievedUpload;
@@ -24,24 +22,18 @@ void Census::count(const Presence& presence, int sign) {
   ages_[std::min(presence.decode_age, kOldestAge) / kAgeStep] += sign;
   uploads_[std::min<std::int64_t>(presence.upload_capacity.to_kbps() / kUploadStepKbps, kUploadSteps)] +=
       sign;
-  if (presence.waiting) return;
-  playing_viewers_ += sign;
-  on_time_ppm_ += sign * std::lround(presence.on_time_share * 1e6);
 }
 
 AudienceSummary Census::summary(int viewers, int relays) const {
-  return {
-      .viewers = viewers,
-      .receiving = receiving_viewers_,
-      .decode_age_p50 = percentile(ages_, 0.5) * kAgeStep,
-      .decode_age_p90 = percentile(ages_, 0.9) * kAgeStep,
-      .decode_age_p99 = percentile(ages_, 0.99) * kAgeStep,
-      .on_time_share = playing_viewers_ == 0 ? 1 : static_cast<double>(on_time_ppm_) / 1e6 / playing_viewers_,
-      .upload_capacity = capacity_,
-      .upload_used = used_,
-      .upload_median = Rate::kbps(percentile(uploads_, 0.5) * kUploadStepKbps),
-      .playing_share = viewers_ == 0 ? 1 : static_cast<double>(playing_viewers_) / viewers_,
-      .relays = relays};
+  return {.viewers = viewers,
+          .receiving = receiving_viewers_,
+          .decode_age_p50 = percentile(ages_, 0.5) * kAgeStep,
+          .decode_age_p90 = percentile(ages_, 0.9) * kAgeStep,
+          .decode_age_p99 = percentile(ages_, 0.99) * kAgeStep,
+          .upload_capacity = capacity_,
+          .upload_used = used_,
+          .upload_median = Rate::kbps(percentile(uploads_, 0.5) * kUploadStepKbps),
+          .relays = relays};
 }
 
 int Census::percentile(std::span<const int> histogram, double share) const {

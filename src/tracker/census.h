@@ -32,12 +32,9 @@ class Census {
 
   int size_ = 0;
   int receiving_ = 0;
-  int viewers_ = 0;  // But for those that are shed, which the roster counts.
   int receiving_viewers_ = 0;
-  int playing_viewers_ = 0;
   std::array<int, kOldestAge / kAgeStep + 1> ages_{};
   std::array<int, kUploadSteps + 1> uploads_{};
-  std::int64_t on_time_ppm_ = 0;
   Rate capacity_;
   Rate used_;
 };

@@ -16,6 +16,7 @@ class LastResort {
   LastResort(Instant now, const Crypto& crypto, const ChannelId& channel, EventTime wall_clock)
       : hearsay_(now, crypto, channel, wall_clock), outbox_(channel) {}
 
+  void set_wall_clock(Instant now, EventTime time) { hearsay_.set_wall_clock(now, time); }
   // Before the new run begins.
   void hear(Instant now, const Address& from, const Retelling& retelling) {
     hearsay_.hear_retelling(now, from, retelling);

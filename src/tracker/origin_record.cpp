@@ -70,7 +70,7 @@ Status OriginRecord::status(Instant now, const Address& asker) const {
 }
 
 bool OriginRecord::on_air(Instant now) const {
-  return run_ && (!beacon_->beacon.end || now - run_->heard < kGone);
+  return run_ && (!beacon_->beacon.end || now - run_->heard < kGone || tells_latecomers_);
 }
 
 void OriginRecord::adopt(const SignedBeacon& beacon) {

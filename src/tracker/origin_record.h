@@ -29,6 +29,11 @@ class OriginRecord {
   void hear_retelling(Instant now, const Address& from, const Retelling& retelling);
   // Counts the origin's spare lanes down until its next announcement. Only if run() is known.
   void note_offered() { run_->offers_left = std::max(run_->offers_left - 1, 0); }
+  void set_wall_clock(Instant now, EventTime time) {
+    wall_offset_ = time.time_since_epoch() - now.time_since_epoch();
+  }
+  // An event that has ended stays on_air(), until the next begins.
+  void tell_latecomers() { tells_latecomers_ = true; }
 
   // All but the exchange's own fields and the audience.
   [[nodiscard]] Status status(Instant now, const Address& asker = {}) const;
@@ -57,6 +62,7 @@ class OriginRecord {
   std::optional<Duration> retold_offset_;
   Address rival_;  // An origin of an earlier run that is still announcing.
   Instant rival_heard_ = kLongAgo;
+  bool tells_latecomers_ = false;
   FairRate verifications_{1000};  // A twentieth of a core, however many forgeries arrive.
 };
 

@@ -148,7 +148,10 @@ std::uint64_t Roster::name_of(const Address& browser, std::uint32_t token) const
 }
 
 void Roster::count_in(const Entry& entry, int sign) {
-  shed_ += sign * entry.presence.shed;
+  shed_ -= std::min(entry.site->shed, kHousehold);
+  entry.site->shed += sign * entry.presence.shed;
+  shed_ += std::min(entry.site->shed, kHousehold);
+  votes_.count(entry.site->ballot, entry.presence, sign);
   net_rate_.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   entry.site->net_rate.bits_per_second += sign * entry.presence.net_rate.bits_per_second;
   elsewhere_ += sign * entry.sibling.has_value();

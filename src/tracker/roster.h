@@ -8,6 +8,7 @@
 #include "tracker/census.h"
 #include "tracker/ledger.h"
 #include "tracker/messages.h"
+#include "tracker/votes.h"
 
 namespace mixcast::tracking {
 
@@ -82,11 +83,13 @@ class Roster {
   [[nodiscard]] int relays() const { return relays_; }
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
+  // As in the census, only a few of a site count.
   [[nodiscard]] int shed() const { return shed_; }
   // What members take from the safety net. One that does not fit under the cap is entered with nothing.
   [[nodiscard]] Rate net_rate() const { return net_rate_; }
   void set_net_cap(Rate cap) { net_cap_ = cap; }
   [[nodiscard]] const Census& census() const { return census_; }
+  [[nodiscard]] const Votes& votes() const { return votes_; }
 
  private:
   static constexpr int kBands = 16;
@@ -100,6 +103,8 @@ class Roster {
     int members = 0;
     int listed = 0;
     int counted = 0;
+    int shed = 0;
+    Votes::Ballot ballot;
     Rate net_rate;
   };
   struct Entry : Member {
@@ -147,6 +152,7 @@ class Roster {
   std::unordered_map<std::uint64_t, Address> browsers_by_name_;
   std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
   Census census_;
+  Votes votes_;
   Rate net_rate_;
   Rate net_cap_;
   int relays_ = 0;

@@ -60,6 +60,27 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
   if (datagram.from.browser && now - datagram.arrived > kBrowserMayHaveMoved) return;
   const std::optional<Message> message = decode(config_.channel, datagram.bytes);
+  // A sibling's copy draws no answer.
+  if (!config_.budget || datagram.from == config_.public_address ||
+      (message && std::holds_alternative<Copy>(*message)))
+    return serve(now, datagram, message);
+  const bool proven = message && is_proven(now, datagram.from, *message);
+  if (!config_.budget->allows(now, datagram.from, proven)) return void(++stats_.dropped);
+  const std::uint64_t sent_before = stats_.bytes_sent;
+  serve(now, datagram, message);
+  config_.budget->charge(now, datagram.from, proven, stats_.bytes_sent - sent_before);
+}
+
+// Statements and errands draw nothing unless they hold a secret.
+bool Tracker::is_proven(Instant now, const Address& from, const Message& message) {
+  if (const auto* request = std::get_if<Request>(&message))
+    return cookies_.check(now, from, request->cookie).has_value();
+  const auto* announce = std::get_if<Announce>(&message);
+  return announce == nullptr ||
+         (announce->signed_claim && cookies_.check(now, from, announce->signed_claim->claim.cookie));
+}
+
+void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<Message>& message) {
   const auto* copy = message ? std::get_if<Copy>(&*message) : nullptr;
   const auto* errand = message ? std::get_if<Errand>(&*message) : nullptr;
   if (message && std::holds_alternative<Request>(*message)) {
@@ -110,9 +131,8 @@ AudienceSummary Tracker::audience() const {
   summary.shed = roster_.shed();
   summary.browsers = roster_.browsers();
   summary.net_rate = roster_.net_rate();
-  // Most of those are not listed, and so unknown to the census.
-  if (summary.shed > 0)
-    summary.playing_share *= 1 - static_cast<double>(summary.shed) / std::max(summary.viewers, summary.shed);
+  summary.playing_share = roster_.votes().playing_share();
+  summary.on_time_share = roster_.votes().on_time_share();
   return summary;
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <memory>
+
 #include "base/age_histogram.h"
+#include "base/answer_budget.h"
 #include "base/node.h"
 #include "crypto/crypto.h"
 #include "tracker/cookie_jar.h"
@@ -21,6 +24,7 @@ struct TrackerConfig {
   int max_viewers = 500'000;
   // For one that shares its origin's port: that port as the audience reaches it.
   std::optional<Address> public_address;
+  std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
 };
 
 // A request from a host that has proved its address.
@@ -67,6 +71,11 @@ class Tracker final : public Node {
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override;
 
+  // The host's clock may be set at any time.
+  void set_wall_clock(Instant now, EventTime time) { origin_.set_wall_clock(now, time); }
+  // Newcomers are told that the event has ended, if it has. Otherwise they wait for the next.
+  void tell_latecomers() { origin_.tell_latecomers(); }
+
   [[nodiscard]] AudienceSummary audience() const;
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   // Whether that host is in the audience. While no event is on, whoever waits for one is.
@@ -82,6 +91,8 @@ class Tracker final : public Node {
   using Request = tracking::Request;
   using Reply = tracking::Reply;
 
+  void serve(Instant now, const Datagram& datagram, const std::optional<tracking::Message>& message);
+  [[nodiscard]] bool is_proven(Instant now, const Address& from, const tracking::Message& message);
   void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
   void handle_request(Instant now, const Address& from, const Request& request);
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);

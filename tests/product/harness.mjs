@@ -1,5 +1,5 @@
 // Real mixcast processes on loopback. Each Show has a 127.x.y.0/24 of its own, so that tests can run at once.
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -104,6 +104,13 @@ export class Show {
   mixcast(...args) {
     const [command, ...rest] = [...this.enter, MIXCAST, ...args];
     return this.run(command, rest);
+  }
+
+  // Compiles C that stands in for functions of libc, and returns the setting that has a program load it.
+  preload(source) {
+    const headers = ["errno.h", "sys/syscall.h", "unistd.h"].map((name) => `#include <${name}>\n`).join("");
+    execFileSync("cc", "-shared -fPIC -o preload.so -x c -".split(" "), { cwd: this.folder, input: headers + source });
+    return `LD_PRELOAD=${join(this.folder, "preload.so")}`;
   }
 
   ffmpeg(words, options) {

@@ -203,6 +203,29 @@ void give_false_leads(const Siege& siege) {
   });
 }
 
+// Members ask the tracker for candidates 3,000 times a second, which would draw all of a small uplink.
+void ask_for_candidates(const Siege& siege) {
+  std::deque<std::pair<Socket, tracking::Cookie>> members;
+  for (std::size_t n = 0; n < 400; ++n)
+    members.emplace_back(siege.sites[n % siege.sites.size()], tracking::Cookie{});
+  std::uint32_t asked = 0;
+  Instant next = host_now();
+  repeat(siege, [&](std::int64_t& answers) {
+    for (Buffer buffer; next < host_now(); next += 333us) {
+      auto& [socket, cookie] = members[++asked % members.size()];
+      while (const auto datagram = socket.receive(buffer)) {
+        const auto message = tracking::decode(siege.channel, datagram->bytes);
+        if (const auto* reply = message ? std::get_if<tracking::Reply>(&*message) : nullptr)
+          cookie = reply->cookie;
+        ++answers;
+      }
+      const tracking::Request request{
+          .cookie = cookie, .id = PeerId{asked % members.size()}, .wants_candidates = true};
+      socket.send(siege.tracker, {buffer.data(), tracking::encode(siege.channel, request, buffer)});
+    }
+  });
+}
+
 // A made-up browser's channel to the tracker.
 class Browser {
  public:
@@ -361,6 +384,7 @@ int main(int count, char** words) {
   if (name == "carrier") return join_as_carrier(siege);
   const std::map<std::string, void (*)(const Siege&)> attacks{{"links", fill_tables},
                                                               {"leads", give_false_leads},
+                                                              {"requests", ask_for_candidates},
                                                               {"channels", hold_channels},
                                                               {"calls", place_false_calls}};
   attacks.at(name)(siege);

@@ -1,6 +1,5 @@
 // Inputs that are unusual or fail. mixcast-ingest runs alone.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { openSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -27,14 +26,10 @@ test("a packet that a silence splits between two datagrams is kept, and junk is 
 test("a read error in a file is not its end", () =>
   Show.of(async (show) => {
     await show.makeClip("clip.ts", 4);
-    const failing = `#include <errno.h>
-      #include <sys/syscall.h>
-      #include <unistd.h>
-      ssize_t read(int fd, void* to, size_t size) {
-        return lseek(fd, 0, SEEK_CUR) / 65536 == 2 ? (errno = EIO, -1) : syscall(SYS_read, fd, to, size);
-      }`;
-    execFileSync("cc", "-shared -fPIC -o failing.so -x c -".split(" "), { cwd: show.folder, input: failing });
-    const script = `#!/bin/sh\nPATH='${process.env.PATH}' LD_PRELOAD=./failing.so exec ffmpeg "$@"`;
+    const failing = show.preload(`ssize_t read(int fd, void* to, size_t size) {
+      return lseek(fd, 0, SEEK_CUR) / 65536 == 2 ? (errno = EIO, -1) : syscall(SYS_read, fd, to, size);
+    }`);
+    const script = `#!/bin/sh\nPATH='${process.env.PATH}' ${failing} exec ffmpeg "$@"`;
     writeFileSync(join(show.folder, "ffmpeg"), script, { mode: 0o755 });
     const ingest = show.run(INGEST, ["file", "clip.ts"], { env: { ...process.env, PATH: `.:${process.env.PATH}` } });
     assert.equal(await ingest.exited, 1);

@@ -18,10 +18,10 @@ if (!hasWasm) skip("the viewer for browsers is not built; `make` builds it");
 isolate();
 
 const ATTACKS = ["dtls", "stun", "idlers", "hoarders", "websockets", "rtmp", "srt"];
-const INSIDERS = ["links", "leads", "channels", "calls"]; // insider.cpp has these, and attacks.mjs all others.
+const INSIDERS = ["links", "leads", "channels", "calls", "requests"]; // insider.cpp has these, and attacks.mjs all others.
 // What an attack needs of the event.
 const NARROW = { uplinkKbps: 10_000 };
-const SETTINGS = { downloaders: NARROW, crowd: NARROW, tickets: { tickets: true }, partners: { standby: true } };
+const SETTINGS = { downloaders: NARROW, crowd: NARROW, requests: NARROW, tickets: { tickets: true }, partners: { standby: true } };
 const DELAY_MS = 2500;
 const MOST_GROWTH_MB = 64;
 const [RELAY, CARRIER, THIRD_PARTY, STANDBY] = [2, 3, 4, 5].map((n) => `198.51.100.${n}`);
@@ -206,7 +206,7 @@ function siege(attacks, siteCount) {
 }
 
 if (process.env.SIEGE) {
-  const all = [...ATTACKS, ...INSIDERS, ...Object.keys(SETTINGS), "channels+dtls"];
+  const all = new Set([...ATTACKS, ...INSIDERS, ...Object.keys(SETTINGS), "channels+dtls"]);
   for (const name of process.env.SIEGE === "all" ? all : process.env.SIEGE.split(" ")) {
     for (const sites of [1, 16]) test(`${name} from ${sites} of the strangers' addresses`, siege(name.split("+"), sites));
   }

@@ -1,10 +1,10 @@
 // The control room, /healthz and the terminals say what viewers really get.
 import assert from "node:assert/strict";
-import { readFileSync, statSync } from "node:fs";
+import { readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show, until } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 
 const health = async (show) => {
   const response = await fetch(`http://${show.origin}:9700/healthz`);
@@ -50,6 +50,53 @@ test("a codec that browsers cannot play is named", () =>
     await send(`${h264} -c:a aac`, () => roomShows(show, "live", /^$/));
     assert.equal(await origin.stop("SIGINT"), 0);
     assert.match(origin.err, /NOT ended/);
+  }));
+
+test("sound that goes on without a picture is not healthy", () =>
+  Show.of(async (show) => {
+    const origin = await show.broadcast("--input", "-", "--metrics", `${show.origin}:9700`);
+    const sources = "-f lavfi -i testsrc2=size=160x90:rate=30:d=2 -re -f lavfi -i sine=d=60";
+    const words = `${sources} -c:v libx264 -tune zerolatency -c:a aac -flush_packets 1 -f mpegts -`;
+    show.ffmpeg(words, { stdio: ["ignore", origin.child.stdin, "pipe"] });
+    await until("it is not healthy", async () => /^503 .*picture has stopped/.test(await health(show)));
+    assert.equal((await show.controlRoom()).badge, "No picture");
+  }));
+
+test("sound that MPEG-TS has no name for is named", () =>
+  Show.of(async (show) => {
+    const sources = "-f lavfi -i testsrc2=size=160x90:rate=30 -f lavfi -i sine=r=8000";
+    await show.ffmpeg(`${sources} -t 45 -g 30 -c:v libx264 -preset ultrafast -c:a pcm_s16le clip.mkv`).exited;
+    await show.broadcast("--input", "clip.mkv");
+    await roomShows(show, "impaired", /sound is of an unknown kind/);
+  }));
+
+test("a slow disk is called a slow disk", () =>
+  Show.of(async (show) => {
+    const slow = show.preload(`int fdatasync(int fd) { return sleep(access("slow", F_OK) ? 0 : 3), syscall(SYS_fdatasync, fd); }`);
+    show.enter = ["env", slow, "ASAN_OPTIONS=verify_asan_link_order=0"];
+    await show.makeClip("clip.ts", 45);
+    const origin = await show.broadcast("--input", "clip.ts", "--metrics", `${show.origin}:9700`);
+    await origin.says(/video is coming in/);
+    writeFileSync(join(show.folder, "slow"), "");
+    await origin.says(/The disk takes/);
+    await until("it is not healthy", async () => /^503 The disk takes/.test(await health(show)));
+    assert.equal((await show.controlRoom()).badge, "Disk too slow");
+  }));
+
+test("an event that has ended says so to /healthz, doctor and watch", () =>
+  Show.of(async (show) => {
+    show.atEventEnd = [];
+    const origin = await show.broadcast("--input", "test", "--delay-ms", 500, "--metrics", `${show.origin}:9700`);
+    await origin.says(/video is coming in/);
+    await show.endEvent();
+    await origin.says(/tells latecomers/);
+    await sleep(6000); // Longer than /healthz believes a report.
+    assert.match(await health(show), /^503 the event has ended/);
+    const [doctor, viewer] = [show.mixcast("doctor", show.link), await show.watch()];
+    await doctor.exited;
+    assert.match(doctor.out, /The event has ended/);
+    await viewer.says(/has ended/);
+    assert.equal(await origin.stop(), 0);
   }));
 
 test("a relay is no viewer, a lost relay or tracker shows, and names work as addresses", () =>

@@ -124,6 +124,19 @@ TEST_F(GatewayTest, BrowsersAndNativeHostsShareThePort) {
   EXPECT_THAT(node.heard_from, ElementsAre(Address::v4(9, 9), caller.as_browser()));
 }
 
+TEST_F(GatewayTest, WhatCallersDrawFitsInTheBudgetAndTheNodeIsNotHeldToIt) {
+  constexpr Rate kUplink = Rate::kbps(2000);
+  gateway.set_budget(std::make_shared<AnswerBudget>(kUplink));
+  Caller& attacker = join(Address::v4(1, 1));
+  for (const Instant end = now + 3s; now < end; now += 500us) {
+    write(attacker, sctp_packet(4, 0, {}, Bytes(40)));  // A heartbeat.
+    inject(attacker.address, bare_stun);
+  }
+  EXPECT_LE(on_the_line, kUplink.bytes_in(4s) / 4);
+  EXPECT_TRUE(is_served(attacker));
+  EXPECT_TRUE(is_served(join(Address::v4(2, 2))));
+}
+
 TEST_F(GatewayTest, TheNodeLearnsOfEveryByteOnItsLine) {
   Caller& caller = connect(Address::v4(1, 1));
   Caller& callee = connect(Address::v4(2, 2));

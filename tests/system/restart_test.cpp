@@ -185,6 +185,22 @@ TEST_F(OriginRestart, WithAnEmptyDiskAFreshTrackerAndEveryClockSetBackItWaitsAnd
   EXPECT_GT(third.events("published")[0]["segment"], first.events("published").back()["segment"]);
 }
 
+TEST_F(OriginRestart, WithEveryClockSetBackItGoesOnOnceTheyAreSetRight) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  const FakeClock clock;
+  clock.set("-1h");
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address}, lab::Streams{},
+                  clock.wrapper());
+  Program& second = start_origin(clock.wrapper());
+  ASSERT_TRUE(run_until([&] { return says(second, "set them right"); }));
+
+  clock.set("+0");
+  ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
+  EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
+}
+
 TEST_F(OriginRestart, WithAnEmptyDiskAndNoTrackerItAsksItsViewers) {
   restart([&] {
     fs::remove_all(data);

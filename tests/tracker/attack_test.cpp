@@ -200,6 +200,51 @@ TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
   }
 }
 
+TEST(Attack, OneAddressCannotMakeAGoodShowLookBad) {
+  for (const Presence lie :
+       {Presence{.waiting = true, .shed = true}, {.receiving = true, .on_time_share = 0}}) {
+    World world(1);
+    world.start_event();
+    world.add_audience(12);
+    Attacker attacker{world};
+    for (std::uint16_t port = 1; port <= 900; ++port) {
+      attacker.host.contact.address.port = port;
+      attacker.send(Request{.cookie = attacker.fetch_cookie(), .presence = lie});
+    }
+    world.run_for(1ms);
+    EXPECT_NEAR(world.tracker(0).tracker->audience().served_share(), 12.0 / 13, 0.001);
+    EXPECT_LE(world.tracker(0).tracker->audience().shed, 8);
+  }
+}
+
+TEST(Attack, RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin) {
+  constexpr Rate kUplink = Rate::kbps(10'000);
+  for (const int sites : {1, 16}) {
+    World world(1, {.budget = std::make_shared<AnswerBudget>(kUplink)});
+    world.start_event();
+    world.add_audience(8);
+    std::vector<std::pair<Attacker, Cookie>> members;
+    for (int site = 0; site < sites; ++site) {
+      Attacker attacker{world};
+      members.emplace_back(attacker, attacker.fetch_cookie());
+    }
+    const auto flood = [&](Duration span) {
+      for (int n = 0; n < span / 250us; ++n, world.run_for(250us)) {
+        auto& [attacker, cookie] = members[n % sites];
+        attacker.send(Request{.cookie = cookie, .wants_candidates = true});
+        attacker.send(Request{.wants_candidates = true, .padded = true});
+      }
+    };
+    flood(2s);
+    const std::int64_t before = world.tracker(0).bytes_sent;
+    const Host& joiner = world.add_viewer();
+    flood(2s);
+    EXPECT_LE(world.tracker(0).bytes_sent - before, kUplink.bytes_in(2s) / 4) << sites;
+    EXPECT_FALSE(joiner.batches.empty()) << sites;
+    EXPECT_TRUE(joiner.retries.empty()) << sites;
+  }
+}
+
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
   const ChannelId channel{};
   Tracker tracker{Instant{}, real_crypto(), {.channel = channel}, {}};

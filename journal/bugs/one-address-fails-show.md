@@ -1,0 +1,16 @@
+# One address made a good show unhealthy
+
+**How it showed.** 900 made-up viewers said that they were shed. Twelve true ones skipped nothing, but `/healthz` was 503, and the control
+room asked for 600 Mbit/s of relays.
+
+**Cause.** The shares and the need counted every member.
+
+**Fix.** Each site has one vote on the shares, split among its viewers. At most 8 of a site count as shed, or toward the need, as toward the
+supply.
+
+**Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad`.
+
+**Found by.** An outside review.
+
+**Cost.** Fans behind one carrier's address weigh as one. A liar can still turn the badge amber, or red in an audience of under five sites,
+and raise the count of viewers.

@@ -1,0 +1,18 @@
+# The tracker's answers stopped the stream
+
+**How it showed.** One address sent 2 Mbit/s of requests to `broadcast` and drew 8.7, and its 8 viewers played 2 to 23%.
+
+**Cause.** Nothing bounded what the tracker, or the browsers' gateway, sent for one site, and all of it went ahead of media.
+
+**Fix.** Both draw on one `AnswerBudget` in bytes: half of what the stream leaves of the uplink, and at least a fifth. It is shared
+between sites, and unproven addresses have a quarter of their own. A fixed fifth was tried first, and kept a carrier's fans out during a
+siege of an idle uplink.
+With two thirds, viewers on a 10 Mbit/s line played 95% on time (on cores that another siege shared).
+
+**Test.** `Attack.RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin`,
+`GatewayTest.WhatCallersDrawFitsInTheBudgetAndTheNodeIsNotHeldToIt`, and the `requests` attack of `make siege`.
+
+**Found by.** An outside review.
+
+**Cost.** Requests beyond the budget get no answer, so a crowd joins a small, full origin more slowly (not measured). Forged requests can
+use up the unproven quarter, which is at least a twentieth of the uplink. The simulator's origin has no such budget.
