@@ -5,11 +5,13 @@ pictures.
 
 **Cause.** libsrt dropped what came after its latency, and we stopped reading at the close, while it still held messages that were not due.
 
-**Fix.** The drop is off. Reads do not block, and go on after the close until libsrt holds nothing; the next encoder waits for that. What
-cannot be had is named: a hole at the close by `mixcast-ingest`, and any gap in the TS counters by the origin.
+**Fix.** libsrt now neither drops nor holds anything, and we put the messages in order ourselves. What cannot be had is named: a hole by
+`mixcast-ingest`, and any gap in the TS counters by the origin and by `export`. The first fix turned off only the drop. An independent
+tester found that libsrt 1.5.1 then hangs for good at a hole that outlasts the latency, as at 1% loss on a long line.
 
-**Test.** `tests/product/srt_test.mjs` (the outage, the close) and `Ingesting.LostPacketsAreNamedAlsoJustBeforeTheEnd`.
+**Test.** `tests/product/srt_test.mjs` (the outage, the long line, the close), `Ingesting.LostPacketsAreNamedAlsoJustBeforeTheEnd`, and "an
+export names video that was lost" in `ingest_test.mjs`.
 
 **Found by.** An outside review.
 
-**Cost.** A packet that is lost again and again now holds up those behind it, as with RTMP. Not measured.
+**Cost.** SRT's `latency` has no effect. A lost packet holds up those behind it, as with RTMP, for up to 10 s. Not measured.

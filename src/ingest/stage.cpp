@@ -73,14 +73,15 @@ Duration Stage::Turn::silence() const {
 
 void Stage::wait_while_faltering() {
   std::unique_lock lock{mutex_};
-  while (turn_ != nullptr && turn_->falters() && !turn_->must_yield()) freed_.wait_for(lock, 20ms);
+  while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())
+    freed_.wait_for(lock, 20ms);
 }
 
 std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
   std::unique_lock lock{mutex_};
   // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
-  if (turn_ != nullptr && turn_->must_yield()) freed_.wait_for(lock, kTimeToWake);
-  if (turn_ != nullptr && turn_->must_yield()) {
+  if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
+  if (turn_ != nullptr && turn_->silent()) {
     turn_->hang_up_();
     freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
   }
@@ -95,7 +96,7 @@ std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<
 
 bool Stage::turns_away(const std::string& who) {
   const std::lock_guard lock{mutex_};
-  const bool taken = turn_ != nullptr && !turn_->falters();
+  const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
   if (taken) tell_refusal(who, kTaken);
   return taken;
 }

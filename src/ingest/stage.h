@@ -38,23 +38,18 @@ class Stage {
     void write(ByteView bytes);
     // What may yet become a packet, for the same sender's next turn.
     [[nodiscard]] Bytes take_partial() { return std::exchange(partial_, {}); }
-    // The encoder has hung up, and what it sent is still being written. The next one waits for that.
-    void note_leaving() { leaving_ = true; }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
     friend Stage;
     // Time that we spend waiting for the origin to read is not the encoder's.
     [[nodiscard]] Duration silence() const;
-    [[nodiscard]] bool falters() const { return leaving_ || silence() >= kFalteringAfterSilence; }
-    [[nodiscard]] bool must_yield() const { return silent() && !leaving_; }
     void tell_of_junk();
 
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
-    std::atomic<bool> leaving_ = false;
     Bytes partial_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
     Instant next_junk_report_ = kLongAgo;

@@ -36,6 +36,7 @@ void expect_only_its_handshakes_dropped(const char* port_at, const char* muted, 
   limit_silence(port, 5s);
 
   filter.mute(*Address::parse(muted));
+  send_from(housemate, {0x80, 0, 0, 0, 1});
   send_from(housemate, {0x80, 0, 0, 7, 1});
   send_from(housemate, {0, 0, 0, 0, 2});
   EXPECT_EQ(receive(), (Bytes{0, 0, 0, 0, 2}));

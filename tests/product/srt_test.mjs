@@ -102,13 +102,14 @@ test("callers from many addresses do not keep out an encoder that has the stream
   }));
 
 // Stands between the encoder and the port. `change` gets each datagram of the encoder's, and returns what is passed on.
-async function interpose(show, change) {
+async function interpose(show, change, delayMs = 0) {
   const socket = await openUdp(show);
   let encoder;
   socket.on("message", (bytes, from) => {
     const back = from.address === show.origin && from.port === PORT;
     if (!back) encoder = from;
-    for (const each of back ? [bytes] : change(bytes)) socket.send(each, ...(back ? [encoder.port, encoder.address] : [PORT, show.origin]));
+    const to = back ? [encoder.port, encoder.address] : [PORT, show.origin];
+    for (const each of back ? [bytes] : change(bytes)) setTimeout(() => socket.send(each, ...to), delayMs);
   });
   return socket.address();
 }
@@ -138,7 +139,19 @@ test("an outage that is longer than the latency loses nothing", () =>
     await assertOutput(ingest, 1, packets("true", 300));
   }));
 
-test("a close loses nothing that waits out the latency, and the next encoder is not refused for it", () =>
+test("on a long line that loses packets and then fails for a while, all arrives in order", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    let [count, down] = [0, false];
+    const proxy = await interpose(show, (bytes) => (down || (bytes[0] < 0x80 && ++count % 7 === 1) ? [] : [bytes]), 50);
+    await publish(show, proxy, packets("true", 500), "", async (n) => {
+      if (n === 200) await until("it flows", () => ingest.out);
+      down = n >= 200 && n < 350;
+    });
+    await assertOutput(ingest, 1, packets("true", 500));
+  }));
+
+test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
   Show.of(async (show) => {
     const ingest = await listen(show);
     const [first, second] = [packets("first", 250), packets("second", 50)];
