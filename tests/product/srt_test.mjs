@@ -139,17 +139,24 @@ test("an outage that is longer than the latency loses nothing", () =>
     await assertOutput(ingest, 1, packets("true", 300));
   }));
 
-test("on a long line that loses packets and then fails for a while, all arrives in order", () =>
-  Show.of(async (show) => {
-    const ingest = await listen(show);
-    let [count, down] = [0, false];
-    const proxy = await interpose(show, (bytes) => (down || (bytes[0] < 0x80 && ++count % 7 === 1) ? [] : [bytes]), 50);
-    await publish(show, proxy, packets("true", 500), "", async (n) => {
-      if (n === 200) await until("it flows", () => ingest.out);
-      down = n >= 200 && n < 350;
-    });
-    await assertOutput(ingest, 1, packets("true", 500));
-  }));
+for (const asks of [true, false]) {
+  test(`on a long line that loses packets and then fails for a while, all arrives in order, ${asks ? "as" : "though not"} asked`, () =>
+    Show.of(async (show) => {
+      const ingest = await listen(show);
+      let [count, down] = [0, false];
+      const change = (bytes) => {
+        const isData = bytes[0] < 0x80;
+        if (isData && !asks) bytes[4] &= ~0x20; // FFmpeg sets this bit, and other encoders do not.
+        return down || (isData && ++count % 7 === 1) ? [] : [bytes];
+      };
+      const proxy = await interpose(show, change, 50);
+      await publish(show, proxy, packets("true", 500), "", async (n) => {
+        if (n === 200) await until("it flows", () => ingest.out);
+        down = n >= 200 && n < 350;
+      });
+      await assertOutput(ingest, 1, packets("true", 500));
+    }));
+}
 
 test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
   Show.of(async (show) => {
