@@ -66,6 +66,9 @@ Result<> print_events(const Path& folder) {
 
 Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
   std::ranges::for_each(recording.remarks(), inform);
+  if (const auto& gaps = recording.input_gaps(); !gaps.empty())
+    warn(fmt::format("video was lost on its way to the origin, first at {} ({} time(s) in all)",
+                     to_local_time(*gaps.begin()), gaps.size()));
   for (const auto [first, last] : recording.replaced())
     inform(fmt::format("another version is exported in place of these: --segments {}-{}", first, last));
   std::vector<std::string> missing{recording.holes().begin(), recording.holes().end()};

@@ -27,6 +27,8 @@ class Recording {
   [[nodiscard]] const std::optional<std::string>& open_end() const { return open_end_; }
   // What the organizer should know, though nothing that was asked for is known to be missing.
   [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
+  // After play(): where video had been lost before the origin got it. That is no hole in what was published.
+  [[nodiscard]] const std::set<EventTime>& input_gaps() const { return input_gaps_; }
   // Of the whole archive.
   [[nodiscard]] const std::vector<Event>& events() const { return events_; }
   // As in the edit list.
@@ -46,6 +48,7 @@ class Recording {
   std::set<std::string> holes_;
   std::optional<std::string> open_end_;
   std::vector<std::string> remarks_;
+  std::set<EventTime> input_gaps_;
   std::vector<Event> events_;
   std::vector<SegmentRange> replaced_;
 };

@@ -1,11 +1,13 @@
 // What FFmpeg publishes by each protocol is what FFmpeg decodes from viewers several hops away.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect } from "node:net";
+import { connect, createServer } from "node:net";
+import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show } from "./harness.mjs";
+import { Show, sleep } from "./harness.mjs";
 
 // No host may send three copies of the stream, so fewer than 3 + 9 copies can come in one or two hops.
 // Every viewer is checked.
@@ -107,4 +109,62 @@ test("a file does not begin again when mixcast-ingest dies", () =>
     process.kill(Number(readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8")), "SIGKILL");
     assert.equal(await origin.exited, 1);
     assert.match(origin.err, /the file cannot go on/);
+  }));
+
+// Passes `bytes` on in pieces that take no heed of frames, at a constant rate.
+async function trickle(bytes, seconds, write) {
+  const began = Date.now();
+  for (let at = 0; at < bytes.length; at += 1316) {
+    await sleep(began + (1000 * seconds * at) / bytes.length - Date.now());
+    write(bytes.subarray(at, at + 1316));
+  }
+}
+
+test("each kind of input at a constant rate, and nobody is banned", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 4, 30, "-b:v 400k -maxrate 400k -bufsize 200k -muxrate 700k");
+    const [sent, bytes] = [await show.decode("clip.ts"), readFileSync(join(show.folder, "clip.ts"))];
+    const inputs = ["rtmp", "srt", "udp"].flatMap((kind, i) => ["--input", `${kind}://${show.origin}:${1935 + i}`]);
+    const origin = await show.broadcast("--upload-kbps", 2500, "--delay-ms", 2500, ...inputs);
+    const [key, srt, udp] = await Promise.all(["OBS stream key", "SRT address", "UDP address"].map((label) => origin.printed(label)));
+    const records = Array.from({ length: 10 }, (_, n) => join(show.folder, `${n}.events`));
+    const viewers = await Promise.all(records.map((path) => show.watch("--events", path)));
+    const decoded = viewers.map(({ url }) => show.decode(`${url}live.ts`));
+
+    for (const [kind, url] of [["UDP", udp], ["SRT", `${srt}&linger=5`]]) {
+      const sender = show.ffmpeg(`-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`);
+      await trickle(bytes, 4, (piece) => sender.child.stdin.write(piece));
+      sender.child.stdin.end();
+      await origin.says(new RegExp(`${kind} .* has stopped`));
+    }
+    // RTMP has no constant rate of its own, so it gets a line that has one.
+    const line = createServer({ allowHalfOpen: true }, async (encoder) => {
+      const server = connect(1935, show.origin).setNoDelay().on("error", () => {});
+      server.pipe(encoder.on("error", () => {}));
+      for await (const piece of encoder) await trickle(piece, (piece.length * 8) / 700_000, (part) => server.write(part));
+      server.end();
+    }).listen(1935, show.newHost()).unref();
+    await once(line, "listening");
+    await show.ffmpeg(`-re -i clip.ts -c copy -f flv rtmp://${line.address().address}/live/${key}`).exited;
+    await origin.says(/RTMP .* has stopped/);
+    await show.endEvent();
+
+    assert.equal(await origin.exited, 0);
+    for (const got of await Promise.all(decoded)) assertPlayed(got, [sent, sent, sent], 2 * 120);
+    for (const path of records) assert.doesNotMatch(readFileSync(path, "utf8"), /"banned":[1-9]/);
+    assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
+    assertPlayed(await show.decode("all.mp4"), [sent, sent, sent], 3 * 120);
+  }));
+
+test("an export names video that was lost on its way to the origin", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 2);
+    const origin = await show.broadcast("--input", "-", "--delay-ms", 200);
+    const bytes = readFileSync(join(show.folder, "clip.ts"));
+    origin.child.stdin.end(Buffer.concat([bytes.subarray(0, 10 * 188), bytes.subarray(13 * 188)]));
+    assert.equal(await origin.exited, 0);
+    assert.match(origin.err, /the input has a gap/);
+    const exported = show.mixcast("archive", "export", "--data", show.data);
+    assert.equal(await exported.exited, 0);
+    assert.match(exported.err, /lost on its way to the origin/);
   }));
