@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -243,6 +244,24 @@ TEST(Attack, RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin) {
     EXPECT_FALSE(joiner.batches.empty()) << sites;
     EXPECT_TRUE(joiner.retries.empty()) << sites;
   }
+}
+
+TEST(Attack, ForgedRequestsFarBelowTheLinesRateKeepNoJoinerOut) {
+  World world(1, {.budget = std::make_shared<AnswerBudget>(Rate::kbps(10'000))});
+  world.start_event();
+  Tracker& tracker = *world.tracker(0).tracker;
+  Bytes request = encoded(world, Request{.wants_candidates = true, .padded = true});
+  const auto is_answered = [&](std::uint32_t ip) {
+    world.run_for(1ms);
+    const Instant now = world.clock_of(world.tracker(0));
+    tracker.handle_datagram(now, {Address::v4(ip, 1), request, now});
+    std::array<std::uint8_t, kMaxDatagram> buffer;
+    return tracker.poll_transmit(now, buffer).has_value();
+  };
+  ASSERT_TRUE(is_answered(1));
+  int answered = 0;
+  for (std::uint32_t ip = 2; ip < 3002; ++ip) answered += is_answered(ip) ? 1 : 0;
+  known_issue([&] { EXPECT_EQ(answered, 3000); });
 }
 
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -46,6 +47,16 @@ TEST(Version, ViewersAndOriginsAreToldWhoMustUpgrade) {
     EXPECT_THAT(viewer.retries.at(0).reason, HasSubstr(advice));
     EXPECT_THAT(origin.warnings, Contains(HasSubstr(advice)));
   }
+}
+
+// It drops whatever is not of its version, and has no words for another.
+TEST(Version, AViewerOfVersion1GetsAnAnswerThatItCanRead) {
+  World world(1);
+  Host& old = world.add_host();
+  world.inject({old.contact.address, world.tracker(0).contact.address, as_version(1, world, Request{})});
+  world.run_for(1s);
+  ASSERT_EQ(old.inbox.size(), 1);
+  known_issue([&] { EXPECT_EQ(old.inbox[0].bytes[kVersionAt], 1); });
 }
 
 TEST(Version, AForgerWithoutTheTokenIsNotBelieved) {
