@@ -4,6 +4,8 @@ namespace mixcast::standby {
 namespace {
 
 constexpr std::size_t kMostQueued = 64;
+constexpr Duration kRequestLife =
+    1s;  // Two round trips, and less than `mixcast handover` waits after its last.
 
 }  // namespace
 
@@ -25,9 +27,10 @@ void Partners::handle_datagram(Instant now, const Datagram& datagram) {
   if (!state_ || !heartbeat || heartbeat->sender == self_) return;
   if (!heartbeat->answer && outbox_.size() < kMostQueued)
     outbox_.push_back({datagram.from, {.answer = true, .stamp = heartbeat->stamp}});
-  // One that waited in the socket while we were frozen has been reported as refused.
+  // One that is replayed, or waited in the socket while we were frozen, has been reported as refused.
   if (heartbeat->request != Request::kNone && heartbeat->state.highest_term == state_->highest_term &&
-      now - datagram.arrived < kSilence)
+      now - datagram.arrived < kSilence &&
+      stamp_of(now) - heartbeat->stamp < std::uint64_t{kRequestLife.count()})
     request_ = heartbeat->request;
 
   const bool fresh = heartbeat->answer && stamp_of(now) - heartbeat->stamp < std::uint64_t{kSilence.count()};
@@ -52,7 +55,7 @@ std::optional<Transmit> Partners::poll_transmit(Instant now, ByteSpan buffer) {
   auto [to, heartbeat] = outbox_.front();
   outbox_.pop_front();
   heartbeat.sender = self_;
-  heartbeat.serial = ++serial_;
+  heartbeat.serial = serial_ = std::max<std::uint64_t>(serial_ + 1, now.time_since_epoch().count());
   heartbeat.state = *state_;
   return Transmit{.to = to, .size = encode(key_, heartbeat, buffer)};
 }

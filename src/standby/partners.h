@@ -22,6 +22,12 @@ struct Partner {
   [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
 };
 
+// A request must have this stamp, from an answer that has just come. The server can tell its age, since
+// serials follow its clock.
+inline std::uint64_t stamp_for_request(const Heartbeat& answer) {
+  return static_cast<std::uint64_t>(answer.sender) + answer.serial;
+}
+
 // The first that is alive and as wanted, or null.
 const Partner* find_alive(Instant now, std::span<const Partner> partners, const auto& wanted) {
   const auto found =

@@ -14,14 +14,15 @@ constexpr Duration kPatience = 4s;
 constexpr Duration kAftermath = 1500ms;
 
 // Sends a question, and returns the answer if one comes within a heartbeat.
-std::optional<State> ask(UdpSocket& socket, const Key& key, const Address& address,
-                         const Heartbeat& question) {
+std::optional<State> ask(UdpSocket& socket, const Key& key, const Address& address, Heartbeat& question) {
   socket.queue(address, encode(key, question, socket.send_buffer()));
   socket.flush();
   std::this_thread::sleep_for(kHeartbeatPeriod);
   for (const Datagram& datagram : socket.receive()) {
     const auto answer = decode(key, datagram.bytes);
-    if (answer && answer->stamp == question.stamp) return answer->state;
+    if (!answer || answer->stamp != question.stamp) continue;
+    question.stamp = stamp_for_request(*answer);
+    return answer->state;
   }
   return std::nullopt;
 }
