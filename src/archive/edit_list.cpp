@@ -139,27 +139,29 @@ void Editor::Run::add(const Segment& segment) {
   index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
 }
 
-Duration Editor::Run::lateness(const Run& other, const Recurring& recurring) const {
+Duration Editor::Run::lateness(const Run& other) const {
   const auto fork = std::ranges::upper_bound(other.segments, previous, {}, &Clip::segment);
   if (previous == 0 || fork == other.segments.end()) return 0s;
-  std::unordered_map<std::uint64_t, const VideoFrame*> theirs;
-  for (const VideoFrame& frame :
-       born_between(other.index.frames(), fork->born.time_since_epoch(), Duration::max())) {
-    if (recurring.is_rare(frame)) theirs.emplace(frame.picture, &frame);
+  std::unordered_map<std::uint64_t, const VideoFrame*> theirs;  // None for a picture that recurs.
+  for (const VideoFrame& frame : other.index.frames()) {
+    if (!theirs.emplace(frame.picture, &frame).second) theirs[frame.picture] = nullptr;
   }
   for (const VideoFrame& frame : index.frames()) {
-    const auto twin = theirs.find(frame.picture);
-    if (twin != theirs.end() && twin->second->sound == frame.sound) return frame.born - twin->second->born;
+    const auto found = theirs.find(frame.picture);
+    if (found == theirs.end() || found->second == nullptr) continue;
+    const VideoFrame& twin = *found->second;
+    if (twin.sound == frame.sound && twin.born >= fork->born.time_since_epoch())
+      return frame.born - twin.born;
   }
   return 0s;
 }
 
 // Versions are looked for among similar births. A server that was cut off may have gone by another clock.
-std::deque<Editor::Run> Editor::on_one_clock(const Recurring& recurring) const {
+std::deque<Editor::Run> Editor::on_one_clock() const {
   std::deque<Run> runs;
   for (Run run : runs_) {
     for (const Run& other : runs) {
-      const Duration error = run.lateness(other, recurring);
+      const Duration error = run.lateness(other);
       if (std::chrono::abs(error) <= kMostSkew) continue;
       for (Clip& clip : run.segments) clip.born -= error;
       run.index.shift_births(-error);
@@ -173,7 +175,7 @@ std::deque<Editor::Run> Editor::on_one_clock(const Recurring& recurring) const {
 EditList Editor::finish() const {
   Recurring recurring;
   for (const Run& run : runs_) recurring.add(run.index.frames());
-  const std::deque<Run> runs = on_one_clock(recurring);
+  const std::deque<Run> runs = on_one_clock();
   Shots shots;
   int term = 0;
   for (Clip last; const Run& run : runs) {

@@ -80,12 +80,12 @@ class Editor {
     FrameIndex index;
 
     void add(const Segment& segment);
-    // How much later it has dated a rare frame that `other` has too, beyond the segment that this one
+    // How much later it has dated a frame that `other` has once, beyond the segment that this one
     // follows.
-    [[nodiscard]] Duration lateness(const Run& other, const Recurring& recurring) const;
+    [[nodiscard]] Duration lateness(const Run& other) const;
   };
 
-  [[nodiscard]] std::deque<Run> on_one_clock(const Recurring& recurring) const;
+  [[nodiscard]] std::deque<Run> on_one_clock() const;
   [[nodiscard]] bool holds(SegmentId id) const;
   // Of the nearest stored segment before a missing one, if there is any.
   [[nodiscard]] std::optional<EventTime> birth_before(SegmentId missing) const;

@@ -235,18 +235,20 @@ TEST(Failover, NorDoesItForAViewerThatHasChosenTheLongestDelay) {
 }
 
 TEST(Failover, AStandbyWhoseInputEndedEarlierDoesNotEndTheEventAndGivesUp) {
-  Show show;
-  show.open();
-  Partnership& standby = show.machine(kB).server->partnership();
-  show.machine(kB).unfed = 1;
-  standby.end_input();
-  show.run_for(500ms);
-  show.kill(kA);
-  show.run_for(30s);
-  EXPECT_FALSE(show.acts(kB) || standby.gives_up(show.agenda.now()));
-  show.run_for(32s);
-  EXPECT_FALSE(standby.dismissal());
-  EXPECT_TRUE(standby.gives_up(show.agenda.now()));
+  for (const Duration earlier : {500ms, 10'000ms}) {
+    Show show;
+    show.open();
+    Partnership& standby = show.machine(kB).server->partnership();
+    show.machine(kB).unfed = 1;
+    standby.end_input();
+    show.run_for(earlier);
+    show.kill(kA);
+    show.run_for(30s);
+    EXPECT_FALSE(show.acts(kB) || standby.gives_up(show.agenda.now()));
+    show.run_for(32s);
+    EXPECT_FALSE(standby.dismissal());
+    EXPECT_TRUE(standby.gives_up(show.agenda.now()));
+  }
 }
 
 TEST(Failover, AnArchiveIsMarkedWhileItLacksTheLastSegmentsOfADeposedOrigin) {
