@@ -5,9 +5,11 @@
 **Cause.** Each stream to the player begins at the last keyframe, and the player took all of it as due now. The reserve ignored the viewer's delay. `performance.now()` stands still in sleep.
 
 **Fix.** Each segment comes with its number and age. One gate (`web/player/gate.js`) outlasts streams, viewers and players; what is repeated or too old is decoded, but neither drawn nor heard. A `<video>` stays hidden until it has been wound past that. The reserve shrinks with the delay, and the clock counts sleep (`web/time.js`).
+At first the gate blacked the page out at `--delay-ms 5500`, as a second tester found: players need up to a second. So a page's viewer now plays at most 5 s behind
+(`Playback.LeavesItsPlayerRoomAtTheLongestDelay`).
 
 **Test.** `product.true_picture`: "pause and play never goes back", and "fewer glitches does not take the longest delay past 6 s". `product.page_parts` has the change of viewer and the sleep.
 
 **Found by** an outside review.
 
-**Cost.** `unbroken.ts` and `preview.ts`, which only our pages read, have a label of 24 bytes before each segment. A wall clock that is set forward counts as a sleep. The time to resume was not measured.
+**Cost.** At delays over 5 s, the page and `watch` hand video to their players up to 0.5 s before `view` does. `unbroken.ts` and `preview.ts`, which only our pages read, have a label of 24 bytes before each segment. A wall clock that is set forward counts as a sleep. The time to resume was not measured.

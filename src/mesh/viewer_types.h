@@ -15,8 +15,9 @@ namespace mixcast {
 struct ViewerConfig {
   ChannelId channel{};
   std::vector<Address> trackers;
-  std::optional<Rate> max_upload;  // Zero: push nothing.
-  Duration least_delay{};          // It plays at least this far behind live, for fewer glitches.
+  std::optional<Rate> max_upload;   // Zero: push nothing.
+  Duration least_delay{};           // It plays at least this far behind live, for fewer glitches.
+  Duration most_delay = kMaxDelay;  // And at most this far, whatever the event asks.
   Duration startup{};  // How long its process has run already. Promise 4 counts from the process's start.
   bool omit_media = false;  // For simulations: segments are manifests that stand for their media.
   // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.

@@ -216,6 +216,7 @@ TO_WORKER(addTracker) bool add_tracker(std::size_t size) {
 TO_WORKER(start)
 void start(std::size_t size, int max_upload_kbps, bool has_net, bool logs_events, double waited_ms) {
   ViewerConfig config{.trackers = trackers.empty() ? std::vector{rtc::tunnel_end()} : trackers};
+  config.most_delay = Showing::kMostDelay;
   config.startup = from_ms(waited_ms);
   config.held_back = [](const Address& to) { return peer->switchboard().held_back(to); };
   config.max_upload = limit_of(max_upload_kbps);

@@ -10,6 +10,9 @@ namespace mixcast {
 // that runs in the browser hands them over itself.
 class Showing {
  public:
+  // For its viewer: the page's players need the rest of the 6 s.
+  static constexpr Duration kMostDelay = 5s;
+
   explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
 
   void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }

@@ -40,7 +40,7 @@ for (const webCodecs of [true, false]) {
 story("fewer glitches does not take the longest delay past 6 s", async (show) => {
   await broadcast(show, { flags: ["--delay-ms", 5500] });
   const page = await openPage(show, show.page);
-  await until("it has fallen in step", async () => (await pictureAge(page)) > 5000, 60);
+  await until("it has fallen in step", async () => (await pictureAge(page)) > 4900, 60);
   await chooseFewerGlitches(page);
   await sleep(2000);
   const pictures = await recordPictures(page);

@@ -95,13 +95,18 @@ TEST_F(FeedTest, APageIsToldEachSegmentsNumberAndPresentAge) {
 
 TEST_F(FeedTest, APlayerMayLagOnlyUntilItsVideoIsSixSecondsOld) {
   struct Player : Client {
-    void send_within(Duration most, std::shared_ptr<const Bytes>) override { patience = most; }
+    void send_within(Duration most, std::shared_ptr<const Bytes> chunk) override {
+      patience = most;
+      bytes = *chunk;
+    }
+    Bytes bytes;
     std::optional<Duration> patience;
   };
   const auto player = std::make_shared<Player>();
   feed.add_player(player);
   feed.play({}, 1500ms, {.keyframe = true, .media = {1}});
   EXPECT_EQ(player->patience, 4500ms);
+  EXPECT_EQ(player->bytes, Bytes{1}) << "only a page gets labels";
 }
 
 TEST(Showing, ASegmentThatHasGrownOldOnItsWayIsSkipped) {
