@@ -82,6 +82,14 @@ test("the gate knows what an earlier viewer has played, but not a later event's 
   assert.equal((await streamThrough(gate)(5n, 0, 500)).repeated, false);
 });
 
+test("a backlog that comes at once is no long wait for a picture", async (context) => {
+  clocksOf(context);
+  const gate = new Gate();
+  const send = streamThrough(gate);
+  for (let id = 0; id < 10; ++id) await send(id, 0, 10_000 - 1000 * id);
+  assert.ok(gate.unseenMs <= 1000);
+});
+
 test("video grows old in a queue, and in the machine's sleep", async (context) => {
   const clocks = clocksOf(context);
   const send = streamThrough(new Gate());

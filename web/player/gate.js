@@ -15,9 +15,9 @@ const LONGEST_SEGMENT_MS = 1000;
 export const isOverdue = (bornAt) => uptime() - bornAt > OLDEST_MS;
 
 export class Gate {
-  #newest = { id: -1, bornAt: -Infinity };
+  #newest = { id: -1, bornAt: -Infinity, cameAt: -Infinity };
   delayMs = 0; // The age at which the newest segment came.
-  unseenMs = 0; // How much new video has passed. The player sets it to 0 while it shows pictures.
+  unseenMs = 0; // For how long new video has been passing. The player sets it to 0 while it shows pictures.
 
   // `segments` is a ReadableStream as from segments.js. The result ends early if segments are held up on their way.
   admit(segments) {
@@ -40,8 +40,8 @@ export class Gate {
   }
 
   #note(now, { id, bornAt }) {
-    this.unseenMs += Math.max(0, Math.min(bornAt - this.#newest.bornAt, LONGEST_SEGMENT_MS));
+    this.unseenMs += Math.min(now - this.#newest.cameAt, LONGEST_SEGMENT_MS);
     this.delayMs = now - bornAt;
-    this.#newest = { id, bornAt };
+    this.#newest = { id, bornAt, cameAt: now };
   }
 }

@@ -52,7 +52,7 @@ export class LivePlayer {
   steer() {
     if (this.#player.failed) this.use(new MsePlayer(this.#open));
     if (this.#hasPlayer && !this.controls.paused) this.#player.steer();
-    if (this.showing || document.hidden) this.#gate.unseenMs = 0;
+    if (this.showing || this.controls.paused || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
     this.#fitReserve();
   }
