@@ -109,7 +109,8 @@ TEST(Fitness, AStandbyWithoutInputDeposesNobodyWhenTheLinkBetweenThemFails) {
   EXPECT_EQ(show.checkers.terms().size(), 1);
 }
 
-// With its default timeouts, etcd needs up to 2 s to replace a leader that died with the acting origin.
+// With its default timeouts, etcd needs up to 2 s to replace a leader that died with the acting origin, and a
+// call that was sent to the dead one hangs for half a second more.
 TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   Show show;
   show.open();

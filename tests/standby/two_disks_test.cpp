@@ -123,6 +123,16 @@ TEST(TwoDisks, AHandoverPublishesEveryFrame) {
   }
 }
 
+TEST(TwoDisks, AHandoverBetweenSlowDisksPublishesEveryFrame) {
+  Show show{{.latency = 10ms, .disk_time = 200ms}};
+  show.open();
+  show.ask(kA, Request::kHandOver);
+  show.run_for(4s);
+  ASSERT_TRUE(show.acts(kB));
+  const auto& segments = show.machine(kB).disk.segments;
+  EXPECT_EQ(segments.rbegin()->first - segments.begin()->first + 1, std::ssize(segments));
+}
+
 TEST(TwoDisks, AWinnerFirstFetchesWhatAThirdServerConfirmed) {
   constexpr Host kC = 2;
   Show show{{.servers = 3}};
