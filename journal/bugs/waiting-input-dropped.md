@@ -11,7 +11,8 @@ standby whose input has ended may fill a vacancy, publishes the rest and the end
 **Test.** `OriginRestart.WhatItReadWhileItWaitedForATrackerOutlastsAKill`, `Kept.*`, and `Failover.AStandbyWhoseInputEnd*`.
 
 A first version let a standby end the event if its own input had closed up to 8 s before its partner paused. It now stands only if nothing was published
-beyond its input. It also added a late second encoder's last frames to the export (`Kept.AnotherEncoderThatIsLate*`). A tester found both.
+beyond its input. It also added a late second encoder's last frames to the export (`Kept.AnotherEncoderThatIsLate*`). And `--event` ran past the end on a
+standby that had missed it (`Kept.WhatCameAfterTheEnd*`). A tester found all three.
 
 **Found by.** An outside review, and an independent check of the promises.
 

@@ -16,10 +16,9 @@ void Fills::choose(const EditList& list, ClipRange range) {
   clips_ = range.end - range.begin;
   for (Fill fill : list.fills) {
     if (fill.before_clip < range.begin || fill.before_clip > range.end) continue;
-    // One that lies between two events belongs to only one of them.
-    const bool is_earlier_events = fill.before_clip == range.begin && range.begin > 0 && fill.goes_on;
-    const bool is_later_events = fill.before_clip == range.end && range.ends_event && !fill.goes_on;
-    if (is_earlier_events || is_later_events) continue;
+    // What follows an event's end is no part of that event, nor of the next if it only goes on from that end.
+    const bool ends_earlier = fill.before_clip == range.begin && range.begin > 0 && fill.goes_on;
+    if (ends_earlier || (fill.before_clip == range.end && range.ends_event)) continue;
     fill.before_clip -= range.begin;
     chosen_.push_back(fill);
   }

@@ -5,6 +5,7 @@
 #include "archive/archive.h"
 #include "archive/kept/courier.h"
 #include "archive/kept/keeper.h"
+#include "archive/notes.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
 
@@ -201,6 +202,16 @@ TEST_F(Kept, AnotherEncoderThatIsLateAddsNothingAtTheEnd) {
   read(film({.encoder = 2}), 0, 104, 400ms);
   sweep();
   EXPECT_TRUE(exports(show.frames(0, 104)));
+}
+
+TEST_F(Kept, WhatCameAfterTheEndIsNoPartOfTheEvent) {
+  start(false);
+  store(0, 100);
+  ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
+  read(show, 0, 300);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 100), {.event = "1"}));
+  EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
 TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {
