@@ -32,7 +32,7 @@ void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   if (video_.is_video(packet)) {
     add_video(now, born, packet);
   } else if (packet.pid() == kPatPid || !tables_.media.empty()) {
-    add_tables(born, packet);
+    add_tables(now, born, packet);
   } else {
     append(born, packet.bytes());
   }
@@ -58,7 +58,7 @@ std::optional<Cut> Cutter::poll_cut() {
 }
 
 Instant Cutter::next_wakeup() const {
-  if (open_.media.empty()) return tables_.media.empty() ? kNever : tables_.born + kMaxTablesWait;
+  if (open_.media.empty()) return tables_.media.empty() ? kNever : tables_since_ + kMaxTablesWait;
   if (!open_video_since_) return std::max(next_cut_allowed_, open_.born + kMaxWaitForVideo);
   return std::max(next_cut_allowed_, std::min(last_input_ + kQuiet, *open_video_since_ + kMaxOpen));
 }
@@ -74,9 +74,12 @@ void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
   if (saw_keyframe_ && !open_video_since_) open_video_since_ = now;
 }
 
-void Cutter::add_tables(Instant born, const TsPacket& packet) {
+void Cutter::add_tables(Instant now, Instant born, const TsPacket& packet) {
   if (packet.pid() == kPatPid && packet.starts_unit()) release_tables();
-  if (tables_.media.empty()) tables_.born = born;
+  if (tables_.media.empty()) {
+    tables_.born = born;
+    tables_since_ = now;
+  }
   tables_.media.insert(tables_.media.end(), packet.bytes().begin(), packet.bytes().end());
   if (tables_.media.size() >= kMaxTablesBytes) release_tables();
 }

@@ -18,7 +18,10 @@ class Cutter {
  public:
   // `born` is earlier than `now` for input that had to wait.
   void handle_packet(Instant now, Instant born, const TsPacket& packet);
-  // Call it only after handing over all the input there is.
+  // There is input that the caller holds back. The tables go on waiting, since it may begin with their
+  // keyframe.
+  void expect_more(Instant now) { tables_since_ = now; }
+  // Call it only after handing over all the input there is, or after expect_more().
   void handle_wakeup(Instant now);
   void handle_end();
 
@@ -29,7 +32,7 @@ class Cutter {
 
  private:
   void add_video(Instant now, Instant born, const TsPacket& packet);
-  void add_tables(Instant born, const TsPacket& packet);
+  void add_tables(Instant now, Instant born, const TsPacket& packet);
   void begin_keyframe();
   void limit_media_time(Instant born, const TsPacket& packet);
   void release_tables();
@@ -43,6 +46,7 @@ class Cutter {
   // The latest PAT and what has followed it, held back until the next video shows whether they lead a
   // keyframe.
   Cut tables_;
+  Instant tables_since_;  // They wait from then, however old they are.
   std::deque<Cut> cuts_;
   bool saw_keyframe_ = false;
   Instant last_input_ = kLongAgo;

@@ -72,6 +72,17 @@ TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
   EXPECT_EQ(media, backlog);
 }
 
+// Without its tables it would be no place to begin, and a pair would record nothing until the next.
+TEST_F(Ingesting, TheFirstKeyframeKeepsItsTablesAfterASlowStart) {
+  now += 1s;
+  write(frame(3));
+  write(keyframe(3));
+  close();
+  const Cut first = ingest.poll_cut().value();
+  EXPECT_TRUE(first.keyframe);
+  EXPECT_EQ(TsPacket{ByteView{first.media}.first(kTsPacketBytes)}.pid(), kPatPid);
+}
+
 // A source of 25 frames a second, each of one packet, whose timestamps run at some speed.
 class Stalling : public Ingesting, public ::testing::WithParamInterface<double> {
  protected:
@@ -125,6 +136,17 @@ TEST_P(Stalling, ASourceThatGoesOnWithoutCatchingUpLosesNoFrame) {
     expect_births(resumed, 50);
   }
   EXPECT_FALSE(ingest.poll_warning());
+}
+
+TEST_P(Stalling, AKeyframeWhoseDateIsInDoubtKeepsItsTables) {
+  wait(4s);
+  const Bytes key = join({tables(), frame(1, true, from_ms(GetParam() * to_ms(stream_time += 40ms)))});
+  send(key);
+  wait(40ms);
+  run_live(2s);
+  const Cut first = ingest.poll_cut().value();
+  EXPECT_TRUE(first.keyframe);
+  EXPECT_TRUE(std::ranges::equal(ByteView{first.media}.first(std::min(key.size(), first.size)), key));
 }
 
 TEST_P(Stalling, ASourceThatAlwaysWritesInLumpsIsNotStalling) {
