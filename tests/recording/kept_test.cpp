@@ -5,6 +5,7 @@
 #include "archive/archive.h"
 #include "archive/kept/courier.h"
 #include "archive/kept/keeper.h"
+#include "archive/lone_past.h"
 #include "archive/notes.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
@@ -212,6 +213,48 @@ TEST_F(Kept, WhatCameAfterTheEndIsNoPartOfTheEvent) {
   sweep();
   EXPECT_TRUE(exports(show.frames(0, 100), {.event = "1"}));
   EXPECT_TRUE(exports(show.frames(0, 300)));
+}
+
+TEST_F(Kept, WhatWaitedInANewFolderIsNotTakenForPruned) {
+  start(true);
+  read(show, 0, 100);
+  sweep();
+  std::vector<Segment> segments = numbered(show.cuts(show.starts[125], show.starts[200]), 1, 0);
+  LonePast{.marked = 1000}.link(segments.front(), 0);
+  ASSERT_TRUE(Archive::open(folder, disk)->commit(segments));
+  EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(125, 200)})));
+}
+
+TEST_F(Kept, ARehearsalDoesNotPassForTheLastEventIfTheShowIsOnlyKept) {
+  start(true);
+  store(0, 100);
+  ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
+  read(show, 300, 400);
+  sweep();
+  EXPECT_THAT(Recording::open(folder, {.event = "last"}).value().holes(),
+              ::testing::Contains(::testing::HasSubstr("never published")));
+  EXPECT_THAT(Recording::open(folder, {.event = "1"}).value().holes(), IsEmpty());
+  EXPECT_THAT(Recording::open(folder).value().holes(), IsEmpty());
+}
+
+TEST_F(Kept, TimesCountFromTheKeptInputThatAnEventBeginsWith) {
+  start(true);
+  read(show, 0, 300);
+  sweep();
+  store(300, 600);
+  EXPECT_TRUE(exports(show.frames(25, 125), {.from = "0:02", .to = "0:04"}));
+  EXPECT_TRUE(exports(show.frames(225, 375), {.from = "0:10", .to = "0:14"}));
+  EXPECT_TRUE(exports(show.frames(300, 375), {.from = "0:13", .to = "0:14"}));
+  EXPECT_TRUE(exports(show.frames(0, 600), {.event = "1"}));
+}
+
+TEST_F(Kept, NoTimeCountsFromKeptInputWhoseClockWasWrong) {
+  start(true);
+  read(show, 0, 100, 1h);
+  sweep();
+  store(300, 600);
+  EXPECT_FALSE(Recording::open(folder, {.from = "0:02"}));
+  EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(300, 600)}), {.event = "1"}));
 }
 
 TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {
