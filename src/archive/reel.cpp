@@ -9,6 +9,13 @@ namespace {
 
 EventTime born_of(const Part& part) { return part.clip.born; }
 
+// Whether timestamps and births agree that time has passed between the two, as when an input was interrupted.
+bool is_gap(const Part& before, const Part& after) {
+  if (before.frame == nullptr || after.frame == nullptr) return false;
+  const Duration step = (after.frame->dts - before.frame->dts) * 1000 / kTsTicksPerSecond * 1ms;
+  return step > kUsualSkew && std::chrono::abs(born_of(after) - born_of(before) - step) < step / 2;
+}
+
 // How a shot lies on an older one by the same encoder.
 struct Fit {
   std::int64_t offset = 0;  // From the older one's timestamps to the shot's.
@@ -206,7 +213,9 @@ bool Reel::lay(const Shot& shot) {
     return part.shot->term == shot.term || (goes_on && part.clip.segment == shot.previous) ||
            born_of(part) < born_of(first) - 2 * kMostSkew;
   });
-  const bool anchored = exact && settled != parts_.rend() && settled->clip.segment == shot.previous;
+  // The next packet of its own input need not be the encoder's next, and another version may have the rest.
+  const bool anchored =
+      exact && settled != parts_.rend() && settled->clip.segment == shot.previous && !is_gap(*settled, first);
   Overlay overlay{shot, {settled.base(), parts_.end()}, anchored, recurring_};
   parts_.erase(settled.base(), parts_.end());
   std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
