@@ -1,5 +1,9 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include <thread>
+
+#include "net/udp_socket.h"
+#include "standby/host/handover.h"
 #include "standby/partners.h"
 
 namespace mixcast::standby {
@@ -28,6 +32,36 @@ TEST(HandoverRequest, CannotBeReplayedLaterOrToAnotherProcess) {
   now += 1400ms;
   ask(server, order);
   EXPECT_EQ(server.take_request(), Request::kNone);
+}
+
+// What the command says to a server that always answers the same.
+std::string refusal_by(const State& state) {
+  const EventKey event{};
+  const Key key = partner_key(event, "heartbeats");
+  UdpSocket socket = UdpSocket::bind(Address::loopback(0)).value();
+  const Address address = socket.local_address();
+  const std::jthread server{[&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
+      for (const Datagram& datagram : socket.receive()) {
+        const Heartbeat answer{
+            .answer = true, .stamp = decode(key, datagram.bytes).value().stamp, .state = state};
+        socket.queue(datagram.from, encode(key, answer, socket.send_buffer()));
+      }
+      socket.flush();
+    }
+  }};
+  const auto outcome = request_handover(event, address, Request::kHandOver);
+  return outcome ? "" : outcome.error();
+}
+
+TEST(HandoverRequest, ThatAStandbyHasTakenUpIsNotReportedAsRefused) {
+  const State standby{.flaw = Flaw::kNone, .highest_term = 1, .wants_office = true, .acting_term = 1};
+  EXPECT_THAT(refusal_by(standby), ::testing::HasSubstr("may still"));
+}
+
+TEST(HandoverRequest, ThatNamedASuccessorIsNotReportedAsRefused) {
+  const State origin{.role = Role::kActing, .highest_term = 1, .successor = MemberId{7}, .acting_term = 1};
+  EXPECT_THAT(refusal_by(origin), ::testing::HasSubstr("may still"));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace {
 
 // A standby that has just stepped down is ready again within this time.
 constexpr Duration kPatience = 4s;
-// After that, for an election that is under way. So a handover that is reported as refused does not happen.
+// After that, for an election that is under way.
 constexpr Duration kAftermath = 1500ms;
 
 // Sends a question, and returns the answer if one comes within a heartbeat.
@@ -35,6 +35,7 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
   Heartbeat question{.stamp = Reader{fresh_seed()}.u64()};
   std::optional<State> before;  // The first answer to which the request can refer.
   bool answered = false;
+  bool taken_up = false;  // A standby may have stood, and etcd can carry out a write long after it timed out.
   for (const Instant deadline = host_now() + kPatience; host_now() < deadline + kAftermath;) {
     question.request = before && host_now() < deadline ? request : Request::kNone;
     const auto state = ask(*socket, partner_key(key, "heartbeats"), address, question);
@@ -47,6 +48,7 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
       if (on_air) return state->term;
       before = state;
     } else {
+      taken_up = taken_up || state->successor != MemberId{} || (state->wants_office && state->ready());
       // A later term is not enough: it may be old news to that server, and its winner may decline it.
       if (before && state->acting_term > before->acting_term) return state->acting_term;
       if (!before && state->acting_term != 0 && state->acting_term == state->highest_term) before = state;
@@ -56,6 +58,10 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
   if (!answered) return fail("no origin with this key and a partner answers at {}", address.to_string());
   if (request == Request::kForce)
     return fail("it needs etcd and a tracker even so; the control room says more");
+  if (taken_up)
+    return fail(
+        "the standby has not taken over yet, but may still once etcd answers; see in the control room which "
+        "server is on air before you stop either");
   return fail("no standby is ready to take over; the control room says why");
 }
 
