@@ -15,3 +15,5 @@ behind, it waits for one to be set right. The wire is unchanged.
 
 **Cost.** Viewers vouch for less, which leaves a known issue: numbers can fall after a run of over 600,000 segments, if all trackers restart, the disk
 and the key's mark are lost, and all clocks are set back to about that run's start. A time signed into the beacon would close that.
+Before the fix that case held. The fix stays since the old bug was worse: any stranger could cause it at an ordinary restart, and
+it cut the export short. The new one takes four failures at once, and no attacker can bring it about.
