@@ -12,8 +12,12 @@ and inputs up to 7 s late, and judges exports by the archive's own proof, with n
 - 40: an export succeeds without frames whose disks are all gone. If etcd was not wiped, its record of the leave could raise a doubt; that is not built.
 - 5: an export succeeds without frames that a stopped or cut-off partner has: after a takeover by a server with late input (5033, 5073), or with an
   empty disk and a wiped etcd (5107).
-- 5164: an export is out of order. The cause is not known.
+- 5164: an export was out of order. That is [mended](gap-at-an-exact-splice.md).
 - 5239: the modelled viewer, which looks back only 3 s, plays a moment twice. Real viewers look back 8 s.
+
+Two excuses were too wide, as a review of the tests found. An order to go on excused one disk until the process ended; it now does so only in that term, and
+until a partner has been back for 2 s. A disk that had hung was never judged again; now only an export that fails for want of its server's word need not be whole, until the
+server vouches again. `Failover.TheCheckersExcuseOneDisk...` and `Failover.TheCheckersJudgeTheExport...` show both.
 
 It still does not compare the input with the recording, since it has no model of kept input, and draws no timestamps that step back.
 

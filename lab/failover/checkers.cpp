@@ -111,13 +111,14 @@ void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
   }
 }
 
-void Checkers::check_export(Host host, const Disk& disk, bool whole_past) {
+void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool needs_word) {
   const EditList list = edit(disk);
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
     return violate(Promise::kMomentOnce,
                    fmt::format("server {} exports frame {} after {}", host, back[1], back[0]));
   if (frames.empty() || disk.incomplete || !list.holes.empty()) return;
+  if (needs_word && agenda_.now() >= disk.vouched_until) return;
 
   const int from = whole_past ? 0 : frames.front();
   for (const auto& [id, published] : published_) {

@@ -38,8 +38,9 @@ class Checkers {
   void note_swap(Host host, const Disk& before, const Disk& after, std::span<const Disk* const> others);
 
   // An export never repeats. Unless it fails, it has every published frame that its server has been told of,
-  // or has gone past since. Without `whole_past`, it may begin anywhere.
-  void check_export(Host host, const Disk& disk, bool whole_past);
+  // or has gone past since. Without `whole_past`, it may begin anywhere. It fails if the archive has a mark
+  // or a hole or, with `needs_word`, if its server does not vouch for it.
+  void check_export(Host host, const Disk& disk, bool whole_past, bool needs_word = false);
   // An export that succeeds by the archive's own proof has every frame that was published a while ago,
   // whatever its server has been told, and whatever disks are gone.
   void check_proof(Host host, const Disk& disk);

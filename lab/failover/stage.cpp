@@ -37,7 +37,7 @@ void Stage::start(Host host) {
   Past& past = pasts_[host];
   past.started = agenda.now();
   past.awaits_keyframe = true;
-  past.term = 0;
+  past.term = past.ordered_in = 0;
   standby::Stock stock;
   for (const auto& entry : machine.disk.segments) stock.add(entry.second);
   answer(host, 10 * setup.disk_time, std::move(stock));
@@ -69,7 +69,9 @@ void Stage::restore_etcd(const standby::Record& record) {
 void Stage::ask(Host host, standby::Request request) {
   if (!machines_[host].server || machines_[host].frozen > 0) return;
   machines_[host].server->partnership().ask(agenda.now(), request);
-  if (request == standby::Request::kForce) pasts_[host].ordered = agenda.now();
+  if (request != standby::Request::kForce) return;
+  pasts_[host].ordered = pasts_[host].lacked_partner = agenda.now();
+  pasts_[host].ordered_in = machines_[host].server->state().term;
 }
 
 bool Stage::acts(Host host) const {
@@ -114,7 +116,7 @@ void Stage::encode(Host host) {
 
 void Stage::turn(Host host) {
   Server& server = *machines_[host].server;
-  server.inbox.reaches_viewers = paths.udp_both_ways(host, kAudience);
+  server.inbox.reaches_viewers = machines_[host].unreached == 0 && paths.udp_both_ways(host, kAudience);
   if ((agenda.now() - kStart) % kInspectionPeriod == 0s)
     server.inbox.inputs.emplace_back(standby::Room{machines_[host].full == 0});
 
@@ -125,7 +127,7 @@ void Stage::turn(Host host) {
     segment.media = machines_[host].disk.segments.at(segment.id).media;
     const SegmentId leave = etcd.alone_from[server.state().term];
     checkers.note_published(
-        host, segment, (leave != 0 && leave <= segment.id) || pasts_[host].ordered >= pasts_[host].started);
+        host, segment, (leave != 0 && leave <= segment.id) || pasts_[host].ordered_in == server.state().term);
     // A root orders from a new origin only once a tracker has named it.
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
     if (!segment.dealing || unknown || !paths.udp(host, kAudience)) continue;
@@ -188,6 +190,7 @@ void Stage::store(Host host, Segment segment) {
 // A call may take effect although its answer is lost, and even after its caller has given up or died.
 void Stage::carry_out(Host host, const standby::EtcdCall& call) {
   const standby::EtcdAnswer failure{fail("no answer")};
+  if (etcd.down > 0) etcd.unanswered.push_back(call);
   if (etcd.down > 0 || !paths.tcp(host, kEtcd)) return answer(host, kEtcdPatience, failure);
   if (etcd.electing > 0) {
     if (random_.chance(0.5)) agenda.after(random_.between(0s, 2s), [=, this] { etcd.serve(call); });
@@ -231,7 +234,9 @@ void Stage::carry_out(Host host, const standby::Note& note) {
 }
 
 void Stage::carry_out(Host host, const standby::Vouch& vouch) {
-  if (machines_[host].hung == 0) machines_[host].disk.vouched_until = vouch.until;
+  if (machines_[host].hung > 0) return;
+  machines_[host].disk.vouched_until = vouch.until;
+  if (vouch.until > agenda.now()) pasts_[host].mark_may_be_late = false;
 }
 
 void Stage::carry_out(Host host, const standby::Mark& mark) {

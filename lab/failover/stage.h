@@ -15,6 +15,7 @@ class Stage {
     // Each counts the faults that are in force.
     int frozen = 0;
     int unfed = 0;
+    int unreached = 0;  // Trackers reach it, but no viewer does.
     int full = 0;
     int hung = 0;          // Its disk finishes nothing meanwhile.
     bool gave_up = false;  // Its process ended by itself, on a full disk.
@@ -54,10 +55,12 @@ class Stage {
     bool awaits_keyframe = false;
     int next_frame = 0;
     Term term = 0;
-    bool disk_has_hung = false;
+    bool mark_may_be_late = false;  // Its disk has hung, and it has not vouched since.
     std::deque<std::function<void(Machine&)>> disk_work;
     Instant had_room = kLongAgo;
     Instant ordered = kLongAgo;
+    Term ordered_in = 0;  // The term in which it may publish from one disk, until a partner is back.
+    Instant lacked_partner = kLongAgo;
     std::array<Instant, kMostServers> in_touch_since{};
   };
 
@@ -65,6 +68,7 @@ class Stage {
   void encode(Host host);
   void turn(Host host);
   void watch(Host host);
+  void watch_order(Host host);
   void check_fit(Host host);
   void check_exports();
   void send(const Address& from, const Address& to, Bytes bytes);

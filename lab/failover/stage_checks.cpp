@@ -26,7 +26,7 @@ void Stage::watch(Host host) {
   const Machine& machine = machines_[host];
   Past& past = pasts_[host];
   const auto is_awake = [&](Host each) { return machines_[each].server && machines_[each].frozen == 0; };
-  past.disk_has_hung = past.disk_has_hung || machine.hung > 0;
+  past.mark_may_be_late = past.mark_may_be_late || machine.hung > 0;
   if (machine.full == 0 || !is_awake(host)) past.had_room = agenda.now();
   for (Host other = 0; other < setup.servers; ++other) {
     if (other == host || !is_awake(host) || !is_awake(other) || !paths.udp_both_ways(host, other)) {
@@ -35,10 +35,24 @@ void Stage::watch(Host host) {
       checkers.note_told(host, other, agenda.now() - kNotice);
     }
   }
+  watch_order(host);
   if (!acts(host) || past.term == machine.server->state().term) return;
   past.term = machine.server->state().term;
   checkers.note_term(host, past.term, machine.disk);
   if (!setup.even_if_unfit && agenda.now() - past.ordered > kOrderLife) check_fit(host);
+}
+
+// An order to go on from one disk is spent once a partner has been back for a while.
+void Stage::watch_order(Host host) {
+  Past& past = pasts_[host];
+  bool aided = false;
+  for (Host other = 0; other < setup.servers; ++other) {
+    const Machine& partner = machines_[other];
+    aided = aided || (past.in_touch_since[other] < agenda.now() && paths.tcp(host, other) &&
+                      partner.full + partner.hung == 0 && !partner.disk.incomplete);
+  }
+  if (!aided) past.lacked_partner = agenda.now();
+  if (agenda.now() - past.lacked_partner > kNotice) past.ordered_in = 0;
 }
 
 // Of what was published before it started, it can have nothing but copies.
@@ -61,8 +75,7 @@ void Stage::check_fit(Host host) {
 void Stage::check_exports() {
   if ((agenda.now() - kStart) % kExportPeriod != 0s) return;
   for (Host host = 0; host < setup.servers; ++host) {
-    // A disk that hangs takes no mark. Its export fails for want of its server's word.
-    if (!pasts_[host].disk_has_hung) checkers.check_export(host, machines_[host].disk, !etcd_forgot_);
+    checkers.check_export(host, machines_[host].disk, !etcd_forgot_, pasts_[host].mark_may_be_late);
     if (setup.harsh) checkers.check_proof(host, machines_[host].disk);
   }
 }

@@ -92,6 +92,7 @@ struct Etcd {
   standby::Record record;
   int down = 0;
   int electing = 0;  // It answers nobody, but what it has been asked to write may still be written later.
+  std::vector<standby::EtcdCall> unanswered;  // While it was down.
   std::map<Term, SegmentId> alone_from;  // As last written in each term, even if it has been forgotten since.
 
   standby::Record serve(const standby::EtcdCall& call) {

@@ -151,5 +151,51 @@ TEST(KnownIssue, AnOriginThatLosesItsPartnerAndEtcdTogetherShowsNoPicture) {
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 
+TEST(KnownIssue, WithoutTrackersOfTheirOwnAnOriginThatNoViewerHasEverReachedStays) {
+  Show show{{.own_trackers = false}};
+  show.machine(kA).unreached = 1;
+  show.open();
+  show.run_for(30s);
+  known_issue([&] { EXPECT_TRUE(show.acts(kB)); });
+}
+
+TEST(KnownIssue, AThirdServerThatHearsOfNoTakeoverLetsTheOldOriginGoOnPublishing) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.start(kC);
+  show.run_for(3s);
+  for (const Host host : {kA, kC}) show.cut(host, {kB, kEtcd, kAudience});
+  show.run_for(5s);
+  const auto publishes = [&](Host host) {
+    const SegmentId newest = show.machine(host).disk.segments.rbegin()->first;
+    show.run_for(1s);
+    return show.acts(host) && show.checkers.was_published(newest);
+  };
+  const bool both = publishes(kA) && publishes(kB);
+  show.heal_and_check();
+  ASSERT_FALSE(HasFailure());
+  known_issue([&] { EXPECT_FALSE(both); });
+}
+
+TEST(KnownIssue, AHandoverCanHappenLongAfterItWasAskedForIfEtcdFreezes) {
+  Show show;
+  show.open();
+  // So that the standby has read the latest renewal, and no later one comes between.
+  show.cut(kA, {kEtcd});
+  show.run_for(700ms);
+  show.etcd.down = 1;
+  show.ask(kB, Request::kHandOver);
+  show.run_for(8s);
+  // The standby's write has lain in etcd's socket.
+  const auto stands = [&](const standby::EtcdCall& call) { return call.swap.term > show.etcd.record.term; };
+  const auto call = std::ranges::find_if(show.etcd.unanswered, stands);
+  ASSERT_TRUE(show.acts(kA) && call != show.etcd.unanswered.end());
+  ASSERT_EQ(show.etcd.serve(*call).term, call->swap.term);
+  show.etcd.down = 0;
+  show.run_for(5s);
+  known_issue([&] { EXPECT_TRUE(show.acts(kA)); });
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

@@ -2,6 +2,7 @@
 
 #include "lab/failover/schedule.h"
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -41,6 +42,40 @@ TEST(Failover, TheCheckersNoticeAnEventThatDoesNotRecover) {
   EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kRecovers)));
 }
 
+TEST(Failover, TheCheckersExcuseOneDiskAfterAnOrderOnlyUntilThePartnerIsBack) {
+  Show show;
+  show.open();
+  show.etcd.down = 1;
+  show.kill(kB);
+  show.run_for(2s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(2s);
+  show.etcd.down = 0;
+  show.start(kB);
+  show.run_for(8s);
+  show.kill(kB);
+  show.run_for(1s);
+  ASSERT_THAT(show.checkers.violations(), IsEmpty());
+  show.etcd.down = 1;
+  show.etcd.alone_from.clear();  // As if it had never asked for leave.
+  show.run_for(1s);
+  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kTwoDisks)));
+}
+
+TEST(Failover, TheCheckersJudgeTheExportOfADiskThatHasHung) {
+  Show show;
+  show.open();
+  show.machine(kB).hung = 1;
+  show.run_for(3s);
+  show.machine(kB).hung = 0;
+  show.run_for(8s);
+  ASSERT_THAT(show.checkers.violations(), IsEmpty());
+  auto& segments = show.machine(kB).disk.segments;
+  segments.erase(segments.begin(), std::next(segments.begin(), 50));
+  show.run_for(2s);
+  EXPECT_THAT(show.checkers.violations(), Contains(Key(Promise::kExportWhole)));
+}
+
 class RandomFaults : public ::testing::TestWithParam<int> {};
 
 TEST_P(RandomFaults, BreakNoPromise) {
@@ -51,6 +86,16 @@ TEST_P(RandomFaults, BreakNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Failover, RandomFaults, ::testing::Range(0, 12));
+
+TEST(KnownIssue, HarshFaultsBreakNoPromiseButTheProofOfAnExport) {
+  int unproved = 0;
+  for (int seed = 5000; seed < 5025; ++seed) {
+    auto violations = run_schedule(seed, Sabotage::kNone, true)->checkers.violations();
+    unproved += static_cast<int>(violations.erase(Promise::kExportProved));
+    EXPECT_THAT(violations, IsEmpty()) << "mixcast-lab failover --harsh --count 1 --seed " << seed;
+  }
+  known_issue([&] { EXPECT_EQ(unproved, 0); });
+}
 
 }  // namespace
 }  // namespace mixcast::lab::failover
