@@ -12,4 +12,4 @@ At first the gate blacked the page out at `--delay-ms 5500`, as a second tester 
 
 **Found by** an outside review.
 
-**Cost.** At delays over 5 s, the page and `watch` hand video to their players up to 0.5 s before `view` does. `unbroken.ts` and `preview.ts`, which only our pages read, have a label of 24 bytes before each segment. A wall clock that is set forward counts as a sleep. The time to resume was not measured.
+**Cost.** At delays over 5 s, the page and `watch` hand video to their players up to 0.5 s before `view` does. `unbroken.ts` and `preview.ts`, which only our pages read, have a label of 24 bytes before each segment. A wall clock that is set forward counts as a sleep, and cost 5.7 s of picture (one run, with a tracker up). The time to resume was not measured.
