@@ -2,7 +2,7 @@
 
 **How it showed.** With FFmpeg's `-muxrate`, five of five viewers and eight of eight HLS chunks began with a keyframe that had no PAT or PMT before it.
 
-**Cause.** The cutter held the tables for 16 packets, and the null packets before the keyframe counted.
+**Cause.** The cutter held the tables for 16 packets, and the null packets before the keyframe counted. A packet with only the clock passed for a picture, which our first fix missed.
 
 **Fix.** It holds them for as much as fits in a segment. A muxer that sends tables on a timer, and not before each keyframe, is a known issue.
 

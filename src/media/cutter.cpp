@@ -29,7 +29,8 @@ static_assert(kMaxSegmentBytes % kTsPacketBytes == 0 && kMaxTablesBytes < kMaxSe
 void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   last_input_ = now;
   video_.observe(packet);
-  if (video_.is_video(packet)) {
+  // A packet that only carries the clock may come between the tables and their keyframe.
+  if (video_.is_video(packet) && (!packet.payload().empty() || packet.random_access())) {
     add_video(now, born, packet);
   } else if (packet.pid() == kPatPid || !tables_.media.empty()) {
     add_tables(now, born, packet);

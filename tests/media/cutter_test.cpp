@@ -77,7 +77,9 @@ TEST_F(Cutting, AKeyframeTakesItsTablesFromTheEndOfTheWriteBefore) {
 TEST_F(Cutting, AKeyframeKeepsItsTablesAcrossTheStuffingOfAConstantRate) {
   Bytes stuffed = tables();
   for (int count = 0; count < 200; ++count) stuffed = join({stuffed, packet(0x1fff)});
-  stuffed = join({stuffed, frame(6, true)});
+  Bytes clock = packet(kVideoPid);
+  clock[3] = 0x20;
+  stuffed = join({stuffed, clock, frame(6, true)});
   write(keyframe(5));
   write(stuffed);
 
