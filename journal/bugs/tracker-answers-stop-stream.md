@@ -8,6 +8,9 @@
 between sites, and unproven addresses have a quarter of their own. A fixed fifth was tried first, and kept a carrier's fans out during a
 siege of an idle uplink.
 With two thirds, viewers on a 10 Mbit/s line played 95% on time (on cores that another siege shared).
+At first only 287 of a carrier's 300 browsers got in under siege (`product.strangers`). Their first requests counted as unproven, though a channel proves
+the address. With that mended, 4 and 9 joins still failed in two runs, where the gateway dropped what their site could not pay for. Now that waits in a short queue
+for each site, and none failed in one run (`GatewayTest.ASiteThatHasUsedItsShareIsAnsweredLater`).
 
 **Test.** `Attack.RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin`,
 `GatewayTest.WhatCallersDrawFitsInTheBudgetAndTheNodeIsNotHeldToIt`, and the `requests` attack of `make siege`.

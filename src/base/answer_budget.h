@@ -14,8 +14,8 @@ class AnswerBudget {
   explicit AnswerBudget(Rate uplink) : uplink_(static_cast<double>(uplink.bytes_in(1s))) { share_out(0); }
 
   // Ask before serving a request, and charge all that it has caused afterwards.
-  [[nodiscard]] bool allows(Instant now, const Address& asker, bool proven) const {
-    return (proven ? proven_ : unproven_).allows(now, asker);
+  [[nodiscard]] bool allows(Instant now, const Address& asker, bool proven, std::size_t reserve = 0) const {
+    return (proven ? proven_ : unproven_).allows(now, asker, static_cast<double>(reserve));
   }
   void charge(Instant now, const Address& asker, bool proven, std::size_t bytes) {
     if (bytes > 0) (proven ? proven_ : unproven_).charge(now, asker, static_cast<double>(bytes));

@@ -12,7 +12,9 @@ bool FairRate::take(Instant now, const Address& from) {
   return true;
 }
 
-bool FairRate::allows(Instant now, const Address& from) const { return taken_by(now, from) < threshold(now); }
+bool FairRate::allows(Instant now, const Address& from, double reserve) const {
+  return taken_by(now, from) + reserve < threshold(now);
+}
 
 void FairRate::charge(Instant now, const Address& from, double amount) {
   if (now >= next_sweep_) forget_modest_sites(now);

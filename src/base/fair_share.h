@@ -134,7 +134,8 @@ class FairRate {
   void set_rate(double per_second) { per_second_ = per_site_ = per_second; }
   [[nodiscard]] bool take(Instant now, const Address& from);
   // For work whose amount is known only afterwards. A charge is never refused, and may leave a debt.
-  [[nodiscard]] bool allows(Instant now, const Address& from) const;
+  // It allows only what leaves the site `reserve` more.
+  [[nodiscard]] bool allows(Instant now, const Address& from, double reserve = 0) const;
   void charge(Instant now, const Address& from, double amount);
   // The share of a full bucket that is left.
   [[nodiscard]] double level(Instant now) const;

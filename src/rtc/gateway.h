@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "base/address_hash.h"
-#include "base/answer_budget.h"
 #include "rtc/dtls.h"
+#include "rtc/paid_answers.h"
 #include "rtc/sctp.h"
 
 namespace mixcast::rtc {
@@ -29,14 +29,16 @@ class Gateway final : public Node {
 
   Gateway(Node& node, const Crypto& crypto, int max_channels, const Seed& seed, Audience audience = {});
   // For a server. All that it sends but for the node's own messages must fit in this.
-  void set_budget(std::shared_ptr<AnswerBudget> budget) { budget_ = std::move(budget); }
+  void set_budget(std::shared_ptr<AnswerBudget> budget) { paid_.emplace(std::move(budget)); }
 
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override { node_.handle_stop(now); }
   void note_overhead(Instant now, std::size_t bytes) override { node_.note_overhead(now, bytes); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
-  [[nodiscard]] Instant next_wakeup() const override { return std::min(node_.next_wakeup(), next_tick_); }
+  [[nodiscard]] Instant next_wakeup() const override {
+    return std::min({node_.next_wakeup(), next_tick_, paid_ ? paid_->next_release() : kNever});
+  }
   [[nodiscard]] bool finished() const override { return node_.finished(); }
 
   [[nodiscard]] int channels() const { return static_cast<int>(channels_.size()); }
@@ -58,14 +60,6 @@ class Gateway final : public Node {
     TokenBucket lookups;
   };
 
-  // Who pays for what is sent next.
-  struct Payer {
-    Instant now;
-    Address address;
-    bool proven = true;
-  };
-
-  [[nodiscard]] bool pay(std::size_t bytes);
   void handle_stun(Instant now, const Datagram& datagram);
   [[nodiscard]] bool take_lookup(Instant now, const Address& from);
   void handle_hello(Instant now, const Datagram& datagram);
@@ -91,8 +85,8 @@ class Gateway final : public Node {
   const Crypto& crypto_;
   Key cookie_key_;
   Audience audience_;
-  std::shared_ptr<AnswerBudget> budget_;
-  std::optional<Payer> payer_;
+  std::optional<PaidAnswers> paid_;
+  std::optional<PaidAnswers::Payer> payer_;  // Of what is sent next.
   FairRate replies_;
   FairRate handshakes_;
   std::optional<DtlsListener> listener_;

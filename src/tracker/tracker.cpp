@@ -73,6 +73,7 @@ void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
 
 // Statements and errands draw nothing unless they hold a secret.
 bool Tracker::is_proven(Instant now, const Address& from, const Message& message) {
+  if (from.browser) return true;  // By its channel's handshake.
   if (const auto* request = std::get_if<Request>(&message))
     return cookies_.check(now, from, request->cookie).has_value();
   const auto* announce = std::get_if<Announce>(&message);

@@ -137,6 +137,16 @@ TEST_F(GatewayTest, WhatCallersDrawFitsInTheBudgetAndTheNodeIsNotHeldToIt) {
   EXPECT_TRUE(is_served(join(Address::v4(2, 2))));
 }
 
+TEST_F(GatewayTest, ASiteThatHasUsedItsShareIsAnsweredLater) {
+  const auto budget = std::make_shared<AnswerBudget>(Rate::kbps(2000));
+  gateway.set_budget(budget);
+  const Caller& fan = join(Address::v4(1, 1));
+  while (budget->allows(now, fan.address, true)) budget->charge(now, fan.address, true, 100);
+  ASSERT_EQ(inject(fan.address, bare_stun), 0);
+  run_for(300ms);
+  EXPECT_GT(inject(fan.address, {}), 0);
+}
+
 TEST_F(GatewayTest, TheNodeLearnsOfEveryByteOnItsLine) {
   Caller& caller = connect(Address::v4(1, 1));
   Caller& callee = connect(Address::v4(2, 2));
