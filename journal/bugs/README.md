@@ -29,12 +29,15 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A file played twice after a crash of mixcast-ingest](file-plays-twice.md)
 - [A read error in a file ended the event](file-read-error-ends-event.md)
 - [Forged calls kept an SRT encoder out](forged-srt-calls.md)
+- [An export was out of order after a takeover by a server whose input had a gap](gap-at-an-exact-splice.md)
 - [After a handover from late input, viewers played frames over 6 s old](handover-dates-old-input-live.md)
 - [A refused handover could be replayed](handover-replayed.md)
 - [After an outage of etcd, a restarted origin passed over its fit standby](head-start-ran-out.md)
 - [A constant-rate input made honest viewers ban each other](honest-viewers-banned.md)
 - [A huge disk was called nearly full](huge-disk-reads-as-full.md)
 - [One IPv6 /48 shut the watch page](ipv6-customer-shuts-page.md)
+- [Exports left out kept input, or counted past it](kept-input-outside-events.md)
+- [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
 - [One event's end ended the next, and a viewer that woke gave up](last-end-ends-next.md)
 - [Late frames that could still be on time were not pushed](late-frames-not-pushed.md)
@@ -62,6 +65,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [After a prune, `--event` and `--from` gave another part](prune-moved-events.md)
 - [The partner undid a prune](prune-undone.md)
 - [Published segments died with their only disk while the standby ran](published-from-one-disk.md)
+- [A handover that was reported as refused took place seconds later](refused-handover-happens.md)
 - [A packet kept from the rehearsal ended the event](replayed-end.md)
 - [A program that left could close its successor's port](restart-closes-the-port.md)
 - [After a restart the status said that viewers miss video](restart-counted-as-missed.md)

@@ -1,0 +1,14 @@
+# The check of the promises
+
+An independent checker, written from the documents alone, runs every node as a real process, fails nodes under load in 54 stories, and judges what clients
+sent and got against each promise. It does not cover browsers, floods or hostile viewers. Each row is one run, on a machine that did other work too.
+
+| Commit | Held | Broke | Inconclusive | Promises that broke |
+| --- | --- | --- | --- | --- |
+| 4699904 | 31 | 23 | 0 | 20, with lost data and exports that wrongly succeeded |
+| 60dbe49 | 52 | 2 | 0 | a keyframe without its tables ([since mended](bugs/keyframe-parted-from-its-tables.md)); two archives that differ |
+
+The archives differed in a story that kills the origin 0.33 s before the end, and never starts it again. The checker still takes it for acting. The survivor's
+export is whole, and the dead one's rightly fails. We think that the checker is wrong there, but nobody independent has confirmed it.
+
+A second reader found two of the checker's excuses too wide. It excuses all input before the first published segment, and an acting origin's 200 whenever its partner says 503.
