@@ -29,7 +29,7 @@ void take_heartbeat(Instant now, Member& member, Bytes bytes) {
   if (const auto heartbeat = decode(key, bytes))
     MIXCAST_CHECK(decode(key, ByteSpan{buffer}.first(encode(key, *heartbeat, buffer))).value().state.stored ==
                   heartbeat->state.stored);
-  member.partners().handle_datagram(now, {kPartner, bytes, now});
+  member.handle_datagram(now, {kPartner, bytes, now});
 }
 
 Result<Record> record_in(const Bytes& bytes) {
