@@ -44,3 +44,5 @@ foreach(script IN LISTS scripts)
 endforeach()
 # Seven attackers, a browser and seven of our programs, whose viewers must still play on time.
 set_tests_properties(product.strangers PROPERTIES RUN_SERIAL ON)
+# Eleven of our programs, an encoder and a browser, whose decoder must never be a second behind.
+set_tests_properties(product.source_to_screen PROPERTIES RUN_SERIAL ON)
