@@ -7,8 +7,15 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | --- | --- | --- | --- | --- |
 | 4699904 | 31 | 23 | 0 | 20, with lost data and exports that wrongly succeeded |
 | 60dbe49 | 52 | 2 | 0 | a keyframe without its tables ([since mended](bugs/keyframe-parted-from-its-tables.md)); two archives that differ |
+| d49a8c0 | 54 | 0 | 0 | none |
 
 The archives differed in a story that kills the origin 0.33 s before the end, and never starts it again. The checker still takes it for acting. The survivor's
-export is whole, and the dead one's rightly fails. We think that the checker is wrong there, but nobody independent has confirmed it.
+export is whole, and the dead one's rightly fails. We think that the checker is wrong there, but nobody independent has confirmed it. It depends on timing, and nothing was changed for it.
 
 A second reader found two of the checker's excuses too wide. It excuses all input before the first published segment, and an acting origin's 200 whenever its partner says 503.
+
+## The reproductions
+
+Each bug that the outside review found has a script. At d49a8c0 we ran the 81 for the origin, the standby, the mesh and security, once each: 78 hold, and three show
+known issues (the gang, twice, and seed 2618). Nine needed the new protocol version, and one of those also had to fetch its 400 cookies over 4 s and not at once.
+Those for the page held when their fixes were made. The sweeps for promise 3 were not run again.
