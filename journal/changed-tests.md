@@ -32,8 +32,8 @@ The review was by reading; nothing was run. No test of 4699904 was dropped witho
 | `GoldenBytes` | Version 4; older digests stand | No | Yes |
 | `tidy` | `relay` may include `media` | No | One more downward arrow |
 | `product.standby`, `random_faults_test`, `probe.mjs`, `Tickets`, fixtures | Moved, renamed or extended | No | Yes |
-| `product.true_picture`, new this round | Waits for an age of 4,900 ms, not 5,000 | No: the page now stays within 5 s | Its limit of 6 s stands |
-| `Clock.IsAskedForAgain...`, `Ending.ATrackerThatMissedIt...`, `Failover.AStandbyWhoseInputEnded...`, new this round | Rewritten or extended | The first two passed without their fixes | Yes |
+| `product.true_picture`, new since 4699904 | Waits for an age of 4,900 ms, not 5,000 | No: the page now stays within 5 s | Its limit of 6 s stands |
+| `Clock.IsAskedForAgain...`, `Ending.ATrackerThatMissedIt...`, `Failover.AStandbyWhoseInputEnded...`, new since 4699904 | Rewritten or extended | The first two passed without their fixes | Yes |
 
 ## Expected failures
 
