@@ -43,10 +43,9 @@ the origin takes the earliest tracker's clock. The mark names its own inode, so 
 
 **Simulated**, 500 viewers, 60% behind NAT, both trackers down for 30 s and the origin for 5 s within that, with an empty disk: every promise held on seeds 1 and 2.
 
-**Input while it waits.** It used to keep only the last second, which broke promise 1. Now it keeps all, up to 32 MB (100 s at 2.5 Mbit/s), and then
-stops reading. With a number it publishes that backlog at once, and pushes only what can still play. For that it begins up to 2,000 numbers
-back, among those of its own wait, unless another run began meanwhile ([cutting.md](cutting.md)). What it holds is in memory
-and not yet confirmed: a kill loses it.
+**Input while it waits.** It used to keep only the last second, which broke promise 1. Now it keeps all, [on disk](bugs/waiting-origin-stopped-reading.md) once memory is
+short. With a number it publishes that backlog at once, and pushes only what can still play. For that it begins up to 2,000 numbers
+back, among those of its own wait, unless another run began meanwhile ([cutting.md](cutting.md)).
 
 **What it cannot do.**
 - **Start with nobody to ask.** If no tracker is up and no viewer calls (none is left, or the origin has moved), it waits, and promise 3 breaks for

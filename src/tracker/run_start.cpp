@@ -11,7 +11,7 @@ constexpr Duration kAgreement = 2s;
 // A reading this little behind what is proved is only imprecise.
 constexpr Duration kImprecision = 250ms;
 
-// Of a wait beyond the longest delay, this much is made good. It numbers more than an origin holds.
+// Of a wait beyond the longest delay, this much is made good. It numbers five minutes of input at once.
 constexpr Duration kMostCredit = 2s;
 // At least, over a long run.
 constexpr int kMillisecondsPerNumber = 10;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -49,16 +48,6 @@ TEST_F(Ingesting, BeyondItsBoundTheSourceHasToWait) {
   while (const auto cut = ingest.poll_cut()) written -= cut->size;
   EXPECT_LE(written, large.size());
   EXPECT_GE(ingest.interest().fd, 0);
-}
-
-// A live encoder cannot wait.
-TEST_F(Ingesting, ThreeMinutesOfLiveInputAreReadWhileTheOriginWaits) {
-  write(keyframe(3));
-  const Bytes tenth = frame(166);  // 2.5 Mbit/s.
-  const Instant began = now;
-  while (ingest.interest().fd >= 0 && now - began < 3min) ASSERT_NO_FATAL_FAILURE(write(tenth));
-  ASSERT_TRUE(outcome && now - began > 100s);
-  known_issue([&] { EXPECT_GE(ingest.interest().fd, 0); });
 }
 
 TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {

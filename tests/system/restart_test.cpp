@@ -1,8 +1,11 @@
+#include <poll.h>
+
 #include <csignal>
 
 #include "archive/archive_chunk.h"
 #include "archive/high_water.h"
 #include "archive/notes.h"
+#include "lab/source/transport_stream.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
@@ -247,6 +250,33 @@ TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
 }
 
 using FirstStart = Stage;
+
+// A live encoder cannot wait.
+TEST_F(FirstStart, ThreeMinutesOfInputAreReadWhileItWaitsForATrackerAndAreThenPublished) {
+  tracker.reset();
+  Pipe source = Pipe::open();
+  fcntl(source.writing.get(), F_SETFL, O_NONBLOCK);
+  Program origin{origin_command(origin_address), {.input = std::move(source.reading)}};
+  const Bytes input = lab::render_stream(lab::plan_frames({}, 3min, 1), 1);
+  ASSERT_GT(input.size(), 52U << 20);
+  for (ByteView rest = input; !rest.empty();) {
+    pollfd writable{source.writing.get(), POLLOUT};
+    ASSERT_EQ(poll(&writable, 1, 60'000), 1) << rest.size() << " bytes were not read";
+    const ssize_t count = ::write(source.writing.get(), rest.data(), rest.size());
+    ASSERT_GT(count, 0);
+    rest = rest.subspan(count);
+  }
+  source.writing = Fd{};
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+  ASSERT_EQ(origin.wait(3min), 0) << origin.errors();
+
+  std::size_t bytes = 0;
+  for (const Json& line : origin.events("published")) bytes += line["bytes"].get<std::size_t>();
+  EXPECT_EQ(bytes, input.size());
+  Program exported{{"archive", "export", "--data", data}};
+  ASSERT_EQ(exported.wait(3min), 0) << exported.errors();
+  EXPECT_TRUE(exported.output() == input);
+}
 
 TEST_F(FirstStart, ANewKeyNeedsNoTwoClocksThatAgree) {
   const FakeClock clock;

@@ -31,6 +31,7 @@ Keeper::Keeper(Config config, Disk& disk)
   list_kept(config_.data)
       .and_then([&](const auto& files) { return read_kept(files, std::bind_front(&Keeper::adopt, this)); })
       .or_else(warn);
+  before_first_ = next_cut_ - 1;
 }
 
 void Keeper::adopt(const Path& file, std::span<const Segment> cuts, bool continues) {
@@ -73,6 +74,19 @@ Result<> Keeper::sweep(Instant due) {
   return write_due(due.time_since_epoch());
 }
 
+std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const {
+  const SegmentId from = before_first_ + first;
+  std::map<SegmentId, Bytes> media;
+  for (auto file = std::ranges::lower_bound(live_.files, from, {}, &File::last_live_cut);
+       file != live_.files.end() && first_in_chunk(file->path) < from + count; ++file) {
+    Chunk chunk = read_chunk(file->path, kAllSynced).value_or(Chunk{});
+    for (Segment& cut : chunk.segments) {
+      if (from <= cut.id && cut.id < from + count) media[cut.id - before_first_] = std::move(cut.media);
+    }
+  }
+  return media;
+}
+
 std::vector<Path> Keeper::settle() {
   std::vector<Path> settled;
   const auto add = [&](Stretch& stretch, Duration wait) {
@@ -90,9 +104,10 @@ std::vector<Path> Keeper::settle() {
 }
 
 void Keeper::remove_needless() {
-  const auto tidy = [](Stretch& stretch) {
+  const auto tidy = [&](Stretch& stretch) {
     std::erase_if(stretch.files, [&](const File& file) {
-      if (stretch.backlog.needs(file.frames.first, file.frames.last)) return false;
+      if (file.last_live_cut >= first_held_ || stretch.backlog.needs(file.frames.first, file.frames.last))
+        return false;
       ::unlink(file.path.c_str());
       return true;
     });
@@ -111,15 +126,18 @@ Result<> Keeper::write_due(Duration due) {
     std::vector<Segment> cuts;
     Frames frames = unwritten_.front().second;
     for (std::size_t bytes = 0; const auto& [cut, its] : unwritten_) {
-      if (bytes >= kFileBytes || !backlog.needs(its.first, its.last, due)) break;
+      const bool is_held = cut.id >= first_held_ && cut.born < EventTime{due};
+      const bool follows = cuts.empty() || cut.id == cuts.back().id + 1;
+      if (bytes >= kFileBytes || !follows || !(is_held || backlog.needs(its.first, its.last, due))) break;
       cuts.push_back(cut);
       cuts.back().born += offset_;
       frames.last = its.last;
       bytes += cut.size;
     }
     const Result<> written = cuts.empty() ? Result<>{} : append(cuts, frames);
-    const bool may_be_needed =
-        backlog.needs(frames.first, frames.last) || frames.last + Backlog::kContext >= backlog.frames();
+    const bool may_be_needed = unwritten_.front().first.id >= first_held_ ||
+                               backlog.needs(frames.first, frames.last) ||
+                               frames.last + Backlog::kContext >= backlog.frames();
     if ((!written || (cuts.empty() && may_be_needed)) && unwritten_bytes_ <= kMostUnwritten) return written;
     drop(std::max<std::size_t>(cuts.size(), 1));
   }
@@ -150,7 +168,9 @@ Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
   file.frames.last = frames.last;
   file.last_born = cuts.back().born;
   file.bytes += records.size();
-  file.next = cuts.back().id + 1;
+  if (cuts.front().id != written_to_) written_from_ = cuts.front().id;
+  file.last_live_cut = cuts.back().id;
+  file.next = written_to_ = cuts.back().id + 1;
   (is_new ? files.emplace_back() : files.back()) = file;
   return {};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "archive/disk.h"
 #include "archive/high_water.h"
 #include "archive/kept/backlog.h"
@@ -28,10 +30,21 @@ class Keeper {
   // The event clock less the host's, as well as that is known.
   void set_clock(Duration offset) { offset_ = offset; }
   void add_cut(const Cut& cut);
+  // In place of so many cuts that it never got.
+  void skip_cuts(SegmentId count) { next_cut_ += count; }
   // Once it is durable.
   void add_stored(const Segment& segment);
   // Writes what is missing and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
+
+  // Here the cuts are counted from 1. From this one on they are written and stay, whatever the archive has.
+  void hold_from(SegmentId count) { first_held_ = before_first_ + count; }
+  // The latest unbroken run of cuts that it has written: the first, and one past the last.
+  [[nodiscard]] std::pair<SegmentId, SegmentId> written() const {
+    return {written_from_ - before_first_, written_to_ - before_first_};
+  }
+  // The media of those that can be read, by their counts.
+  [[nodiscard]] std::map<SegmentId, Bytes> fetch(SegmentId first, SegmentId count) const;
 
   // The files that the archive has gone past without them. Nothing more is added to those.
   [[nodiscard]] std::vector<Path> settle();
@@ -54,6 +67,7 @@ class Keeper {
     EventTime last_born;
     std::size_t bytes = 0;
     SegmentId next = 0;  // The cut that may be appended, if any.
+    SegmentId last_live_cut = 0;
   };
   struct Stretch {
     Backlog backlog;
@@ -77,6 +91,10 @@ class Keeper {
   std::deque<std::pair<Segment, Frames>> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   SegmentId next_cut_;
+  SegmentId before_first_ = 0;  // The number before that of this process's first cut.
+  SegmentId first_held_ = INT64_MAX;
+  SegmentId written_from_ = 0;
+  SegmentId written_to_ = 0;
 };
 
 }  // namespace mixcast

@@ -20,7 +20,7 @@ KeeperThread::KeeperThread(Keeper::Config config) {
 
 void KeeperThread::add_cut(const Cut& cut) {
   const std::lock_guard lock{mutex_};
-  if (mail_.bytes > kMostMail) return;
+  if (mail_.bytes > kMostMail) return void(++mail_.dropped_cuts);
   mail_.cuts.push_back(cut);
   if ((mail_.bytes += cut.size) > kMuchMail) changed_.notify_all();
 }
@@ -35,6 +35,22 @@ void KeeperThread::add_stored(const Segment& segment) {
 std::optional<std::string> KeeperThread::poll_warning() {
   const std::lock_guard lock{mutex_};
   return std::exchange(warning_, std::nullopt);
+}
+
+bool KeeperThread::holds(SegmentId count) {
+  const std::lock_guard lock{mutex_};
+  return written_.first <= count && count < written_.second;
+}
+
+void KeeperThread::fetch(SegmentId first, SegmentId count) {
+  const std::lock_guard lock{mutex_};
+  to_fetch_ = {first, count};
+  changed_.notify_all();
+}
+
+std::optional<std::map<SegmentId, Bytes>> KeeperThread::poll_fetched() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(fetched_, std::nullopt);
 }
 
 std::vector<Path> KeeperThread::settled() {
@@ -53,11 +69,13 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   const std::jthread recaller{
       [&, past = keeper.past()](const std::stop_token& done) { recall(done, config.data, past); }};
   while (!stop.stop_requested()) {
+    serve_fetch(keeper);
     const Result<> swept = sweep(keeper, std::min<Instant>(last_due_, host_now() - Keeper::kPatience));
     std::unique_lock lock{mutex_};
     settled_ = keeper.settle();
+    written_ = keeper.written();
     if (std::exchange(outcome_, swept) && !swept) warning_ = swept.error();
-    changed_.wait_for(lock, stop, kSweepPeriod, [&] { return mail_.bytes > kMuchMail; });
+    changed_.wait_for(lock, stop, kSweepPeriod, [&] { return mail_.bytes > kMuchMail || to_fetch_; });
   }
   outcome_ = sweep(keeper, last_due_);
 }
@@ -83,8 +101,22 @@ Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   changed_.notify_all();
   keeper.set_clock(offset_);
   for (const Cut& cut : mail.cuts) keeper.add_cut(cut);
+  keeper.skip_cuts(mail.dropped_cuts);
+  if (first_held_ != 0) keeper.hold_from(first_held_);
   for (const Segment& segment : mail.stored) keeper.add_stored(segment);
   return keeper.sweep(due);
+}
+
+void KeeperThread::serve_fetch(const Keeper& keeper) {
+  std::unique_lock lock{mutex_};
+  const auto asked = std::exchange(to_fetch_, std::nullopt);
+  if (!asked) return;
+  lock.unlock();
+  auto media = keeper.fetch(asked->first, asked->second);
+  lock.lock();
+  if (std::ssize(media) < asked->second)
+    warning_ = "some input that waited on disk has been pruned or cannot be read, and is not published";
+  fetched_ = std::move(media);
 }
 
 }  // namespace mixcast

@@ -20,6 +20,11 @@ class KeeperThread {
   void add_cut(const Cut& cut);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
+  // As in Keeper. One fetch at a time.
+  void hold_from(SegmentId count) { first_held_ = count; }
+  [[nodiscard]] bool holds(SegmentId count);
+  void fetch(SegmentId first, SegmentId count);
+  [[nodiscard]] std::optional<std::map<SegmentId, Bytes>> poll_fetched();
   // As Keeper::settle() last said.
   [[nodiscard]] std::vector<Path> settled();
   // The organizer has ended the event. What is still on its way to being published need not be kept.
@@ -32,19 +37,25 @@ class KeeperThread {
     std::vector<Cut> cuts;
     std::vector<Segment> stored;
     std::size_t bytes = 0;
+    SegmentId dropped_cuts = 0;  // After the others.
   };
 
   void run(const std::stop_token& stop, Keeper::Config config);
   void recall(const std::stop_token& stop, const Path& data, const Keeper::Past& past);
   Result<> sweep(Keeper& keeper, Instant due);
+  void serve_fetch(const Keeper& keeper);
 
   std::atomic<Duration> offset_;
+  std::atomic<SegmentId> first_held_ = 0;  // 0: none.
   std::atomic<Instant> last_due_ = kNever;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Mail mail_;
   std::optional<std::string> warning_;
   std::vector<Path> settled_;
+  std::pair<SegmentId, SegmentId> written_;
+  std::optional<std::pair<SegmentId, SegmentId>> to_fetch_;
+  std::optional<std::map<SegmentId, Bytes>> fetched_;
   Result<> outcome_;
   std::jthread thread_;
 };
