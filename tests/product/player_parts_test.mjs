@@ -44,7 +44,7 @@ test("timestamps go on across their wrap, after 26.5 hours", () => {
 });
 
 test("other codecs are left to mpegts.js", () => {
-  assert.throws(() => demux(encode("-c:a mp2"), 188), UnsupportedStream);
+  for (const sound of ["mp2", "libopus"]) assert.throws(() => demux(encode(`-c:a ${sound}`), 188), UnsupportedStream);
 });
 
 // Frames are made 25 ms apart, and each arrives at the age that `ageAt` gives. Returns how long each is held.

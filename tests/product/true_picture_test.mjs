@@ -5,17 +5,17 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
-import { chooseFewerGlitches, hasWasm, openPage, pictureAge, says } from "./browser.mjs";
+import { chooseFewerGlitches, hasWasm, openPage, pictureAge, says, untilHeard } from "./browser.mjs";
 import { knownIssue, Show, sleep, until } from "./harness.mjs";
 import { recordPictures, smallStampedSource } from "./probe.mjs";
 
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
 const moves = (page) => until("the picture moves", async () => (await pictureAge(page)) !== null && (await page.textContent("#badge")) === "Live");
 
-async function broadcast(show, { codec = "libx264 -preset ultrafast -tune zerolatency -g 30", flags = [] } = {}) {
+async function broadcast(show, { codec = "libx264 -preset ultrafast -tune zerolatency -g 30", sound, flags = [] } = {}) {
   const input = `udp://${show.origin}:5000`;
   const origin = await show.broadcast("--input", input, ...flags);
-  return Object.assign(origin, { encoder: smallStampedSource(show, codec, `${input}?pkt_size=1316`) });
+  return Object.assign(origin, { encoder: smallStampedSource(show, codec, `${input}?pkt_size=1316`, sound) });
 }
 
 for (const webCodecs of [true, false]) {
@@ -66,6 +66,13 @@ story("when the browser pauses the video, the page says so", async (show) => {
 story("a picture that cannot be decoded is not called live", async (show) => {
   await broadcast(show, { codec: "mpeg2video -g 30" });
   await says(await openPage(show, show.page), "#headline", /can’t play the video/);
+});
+
+story("sound in Opus is heard", async (show) => {
+  await broadcast(show, { sound: "libopus" });
+  const page = await openPage(show, show.page);
+  await moves(page);
+  await untilHeard(page);
 });
 
 story("a joiner's page plays a stream whose keyframes are not IDR frames", async (show) => {

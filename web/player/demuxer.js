@@ -6,8 +6,9 @@ import { join } from "./segments.js";
 const PACKET_BYTES = 188;
 const H264 = 0x1b;
 const AAC = 0x0f;
+const OPUS = "Opus"; // It has no type of its own, but a registration descriptor with this name.
 // MPEG-1 and -2 video and sound, MPEG-4 video, AAC in LATM, HEVC, AC-3.
-const OTHER_MEDIA = [0x01, 0x02, 0x03, 0x04, 0x10, 0x11, 0x24, 0x81, 0x87];
+const OTHER_MEDIA = [OPUS, 0x01, 0x02, 0x03, 0x04, 0x10, 0x11, 0x24, 0x81, 0x87];
 const AAC_RATES = [96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350];
 const WRAP_MS = 2 ** 33 / 90;
 
@@ -111,7 +112,9 @@ export class Demuxer {
     const pids = new Map();
     const end = Math.min(section.length, (u16(section, 1) & 0xfff) - 1);
     for (let at = 12 + (u16(section, 10) & 0xfff); at + 5 <= end; at += 5 + (u16(section, at + 3) & 0xfff)) {
-      if (!pids.has(section[at])) pids.set(section[at], u16(section, at + 1) & 0x1fff);
+      const descriptors = String.fromCharCode(...section.subarray(at + 5, at + 5 + (u16(section, at + 3) & 0xfff)));
+      const type = descriptors.includes(`\x05\x04${OPUS}`) ? OPUS : section[at];
+      if (!pids.has(type)) pids.set(type, u16(section, at + 1) & 0x1fff);
     }
     if (!pids.has(H264) || (!pids.has(AAC) && OTHER_MEDIA.some((type) => pids.has(type)))) throw new UnsupportedStream();
     for (const type of [H264, AAC].filter((type) => pids.has(type))) {
