@@ -39,8 +39,10 @@ void Wallet::handle_reply(Instant now, const Reply& reply) {
   entry_->flaw.reset();
 }
 
-void Wallet::review(Instant now, const std::vector<TrackerSession>& sessions, bool receiving) {
+void Wallet::review(Instant now, std::optional<EventTime> clock, const std::vector<TrackerSession>& sessions,
+                    bool receiving) {
   if (!entry_) return;
+  entry_->expired = clock && entry_->pass && *clock >= ticket::read_pass(*entry_->pass).expires;
   const auto in_use = [&](const TrackerSession& session) {
     return session.flaw() == Flaw::kInUse && now < session.refused_until() + kRefusalOutlasts;
   };
@@ -55,6 +57,7 @@ const ticket::SignedPass* Wallet::pass() const {
 std::optional<Flaw> Wallet::flaw() const {
   if (!entry_) return std::nullopt;
   if (!has_ticket()) return ticket_.empty() ? Flaw::kMissing : Flaw::kMalformed;
+  if (entry_->expired) return Flaw::kExpired;
   if (entry_->standing_back) return Flaw::kInUse;
   return entry_->flaw == Flaw::kInUse ? std::nullopt : entry_->flaw;
 }

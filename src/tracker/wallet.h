@@ -21,7 +21,8 @@ class Wallet {
   // Adds what a request needs, once the session has filled in its own part.
   void complete(Instant now, const TrackerSession& session, Request& request) const;
   void handle_reply(Instant now, const Reply& reply);
-  void review(Instant now, const std::vector<TrackerSession>& sessions, bool receiving);
+  void review(Instant now, std::optional<EventTime> clock, const std::vector<TrackerSession>& sessions,
+              bool receiving);
 
   // Null in an event without tickets, too.
   [[nodiscard]] const ticket::SignedPass* pass() const;
@@ -45,6 +46,7 @@ class Wallet {
     Instant renew_at = kLongAgo;
     std::optional<ticket::Flaw> flaw;
     bool standing_back = false;
+    bool expired = false;  // By our own clock, so also while no tracker says it.
     std::optional<ticket::Secrets> secrets;
   };
 

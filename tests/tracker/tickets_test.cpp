@@ -169,6 +169,16 @@ TEST_F(Tickets, PassesAreRenewedThroughRestartsUntilTheTicketExpires) {
   EXPECT_EQ(flaw_of(viewer), Flaw::kExpired);
 }
 
+// So it says why the picture has stopped, and takes no more from a safety net.
+TEST_F(Tickets, AViewerThatHearsNoTrackerKnowsThatItsTicketHasExpired) {
+  Host& viewer = join(ticket_of("ada", 30s));
+  for (const int tracker : {0, 1}) world.tracker(tracker).line.cut = true;
+  world.run_for(25s);
+  EXPECT_EQ(flaw_of(viewer), std::nullopt);
+  world.run_for(10s);
+  EXPECT_EQ(flaw_of(viewer), Flaw::kExpired);
+}
+
 TEST_F(Tickets, ViewersFollowAnEventThatTurnsThemOffAndOn) {
   Host& without = join("");
   Host& with = join(ticket_of("ada"));
