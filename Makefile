@@ -8,7 +8,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all wasm packages test simulate sanitize audit siege fuzz bench compare demo package test-package format format-check tidy clean
+.PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check tidy clean
 
 all: $(BUILD)/build.ninja wasm
 	cmake --build $(BUILD) -j $(JOBS)
@@ -25,9 +25,11 @@ wasm: | packages
 packages:
 	@tools/install-packages build
 
-test: all
+tests: all
 	@tools/install-packages test
 	cmake --build $(BUILD) -j $(JOBS) --target tests
+
+test: tests
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
 # The same scenarios each time, so that a failure is the change's. Those in scenarios/hard once broke a promise
@@ -44,8 +46,9 @@ simulate: all
 	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
 
+# GOAL=tests only builds them.
 sanitize:
-	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
+	$(MAKE) $(or $(GOAL),test) BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
 
 # Needs root, and about ten minutes. STORIES picks some by name.
 audit: all
@@ -59,10 +62,12 @@ siege: all
 	SIEGE="$(or $(ATTACKS),all)" tests/product/run $(BUILD) tests/product/strangers_test.mjs
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.
-fuzz: | packages
+fuzzers: | packages
 	@tools/install-packages fuzz
 	cmake -B $(BUILD)-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DMIXCAST_FUZZ=ON $(CMAKE_FLAGS)
 	cmake --build $(BUILD)-fuzz -j $(JOBS) --target fuzzers
+
+fuzz: fuzzers
 	fuzz/run $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
 
 bench: all
