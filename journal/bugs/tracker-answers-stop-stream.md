@@ -17,5 +17,5 @@ for each site, and none failed in one run (`GatewayTest.ASiteThatHasUsedItsShare
 
 **Found by.** An outside review.
 
-**Cost.** Requests beyond the budget get no answer, so a crowd joins a small, full origin more slowly (not measured). Forged requests can
-use up the unproven quarter, which is at least a twentieth of the uplink. The simulator's origin has no such budget.
+**Cost.** Requests beyond the budget get no answer, so a crowd joins a small, full origin more slowly (not measured). Forged requests could
+use up the unproven quarter, which is [mended](forged-requests-keep-joiners-out.md). The simulator's origin has no such budget.

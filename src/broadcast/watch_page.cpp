@@ -84,6 +84,7 @@ struct WatchPage::Site {
     if (request.path == "/socket" && event["ended"] == false) return sockets.accept(request, next_guest());
     if (request.path == folder + "poster") return poster;
     if (request.path == folder + "event.json") {
+      sockets.note_visit(request);
       return {.type = "application/json",
               .body = event.dump(-1, ' ', false, json::error_handler_t::replace),
               .cache = "public, max-age=1"};

@@ -21,6 +21,16 @@ std::vector<TunnelMail::Letter> TunnelMail::take() {
   return std::exchange(letters_, {});
 }
 
+void TunnelMail::note_visit(const Address& from) {
+  const std::lock_guard lock{mutex_};
+  if (visits_.size() < kMaxLetters) visits_.push_back(from);
+}
+
+std::vector<Address> TunnelMail::take_visits() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(visits_, {});
+}
+
 std::optional<Transmit> Tunnels::poll_transmit(Instant now, ByteSpan buffer) {
   if (std::exchange(mail_read_, now) != now) {
     for (TunnelMail::Letter& letter : mail_.take()) handle_letter(now, letter);

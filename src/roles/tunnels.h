@@ -24,10 +24,14 @@ class TunnelMail {
 
   void deliver(const Address& from, const Address& caller, Bytes message);
   [[nodiscard]] std::vector<Letter> take();
+  // Of those who have fetched the event's page, and so have proved their address.
+  void note_visit(const Address& from);
+  [[nodiscard]] std::vector<Address> take_visits();
 
  private:
   std::mutex mutex_;
   std::vector<Letter> letters_;
+  std::vector<Address> visits_;
 };
 
 // Serves *guests*: browsers that UDP cannot reach. A tunnel carries the same messages as a data channel, but

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kMostQueues = 256;
 constexpr std::size_t kMostQueuedBytes = 4096;  // A handshake's flight, and the checks around it.
 // Left of a site's share for the tracker, which is asked as soon as a handshake is over and cannot wait.
-constexpr std::size_t kReserveBytes = 3000;
+constexpr std::size_t kTrackersBytes = 3000;
 constexpr Duration kReleasePeriod = 10ms;
 
 }  // namespace
@@ -18,7 +18,9 @@ void PaidAnswers::send(const Payer& payer, const Address& to, ByteView datagram,
     outbox.emplace_back(to, Bytes{datagram.begin(), datagram.end()});
     return;
   }
-  if (!waits && queues_.size() == kMostQueues) return;
+  // Forged addresses must not take every queue.
+  const bool is_real = payer.proven || budget_->has_visited(payer.address);
+  if (!waits && queues_.size() >= (is_real ? kMostQueues : kMostQueues / 2)) return;
   Queue& queue = queues_[account];
   if (queue.bytes + datagram.size() > kMostQueuedBytes) return;
   queue.bytes += datagram.size();
@@ -40,8 +42,12 @@ void PaidAnswers::release(Instant now, Outbox& outbox) {
 
 bool PaidAnswers::pay(Instant now, const Account& account, const Address& to, std::size_t bytes) {
   const auto& [site, proven] = account;
-  if (!budget_->allows(now, site, proven, proven ? kReserveBytes : 0)) return false;
-  budget_->charge(now, site, proven, bytes + to.header_bytes());
+  if (budget_->allows(now, site, proven, proven ? kTrackersBytes : 0)) {
+    budget_->charge(now, site, proven, bytes + to.header_bytes());
+    return true;
+  }
+  if (proven || !budget_->has_visited(site) || !budget_->reserve_allows(now, site)) return false;
+  budget_->charge_reserve(now, site, bytes + to.header_bytes());
   return true;
 }
 

@@ -226,6 +226,27 @@ void ask_for_candidates(const Siege& siege) {
   });
 }
 
+// 1,000 joiners' requests and 1,000 browsers' checks a second, which is half of a small line. One in ten is
+// from a site, and the others each from a new address in 100.64.0.0/10.
+void forge_requests(const Siege& siege) {
+  Buffer request;
+  const std::size_t request_size =
+      tracking::encode(siege.channel, tracking::Request{.wants_candidates = true, .padded = true}, request);
+  std::array<std::uint8_t, 80> check{0, 1, 0, 60, 0x21, 0x12, 0xa4, 0x42};
+  check[21] = 6;
+  check[23] = 56;
+  std::uint32_t sent = 0;
+  Instant next = host_now();
+  repeat(siege, [&](std::int64_t& done) {
+    for (; next < host_now(); next += 1ms, ++done) {
+      const Socket socket{++sent % 10 == 0 ? siege.sites[sent / 10 % siege.sites.size()]
+                                           : Address::v4(0x6440'0000 + sent % 0x40'0000, 0)};
+      socket.send(siege.tracker, {request.data(), request_size});
+      socket.send(siege.tracker, check);
+    }
+  });
+}
+
 // A made-up browser's channel to the tracker.
 class Browser {
  public:
@@ -382,10 +403,8 @@ int main(int count, char** words) {
   const std::string name = words[1];
   if (name == "newcomers") return link_as_newcomers(siege);
   if (name == "carrier") return join_as_carrier(siege);
-  const std::map<std::string, void (*)(const Siege&)> attacks{{"links", fill_tables},
-                                                              {"leads", give_false_leads},
-                                                              {"requests", ask_for_candidates},
-                                                              {"channels", hold_channels},
-                                                              {"calls", place_false_calls}};
+  const std::map<std::string, void (*)(const Siege&)> attacks{
+      {"links", fill_tables},      {"leads", give_false_leads}, {"requests", ask_for_candidates},
+      {"forgers", forge_requests}, {"channels", hold_channels}, {"calls", place_false_calls}};
   attacks.at(name)(siege);
 }

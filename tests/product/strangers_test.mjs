@@ -18,10 +18,10 @@ if (!hasWasm) skip("the viewer for browsers is not built; `make` builds it");
 isolate();
 
 const ATTACKS = ["dtls", "stun", "idlers", "hoarders", "websockets", "rtmp", "srt"];
-const INSIDERS = ["links", "leads", "channels", "calls", "requests"]; // insider.cpp has these, and attacks.mjs all others.
+const INSIDERS = ["links", "leads", "channels", "calls", "requests", "forgers"]; // insider.cpp has these, and attacks.mjs all others.
 // What an attack needs of the event.
 const NARROW = { uplinkKbps: 10_000 };
-const SETTINGS = { downloaders: NARROW, crowd: NARROW, requests: NARROW, tickets: { tickets: true }, partners: { standby: true } };
+const SETTINGS = { downloaders: NARROW, crowd: NARROW, requests: NARROW, forgers: NARROW, tickets: { tickets: true }, partners: { standby: true } };
 const DELAY_MS = 2500;
 const MOST_GROWTH_MB = 64;
 const [RELAY, CARRIER, THIRD_PARTY, STANDBY] = [2, 3, 4, 5].map((n) => `198.51.100.${n}`);
@@ -39,6 +39,7 @@ class Event {
   static async open(show, { uplinkKbps, tickets = false, standby = false } = {}) {
     const internet = new Internet(show, { roundTripMs: 40, loss: 0 });
     execSync("for net in 198.51.100 203.0.113; do ip route replace local $net.0/24 dev lo; done");
+    execSync("ip route replace local 100.64.0.0/10 dev lo"); // For the forgers.
     const server = await internet.home({ nat: "none", uplinkKbps });
     await show.makeClip("clip.ts", 10);
     const event = Object.assign(new Event(), { show, internet, tickets, studio: await internet.home(), record: recordEvents(show, "origin") });
@@ -164,6 +165,8 @@ async function besiege(event, attacks, siteCount) {
   }
   await sleep(4000);
 
+  // As each fan's page does. It shows that the address is no forgery.
+  if (attacks.includes("forgers")) await assertCarrierLoads(`http://${show.origin}:7700/${event.channel}/event.json`);
   const began = Date.now();
   event.viewers.push(await event.join(LATECOMER));
   const [fan] = await Promise.all([

@@ -147,6 +147,21 @@ TEST_F(GatewayTest, ASiteThatHasUsedItsShareIsAnsweredLater) {
   EXPECT_GT(inject(fan.address, {}), 0);
 }
 
+TEST_F(GatewayTest, ABrowserThatHasFetchedThePageGetsInWhileForgedChecksUseUpTheirShare) {
+  const auto budget = std::make_shared<AnswerBudget>(Rate::kbps(2000));
+  gateway.set_budget(budget);
+  budget->charge(now, Address::v4(9, 9), false, 100'000);
+  Bytes check = bare_stun;
+  check[3] = 60;
+  check.insert(check.end(), {0, 6, 0, 56});
+  check.resize(80);
+  for (std::uint32_t ip = 100; ip < 400; ++ip, now += 10ms) ASSERT_EQ(inject(Address::v4(ip, 1), check), 0);
+
+  budget->note_visit(Address::v4(1, 50'000));
+  EXPECT_GT(inject(Address::v4(1, 1), check), 0);
+  EXPECT_TRUE(is_served(join(Address::v4(1, 1))));
+}
+
 TEST_F(GatewayTest, TheNodeLearnsOfEveryByteOnItsLine) {
   Caller& caller = connect(Address::v4(1, 1));
   Caller& callee = connect(Address::v4(2, 2));

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -261,7 +260,38 @@ TEST(Attack, ForgedRequestsFarBelowTheLinesRateKeepNoJoinerOut) {
   ASSERT_TRUE(is_answered(1));
   int answered = 0;
   for (std::uint32_t ip = 2; ip < 3002; ++ip) answered += is_answered(ip) ? 1 : 0;
-  known_issue([&] { EXPECT_EQ(answered, 3000); });
+  EXPECT_EQ(answered, 3000);
+}
+
+// Short requests draw most for their size, and padded ones draw on the reserve too.
+TEST(Attack, ViewersJoinInAForgedFloodOfEightTenthsOfTheLine) {
+  constexpr Rate kUplink = Rate::kbps(10'000);
+  for (const bool padded : {false, true}) {
+    World world(1, {.budget = std::make_shared<AnswerBudget>(kUplink)});
+    world.start_event();
+    world.add_audience(8);
+    Tracker& tracker = *world.tracker(0).tracker;
+    Bytes request = encoded(world, Request{.wants_candidates = true, .padded = padded});
+    const Duration gap = (kUplink * 0.8).time_for(std::ssize(request) + 28);
+    std::uint32_t ip = 0x0b000000;
+    std::int64_t drawn = 0;
+    const auto flood = [&](Duration span) {
+      for (int n = 0; n < span / gap; ++n, world.run_for(gap)) {
+        const Instant now = world.clock_of(world.tracker(0));
+        tracker.handle_datagram(now, {Address::v4(++ip, 1), request, now});
+        std::array<std::uint8_t, kMaxDatagram> buffer;
+        while (const auto answer = tracker.poll_transmit(now, buffer)) drawn += answer->size + 28;
+      }
+    };
+    flood(2s);
+    drawn = 0;
+    for (int n = 0; n < 10; ++n) {
+      const Host& joiner = world.add_viewer();
+      flood(100ms);
+      EXPECT_FALSE(joiner.batches.empty()) << padded;
+    }
+    EXPECT_LE(drawn, kUplink.bytes_in(1s) / 5);
+  }
 }
 
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
