@@ -5,11 +5,11 @@
 **Cause.** The desk checked nothing if the id was the holder's. A viewer that leaves drops its sessions, and then "all trackers say so" held
 for none.
 
-**Fix.** A move to another site, while the seat is held, counts as a handover. A viewer that is leaving no longer reviews its ticket. Key
+**Fix.** A move to another site counts as a handover. At first only while the seat was held: a tester got 49 passes by saying goodbye in between (now 5). A viewer that is leaving no longer reviews its ticket. Key
 and pass can still be copied: docs/tickets.md.
 
-**Test.** `Tickets.OneIdMayMoveButDoesNotLetManyAddressesIn` and `Tickets.AViewerThatLeavesIsNotToldThatItsTicketIsInUse`.
+**Test.** `Tickets.OneIdMayMoveButDoesNotLetManyAddressesIn`, `Tickets.NorDoesItIfEachAddressLeavesWithItsPass` and `Tickets.AViewerThatLeavesIsNotToldThatItsTicketIsInUse`.
 
 **Found by.** An outside review.
 
-**Cost.** A fan who changes networks more than four times in a few minutes waits three heartbeats at each further change.
+**Cost.** A fan who changes networks more than four times in a few minutes waits up to a minute at each further change.

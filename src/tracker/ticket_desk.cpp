@@ -129,8 +129,8 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   const bool taken = now < seat.held_until && seat.address != from;
   if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
     return tl::unexpected{Flaw::kInUse};
-  // Ids can be shared too. A holder may move, but not to and fro without end.
-  const bool moves = taken && seat.holder == request.id && site_of({seat.address.ip}) != site_of({from.ip});
+  // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end.
+  const bool moves = seat.holder == request.id && site_of({seat.address.ip}) != site_of({from.ip});
   if (moves && !take_handover(now, seat.handovers)) return tl::unexpected{Flaw::kInUse};
   vacate(found);
   release(from);

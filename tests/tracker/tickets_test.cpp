@@ -149,6 +149,22 @@ TEST_F(Tickets, OneIdMayMoveButDoesNotLetManyAddressesIn) {
   EXPECT_EQ(admitted, 5);
 }
 
+TEST_F(Tickets, NorDoesItIfEachAddressLeavesWithItsPass) {
+  const std::string ticket = ticket_of("ada");
+  world.run_for(1s);
+  int passes = 0;
+  for (int i = 0; i < 20; ++i) {
+    Host& host = world.add_host();
+    tracking::Request request{.id = PeerId{7}, .wants_pass = true};
+    request.cookie = exchange(host, request).cookie;
+    request.ticket = ticket::seal(real_crypto(), Key{1}, origin.origin->ticket_keys()->envelopes,
+                                  request.cookie.mac, bytes_of(ticket));
+    passes += exchange(host, request).pass ? 1 : 0;
+    exchange(host, {.cookie = request.cookie, .leaving = true});
+  }
+  EXPECT_EQ(passes, 5);
+}
+
 TEST_F(Tickets, AViewerThatLeavesIsNotToldThatItsTicketIsInUse) {
   Host& viewer = join(ticket_of("ada"));
   receive(viewer);
