@@ -6,7 +6,7 @@ when the show after it had only been kept. And `--from 0:02` counted from the fi
 **Cause.** The first segment in a new folder names one that is not there, which passed for a pruned beginning. Events and times were worked out from segments alone.
 
 **Fix.** Nothing counts as pruned before a segment that begins an archive. `--event last` fails, and says how to get the input, if some was kept after the last end and does not just go on from it.
-An event begins with the keyframes of the kept input before it. If their births do not fit, a time into that event is refused. A show that was only kept still has no number of its own.
+An event begins with the keyframes of the kept input before it. If their births do not fit, a time into that event is refused. [A later change](kept-input-in-wrong-event.md) replaced these cases by one rule.
 
 **Test.** `Kept.WhatWaitedInANewFolder*`, `Kept.ARehearsalDoesNotPass*`, `Kept.TimesCountFrom*` and `Kept.NoTimeCountsFrom*`.
 

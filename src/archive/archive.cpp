@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "archive/archive_reader.h"
 #include "archive/events.h"
 #include "archive/notes.h"
 
@@ -114,8 +115,15 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
 
 // So that the events keep their numbers when one that nobody ended is pruned.
 void Archive::note_long_break(const Segment& next) const {
-  if (high_water_.time && next.previous == high_water_.number &&
-      next.born - *high_water_.time > kLongestBreak)
+  std::optional<EventTime> before = high_water_.time;
+  if (next.previous == 0 || (before && next.born - *before <= kLongestBreak)) return;
+  // The other writer has that one.
+  if (next.previous != high_water_.number) {
+    before.reset();
+    const auto take = [&](const Segment& segment) { return before = segment.born, Result<>{}; };
+    std::ignore = read_archive(root_, take, {next.previous, next.previous});
+  }
+  if (before && next.born - *before > kLongestBreak)
     write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
 }
 

@@ -81,6 +81,11 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
   return holes;
 }
 
+bool Chain::was_published_alone(SegmentId id) const {
+  const Joint joint = std::prev(std::ranges::upper_bound(links_, id, {}, &Link::id))->joint;
+  return joint == Joint::kBeginsEvent || joint == Joint::kRestarts || joint == Joint::kBeginsArchive;
+}
+
 bool Chain::end_is_in_doubt(const Evidence& evidence) const {
   using Company = Evidence::Company;
   const bool has_partners =

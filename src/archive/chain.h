@@ -24,6 +24,8 @@ class Chain {
   [[nodiscard]] bool begins_archive() const {
     return !links_.empty() && links_.front().joint == Joint::kBeginsArchive;
   }
+  // Whether that stored segment is of a run without partners.
+  [[nodiscard]] bool was_published_alone(SegmentId id) const;
   // Whether a partner may have published more.
   [[nodiscard]] bool end_is_in_doubt(const Evidence& evidence) const;
   // The last numbers of events.

@@ -56,9 +56,12 @@ Result<> print_events(const Path& folder) {
   return Recording::open(folder).and_then([](const Recording& recording) {
     std::string table = "event  began                length     MB";
     for (const Event& event : recording.events()) {
-      table += fmt::format("\n{:5}  {}  {:>8} {:6}{}", event.number, to_local_time(event.began()),
-                           to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
-                           event.ended() ? "" : "  not ended");
+      table += fmt::format(
+          "\n{:>5}  {}  {:>8} {:6}{}", event.published() ? std::to_string(event.number) : "-",
+          to_local_time(event.began()), to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
+          !event.published() ? "  never published"
+          : event.ended()    ? ""
+                             : "  not ended");
     }
     return print_line(table).map([&] { std::ranges::for_each(recording.holes(), warn); });
   });
@@ -163,8 +166,7 @@ void add_archive_command(CLI::App& app) {
       ->type_name("N")
       ->check(CLI::Range(0, 1'000'000'000).description(""))
       ->required();
-  set_action(prune,
-             [flags] { return prune_archive(flags->data, flags->keep_mb * 1'000'000, Zeros::kLeaveOut); });
+  set_action(prune, [flags] { return prune_recording(flags->data, flags->keep_mb * 1'000'000); });
 }
 
 void add_config_command(CLI::App& app) {

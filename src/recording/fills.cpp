@@ -12,15 +12,10 @@ void Fills::read(const Path& data, Editor& editor) {
   if (!read) trouble_ = read.error();
 }
 
-void Fills::choose(const EditList& list, ClipRange range) {
-  clips_ = range.end - range.begin;
-  for (Fill fill :
-       std::span{list.fills}.first(std::min(range.end_fill, list.fills.size())).subspan(range.first_fill)) {
-    if (fill.before_clip < range.begin || fill.before_clip > range.end) continue;
-    // What follows an event's end is no part of that event, nor of the next if it only goes on from that end.
-    const bool ends_earlier = fill.before_clip == range.begin && range.begin > 0 && fill.goes_on;
-    if (ends_earlier || (fill.before_clip == range.end && range.ends_event)) continue;
-    fill.before_clip -= range.begin;
+void Fills::choose(const EditList& list, const ClipRange& range) {
+  clips_ = range.end.clip - range.begin.clip;
+  for (Fill fill : std::span{list.fills}.first(range.end.fill).subspan(range.begin.fill)) {
+    fill.before_clip -= range.begin.clip;
     chosen_.push_back(fill);
   }
 }

@@ -11,7 +11,7 @@ namespace mixcast {
 class Fills {
  public:
   void read(const Path& data, Editor& editor);
-  void choose(const EditList& list, ClipRange range);
+  void choose(const EditList& list, const ClipRange& range);
   // Those before that one of the chosen clips. It fails only if `visit` does.
   Result<> play(std::size_t clip, const SegmentVisitor& visit);
 

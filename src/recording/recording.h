@@ -38,6 +38,7 @@ class Recording {
   explicit Recording(Path folder) : folder_(std::move(folder)) {}
 
   void choose(const EditList& list, const ClipRange& range);
+  void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
   Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
@@ -52,6 +53,9 @@ class Recording {
   std::vector<Event> events_;
   std::vector<SegmentRange> replaced_;
 };
+
+// Removes the oldest segments, and keeps the numbers of the events that are left.
+Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes);
 
 // Visits every stored segment, and returns which published ones are known to be missing, in the organizer's
 // words.

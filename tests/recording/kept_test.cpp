@@ -38,6 +38,10 @@ class Kept : public ::testing::Test {
     last = segments.back().id;
   }
   void store(int from, int to) { store(show.cuts(show.starts[from], show.starts[to])); }
+  void end_at(int frame) {
+    ASSERT_TRUE(note_time_of_end(folder, kShowBegins + frame * kFrameTime));
+    ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
+  }
   void sweep(Instant due = kNever) { ASSERT_TRUE(keeper->sweep(due)); }
 
   [[nodiscard]] std::vector<Path> files() const { return list_kept(folder).value(); }
@@ -235,6 +239,71 @@ TEST_F(Kept, ARehearsalDoesNotPassForTheLastEventIfTheShowIsOnlyKept) {
               ::testing::Contains(::testing::HasSubstr("never published")));
   EXPECT_THAT(Recording::open(folder, {.event = "1"}).value().holes(), IsEmpty());
   EXPECT_THAT(Recording::open(folder).value().holes(), IsEmpty());
+}
+
+TEST_F(Kept, AShowThatWasOnlyKeptIsListedAndExportedByItsTime) {
+  start(true);
+  store(0, 100);
+  end_at(100);
+  read(show, 300, 400);
+  sweep();
+  const std::vector<Event> events = Recording::open(folder).value().events();
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_TRUE(exports(show.frames(300, 400), {.from = to_local_time(events[1].began())}));
+}
+
+// As after a restart without a tracker, or on a standby that could not take over.
+TEST_F(Kept, WhatCameBeforeTheEndBelongsToTheEventAndNotToTheNext) {
+  for (const auto [alone, from] : {std::pair{true, 125}, std::pair{false, 100}}) {
+    std::filesystem::remove_all(folder);
+    last = 0;
+    start(alone);
+    store(0, 100);
+    read(show, alone ? from : 0, 200);
+    sweep();
+    end_at(200);
+    const Bytes first = join({show.frames(0, 100), show.frames(from, 200)});
+    EXPECT_TRUE(exports(first, {.event = "last"})) << alone;
+    store(400, 500);
+    EXPECT_TRUE(exports(first, {.event = "1"})) << alone;
+    EXPECT_TRUE(exports(show.frames(400, 500), {.event = "last"})) << alone;
+  }
+}
+
+TEST_F(Kept, AShowThatWasOnlyKeptLongAgoIsNoPartOfTheNext) {
+  start(true);
+  read(show, 0, 100, -168h);
+  sweep();
+  store(300, 600);
+  EXPECT_TRUE(exports(show.frames(300, 600), {.event = "1"}));
+  EXPECT_TRUE(exports(show.frames(300, 600), {.from = to_local_time(kShowBegins)}));
+  EXPECT_TRUE(exports(show.frames(325, 600), {.event = "last", .from = "0:02"}));
+  EXPECT_THAT(Recording::open(folder, {.event = "1"}).value().remarks(),
+              ::testing::Contains(::testing::HasSubstr("never published")));
+}
+
+TEST_F(Kept, AnEventThatNobodyEndedHasItsOwnTailButNotTheNextOnesOpening) {
+  start(true);
+  store(show.cuts(0, show.starts[100], -2h));
+  read(show, 125, 150, -2h);
+  sweep();
+  start(true);
+  read(show, 200, 300);
+  sweep();
+  store(400, 500);
+  end_at(500);
+  EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(125, 150)}), {.event = "1"}));
+  EXPECT_TRUE(exports(join({show.frames(200, 300), show.frames(400, 500)}), {.event = "2"}));
+}
+
+TEST_F(Kept, TimesCutKeptInputInsideAnEventToo) {
+  start(true);
+  store(0, 100);
+  read(show, 125, 400);
+  sweep();
+  store(450, 600);
+  EXPECT_TRUE(exports(show.frames(175, 275), {.from = "0:08", .to = "0:10"}));
+  EXPECT_TRUE(exports(show.frames(450, 525), {.from = "0:19", .to = "0:20"}));
 }
 
 TEST_F(Kept, TimesCountFromTheKeptInputThatAnEventBeginsWith) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
+#include "archive/incomplete.h"
 #include "archive/lone_past.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
@@ -86,6 +87,54 @@ TEST_F(Proof, TheLastEventIsNotTheOneBeforeALostOne) {
     if (first_in_chunk(chunk) != number(0)) fs::remove(chunk);
   }
   EXPECT_THAT(holes({.event = "last"}), Not(IsEmpty()));
+  EXPECT_THAT(holes({.event = "last", .to = "0:00"}), Not(IsEmpty()));
+  EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+}
+
+TEST_F(Proof, TimesThatReachOverAnEndAnswerForWhatIsLostBeyondIt) {
+  const auto chunks = record_two_events();
+  const Excerpt across{.from = to_local_time(kShowBegins), .to = to_local_time(kShowBegins + 4s)};
+  EXPECT_THAT(holes(across), IsEmpty());
+  fs::remove(chunks[1]);
+  EXPECT_THAT(holes(across), Not(IsEmpty()));
+  EXPECT_THAT(holes({.from = across.from, .to = to_local_time(kShowBegins + 1s)}), IsEmpty());
+}
+
+TEST_F(Proof, EventsAreNumberedInTheOrderInWhichTheyWereHeld) {
+  store(run(0, 50, 0, 1));
+  store(run(400, 450, number(49, 1), 1));
+  store(run(200, 250, number(49, 1), 3));
+  for (const SegmentId last : {number(49, 1), number(449, 1), number(249, 3)}) end_at(last);
+  EXPECT_EQ(open({.event = "2"}).clips().back().segment, number(249, 3));
+  EXPECT_EQ(open({.event = "3"}).clips().front().segment, number(400, 1));
+  EXPECT_EQ(open({.event = "last"}).clips().size(), 50);
+}
+
+TEST_F(Proof, AMarkAsIncompleteDoesNotFailWhatALoneOriginRunsLater) {
+  store(run(0, 50, 0, 1));
+  end_at(number(49, 1));
+  ASSERT_TRUE(mark_incomplete(data, "a partner had more") && mark_alone(data));
+  std::vector<Segment> next = run(100, 150, number(49, 1), 1);
+  next[0].joint = Joint::kBeginsEvent;
+  store(next);
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  EXPECT_THAT(holes({.event = "1"}), Not(IsEmpty()));
+  EXPECT_THAT(holes(), Not(IsEmpty()));
+}
+
+TEST_F(Proof, APruneMovesNoNumberOnAStandbyNorInAnOlderFolder) {
+  for (const bool standby : {true, false}) {
+    fs::remove_all(data);
+    std::vector<Segment> unended = run(0, 10, 0);
+    for (Segment& segment : unended)
+      std::tie(segment.born, segment.id) = std::pair{segment.born - 1h, segment.id - 3'600'000};
+    store(unended);
+    const std::vector<Segment> next = run(0, 50, unended.back().id);
+    ASSERT_TRUE((standby ? Archive::open_copies(data, disk) : Archive::open(data, disk))->commit(next));
+    if (!standby) fs::remove(data / fmt::format("{:015}.break", unended.back().id));
+    ASSERT_TRUE(standby ? prune_archive(data, 0) : prune_recording(data, 0));
+    EXPECT_EQ(open().events().at(0).number, 2) << standby;
+  }
 }
 
 TEST_F(Proof, AnEventsFirstSegmentStandsInForALostNote) {

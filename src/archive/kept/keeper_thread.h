@@ -17,6 +17,8 @@ class KeeperThread {
   void set_clock(Instant now, EventTime clock) {
     offset_ = clock.time_since_epoch() - now.time_since_epoch();
   }
+  // As kept input is dated.
+  [[nodiscard]] EventTime date(Instant at) const { return EventTime{at.time_since_epoch() + offset_.load()}; }
   void add_cut(const Cut& cut);
   void add_stored(const Segment& segment);
   [[nodiscard]] std::optional<std::string> poll_warning();
