@@ -1,5 +1,6 @@
 #include "archive/archive_chunk.h"
 
+#include <fcntl.h>
 #include <isa-l/crc.h>
 #include <sodium.h>
 
@@ -181,6 +182,17 @@ Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
 }
 
 SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }
+
+std::optional<EventTime> birth_in_chunk(const Path& path) {
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  std::array<std::uint8_t, kMagic.size() + kTagBytes + kFieldBytes> head{};
+  if (path.extension() != kExtension || ::read(file.get(), head.data(), head.size()) != std::ssize(head))
+    return std::nullopt;
+  Reader reader{head};
+  if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
+  std::ignore = reader.bytes(kTagBytes + 4 + 6);
+  return read_time(reader);
+}
 
 Result<std::vector<Path>> list_chunks(const Path& folder) {
   std::vector<Path> paths;

@@ -56,6 +56,8 @@ inline constexpr SegmentId kAllSynced = INT64_MAX;
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt);
 SegmentId first_in_chunk(const Path& path);
+// That of its first record, whose tag is not checked.
+std::optional<EventTime> birth_in_chunk(const Path& path);
 // Of one folder, oldest first.
 Result<std::vector<Path>> list_chunks(const Path& folder);
 

@@ -54,7 +54,9 @@ class Merger {
     if (Numbers lost = lost_from(file, *chunk) & Numbers::interval_type::closed(range_.first, range_.last);
         !lost.empty())
       damaged_.emplace_back(file.path, std::move(lost));
+    if (chunk->tail == Tail::kZeros && !chunk->segments.empty()) zeroed_.add(chunk->segments.back().id + 1);
     for (Segment& segment : chunk->segments) {
+      if (segment.previous + 1 < segment.id) skipped_.add(segment.previous + 1);
       if (!range_.contains(segment.id) || contains(seen_, segment.id)) continue;
       seen_.add(segment.id);
       waiting_.emplace(segment.id, std::move(segment));
@@ -70,7 +72,7 @@ class Merger {
 
   [[nodiscard]] Result<> check_intact() const {
     for (const auto& [path, lost] : damaged_) {
-      if (const Numbers missing = lost - seen_; !missing.empty())
+      if (const Numbers missing = lost - seen_ - (zeroed_ & skipped_); !missing.empty())
         return fail("{} is damaged: segment {} is missing there", path.string(), first(missing));
     }
     return unreadable_;
@@ -81,6 +83,9 @@ class Merger {
   const SegmentVisitor& visit_;
   SegmentRange range_;
   Numbers seen_;
+  // A backup of an open chunk ends in zeros. They hide no segment if the chain goes on from the one before.
+  Numbers zeroed_;
+  Numbers skipped_;
   std::map<SegmentId, Segment> waiting_;
   std::vector<std::pair<Path, Numbers>> damaged_;
   Result<> unreadable_;

@@ -48,6 +48,11 @@ class Proof : public ::testing::Test {
   [[nodiscard]] std::set<std::string> holes(const Excerpt& excerpt = {}) const {
     return open(excerpt).holes();
   }
+  [[nodiscard]] std::set<std::string> holes_in_playing() const {
+    Recording recording = open();
+    EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+    return recording.holes();
+  }
   // Whether it succeeds.
   [[nodiscard]] bool list() const {
     return list_segments(data, [](const Segment&) { return Result<>{}; })->empty();
@@ -172,6 +177,35 @@ TEST_F(Proof, APruneMovesNeitherAnEventsNumberNorItsTimes) {
   EXPECT_EQ(open({.event = "3"}).clips().front().segment, number(150));
   EXPECT_FALSE(Recording::open(data, {.event = "1"}));
   EXPECT_FALSE(Recording::open(data, {.event = "3", .from = "0:01"}));
+}
+
+// As in a backup of an origin that was running.
+TEST_F(Proof, ZerosAtAChunksEndAreDamageUnlessTheChainShowsThatNothingFollowed) {
+  const Path first = record_two_events()[0];
+  const auto size = fs::file_size(first);
+  fs::resize_file(first, size + 50'000);
+  EXPECT_THAT(holes_in_playing(), IsEmpty());
+  EXPECT_TRUE(list());
+  fs::resize_file(first, size - 100);
+  fs::resize_file(first, size + 50'000);
+  EXPECT_THAT(holes_in_playing(), Contains(HasSubstr("is damaged")));
+}
+
+// As when a standby that has missed a term runs the final without its partner.
+TEST_F(Proof, APruneKeepsTheLatestShowWhateverItsNumbers) {
+  const auto store_show = [&](int from, Term term) {
+    std::vector<Segment> segments = run(from, from + 50, 0, term);
+    for (Segment& segment : segments) segment.born -= 1000 * 24h;  // Before this machine's clock.
+    return store(segments);
+  };
+  store_show(0, 1);
+  const Path final = store_show(200, 1);
+  store_show(100, 3);
+  ASSERT_TRUE(prune_archive(data, 1000));
+  EXPECT_EQ(list_chunks(data)->front(), final);
+  const Path encore = store_show(300, 4);
+  ASSERT_TRUE(prune_archive(data, 1000));
+  EXPECT_THAT(list_chunks(data).value(), ElementsAre(encore));
 }
 
 TEST_F(Proof, ARangeOfNumbersAnswersForBothItsEdges) {

@@ -1,0 +1,13 @@
+# A prune removed the newer show first
+
+**How it showed.** A standby that had missed a term ran the final without its partner. Once both had met again, a prune removed the final and kept the semifinal.
+
+**Cause.** That server cannot know of the missed term, so the final has lower numbers, and a prune went by numbers.
+
+**Fix.** `archive prune` and `--keep-mb` also keep the newest bytes by birth, and all that is numbered above those. The floor is one number, so the semifinal cannot go first. For the same reason `--oldest-gives-way` on a full disk still goes by numbers.
+
+**Test.** `Proof.APruneKeepsTheLatestShowWhateverItsNumbers`.
+
+**Found by** an independent tester.
+
+**Cost.** One small read for each chunk at a prune (not measured). In that case more is kept than was asked for, until the final is old.
