@@ -8,8 +8,8 @@ namespace mixcast {
 
 // The one judgment behind the control room's badge, /healthz and the terminal, so that they cannot disagree.
 struct Verdict {
-  std::string state =
-      "waiting";  // "live" (green), "standby", "waiting", "impaired" (amber), "failing" (red) or "ended".
+  // "live" (green), "standby", "waiting", "impaired" (amber), "failing" (red), "ending" or "ended".
+  std::string state = "waiting";
   std::string badge = "Waiting for video";
   std::vector<Advice> advice;
   std::optional<std::string> ailment;  // Why /healthz is not 200.

@@ -1,6 +1,6 @@
 // The control room, /healthz and the terminals say what viewers really get.
 import assert from "node:assert/strict";
-import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -81,6 +81,24 @@ test("a slow disk is called a slow disk", () =>
     await origin.says(/The disk takes/);
     await until("it is not healthy", async () => /^503 The disk takes/.test(await health(show)));
     assert.equal((await show.controlRoom()).badge, "Disk too slow");
+  }));
+
+test("an event is not called ended while its end waits", () =>
+  Show.of(async (show) => {
+    const hung = show.preload(`int fdatasync(int fd) { while (!access("hung", F_OK)) usleep(10000); return syscall(SYS_fdatasync, fd); }`);
+    show.enter = ["env", hung, "ASAN_OPTIONS=verify_asan_link_order=0"];
+    show.atEventEnd = [];
+    await show.makeClip("clip.ts", 2);
+    const origin = await show.broadcast("--input", `udp://${show.origin}:9000`, "--delay-ms", 500, "--metrics", `${show.origin}:9700`);
+    show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy -f mpegts udp://${show.origin}:9000?pkt_size=1316`);
+    await origin.says(/video is coming in/);
+    writeFileSync(join(show.folder, "hung"), "");
+    await origin.says(/The disk takes/);
+    await show.endEvent();
+    assert.equal((await roomShows(show, "ending", /The disk takes/)).badge, "Ending");
+    assert.match(await health(show), /^503 The disk takes/);
+    rmSync(join(show.folder, "hung"));
+    await roomShows(show, "ended", /^$/);
   }));
 
 test("an event that has ended says so to /healthz, doctor and watch", () =>
