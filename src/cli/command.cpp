@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <charconv>
+
 #include "crypto/hex.h"
 #include "net/resolve.h"
 #include "os/system.h"
@@ -40,6 +42,19 @@ void set_action(CLI::App& command, std::function<Result<>()> run) {
   });
 }
 
+CLI::Validator decimal(double least, double most) {
+  const auto check = [=](std::string& text) {
+    double value = 0;
+    const char* end = text.data() + text.size();
+    const auto [stop, error] = std::from_chars(text.data(), end, value);
+    if (stop != end || error != std::errc{} || !(least <= value && value <= most))
+      return fmt::format("'{}' is not a number from {} to {}", text, least, most);
+    text = fmt::format("{}", value);
+    return std::string{};
+  };
+  return {check, ""};
+}
+
 CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
                          const std::string& purpose) {
   const auto parse = [&address, flag](const std::string& text) { address = parse_address(flag, text); };
@@ -57,7 +72,7 @@ CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<
   const auto parse = [store = std::move(store)](int kbps) { store(Rate::kbps(kbps)); };
   return command.add_option_function<int>(flag, parse, purpose)
       ->type_name("KBPS")
-      ->check(CLI::Range(1, 100'000'000).description(""));
+      ->transform(decimal(1, 1e8));
 }
 
 CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config) {
@@ -71,13 +86,13 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
                       "that hiccup miss frames). By default each chooses its own delay",
                       kMaxDelay / 1ms))
       ->type_name("N")
-      ->check(CLI::Range(std::int64_t{1}, kMaxDelay / 1ms).description(""));
+      ->transform(decimal(1, kMaxDelay / 1ms));
   command
       .add_option_function<std::uint64_t>(
           "--keep-mb", [&](std::uint64_t mb) { options.retention.keep_bytes = mb * 1'000'000; },
           "Keep the newest N MB of the recording, and delete what is older; by default all is kept")
       ->type_name("N")
-      ->check(CLI::Range(1, 1'000'000'000).description(""));
+      ->transform(decimal(1, 1e9));
   command.add_flag("--oldest-gives-way", options.retention.oldest_gives_way,
                    "When the disk fills, delete the oldest recording instead of stopping");
   add_relays(command, config.relays);
@@ -90,7 +105,7 @@ void add_least_delay(CLI::App& command, Duration& least) {
           "--min-delay-ms", [&](int ms) { least = ms * 1ms; },
           "Play at least this far behind live, for fewer glitches; an event's own --delay-ms overrides it")
       ->type_name("N")
-      ->check(CLI::Range(std::int64_t{0}, kMaxDelay / 1ms).description(""));
+      ->transform(decimal(0, kMaxDelay / 1ms));
 }
 
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers) {

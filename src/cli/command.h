@@ -15,6 +15,9 @@ namespace mixcast {
 // Makes `run` what a subcommand does. A failure becomes one line on stderr and exit status 1.
 void set_action(CLI::App& command, std::function<Result<>()> run);
 
+// For a flag's transform(). By itself the parser takes "nan" for a number in any range, and 010 for eight.
+CLI::Validator decimal(double least, double most);
+
 // Flags that several commands share. What they fill must outlive the parsing.
 CLI::Option* add_address(CLI::App& command, const std::string& flag, Address& address,
                          const std::string& purpose);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/kept/files.h"
 #include "archive/key_file.h"
 #include "archive/retention.h"
 #include "cli/command.h"
@@ -97,6 +98,20 @@ void find_folder(const CLI::App& command, ArchiveFlags& flags) {
   inform(fmt::format("the archive is {}", folder->string()));
 }
 
+// A folder that no origin has used must not pass for an archive in which nothing was published.
+Result<> check_is_archive(const Path& folder) {
+  return read_evidence(folder).and_then([&](const Evidence& evidence) -> Result<> {
+    const Notes& notes = evidence.notes;
+    if (!list_archive(folder).value_or(std::vector<ChunkFile>{}).empty() ||
+        !list_kept(folder).value_or(std::vector<Path>{}).empty() || !notes.owed().empty() || notes.floor != 0)
+      return {};
+    if (evidence.company == Evidence::Company::kUnsaid)
+      return fail("there is no archive in {}", folder.string());
+    inform(fmt::format("nothing has been recorded in {}", folder.string()));
+    return {};
+  });
+}
+
 void add_holes_flag(CLI::App& command, ArchiveFlags& flags) {
   command.add_flag("--accept-holes", flags.accept_holes, "Succeed even if published segments are missing");
 }
@@ -151,7 +166,10 @@ void add_archive_command(CLI::App& app) {
                     "The archive's folder; by default broadcast's: from MIXCAST_DATA or MIXCAST_CONFIG, or "
                     "~/.local/state/mixcast")
         ->type_name("DIR");
-    command.parse_complete_callback([flags, &command] { find_folder(command, *flags); });
+    command.parse_complete_callback([flags, &command] {
+      find_folder(command, *flags);
+      if (const auto found = check_is_archive(flags->data); !found) throw CLI::RuntimeError{found.error(), 1};
+    });
     return command;
   };
   CLI::App& lister = add("list", "Print one JSON line for each segment");
@@ -164,7 +182,7 @@ void add_archive_command(CLI::App& app) {
   CLI::App& prune = add("prune", "Remove the oldest segments");
   prune.add_option("--keep-mb", flags->keep_mb, "How much of the newest stays, rounded up to whole files")
       ->type_name("N")
-      ->check(CLI::Range(0, 1'000'000'000).description(""))
+      ->transform(decimal(0, 1e9))
       ->required();
   set_action(prune, [flags] { return prune_recording(flags->data, flags->keep_mb * 1'000'000); });
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/service.h"
 #include "cli/settings.h"
 #include "monitor/monitor.h"
 #include "os/stop.h"
@@ -110,14 +111,22 @@ void add_check_command(CLI::App& app) {
 }
 
 void parse_with_settings(CLI::App& app, std::vector<std::string> words) {
-  if (words.size() > 1 && words[0] == "check" && !words[1].starts_with('-')) {
+  const bool checks = words.size() > 1 && words[0] == "check" && !words[1].starts_with('-');
+  if (checks) {
     words.erase(words.begin());
     words.insert(words.begin() + 1, "--check");  // At the end, another flag could take it for its value.
   }
   for (CLI::App* command :
        app.get_subcommands([&](CLI::App* each) { return !words.empty() && each->check_name(words[0]); })) {
-    if (const auto done = preset(*command, config_file_in(words)); !done)
-      throw CLI::RuntimeError{done.error(), 1};
+    const auto file = config_file_in(words);
+    const bool for_service = file && is_services_file(*file) && (checks || !is_role(command));
+    if (for_service) use_services_folder();
+    const auto done = preset(*command, file).and_then([&] {
+      return for_service && checks
+                 ? check_for_service(command->get_name(), paths_in(*file, command->get_name()))
+                 : Result<>{};
+    });
+    if (!done) throw CLI::RuntimeError{done.error(), 1};
   }
   std::ranges::reverse(words);  // As CLI11 wants them.
   app.parse(words);

@@ -10,7 +10,6 @@ namespace {
 
 using Values = std::vector<std::string>;
 
-bool is_role(const CLI::App* command) { return command->get_option_no_throw("--config") != nullptr; }
 bool is_setting(const CLI::Option* option) { return option->get_configurable(); }
 bool is_list(const CLI::Option& option) { return option.get_items_expected_max() > 1; }
 
@@ -117,6 +116,18 @@ Result<Path> servers_setting(const char* key, const char* variable) {
 }
 
 }  // namespace
+
+bool is_role(const CLI::App* command) { return command->get_option_no_throw("--config") != nullptr; }
+
+std::map<std::string, Path> paths_in(const std::string& file, const std::string& role) {
+  std::map<std::string, Path> paths;
+  const toml::table tables = parse(file).value_or(toml::table{});
+  for (const char* key :
+       {"data", "key", "poster", "web_cert", "web_key", "ticket_key", "etcd_ca", "etcd_cert", "etcd_key"}) {
+    if (const auto path = tables[role][key].value<std::string>()) paths[key] = *path;
+  }
+  return paths;
+}
 
 Result<Path> servers_data() {
   return servers_setting("data", "MIXCAST_DATA").map([](const Path& data) {

@@ -62,11 +62,11 @@ void add_ticket_command(CLI::App& app) {
       ->type_name("FILE");
   command.add_option("--valid-hours", flags->valid_hours, "When they expire, counted from now")
       ->type_name("HOURS")
-      ->check(CLI::Range(0.0, 1e6).description(""))
+      ->transform(decimal(0, 1e6))
       ->capture_default_str();
   CLI::Option* count = command.add_option("--count", flags->count, "How many, one a line")
                            ->type_name("N")
-                           ->check(CLI::PositiveNumber.description(""));
+                           ->transform(decimal(1, 1e9));
   command
       .add_option("--subject", flags->subject,
                   "Whose it is. All tickets of one subject serve one viewer at a time")

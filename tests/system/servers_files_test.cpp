@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "archive/archive.h"
+#include "archive/evidence.h"
 #include "archive/key_file.h"
 #include "tests/support/footage.h"
 #include "tests/system/program.h"
@@ -72,6 +73,19 @@ TEST_F(ServersFiles, PruningBesideTheServerKeepsAllThatItSays) {
   ASSERT_TRUE(running.commit(std::array{noise_segment(3, 700'000)}));
   EXPECT_EQ(run("MIXCAST_DATA", data, {"archive", "prune", "--keep-mb", "1"}), 0);
   EXPECT_EQ(list_chunks(data)->size(), 2);
+}
+
+TEST_F(ServersFiles, AFolderThatNoOriginHasUsedIsNoArchive) {
+  const Path unused = scratch / "unused";
+  std::filesystem::create_directory(unused);
+  for (const lab::Command& words :
+       {prune, {"archive", "export"}, {"archive", "list"}, {"archive", "events"}}) {
+    EXPECT_EQ(run("MIXCAST_DATA", unused, words), 1) << words[1];
+    EXPECT_THAT(program->errors(), HasSubstr("no archive"));
+  }
+  ASSERT_TRUE(mark_alone(unused));
+  EXPECT_EQ(run("MIXCAST_DATA", unused, {"archive", "export"}), 0);
+  EXPECT_THAT(program->errors(), HasSubstr("nothing"));
 }
 
 TEST_F(ServersFiles, TheKeyIsFoundLikewise) {
