@@ -22,12 +22,12 @@ constexpr int kFirstVideoStream = 0xe0;
 
 void Hls::add(const Segment& segment) {
   const bool jumps = note_timestamps(segment);
-  if (open_ && (jumps || segment.id != last_id_ + 1 || segment.born - last_born_ > kLongestStep ||
-                open_->media->size() > kMaxChunkBytes))
+  const bool skipped = skips_.follows_skip(segment);
+  if (open_ &&
+      (jumps || skipped || segment.born - last_born_ > kLongestStep || open_->media->size() > kMaxChunkBytes))
     break_off();
   if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
   if (open_) open_->media->append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
-  last_id_ = segment.id;
   last_born_ = segment.born;
 }
 

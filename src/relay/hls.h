@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/segment.h"
+#include "media/skip_finder.h"
 
 namespace mixcast {
 
@@ -44,7 +45,7 @@ class Hls {
 
   std::deque<Chunk> chunks_;
   std::optional<Chunk> open_;
-  SegmentId last_id_ = 0;
+  SkipFinder skips_;
   EventTime last_born_;
   std::optional<std::int64_t> last_dts_;
   Duration longest_ = 1s;

@@ -65,13 +65,12 @@ void PlayerFeed::end() {
 }
 
 void PlayerFeed::note_break(const Segment& next) {
-  const bool missing = last_id_ && next.id != *last_id_ + 1;
+  const bool missing = skips_.follows_skip(next);
   if (missing) move_all(players_.receiving, players_.waiting);
   if (missing || next.born - last_born_ > kLongestSilence) {
     end_all(pages_.receiving);
     since_keyframe_.clear();
   }
-  last_id_ = next.id;
   last_born_ = next.born;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/segment.h"
 #include "http/message.h"
+#include "media/skip_finder.h"
 
 namespace mixcast {
 
@@ -52,7 +53,7 @@ class PlayerFeed {
   Clients players_;
   Clients pages_;
   std::vector<Recent> since_keyframe_;
-  std::optional<SegmentId> last_id_;
+  SkipFinder skips_;
   EventTime last_born_;
   int idle_seconds_ = 0;
 };

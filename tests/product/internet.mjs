@@ -73,9 +73,10 @@ export class Internet {
         ${firewall(nat)}`);
       shell(laptop.enter, "ip link set wifi up; ip address add 192.168.1.2/24 dev wifi; ip route add default via 192.168.1.1");
     }
-    if (!udp) shell(router.enter, "nft add rule inet home forward meta l4proto udp drop");
+    const blockUdp = () => shell(router.enter, "nft insert rule inet home forward meta l4proto udp drop");
+    if (!udp) blockUdp();
     const sentBytes = () => JSON.parse(shell([], `ip -json -stats link show home${number}`))[0].stats64.rx.bytes;
-    return { ip, enter: laptop.enter, sentBytes };
+    return { ip, enter: laptop.enter, sentBytes, blockUdp };
   }
 
   async #namespace() {

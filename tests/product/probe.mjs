@@ -14,10 +14,9 @@ const picture = [
 ];
 
 // It takes little of a core.
-export function smallStampedSource(show, codec, url, sound = "aac") {
+export function smallStampedSource(show, codec, url, { sound = "aac", muxer = "-muxdelay 0 -pes_payload_size 0 " } = {}) {
   const sources = "-f lavfi -i testsrc2=size=384x216:rate=30 -f lavfi -i sine=r=48000";
-  const muxer = "-muxdelay 0 -pes_payload_size 0 -flush_packets 1 -f mpegts";
-  return show.ffmpeg(`${sources} -vf ${picture} -threads 1 -c:v ${codec} -sc_threshold 0 -b:v 500k -c:a ${sound} -b:a 64k ${muxer} ${url}`);
+  return show.ffmpeg(`${sources} -vf ${picture} -threads 1 -c:v ${codec} -sc_threshold 0 -b:v 500k -c:a ${sound} -b:a 64k ${muxer}-flush_packets 1 -f mpegts ${url}`);
 }
 
 // With each flash, a quiet tone turns loud.

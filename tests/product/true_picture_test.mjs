@@ -12,10 +12,10 @@ import { recordPictures, smallStampedSource } from "./probe.mjs";
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
 const moves = (page) => until("the picture moves", async () => (await pictureAge(page)) !== null && (await page.textContent("#badge")) === "Live");
 
-async function broadcast(show, { codec = "libx264 -preset ultrafast -tune zerolatency -g 30", sound, flags = [] } = {}) {
+async function broadcast(show, { codec = "libx264 -preset ultrafast -tune zerolatency -g 30", flags = [], ...options } = {}) {
   const input = `udp://${show.origin}:5000`;
   const origin = await show.broadcast("--input", input, ...flags);
-  return Object.assign(origin, { encoder: smallStampedSource(show, codec, `${input}?pkt_size=1316`, sound) });
+  return Object.assign(origin, { encoder: smallStampedSource(show, codec, `${input}?pkt_size=1316`, options) });
 }
 
 for (const webCodecs of [true, false]) {
@@ -66,6 +66,16 @@ story("when the browser pauses the video, the page says so", async (show) => {
 story("a picture that cannot be decoded is not called live", async (show) => {
   await broadcast(show, { codec: "mpeg2video -g 30" });
   await says(await openPage(show, show.page), "#headline", /can’t play the video/);
+});
+
+story("sound that comes in batches does not make the picture jump", async (show) => {
+  await broadcast(show, { sound: "aac -af volume=0", muxer: "" });
+  const page = await openPage(show, show.page, { webCodecs: false });
+  await moves(page);
+  await page.evaluate(() => void ((window.jumps = 0), (document.querySelector("video").onseeking = () => ++window.jumps)));
+  await sleep(15_000);
+  const jumps = await page.evaluate(() => window.jumps);
+  assert.ok(jumps < 5, `${jumps} jumps`); // A busy machine causes a few.
 });
 
 story("sound in Opus is heard", async (show) => {

@@ -156,6 +156,18 @@ test("without UDP the page goes through a relay, over HTTPS; a phone uploads not
     await says(phone, "#headline", /names no event/);
   }));
 
+test("a page that loses UDP in mid-event goes on through the WebSocket of `broadcast`", () =>
+  Show.of(async (show) => {
+    const { internet } = await stage(show);
+    await show.broadcast("--input", "test", "--upload-kbps", 20_000, "--delay-ms", DELAY_MS); // A third is for its tunnel.
+    const home = await internet.home();
+    const page = await openPage(show, show.page, { home });
+    await until("it plays from the mesh", async () => (await page.textContent("#badge")) === "Live" && (await page.isHidden("#tunneled")));
+    home.blockUdp();
+    await until("it has changed its way", () => page.isVisible("#tunneled"));
+    await untilLive(page, DELAY_MS);
+  }));
+
 test("the folder for a web host is under 1 MB compressed", () => {
   const sizes = [FOLDER, join(FOLDER, "player")]
     .flatMap((folder) => readdirSync(folder).filter((name) => name.includes(".")).map((name) => join(folder, name)))

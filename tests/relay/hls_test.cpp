@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/term.h"
 #include "relay/hls_site.h"
 #include "ticket/jwt.h"
 
@@ -58,6 +59,16 @@ TEST(Hls, TimestampsThatStartAfreshAreADiscontinuity) {
   for (SegmentId id = 0; id <= 12; ++id) hls.add(stamped(id, 45'000 * static_cast<std::int64_t>(id % 8)));
   EXPECT_THAT(hls.playlist().value(),
               EndsWith("0.ts\n#EXTINF:1.533,\n4.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n8.ts\n"));
+}
+
+TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
+  Hls hls;
+  for (SegmentId id = 0; id <= 4; ++id) {
+    Segment next = stamped(id, 45'000 * id);
+    next.id += id < 2 ? 0 : kTermSpan;
+    hls.add(next);
+  }
+  EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
 }
 
 TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {

@@ -41,7 +41,7 @@ const std::map<std::string, std::set<std::string>> kLayers = {
     {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
     {"relay", {"base", "crypto", "media", "mesh", "ticket", "http", "os", "roles", "safety"}},
     {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
-    {"watch", {"base", "http", "mesh", "monitor", "os", "roles"}},
+    {"watch", {"base", "http", "media", "mesh", "monitor", "os", "roles"}},
     {"broadcast",
      {"archive", "base", "crypto", "http", "monitor", "net", "os", "relay", "router", "roles", "standby",
       "watch"}},

@@ -2,13 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/footage.h"
 #include "watch/progress.h"
 #include "watch/showing.h"
 
 namespace mixcast {
 namespace {
 
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 struct Client : http::Stream {
   // A null packet is told by its first byte, and a segment by its only one, which may follow a label.
@@ -21,7 +22,7 @@ struct Client : http::Stream {
   bool ended = false;
 };
 
-struct FeedTest : testing::Test {
+struct FeedTest : ::testing::Test {
   // Every tenth segment is a keyframe.
   void play(std::initializer_list<std::uint8_t> ids, Duration late = {}) {
     for (const std::uint8_t id : ids) {
@@ -57,6 +58,22 @@ TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
   play({12, 20});
   EXPECT_THAT(client->got, ElementsAre(10, 11, 12));
   EXPECT_TRUE(client->ended);
+}
+
+TEST_F(FeedTest, ATakeoverIsNoBreakIfItGoesOnWithTheNextPicture) {
+  const testing::Footage show = testing::film({});
+  for (const int resumes : {10, 11}) {
+    feed = {};
+    const auto player = std::make_shared<Client>(), page = std::make_shared<Client>();
+    feed.add_player(player);
+    feed.add_page({}, page);
+    for (const auto [from, to, term] : {std::array{0, 10, 1}, std::array{resumes, 20, 2}}) {
+      for (Segment& each : testing::numbered(show.cuts(show.starts[from], show.starts[to]), term))
+        feed.play({}, {}, std::move(each));
+    }
+    EXPECT_EQ(player->got.size(), resumes == 10 ? 20 : 10);
+    EXPECT_EQ(page->ended, resumes != 10);
+  }
 }
 
 TEST_F(FeedTest, ASilenceEndsThePageButCostsAPlayerNothing) {

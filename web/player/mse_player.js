@@ -14,6 +14,8 @@ const DAWDLE_RATE = 0.95; // While the fan's reserve is built up.
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
+// The buffer ends where the sound does, and a muxer may send that in batches. So only what is left between two is spare.
+const LONGEST_BATCH_S = 1;
 
 // One stream, and where on the <video>'s timeline it may be shown.
 class Run {
@@ -74,6 +76,7 @@ export class MsePlayer extends VideoPlayer {
   #run = null;
   #position = 0;
   #movedAt = 0;
+  #levels = []; // Of the buffer, lately.
 
   constructor(open) {
     super();
@@ -145,11 +148,22 @@ export class MsePlayer extends VideoPlayer {
   #chase() {
     const video = this.element;
     if (video.seeking) return;
-    const spareS = (this.bufferS - this.reserveS) / this.#scale;
-    if (spareS > JUMP_ABOVE_S) video.currentTime += (spareS - TARGET_BUFFER_S) * this.#scale;
+    const spareS = (this.#leastBufferS() - this.reserveS) / this.#scale;
+    if (spareS > JUMP_ABOVE_S) this.#jump((spareS - TARGET_BUFFER_S) * this.#scale);
     else if (spareS > HURRY_ABOVE_S) video.playbackRate = HURRY_RATE;
     else if (spareS < 0) video.playbackRate = DAWDLE_RATE;
     else if (spareS < TARGET_BUFFER_S) video.playbackRate = 1;
+  }
+
+  #leastBufferS() {
+    const now = performance.now();
+    this.#levels = [...this.#levels.filter(({ at }) => now - at < 1000 * LONGEST_BATCH_S), { at: now, s: this.bufferS }];
+    return Math.max(Math.min(...this.#levels.map(({ s }) => s)), this.bufferS - LONGEST_BATCH_S);
+  }
+
+  #jump(seconds) {
+    this.element.currentTime += seconds;
+    for (const level of this.#levels) level.s -= seconds;
   }
 
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/segment.h"
+#include "base/term.h"
+#include "media/ts_packet.h"
+
+namespace mixcast {
+
+// Tells where a viewer's segments leave something out, so that a decoder must wait for a keyframe. Numbers
+// jump at a takeover too, but the new origin may go on with the very next picture.
+class SkipFinder {
+ public:
+  // For each played segment.
+  [[nodiscard]] bool follows_skip(const Segment& segment) {
+    const SegmentId last = std::exchange(last_id_, segment.id).value_or(segment.id - 1);
+    const bool goes_on = note_pictures(segment.media).value_or(!segment.keyframe);
+    return segment.id != last + 1 && !(is_new_term(last, segment.id) && goes_on);
+  }
+
+ private:
+  // Whether the first that begins here comes one frame after the last.
+  std::optional<bool> note_pictures(ByteView media) {
+    std::optional<bool> goes_on;
+    for (; media.size() >= kTsPacketBytes; media = media.subspan(kTsPacketBytes)) {
+      const TsPacket packet{media.first(kTsPacketBytes)};
+      const auto dts = packet.dts();
+      if (!dts || (*packet.pes_stream() & 0xf0) != 0xe0) continue;
+      const std::int64_t step = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
+      if (!goes_on) goes_on = step > 0 && 2 * step < 3 * step_;
+      step_ = step;
+    }
+    return goes_on;
+  }
+
+  std::optional<SegmentId> last_id_;
+  std::optional<std::int64_t> last_dts_;
+  std::int64_t step_ = 0;
+};
+
+}  // namespace mixcast
