@@ -16,6 +16,7 @@ struct RtmpMessage {
     kAudio = 8,
     kVideo = 9,
     kCommand = 20,
+    kAggregate = 22,
   };
   Type type{};
   std::uint32_t timestamp_ms = 0;

@@ -25,6 +25,8 @@ struct Call {
   std::string argument;  // If the first is a string.
 };
 
+bool is_media(RtmpMessage::Type type) { return type == RtmpMessage::kAudio || type == RtmpMessage::kVideo; }
+
 std::string read_string(Reader& in) {
   if (in.u8() != kString) in.reject();
   const ByteView text = in.bytes(read_big_endian(in, 2));
@@ -102,10 +104,32 @@ void RtmpSession::refuse(std::string_view why) {
 void RtmpSession::hang_up() { shutdown(socket_.get(), SHUT_RDWR); }
 
 std::optional<RtmpMessage> RtmpSession::read_media() {
-  while (auto message = read()) {
-    if (message->type == RtmpMessage::kAudio || message->type == RtmpMessage::kVideo) return message;
+  while (unpacked_.empty()) {
+    auto message = breakage_ ? std::nullopt : read();
+    if (!message || is_media(message->type)) return message;
+    if (message->type == RtmpMessage::kAggregate && !unpack(*message))
+      breakage_ = "it sent a malformed aggregate message";
   }
-  return std::nullopt;
+  RtmpMessage first = std::move(unpacked_.front());
+  unpacked_.pop_front();
+  return first;
+}
+
+// Its body is FLV tags. Their timestamps are shifted so that the first has the aggregate's own.
+bool RtmpSession::unpack(const RtmpMessage& aggregate) {
+  std::optional<std::uint32_t> shift;
+  for (Reader in{aggregate.body}; in.remaining() > 0;) {
+    const RtmpMessage::Type type{in.u8()};
+    const std::size_t size = read_big_endian(in, 3);
+    const auto timestamp_ms = std::rotr(static_cast<std::uint32_t>(read_big_endian(in, 4)), 8);
+    in.bytes(3);  // The stream.
+    const ByteView body = in.bytes(size);
+    if (!in.ok()) return false;
+    in.bytes(std::min<std::size_t>(in.remaining(), 4));  // The size again.
+    if (!shift) shift = aggregate.timestamp_ms - timestamp_ms;
+    if (is_media(type)) unpacked_.push_back({type, timestamp_ms + *shift, {body.begin(), body.end()}});
+  }
+  return true;
 }
 
 // Each side sends its version and a block, and echoes the other's block.

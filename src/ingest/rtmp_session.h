@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -29,11 +30,13 @@ class RtmpSession {
  private:
   bool shake_hands();
   std::optional<RtmpMessage> read();
+  bool unpack(const RtmpMessage& aggregate);
   void send_number(RtmpMessage::Type type, std::uint64_t value);
   void send_command(Bytes body, std::uint8_t stream);
 
   Fd socket_;
   RtmpChunkReader chunks_;
+  std::deque<RtmpMessage> unpacked_;
   std::uint64_t received_ = 0;
   std::uint64_t acknowledged_ = 0;
   std::uint64_t window_ = 0;  // The encoder expects an acknowledgement within so many bytes.

@@ -38,5 +38,24 @@ TEST(RtmpSession, SendsNothingToAnEncoderThatMayHaveClosedUnlessItHasAsked) {
   EXPECT_GT(bytes_sent_back(1'000'000), 0);
 }
 
+TEST(RtmpSession, UnpacksAggregateMessagesAndNamesOneThatIsMalformed) {
+  std::array<int, 2> ends{};
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  const Fd encoder{ends[0]};
+  RtmpSession session{Fd{ends[1]}};
+  const Bytes tags{9,  0, 0, 2, 0xff, 0xff, 0xf0, 0, 0, 0, 0, 'a', 'b', 0, 0,  0, 13,  //
+                   18, 0, 0, 0, 0xff, 0xff, 0xf0, 0, 0, 0, 0, 0,   0,   0, 11,         //
+                   8,  0, 0, 1, 0,    0,    4,    1, 0, 0, 0, 'c', 0,   0, 0,  12};
+  write_all(encoder.get(), to_chunks({RtmpMessage::Type{22}, 0, tags}, 1));
+  write_all(encoder.get(), to_chunks({RtmpMessage::Type{22}, 0, {9, 0, 0, 2}}, 1));
+  shutdown(encoder.get(), SHUT_WR);
+
+  using Fields = std::tuple<int, int, Bytes>;
+  std::vector<Fields> got;
+  while (const auto each = session.read_media()) got.emplace_back(each->type, each->timestamp_ms, each->body);
+  EXPECT_EQ(got, (std::vector<Fields>{{9, 0, {'a', 'b'}}, {8, 20, {'c'}}}));
+  EXPECT_TRUE(session.breakage());
+}
+
 }  // namespace
 }  // namespace mixcast::ingest
