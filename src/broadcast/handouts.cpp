@@ -35,8 +35,9 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     add("OBS server", "/live", "");
     handouts.push_back({"OBS stream key", key, key});
   }
+  // Without `linger`, FFmpeg closes with its last packets unsent or unconfirmed.
   if (source.kind == "srt")
-    add("SRT address", fmt::format("?passphrase={}&streamid={}", key, identity.stream_id), key);
+    add("SRT address", fmt::format("?passphrase={}&streamid={}&linger=10", key, identity.stream_id), key);
   if (source.kind == "udp") add("UDP address", "?pkt_size=1316", "");
 }
 

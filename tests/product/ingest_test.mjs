@@ -64,7 +64,7 @@ test("RTMP, SRT and UDP in turn under one link, with intruders refused", () =>
     assert.equal(await first, 0);
     await origin.says(/refused RTMP .*already publishing[^]*RTMP .* has stopped/);
 
-    assert.equal(await publish("short.ts", `${srt}&linger=5`), 0);
+    assert.equal(await publish("short.ts", srt), 0);
     await origin.says(/SRT .* has stopped/);
     assert.equal(await publish("short.ts", udp), 0);
     await origin.says(/UDP .* has stopped/);
@@ -131,7 +131,7 @@ test("each kind of input at a constant rate, and nobody is banned", () =>
     const viewers = await Promise.all(records.map((path) => show.watch("--events", path)));
     const decoded = viewers.map(({ url }) => show.decode(`${url}live.ts`));
 
-    for (const [kind, url] of [["UDP", udp], ["SRT", `${srt}&linger=5`]]) {
+    for (const [kind, url] of [["UDP", udp], ["SRT", srt]]) {
       const sender = show.ffmpeg(`-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`);
       await trickle(bytes, 4, (piece) => sender.child.stdin.write(piece));
       sender.child.stdin.end();

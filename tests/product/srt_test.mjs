@@ -166,3 +166,17 @@ test("a close loses nothing, whatever the latency, and the next encoder is not r
     await publish(show, {}, second);
     await assertOutput(ingest, 2, [...first, ...second]);
   }));
+
+test("an end that never arrives is named", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    let down = false;
+    const proxy = await interpose(show, (bytes) => (down ? [] : [bytes]));
+    const encoder = show.ffmpeg(`-f data -raw_packet_size 188 -i - -map 0 -c copy -f data -flush_packets 1 srt://${proxy.address}:${proxy.port}?passphrase=${KEY}`);
+    encoder.child.stdin.on("error", () => {}).write(packets("true", 50).join(""));
+    await until("it flows", () => ingest.out);
+    down = true;
+    encoder.child.stdin.end(packets("lost", 50).join(""));
+    await ingest.says(/has stopped/);
+    assert.match(ingest.err, /lost SRT .* what it had not yet delivered/);
+  }));
