@@ -28,6 +28,7 @@ void Hls::add(const Segment& segment) {
     break_off();
   if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
   if (open_) open_->media->append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
+  tables_.observe(segment.media);
   last_born_ = segment.born;
 }
 
@@ -89,6 +90,10 @@ void Hls::begin(const Segment& keyframe) {
 }
 
 void Hls::finish(EventTime at) {
+  // Only now, since the first chunk's tables may come after its keyframe.
+  std::string& media = *open_->media;
+  const Bytes tables = tables_.lacked_by({reinterpret_cast<const std::uint8_t*>(media.data()), media.size()});
+  media.insert(media.begin(), tables.begin(), tables.end());
   open_->length = at - open_->born;
   longest_ = std::max(longest_, open_->length);
   chunks_.push_back(*std::exchange(open_, std::nullopt));

@@ -6,15 +6,16 @@
 #include <string>
 
 #include "base/segment.h"
+#include "media/latest_tables.h"
 #include "media/skip_finder.h"
 
 namespace mixcast {
 
 // The stream as HLS (RFC 8216): a window of *chunks*, and a playlist that names them.
 //
-// Played segments are MPEG-TS already, and a keyframe's begins with the program's tables, so a chunk is just
-// the segments from one keyframe to a later one. It is named for its first segment, so no name ever comes
-// twice.
+// Played segments are MPEG-TS already, so a chunk is just the segments from one keyframe to a later one,
+// behind the program's tables if it does not begin with them. It is named for its first segment, so no name
+// ever comes twice.
 class Hls {
  public:
   void add(const Segment& segment);
@@ -46,6 +47,7 @@ class Hls {
   std::deque<Chunk> chunks_;
   std::optional<Chunk> open_;
   SkipFinder skips_;
+  LatestTables tables_;
   EventTime last_born_;
   std::optional<std::int64_t> last_dts_;
   Duration longest_ = 1s;

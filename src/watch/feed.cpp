@@ -37,6 +37,8 @@ void PlayerFeed::add_page(Instant now, std::weak_ptr<http::Stream> stream) {
 void PlayerFeed::play(Instant now, Duration age, Segment segment) {
   note_break(segment);
   idle_seconds_ = 0;
+  tables_.observe(segment.media);
+  if (segment.keyframe) send_tables(age, segment);
   const Recent recent{segment.id, now - age, std::make_shared<const Bytes>(std::move(segment.media))};
   remember(recent, segment.keyframe);
   for (const auto& player : players_.admit(segment.keyframe))
@@ -72,6 +74,14 @@ void PlayerFeed::note_break(const Segment& next) {
     since_keyframe_.clear();
   }
   last_born_ = next.born;
+}
+
+// To the players that are about to begin, if the keyframe has none.
+void PlayerFeed::send_tables(Duration age, const Segment& keyframe) const {
+  const Chunk tables = std::make_shared<const Bytes>(tables_.lacked_by(keyframe.media));
+  for (const auto& player : players_.waiting) {
+    if (const auto open = player.lock(); open && !tables->empty()) open->send_within(kOldest - age, tables);
+  }
 }
 
 void PlayerFeed::remember(const Recent& recent, bool keyframe) {

@@ -5,6 +5,7 @@
 
 #include "base/segment.h"
 #include "http/message.h"
+#include "media/latest_tables.h"
 #include "media/skip_finder.h"
 
 namespace mixcast {
@@ -48,8 +49,10 @@ class PlayerFeed {
   };
 
   void note_break(const Segment& next);
+  void send_tables(Duration age, const Segment& keyframe) const;
   void remember(const Recent& recent, bool keyframe);
 
+  LatestTables tables_;
   Clients players_;
   Clients pages_;
   std::vector<Recent> since_keyframe_;

@@ -37,6 +37,12 @@ test("the demuxer finds what FFmpeg does, to the last picture, in chunks of any 
   }
 });
 
+test("the demuxer begins with a keyframe whose tables come only after it", () => {
+  const bytes = encode("-pat_period 0.1");
+  const late = bytes.subarray(3 * 188); // Without the first SDT, PAT and PMT.
+  assert.deepEqual(demux(late, 1000)("picture"), demux(bytes, 1000)("picture"));
+});
+
 test("timestamps go on across their wrap, after 26.5 hours", () => {
   const times = demux(encode("-output_ts_offset 95441.5"), 188)("picture").map(({ dts }) => dts);
   assert.ok(times[0] < 2 ** 33 / 90 && times.at(-1) > 2 ** 33 / 90);

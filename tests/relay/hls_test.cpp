@@ -2,13 +2,14 @@
 
 #include "base/term.h"
 #include "relay/hls_site.h"
+#include "tests/support/packets.h"
 #include "ticket/jwt.h"
 
 namespace mixcast {
 namespace {
 
-using testing::EndsWith;
-using testing::HasSubstr;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
 
 // Two segments a second, of one letter each. Every fourth is a keyframe.
 Segment segment(SegmentId id) {
@@ -69,6 +70,19 @@ TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
     hls.add(next);
   }
   EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
+}
+
+TEST(Hls, EachChunkBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
+  using namespace testing;
+  Hls hls;
+  const std::vector<Bytes> media{frame(2, true), join({tables(), frame(1)}), keyframe(2), frame(1)};
+  for (SegmentId id = 0; id < 4; ++id) hls.add({id, EventTime{id * 500ms}, id % 2 == 0, 0, media[id]});
+  hls.end();
+  const auto chunk = [&](const char* name) {
+    return Bytes{hls.chunk(name)->begin(), hls.chunk(name)->end()};
+  };
+  EXPECT_EQ(chunk("0.ts"), join({tables(), media[0], media[1]}));
+  EXPECT_EQ(chunk("2.ts"), join({media[2], media[3]}));
 }
 
 TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {

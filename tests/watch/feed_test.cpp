@@ -15,10 +15,12 @@ struct Client : http::Stream {
   // A null packet is told by its first byte, and a segment by its only one, which may follow a label.
   void send(std::shared_ptr<const Bytes> chunk) override {
     got.push_back(chunk->size() == 188 ? chunk->front() : chunk->back());
+    bytes.insert(bytes.end(), chunk->begin(), chunk->end());
   }
   void end() override { ended = true; }
 
   std::vector<int> got;
+  Bytes bytes;
   bool ended = false;
 };
 
@@ -50,6 +52,14 @@ TEST_F(FeedTest, APlayerBeginsAtTheNextKeyframeAndAgainAfterASkip) {
   play({9, 10, 11, 18, 19, 20, 21});
   EXPECT_THAT(client->got, ElementsAre(10, 11, 20, 21));
   EXPECT_FALSE(client->ended);
+}
+
+TEST_F(FeedTest, APlayerBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
+  using namespace testing;
+  feed.play({}, {}, {.id = 1, .media = join({tables(), frame(1)})});
+  feed.add_player(client);
+  for (const SegmentId id : {2, 3}) feed.play({}, {}, {.id = id, .keyframe = true, .media = frame(2, true)});
+  EXPECT_EQ(client->bytes, join({tables(), frame(2, true), frame(2, true)}));
 }
 
 TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {

@@ -65,10 +65,13 @@ export function* stampsIn(segment) {
 
 export const msBetween = (from, to) => to - from - WRAP_MS * Math.round((to - from) / WRAP_MS);
 
+const MOST_EARLY = 8192; // Packets: half a second at 24 Mbit/s.
+
 export class Demuxer {
   #rest = new Uint8Array(); // Less than a packet.
   #pmtPid = null;
   #tracks = new Map(); // By PID: { type, parts, size }.
+  #early = []; // Packets that came before the first PMT, as when an encoder sends its tables on a timer.
   #lastMs = null;
   #paddingEnds = true;
 
@@ -86,6 +89,8 @@ export class Demuxer {
     if (!(packet[3] & 0x10)) return;
     if (pid === 0 && starts) this.#readPat(payload.subarray(1 + payload[0]));
     if (pid === this.#pmtPid && starts) this.#readPmt(payload.subarray(1 + payload[0]));
+    if (!this.#tracks.size) return void (pid !== 0 && pid !== this.#pmtPid && this.#early.length < MOST_EARLY && this.#early.push(packet.slice()));
+    for (const early of this.#early.splice(0)) yield* this.#packet(early);
     const track = this.#tracks.get(pid);
     if (!track) return;
 
