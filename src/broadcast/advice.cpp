@@ -98,6 +98,12 @@ Finding about_codecs(const Conditions& now) {
   if (format.video != "H.264")
     return advice(kFault, "Wrong codec",
                   fmt::format("The video is {}, which most browsers cannot play.", format.video));
+  if (format.open_gops) {
+    return Advice{
+        kCodec, kFault, "Wrong keyframes",
+        "The keyframes are not IDR frames, so browsers that join get no picture. Use closed GOPs: take "
+        "open-gop and intra-refresh out of the encoder's options."};
+  }
   if (format.studio_profile)
     return advice(
         kWarning, "Wrong codec",

@@ -5,6 +5,8 @@ namespace {
 
 using Kind = ElementaryStream::Kind;
 
+constexpr int kSlice = 1;
+constexpr int kIdrSlice = 5;
 constexpr int kSequenceParameterSet = 7;
 constexpr int kHighProfile = 100;
 constexpr int kPrivateData = 0x06;
@@ -29,8 +31,22 @@ bool FormatSniffer::add(const Segment& segment) {
     if (video == nullptr || video->pid != packet.pid() || packet.payload().empty()) continue;
     has_video = true;
     if (packet.random_access()) h264_profile_ = profile_in(packet.payload()).value_or(h264_profile_);
+    if (packet.starts_unit()) last_bytes_.reset();
+    if (packet.starts_unit() && packet.random_access()) last_bytes_ = UINT32_MAX;
+    look_for_slice(packet.elementary_bytes());
   }
   return has_video || program_.first(Kind::kVideo) == nullptr;
+}
+
+void FormatSniffer::look_for_slice(ByteView bytes) {
+  for (; last_bytes_ && !bytes.empty(); bytes = bytes.subspan(1)) {
+    const bool after_start_code = (*last_bytes_ & 0xffffff) == 1;
+    last_bytes_ = *last_bytes_ << 8 | bytes[0];
+    const int type = bytes[0] & 0x9f;
+    if (!after_start_code || (type != kSlice && type != kIdrSlice)) continue;
+    (not_idr_ <<= 1)[0] = type == kSlice;
+    last_bytes_.reset();
+  }
 }
 
 InputFormat FormatSniffer::format() const {
@@ -45,7 +61,8 @@ InputFormat FormatSniffer::format() const {
   };
   const bool nameless = !program_.first(Kind::kAudio) && std::ranges::any_of(program_.streams(), is_nameless);
   return {!program_.streams().empty(), codec(Kind::kVideo),
-          nameless ? "of an unknown kind, such as PCM" : codec(Kind::kAudio), h264_profile_ > kHighProfile};
+          nameless ? "of an unknown kind, such as PCM" : codec(Kind::kAudio), h264_profile_ > kHighProfile,
+          not_idr_.any()};
 }
 
 }  // namespace mixcast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <string>
 
 #include "base/segment.h"
@@ -13,6 +14,8 @@ struct InputFormat {
   std::string video;
   std::string audio;
   bool studio_profile = false;  // H.264 beyond 8 bits and 4:2:0.
+  bool open_gops =
+      false;  // Of late, an H.264 keyframe was no IDR frame, and so no place for a browser to start.
 };
 
 // Reads the format from the segments' tables, and from H.264's parameter sets.
@@ -23,8 +26,12 @@ class FormatSniffer {
   [[nodiscard]] InputFormat format() const;
 
  private:
+  void look_for_slice(ByteView bytes);
+
   Program program_;
   int h264_profile_ = 0;
+  std::optional<std::uint32_t> last_bytes_;  // Of a keyframe whose first slice has yet to come.
+  std::bitset<4> not_idr_;                   // Of the latest keyframes.
 };
 
 }  // namespace mixcast

@@ -46,7 +46,9 @@ test("a codec that browsers cannot play is named", () =>
     });
     const h264 = "-c:v libx264 -tune zerolatency";
     await send(`${h264} -pix_fmt yuv444p -c:a aac`, () => roomShows(show, "impaired", /4:4:4/));
+    await send(`${h264} -intra-refresh 1 -c:a aac`, () => roomShows(show, "failing", /not IDR frames/));
     await send(`${h264} -c:a mp2`, () => roomShows(show, "impaired", /sound is MPEG audio/));
+    await send("-c:v libx264 -x264-params open-gop=1:scenecut=0:b-adapt=0 -c:a aac", () => roomShows(show, "failing", /not IDR frames/));
     await send(`${h264} -c:a aac`, () => roomShows(show, "live", /^$/));
     assert.equal(await origin.stop("SIGINT"), 0);
     assert.match(origin.err, /NOT ended/);
