@@ -11,6 +11,7 @@ namespace mixcast::lab {
 namespace {
 
 constexpr Duration kExcusedLateness = 250ms;
+constexpr std::size_t kDatagramBytes = 7 * kTsPacketBytes;
 
 // A pipe is filled by whole pages, so it may block at half its size.
 bool is_backed_up(const Fd& pipe, std::size_t bytes_to_come) {
@@ -39,7 +40,12 @@ std::jthread feed(const SourceStream& source, Fd pipe, RunClock clock, Duration 
       const bool late = clock.now() - frame.due > kExcusedLateness;
       if (late && !held_up) sink(clock.now(), {{"event", "source_late"}, {"due_us", frame.due.count()}});
       held_up = (held_up && late) || is_backed_up(pipe, frame.size);
-      if (write(pipe.get(), &source.bytes[frame.offset], frame.size) < 0) return;
+      const std::size_t piece = frame.writing > 0s ? kDatagramBytes : frame.size;
+      for (std::size_t done = 0; done < frame.size; done += piece) {
+        clock.sleep_until(frame.due + frame.writing * std::int64_t(done) / std::int64_t(frame.size));
+        if (write(pipe.get(), &source.bytes[frame.offset + done], std::min(piece, frame.size - done)) < 0)
+          return;
+      }
     }
     clock.sleep_until(until);
   });

@@ -27,6 +27,7 @@ void read_stream(Section section, StreamShape& stream) {
   section.read("keyframe_weight", stream.keyframe_weight, {1, 1000});
   section.read("swing", stream.swing, {0, 0.99});
   section.read("frame_spread", stream.frame_spread, {0, 3});
+  section.read("constant_rate", stream.constant_rate);
   section.reject_unknown_keys();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "lab/source/distributions.h"
@@ -31,6 +32,18 @@ std::vector<double> share_out(const StreamShape& shape, long frames, Random& ran
   return sizes;
 }
 
+// The frames of one keyframe interval.
+void pace_evenly(std::span<Frame> frames, double fps) {
+  const Frame first = frames.front();
+  const double bytes = frames.back().offset + frames.back().size - first.offset;
+  const auto time_for = [&](std::size_t part) { return from_ms(1000 * frames.size() / fps * part / bytes); };
+  for (Frame& frame : frames) {
+    frame.queued = first.due + time_for(frame.offset - first.offset) - frame.due;
+    frame.due += frame.queued;
+    frame.writing = time_for(frame.size);
+  }
+}
+
 }  // namespace
 
 std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std::uint64_t seed) {
@@ -43,7 +56,7 @@ std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std:
   double owed = 0;  // Rounding is carried over, so that the mean rate is exact.
   for (long index = 0;; ++index) {
     const Duration due{std::llround(index * 1e6 / shape.fps)};
-    if (due >= duration) return frames;
+    if (due >= duration) break;
     const bool keyframe = index % group == 0;
     if (keyframe) sizes = share_out(shape, group, random);
     owed += sizes[index % group] * swing_at(due, shape.swing, seed);
@@ -52,6 +65,10 @@ std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std:
     frames.push_back({due, offset, packets * kTsPacketBytes, keyframe});
     offset += frames.back().size;
   }
+  for (std::size_t first = 0; shape.constant_rate && first < frames.size(); first += group)
+    pace_evenly(std::span{frames}.subspan(first, std::min<std::size_t>(group, frames.size() - first)),
+                shape.fps);
+  return frames;
 }
 
 }  // namespace mixcast::lab

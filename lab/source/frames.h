@@ -17,13 +17,17 @@ struct StreamShape {
   double keyframe_weight = 5;
   double swing = 0;
   double frame_spread = 0;
+  bool constant_rate = false;  // Each keyframe interval's bytes are written evenly over its length.
 };
 
 struct Frame {
-  Duration due{};          // When the source writes it, all at once.
+  Duration due{};          // When the source begins to write it.
   std::size_t offset = 0;  // Of its first byte in the stream.
   std::size_t size = 0;    // Whole TS packets, a keyframe's PAT and PMT included. May exceed one segment.
   bool keyframe = false;
+  // At a constant rate: how far `due` lies behind its timestamp, and how long it takes to write.
+  Duration queued{};
+  Duration writing{};
 };
 
 // Every frame due in [0, duration).

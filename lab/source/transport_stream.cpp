@@ -69,7 +69,7 @@ class Muxer {
     header(kVideoPid, 0x30 | (video_count_++ % 16), true);
     append_big_endian(out_, frame.keyframe ? 0x0140 : 0x0100, 2);
     out_.insert(out_.end(), {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5});
-    const std::uint64_t pts = frame.due.count() * 9 / 100;
+    const std::uint64_t pts = (frame.due - frame.queued).count() * 9 / 100;
     append_big_endian(
         out_, 0x21'0001'0001 | (pts >> 30 & 7) << 33 | (pts >> 15 & 0x7fff) << 17 | (pts & 0x7fff) << 1, 5);
   }

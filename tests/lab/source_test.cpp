@@ -53,5 +53,12 @@ TEST(Source, RendersWholePacketsWithTablesBeforeEachKeyframe) {
   }
 }
 
+TEST(Source, AtAConstantRateAKeyframeTakesItsTimeAndTheTimestampsStay) {
+  const auto frames = plan_frames({.keyframe_weight = 18, .constant_rate = true}, 3s, 1);
+  EXPECT_GT(frames[30].writing, 350ms);
+  for (const Frame& frame : frames) EXPECT_NEAR(to_ms(frame.due), frame.offset * 8 / 2500.0, 1);
+  EXPECT_EQ(render_stream(frames, 1), render_stream(plan_frames({.keyframe_weight = 18}, 3s, 1), 1));
+}
+
 }  // namespace
 }  // namespace mixcast::lab
