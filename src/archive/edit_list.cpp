@@ -22,11 +22,16 @@ class Shots {
     position_ = 0;
     const std::vector<Take> takes = index.takes();
     const std::int64_t lead_in = takes.empty() ? index.size() : takes.front().front().begin;
-    if (const Part* last = lead_in > 0 && !segments.front().keyframe ? last_part_of(previous) : nullptr) {
+    const Part* last = segments.front().keyframe && joint != Joint::kExact ? nullptr : last_part_of(previous);
+    const VideoFrame* follows = last != nullptr ? last->frame : nullptr;
+    if (follows != nullptr && !takes.empty() && ticks_between(follows->dts, takes.front().front().dts) < 0)
+      steps_back_ = true;
+    if (last != nullptr && lead_in > 0 && !segments.front().keyframe) {
       const VideoFrame& frame = shared_frames_.emplace_back(go_on_from(*last, lead_in));
       add_shot({term, previous, {&frame, 1}, last->shot->timeline});
     }
-    for (const Take& take : takes) add_shot({term, previous, take, take});
+    for (const Take& take : takes)
+      add_shot({term, previous, take, take, {}, std::exchange(follows, nullptr)});
     if (position_ == index.size()) return;
     add_shot({term, previous});
     add_parts_until(index.size(), nullptr);
@@ -40,6 +45,20 @@ class Shots {
       kept.push_back(&shot);
     }
     return kept;
+  }
+
+  // Whether two servers have stamped one picture differently, or one goes on from the other's very packet
+  // with an earlier timestamp.
+  [[nodiscard]] bool show_other_starts(const Recurring& recurring) const {
+    std::unordered_map<std::uint64_t, std::int64_t> stamps;
+    bool differ = false;
+    for (const Shot& shot : all_) {
+      for (const VideoFrame& frame : shot.take) {
+        if (recurring.recurs(frame)) continue;
+        differ |= ticks_between(stamps.emplace(frame.opening, frame.dts).first->second, frame.dts) != 0;
+      }
+    }
+    return steps_back_ || (differ && stamps.size() > 1);  // Only one picture may be a still.
   }
 
   [[nodiscard]] const std::deque<Shot>& all() const { return all_; }
@@ -83,6 +102,7 @@ class Shots {
 
   std::deque<Shot> all_;
   std::deque<VideoFrame> shared_frames_;
+  bool steps_back_ = false;
   // What is left of the run that is being cut.
   Clip rest_;
   std::span<const Clip> segments_;
@@ -187,20 +207,23 @@ EditList Editor::finish() const {
     shots.add_run(term, run.previous, run.joint, run.segments, run.index);
   }
 
-  Reel reel{std::move(recurring)};
+  const bool same_starts = std::ranges::none_of(runs_, &FrameIndex::is_remuxed, &Run::index) &&
+                           !shots.show_other_starts(recurring);
+  Reel reel{std::move(recurring), same_starts};
   std::set<const Shot*> loose;  // Nothing is known to lead right up to them.
   for (const Shot& shot : shots.all()) {
     if (!reel.lay(shot)) loose.insert(&shot);
   }
 
+  EditList list{.guesses = reel.guesses()};
   std::vector<Part> parts = reel.parts();
   std::deque<Shots> kept;
   for (const Run& stretch : stretches_) {
     kept.emplace_back().add_run(0, 0, Joint::kUnsaid, stretch.segments, stretch.index);
-    fill_in(parts, kept.back().keep_as(kept.size()), stretch.previous);
+    std::ranges::copy(fill_in(parts, kept.back().keep_as(kept.size()), stretch.previous),
+                      std::back_inserter(list.guesses));
   }
 
-  EditList list{.guesses = reel.guesses()};
   std::map<const Shot*, std::size_t> breaks;  // The clips at which those begin.
   std::map<std::size_t, Hole> holes;
   for (const Part* before = nullptr; const Part& part : parts) {

@@ -35,7 +35,8 @@ struct Hole {
   SegmentId last_missing = 0;
 };
 
-// The births of what was left out as a second version, though no picture confirms that it is one.
+// Births between which two versions are joined, though nothing proves that their order is right, or that what
+// was left out is a second version.
 struct Guess {
   EventTime from;
   EventTime to;

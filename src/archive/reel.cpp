@@ -9,11 +9,44 @@ namespace {
 
 EventTime born_of(const Part& part) { return part.clip.born; }
 
-// Whether timestamps and births agree that time has passed between the two, as when an input was interrupted.
-bool is_gap(const Part& before, const Part& after) {
-  if (before.frame == nullptr || after.frame == nullptr) return false;
-  const Duration step = (after.frame->dts - before.frame->dts) * 1000 / kTsTicksPerSecond * 1ms;
-  return step > kUsualSkew && std::chrono::abs(born_of(after) - born_of(before) - step) < step / 2;
+Guess between(const Part& one, const Part& other) {
+  return {std::min(born_of(one), born_of(other)), std::max(born_of(one), born_of(other))};
+}
+
+// From one part's timestamp to the other's, whatever their starts.
+std::int64_t ticks_between(const Part& from, const Part& to) {
+  return from.frame && to.frame ? mixcast::ticks_between(from.frame->dts, to.frame->dts) : 0;
+}
+
+// Whether the timestamps put one of the others after `before` and before `after`.
+bool has_between(const Part& before, std::span<const Part> others, const Part& after) {
+  return std::ranges::any_of(others, [&](const Part& part) {
+    return ticks_between(before, part) > 0 && ticks_between(part, after) > 0;
+  });
+}
+
+// Between two frames, in ticks.
+std::int64_t usual_step(Take take) {
+  constexpr std::size_t kSteps = 32;
+  std::vector<std::int64_t> steps;
+  for (std::size_t i = 1; i < std::min(take.size(), kSteps); ++i)
+    steps.push_back(take[i].dts - take[i - 1].dts);
+  std::ranges::sort(steps);
+  return steps.empty() ? kTsTicksPerSecond / 24 : steps[steps.size() / 4];
+}
+
+// Whether `other` cannot lie on that side of `part`, since the part's take has every frame there that it
+// could be, and none is like it. `side` is 1 for later and -1 for earlier. The search ends at `bound`, which
+// `other` is known not to lie beyond, or else where their births are too far apart.
+bool rules_out(const Part& part, int side, const Part& other, const VideoFrame* bound) {
+  const Take take = part.shot->take;
+  const std::int64_t usual = std::min(usual_step(take), usual_step(other.shot->take));
+  for (std::ptrdiff_t at = part.frame - take.data(); take[at].opening != other.frame->opening; at += side) {
+    if (&take[at] == bound || side * (take[at].born - other.frame->born) > kMostSkew) return true;
+    if (at + side < 0 || at + side == std::ssize(take)) break;
+    if (2 * std::abs(take[at + side].dts - take[at].dts) / 3 > usual) break;
+  }
+  return false;
 }
 
 // How a shot lies on an older one by the same encoder.
@@ -23,16 +56,32 @@ struct Fit {
   std::optional<std::int64_t> begin;
   std::optional<std::int64_t> end;
   bool confirmed = false;
+  bool certain = false;
 };
 
-std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring& recurring) {
+// Where an exact splice has put the shot, if `older` has the frame that came next, and the two agree.
+std::optional<Alignment> as_recorded(const Shot& shot, Take older) {
+  const auto last = std::ranges::find(older, shot.follows, [](const VideoFrame& each) { return &each; });
+  if (older.end() - last < 2 || last[1].opening != shot.take.front().opening) return std::nullopt;
+  const std::int64_t offset = shot.take.front().dts - last[1].dts;
+  const bool unbroken = 2 * (last[1].dts - last->dts) / 3 <= usual_step(older);
+  return unbroken && allows(older, shot.take, offset) ? std::optional{Alignment{offset, {}, true, true}}
+                                                      : std::nullopt;
+}
+
+std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring& recurring,
+                       bool same_starts) {
   const auto recent = [since = born_of(shot.parts.front()).time_since_epoch() - 2 * kMostSkew](Take take) {
     return born_between(take, since, Duration::max());
   };
   const Take older = older_shot.take;
-  const auto alignment = align(recent(older_shot.timeline), recent(shot.timeline), recurring);
+  auto alignment = same_starts ? std::nullopt : as_recorded(shot, older);
+  if (!alignment) alignment = align(recent(older_shot.timeline), recent(shot.timeline), recurring);
   if (!alignment) return std::nullopt;
-  Fit fit{.offset = alignment->offset, .confirmed = alignment->confirmed};
+  const bool same_timeline = !shot.timeline.empty() && shot.timeline.data() == older_shot.timeline.data();
+  Fit fit{.offset = alignment->offset,
+          .confirmed = alignment->confirmed,
+          .certain = alignment->telling || same_timeline};
   if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found)
     fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
   if (const auto [index, found] = find_frame(older, shot.take.back().dts - fit.offset); found)
@@ -44,11 +93,16 @@ std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring
 class Overlay {
  public:
   // `anchored`: the shot is known to begin before all of them.
-  Overlay(const Shot& shot, std::vector<Part> older, bool anchored, const Recurring& recurring)
-      : shot_(shot), older_(std::move(older)), begun_(anchored) {
+  Overlay(const Shot& shot, std::vector<Part> older, bool anchored, const Recurring& recurring,
+          bool same_starts)
+      : shot_(shot),
+        recurring_(recurring),
+        same_starts_(same_starts),
+        older_(std::move(older)),
+        begun_(anchored) {
     std::set<int> same_encoder;
     for (const Part& part : older_) {
-      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot, recurring);
+      if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot, recurring, same_starts);
       if (!is_shared(part)) continue;
       last_shared_ = &part;
       same_encoder.insert(part.shot->term);
@@ -59,7 +113,7 @@ class Overlay {
     }
   }
 
-  std::vector<Part> merge() {
+  const std::vector<Part>& merge() {
     if (follows_all()) {
       merged_ = older_;
       place_shot_until(kept_);
@@ -67,7 +121,7 @@ class Overlay {
     }
     end_at_other_encoders_keyframe();
     for (const Part& part : std::span{shot_.parts}.subspan(kept_)) note_guess(part);
-    if (kept_ == 0) return older_;
+    if (kept_ == 0) return merged_ = older_;
     for (const Part& part : older_) {
       const std::optional<Fit>& fit = fits_[part.shot];
       begun_ = begun_ || is_shared(part);
@@ -88,7 +142,42 @@ class Overlay {
   }
   [[nodiscard]] std::optional<Guess> guess() const { return guess_; }
 
+  // Of the places where the shot now meets an older part, those at which nothing proves the order. The rest
+  // of the reel has been through this. `settled` is known to lie before both.
+  [[nodiscard]] std::vector<Guess> unproved(const Part* settled) const {
+    std::vector<Guess> guesses;
+    if (follows_all()) return guesses;
+    for (std::size_t i = 1; i < merged_.size(); ++i) {
+      const Part &before = merged_[i - 1], &after = merged_[i];
+      if ((before.shot == &shot_) == (after.shot == &shot_)) continue;
+      const Shot* older = before.shot == &shot_ ? after.shot : before.shot;
+      const bool by_timestamps = same_starts_ && (fits_.at(older) || apart_.contains(older));
+      if (!by_timestamps && !is_in_order(before, after, settled)) guesses.push_back(between(before, after));
+    }
+    return guesses;
+  }
+
  private:
+  // Of two that `fit` puts in one place. Timestamps with different starts may be equal by chance.
+  [[nodiscard]] bool are_same(const VideoFrame& one, const VideoFrame& other, const Fit& fit) const {
+    return one.opening == other.opening && (same_starts_ || fit.certain || !recurring_.recurs(one));
+  }
+
+  [[nodiscard]] bool is_in_order(const Part& before, const Part& after, const Part* settled) const {
+    if (born_of(after) - born_of(before) > kMostSkew) return true;
+    if (before.frame == nullptr || after.frame == nullptr) return false;
+    const bool ours_first = before.shot == &shot_;
+    if (const std::optional<Fit>& fit = fits_.at(ours_first ? after.shot : before.shot)) {
+      const std::int64_t step =
+          after.frame->dts - before.frame->dts + (ours_first ? fit->offset : -fit->offset);
+      const bool same_frame = std::abs(step) <= kRounding;
+      if (fit->certain) return same_frame || step > 0;
+      if (same_frame && are_same(*before.frame, *after.frame, *fit)) return true;
+    }
+    return rules_out(before, -1, after, settled ? settled->frame : nullptr) ||
+           rules_out(after, 1, before, nullptr);
+  }
+
   // Only an exact splice begins between keyframes. The first format of chunks does not say after what.
   [[nodiscard]] bool follows_all() const {
     const Part& first = shot_.parts.front();
@@ -160,8 +249,7 @@ class Overlay {
     const Part rest = slice(part, fit.end.value_or(after ? INT64_MIN : INT64_MAX), INT64_MAX);
     if (rest.clip.size > 0) place_shot_until(kept_);
     keep(rest);
-    // Timestamps with different starts may be equal by chance.
-    const bool confirmed = found && shot_.take[index].opening == part.frame->opening;
+    const bool confirmed = found && are_same(shot_.take[index], *part.frame, fit);
     if (!confirmed && head.clip.size + rest.clip.size < part.clip.size) note_guess(part);
   }
 
@@ -179,6 +267,8 @@ class Overlay {
   }
 
   const Shot& shot_;
+  const Recurring& recurring_;
+  bool same_starts_;
   std::vector<Part> older_;
   bool begun_;  // The shot begins before the part that is being placed.
   const Part* last_shared_ = nullptr;
@@ -213,13 +303,19 @@ bool Reel::lay(const Shot& shot) {
     return part.shot->term == shot.term || (goes_on && part.clip.segment == shot.previous) ||
            born_of(part) < born_of(first) - 2 * kMostSkew;
   });
+  const std::optional<Part> before = settled == parts_.rend() ? std::nullopt : std::optional{*settled};
+  std::vector<Part> older{settled.base(), parts_.end()};
+  const std::size_t place = parts_.size() - older.size();
   // The next packet of its own input need not be the encoder's next, and another version may have the rest.
-  const bool anchored =
-      exact && settled != parts_.rend() && settled->clip.segment == shot.previous && !is_gap(*settled, first);
-  Overlay overlay{shot, {settled.base(), parts_.end()}, anchored, recurring_};
-  parts_.erase(settled.base(), parts_.end());
+  const bool follows = exact && before && before->clip.segment == shot.previous;
+  const bool anchored = follows && !has_between(*before, older, first);
+  Overlay overlay{shot, std::move(older), anchored, recurring_, same_starts_};
+  parts_.resize(place);
   std::ranges::copy(overlay.merge(), std::back_inserter(parts_));
+
   if (overlay.guess()) guesses_.push_back(*overlay.guess());
+  std::ranges::copy(overlay.unproved(before ? &*before : nullptr), std::back_inserter(guesses_));
+  if (shot.joint == Joint::kByClock) guesses_.push_back(between(first, first));
   return overlay.joined();
 }
 

@@ -27,18 +27,20 @@ struct Shot {
   // The take whose timestamps it has: its own, unless it is only the rest of a frame that another shot began.
   Take timeline;
   std::vector<Part> parts;
-  Joint joint = Joint::kUnsaid;  // Only in a run's first shot.
-  std::size_t kept = 0;          // For kept input: its stretch, counted from 1.
+  const VideoFrame* follows = nullptr;  // The frame after which an exact splice has put its first.
+  Joint joint = Joint::kUnsaid;         // Only in a run's first shot.
+  std::size_t kept = 0;                 // For kept input: its stretch, counted from 1.
 };
 
 // Shots laid over each other, as on a film editor's bench. Each hides the moments that it holds, and nothing
 // else.
 //
 // One encoder's versions are joined by timestamp, to the very packet. Those of two encoders are joined by
-// birth, and at keyframes.
+// birth, and at keyframes. Wherever two versions meet, the order is then proved, or else noted as a guess.
 class Reel {
  public:
-  explicit Reel(Recurring recurring) : recurring_(std::move(recurring)) {}
+  // `same_starts`: all servers got the same timestamps, so these tell the order by themselves.
+  Reel(Recurring recurring, bool same_starts) : recurring_(std::move(recurring)), same_starts_(same_starts) {}
 
   // In the order of their numbers. They must outlive the reel. Returns whether what lies before the shot is
   // known to lead right up to it.
@@ -49,6 +51,7 @@ class Reel {
 
  private:
   Recurring recurring_;
+  bool same_starts_;
   std::vector<Part> parts_;
   std::vector<Guess> guesses_;
 };

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "ingest/rtmp_chunks.h"
-#include "media/ts_packet.h"
+#include "media/frame_index.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -39,11 +39,12 @@ Bytes pes_packet(std::uint8_t stream, std::int64_t pts_ms, std::int64_t dts_ms, 
   return pes;
 }
 
-// A table for program 1, without its CRC.
-Bytes section_of(std::uint8_t table, int version, const Bytes& rows) {
+// Without its CRC. `id` is the stream's in the PAT, and the program's in the PMT.
+Bytes section_of(std::uint8_t table, std::uint16_t id, int version, const Bytes& rows) {
   Bytes section{table};
   append_big_endian(section, 0xb000 | (5 + rows.size() + 4), 2);
-  append_big_endian(section, 0x00'01c1'0000 | version % 32 << 17, 5);
+  append_big_endian(section, id, 2);
+  append_big_endian(section, 0xc1'0000 | version % 32 << 17, 3);
   section.insert(section.end(), rows.begin(), rows.end());
   return section;
 }
@@ -79,7 +80,7 @@ Bytes TsMuxer::take() { return std::exchange(out_, {}); }
 void TsMuxer::add_tables() {
   Bytes programs{0, 1};
   append_pid(programs, pmt_.number);
-  add_section(pat_, section_of(0, 0, programs));
+  add_section(pat_, section_of(0, kRemuxedStreamId, 0, programs));
 
   Bytes tracks;
   append_pid_without_descriptors(tracks, video_.number);  // It carries the clock.
@@ -89,7 +90,7 @@ void TsMuxer::add_tables() {
     tracks.push_back(static_cast<std::uint8_t>(*sound_codec_));
     append_pid_without_descriptors(tracks, sound_.number);
   }
-  add_section(pmt_, section_of(2, pmt_version_, tracks));
+  add_section(pmt_, section_of(2, 1, pmt_version_, tracks));
   tables_due_ = false;
 }
 

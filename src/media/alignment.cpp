@@ -8,8 +8,6 @@
 namespace mixcast {
 namespace {
 
-// RTMP counts whole milliseconds, and each connection rounds in its own way.
-constexpr std::int64_t kRounding = 2 * kTsTicksPerSecond / 1000;
 constexpr int kMostCompared = 600;
 // A packet lost on the way to one server spoils a picture, and must not make it another encoder.
 constexpr int kPicturesPerFlaw = 20;
@@ -135,7 +133,7 @@ std::optional<Alignment> align(Take one, Take other, const Recurring& recurring)
     const bool telling = evidence.sounds.size() >= kTellingSounds || evidence.has_rare_picture;
     telling_ones += telling;
     confirmed.emplace(Rank{other_sound, evidence.other_pictures != 0, offset != zero, !telling, implied},
-                      Alignment{offset, implied, true});
+                      Alignment{offset, implied, true, telling});
   }
   // Where the timestamps say that the takes do not overlap, only pictures or sounds that fit nowhere else
   // overrule them.
@@ -143,6 +141,11 @@ std::optional<Alignment> align(Take one, Take other, const Recurring& recurring)
   if (!overruled && skew <= kMostSkew && compare(one, other, zero, recurring).says_nothing())
     return Alignment{zero, skew};
   return confirmed.empty() ? std::nullopt : std::optional{confirmed.begin()->second};
+}
+
+bool allows(Take one, Take other, std::int64_t offset) {
+  const Evidence evidence = compare(one, other, offset, {});
+  return evidence.other_pictures * kPicturesPerFlaw <= evidence.same_pictures && evidence.same_sound >= 0;
 }
 
 Take born_between(Take take, Duration from, Duration to) {

@@ -17,12 +17,16 @@ inline constexpr Duration kMostSkew = 8s;
 // Two origins usually date one moment less differently than this.
 inline constexpr Duration kUsualSkew = 100ms;
 
+// In ticks. RTMP counts whole milliseconds, and each connection rounds in its own way.
+inline constexpr std::int64_t kRounding = 2 * kTsTicksPerSecond / 1000;
+
 struct Alignment {
   std::int64_t offset =
       0;            // What to add to a timestamp in one take to get that of the same moment in the other.
   Duration skew{};  // How differently the two would have dated it.
   // They share a frame. If not, the timestamps only suggest which take comes first, and a step back misleads.
   bool confirmed = false;
+  bool telling = false;  // What they share fits in one place only, unlike a still picture in silence.
 };
 
 // The openings of pictures that one server has had more than once, as in a still or a loop.
@@ -30,10 +34,9 @@ class Recurring {
  public:
   // All of one run.
   void add(std::span<const VideoFrame> frames);
-  // Whether that is enough to tell the frame by.
-  [[nodiscard]] bool is_rare(const VideoFrame& frame) const {
-    return knows_ && !openings_.contains(frame.opening);
-  }
+  [[nodiscard]] bool recurs(const VideoFrame& frame) const { return openings_.contains(frame.opening); }
+  // Whether its opening is enough to tell the frame by.
+  [[nodiscard]] bool is_rare(const VideoFrame& frame) const { return knows_ && !recurs(frame); }
 
  private:
   std::unordered_set<std::uint64_t> openings_;
@@ -42,6 +45,9 @@ class Recurring {
 
 // Nothing if two encoders made them, or if their sound differs where their pictures agree.
 [[nodiscard]] std::optional<Alignment> align(Take one, Take other, const Recurring& recurring = {});
+
+// Whether no picture or sound speaks against that offset.
+[[nodiscard]] bool allows(Take one, Take other, std::int64_t offset);
 
 [[nodiscard]] Take born_between(Take take, Duration from, Duration to);
 

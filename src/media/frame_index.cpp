@@ -15,6 +15,11 @@ void digest(std::uint64_t& state, ByteView bytes) {
   state = hash;
 }
 
+bool names_remuxed_stream(const TsPacket& packet) {
+  const ByteView pat = packet.pid() == kPatPid && packet.starts_unit() ? packet.payload() : ByteView{};
+  return pat.size() > 5 && pat[0] == 0 && (pat[4] << 8 | pat[5]) == kRemuxedStreamId;
+}
+
 }  // namespace
 
 void FrameIndex::add(ByteView media, Duration born, bool keyframe) {
@@ -67,6 +72,7 @@ void FrameIndex::add_packet(const TsPacket& packet, std::int64_t position, Durat
   if (!video_pid_ && (packet.pes_stream().value_or(0) & 0xf0) == 0xe0) video_pid_ = packet.pid();
   if (packet.pid() != video_pid_) {
     if (packet.pid() == kPatPid && !tables_) tables_ = position;
+    remuxed_ = remuxed_ || names_remuxed_stream(packet);
     if (packet.pes_stream() && !frames_.empty()) digest(frames_.back().sound, packet.elementary_bytes());
     return;
   }

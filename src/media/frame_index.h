@@ -26,6 +26,10 @@ struct VideoFrame {
   bool ends_in_tables = false;  // Those of a next frame, whose picture has not come.
 };
 
+// The id in the PAT of a stream that was made here from RTMP. Its timestamps count from the start of one
+// connection, and so say nothing about another server's.
+inline constexpr std::uint16_t kRemuxedStreamId = 0x6d78;
+
 // Frames whose timestamps rise without a break. The last one may be incomplete.
 using Take = std::span<const VideoFrame>;
 
@@ -45,6 +49,7 @@ class FrameIndex {
   // steady frame rate can show that. An encoder that drops frames by itself looks the same.
   [[nodiscard]] bool skips_from(std::int64_t position) const;
   [[nodiscard]] std::int64_t size() const { return size_; }
+  [[nodiscard]] bool is_remuxed() const { return remuxed_; }
 
  private:
   void add_packet(const TsPacket& packet, std::int64_t position, Duration born);
@@ -52,6 +57,7 @@ class FrameIndex {
 
   std::vector<VideoFrame> frames_;
   std::int64_t size_ = 0;
+  bool remuxed_ = false;
   std::optional<int> video_pid_;
   std::optional<std::int64_t> tables_;  // Where the first PAT since the last video packet is.
 };

@@ -176,6 +176,8 @@ TEST_F(Kept, AnotherEncodersInputIsKeptOnlyForBreaksAndBeginsAtAKeyframe) {
   sweep();
   EXPECT_TRUE(exports(join({show.frames(0, 110), other.frames(125, 198), show.frames(200, 600)})));
   EXPECT_LT(std::filesystem::file_size(files().at(0)), other.stream.size() / 3);
+  EXPECT_THAT(Recording::open(folder, {}).value().holes(),
+              ::testing::Contains(::testing::HasSubstr("clocks")));
 }
 
 TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk) {

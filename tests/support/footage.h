@@ -2,6 +2,7 @@
 
 #include "base/segment.h"
 #include "base/term.h"
+#include "media/frame_index.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -66,18 +67,21 @@ struct Scene {
   bool still = false;  // All pictures are alike.
   bool silent = false;
   Duration first_stamp = 1s;
-  int loop = 100'000;  // The pictures recur after so many.
+  int loop = 100'000;    // The pictures recur after so many.
+  bool remuxed = false;  // From RTMP.
 };
 
 // Each frame ends in filler, as at a constant bitrate, and is followed by sound.
 inline Footage film(const Scene& scene, int frames = 300) {
   Footage footage;
+  Bytes lead = tables();
+  if (scene.remuxed) std::ranges::copy(Bytes{kRemuxedStreamId >> 8, kRemuxedStreamId & 0xff}, &lead[10]);
   for (int i = 0; i < frames; ++i) {
     Bytes picture = frame(8, i % kGop == 0, scene.first_stamp + i * kFrameTime);
     std::ranges::copy(noise(8, scene.encoder * 100'000 + (scene.still ? 0 : i % scene.loop)), &picture[40]);
     Bytes audio = sound();
     std::ranges::copy(join({{0, 0, 0, 0, 0}, noise(8, scene.silent ? 0 : i)}), &audio[10]);
-    footage.add(join({i % kGop == 0 ? tables() : Bytes{}, picture, audio}));
+    footage.add(join({i % kGop == 0 ? lead : Bytes{}, picture, audio}));
   }
   return footage;
 }

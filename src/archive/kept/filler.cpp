@@ -39,6 +39,8 @@ class Filler {
     return std::move(merged_);
   }
 
+  [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
+
  private:
   struct Fit {
     Take take;
@@ -161,6 +163,7 @@ class Filler {
 
   void insert(std::int64_t begin, std::int64_t end, std::size_t next) {
     if (begin >= end) return;
+    const std::size_t before = merged_.size();
     const auto wanted = Positions::interval_type::right_open(begin, end);
     for (const auto& lacking : Positions{wanted} - present_) {
       for (const Part& whole : parts_) {
@@ -171,6 +174,18 @@ class Filler {
       }
     }
     present_.add(wanted);
+    if (merged_.size() == before || after_ != 0) return;
+    // Input that ran beside a part of the reel, and shares no picture with it, is another encoder's.
+    const auto note_guess = [&](std::size_t index) {
+      const EventTime born = reel_[index].clip.born;
+      if (!places_[index] && ran_at(born)) guesses_.push_back({born, born});
+    };
+    if (next > 0) note_guess(next - 1);
+    if (next < reel_.size() && !follows_kept(reel_[next])) note_guess(next);
+  }
+
+  [[nodiscard]] bool ran_at(EventTime time) const {
+    return parts_.front().clip.born < time - kUsualSkew && time + kUsualSkew < parts_.back().clip.born;
   }
 
   const std::vector<Part>& reel_;
@@ -182,12 +197,16 @@ class Filler {
   std::vector<std::optional<Place>> places_;  // One for each part of the reel.
   Positions present_;
   std::vector<Part> merged_;
+  std::vector<Guess> guesses_;
 };
 
 }  // namespace
 
-void fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after) {
-  if (!kept.empty()) reel = Filler{reel, kept, after}.merge();
+std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after) {
+  if (kept.empty()) return {};
+  Filler filler{reel, kept, after};
+  reel = filler.merge();
+  return filler.guesses();
 }
 
 }  // namespace mixcast

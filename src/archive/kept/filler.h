@@ -8,7 +8,8 @@ namespace mixcast {
 //
 // Where the pictures show which moments the stretch shares with the reel, it fills a break to the very
 // packet. Otherwise it goes by the births, from a keyframe. A lone origin's input, whose births may be from a
-// wrong clock, goes after the segment that it names.
-void fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after);
+// wrong clock, goes after the segment that it names. Returns where it has joined two encoders.
+[[nodiscard]] std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept,
+                                         SegmentId after);
 
 }  // namespace mixcast
