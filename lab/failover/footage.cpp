@@ -16,7 +16,7 @@ Footage::Footage(Duration length, Duration keyframe_interval) {
     const bool keyframe = size() % (keyframe_interval / kFrameTime) == 0;
     frames_.push_back({size() * kFrameTime, offset, kPictureBytes + (keyframe ? kTableBytes : 0), keyframe});
   }
-  stream_ = render_stream(frames_, 1);
+  streams_ = {render_stream(frames_, 1), render_stream(frames_, 2)};
 }
 
 std::vector<int> Footage::frames_in(ByteView media) const {
@@ -26,22 +26,23 @@ std::vector<int> Footage::frames_in(ByteView media) const {
     const auto stamp =
         media.size() > tables ? TsPacket{media.subspan(tables, kTsPacketBytes)}.dts() : std::nullopt;
     const int frame = static_cast<int>(stamp.value_or(0) * 1000 / kTsTicksPerSecond / (kFrameTime / 1ms));
-    const ByteView expected = bytes_of(std::min(frame, size() - 1));
-    const bool whole =
-        media.size() >= expected.size() && std::ranges::equal(media.first(expected.size()), expected);
+    const ByteView expected = bytes_of(std::min(frame, size() - 1), false);
+    const ByteView found = media.first(std::min(media.size(), expected.size()));
+    const bool whole = std::ranges::equal(found, expected) ||
+                       std::ranges::equal(found, bytes_of(std::min(frame, size() - 1), true));
     frames.push_back(whole ? frame : -1);
     media = media.subspan(whole ? expected.size() : kTsPacketBytes);
   }
   return frames;
 }
 
-Cut Footage::cut(int frame, Instant born) const {
-  const ByteView media = bytes_of(frame);
+Cut Footage::cut(int frame, Instant born, bool other_encoder) const {
+  const ByteView media = bytes_of(frame, other_encoder);
   return {born, frames_[frame].keyframe, media.size(), {media.begin(), media.end()}};
 }
 
-ByteView Footage::bytes_of(int frame) const {
-  return ByteView{stream_}.subspan(frames_[frame].offset, frames_[frame].size);
+ByteView Footage::bytes_of(int frame, bool other_encoder) const {
+  return ByteView{streams_[other_encoder]}.subspan(frames_[frame].offset, frames_[frame].size);
 }
 
 }  // namespace mixcast::lab::failover

@@ -11,14 +11,14 @@ class Footage {
 
   // The frames that `media` consists of. Bytes that are no whole frame count as -1.
   [[nodiscard]] std::vector<int> frames_in(ByteView media) const;
-  [[nodiscard]] Cut cut(int frame, Instant born) const;
+  [[nodiscard]] Cut cut(int frame, Instant born, bool other_encoder = false) const;
   [[nodiscard]] int size() const { return static_cast<int>(frames_.size()); }
 
  private:
-  [[nodiscard]] ByteView bytes_of(int frame) const;
+  [[nodiscard]] ByteView bytes_of(int frame, bool other_encoder) const;
 
   std::vector<Frame> frames_;
-  Bytes stream_;
+  std::array<Bytes, 2> streams_;  // By two encoders.
 };
 
 }  // namespace mixcast::lab::failover

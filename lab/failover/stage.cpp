@@ -108,7 +108,7 @@ void Stage::encode(Host host) {
   Past& past = pasts_[host];
   const Instant due = kStart + past.next_frame * kFrameTime + setup.input_lag[host];
   if (agenda.now() < due || past.next_frame == footage.size() || !encoding_) return;
-  Cut cut = footage.cut(past.next_frame++, due);
+  Cut cut = footage.cut(past.next_frame++, due, setup.two_encoders && host == 1);
   if (!machines_[host].server || machines_[host].unfed > 0 || (past.awaits_keyframe && !cut.keyframe)) return;
   past.awaits_keyframe = false;
   machines_[host].server->inbox.cuts.push_back(std::move(cut));
@@ -132,6 +132,7 @@ void Stage::turn(Host host) {
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
     if (!segment.dealing || unknown || !paths.udp(host, kAudience)) continue;
     checkers.note_pushed(segment);
+    if (on_push) on_push(host, segment);
     viewer_fed_ = agenda.now();
   }
   const auto route = [&](auto& output) {

@@ -46,6 +46,7 @@ class Stage {
   Etcd etcd;
   const Footage footage;
   Checkers checkers;
+  std::function<void(Host, const Segment&)> on_push;
 
  private:
   // What the checkers need to know of a machine's past.

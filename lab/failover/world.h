@@ -43,6 +43,7 @@ struct Setup {
   std::array<Duration, kMostServers> input_lag{};
   Duration length = 2min;  // Of the encoder's stream.
   Duration keyframe_interval = 1s;
+  bool two_encoders = false;  // The second server has one of its own.
   Sabotage sabotage = Sabotage::kNone;
   bool harsh = false;  // See run_schedule().
 

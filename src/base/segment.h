@@ -41,6 +41,11 @@ struct Dealing {
   Headroom headroom;
   bool spare = false;  // It gets one even if it is small.
   bool small_rows = false;
+  // It is at least this much older than its birth says. Births must not fall, so input that has waited for a
+  // predecessor with later input is dated too young.
+  std::uint8_t waited_steps = 0;
+
+  static constexpr Duration kWaitingStep = 50ms;
 };
 
 // How a segment joins what is before it. Archives store the values.
@@ -51,6 +56,7 @@ enum class Joint : std::uint8_t {
   kLoose,          // A term's first, at a keyframe. Frames may be missing before it, or come twice.
   kBeginsArchive,  // A lone origin's first, in an empty folder. What came before it is elsewhere.
   kRestarts,       // A lone origin's first, inside an event.
+  kByClock,        // A term's first, from another encoder. Only the servers' clocks say what it follows.
 };
 
 // A segment that is known to have been published, by somebody who need not have it.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/node.h"
 #include "base/segment.h"
 #include "mesh/supply/exchange.h"
@@ -48,6 +50,8 @@ class Origin final : public Node {
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
   void leap(Instant now) { announcer_.leap(now); }
+  // Its segments' births go on from its predecessor's last.
+  void date_after(EventTime born) { last_born_ = std::max(last_born_, born); }
   // For one whose predecessor has failed. Nothing is pushed before the first keyframe born after `birth`,
   // nor, until `patience_ends`, before every lane has a root.
   void start_afresh(Instant birth, Instant patience_ends);
@@ -105,6 +109,7 @@ class Origin final : public Node {
   SegmentId last_number_ = 0;
   SegmentId last_spread_ = 0;
   EventTime last_born_;
+  std::map<SegmentId, Duration> waited_;  // Of those that are not published yet, and are dated too young.
   std::optional<EventTime> withheld_until_;
   Instant await_roots_until_ = kLongAgo;
   std::uint64_t published_ = 0;

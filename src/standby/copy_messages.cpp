@@ -16,7 +16,7 @@ enum Flag : std::uint8_t {
 };
 
 constexpr std::size_t kIntervalBytes = 12;
-constexpr std::size_t kSegmentHeaderBytes = 43;
+constexpr std::size_t kSegmentHeaderBytes = 44;
 constexpr std::size_t kNumberBytes = 6;
 
 Numbers read_numbers(Reader& in) {
@@ -52,7 +52,8 @@ Copy read_copy(Reader& in) {
                         .resumes = (flags & kResumes) != 0,
                         .headroom = {.steps = in.u8(), .hedging = (flags & kHedging) != 0},
                         .spare = (flags & kSpare) != 0,
-                        .small_rows = (flags & kSmallRows) != 0};
+                        .small_rows = (flags & kSmallRows) != 0,
+                        .waited_steps = in.u8()};
   if (dealing.headroom.steps > Headroom::kMostSteps) in.reject();
   if ((flags & kDealt) != 0) segment.dealing = dealing;
   segment.keyframe = (flags & kKeyframe) != 0;
@@ -95,6 +96,7 @@ Bytes encode(const Copy& copy) {
   out.u8(dealing.first_lane);
   out.u32(dealing.stream_rate.bits_per_second);
   out.u8(dealing.headroom.steps);
+  out.u8(dealing.waited_steps);
   out.bytes(segment.media);
   return bytes;
 }

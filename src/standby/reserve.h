@@ -26,7 +26,8 @@ class Reserve {
     kNotYet,  // Our input is behind, or has no such keyframe yet.
     kExact,
     kAtKeyframe,    // Our input has a gap there, or nothing is known to have been published.
-    kOtherEncoder,  // At a keyframe too.
+    kOtherEncoder,  // At a keyframe too. Our input ran beside the published stream, and shares no frame with
+                    // it.
   };
 
   // It keeps the last two minutes, also of what has been polled. Returns whether frames are missing before
@@ -46,6 +47,8 @@ class Reserve {
   [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
   // Its birth, or when it is to be expected if the input goes on.
   [[nodiscard]] Instant next_keyframe_after(Instant time) const;
+  // The longest of late.
+  [[nodiscard]] Duration keyframe_interval() const;
   [[nodiscard]] Instant oldest_birth() const { return cuts_.empty() ? kNever : cuts_.front().cut.born; }
   // The one with the highest number.
   [[nodiscard]] const Segment* last_published() const {

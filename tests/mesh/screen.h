@@ -67,7 +67,8 @@ class Screen {
 
   Duration time{};
   SegmentId gop = 25;
-  SegmentId resumes_at = -1;  // The origin has only archived those just before it.
+  SegmentId resumes_at = -1;             // The origin has only archived those just before it.
+  std::map<SegmentId, Duration> waited;  // They are so much older than their births say.
   bool trackers_answer = true;
   Duration clock_slow_by{};
   Store store;
@@ -98,7 +99,9 @@ class Screen {
     const wire::SegmentHeader header{.id = sent.id, .size = size, .keyframe = sent.id % gop == 0};
     store.drop_born_before(now() - 6s);
     HeldSegment& segment = *store.add(now(), channel, header, now() - time + sent.born.time_since_epoch());
-    segment.set_body(Body::sign(channel, key, header, sent, {.resumes = sent.id == resumes_at}));
+    const auto steps = static_cast<std::uint8_t>(waited[sent.id] / Dealing::kWaitingStep);
+    segment.set_body(
+        Body::sign(channel, key, header, sent, {.resumes = sent.id == resumes_at, .waited_steps = steps}));
     store.note_verified(now(), segment);
     joiner.note_verified(now(), segment);
   }

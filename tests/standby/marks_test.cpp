@@ -1,5 +1,6 @@
 // When an archive is marked as incomplete, on the simulator's stage.
 
+#include "archive/edit_list.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 
@@ -232,6 +233,29 @@ TEST(Failover, AHandoverFromLateInputPushesNothingThatViewersWouldPlayTooOld) {
 TEST(Failover, NorDoesItForAViewerThatHasChosenTheLongestDelay) {
   const Duration backlog = backlog_after_handover(1500ms);
   known_issue([&] { EXPECT_LT(backlog, 300ms); });
+}
+
+// Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.
+TEST(Failover, AnotherEncoderThatIsLateRepeatsNoMomentAndItsExportSaysThatItMay) {
+  for (const auto& [interval, lag] : {std::pair{1000ms, 1400ms}, {2000ms, 480ms}}) {
+    for (Duration phase = 0s; phase < interval; phase += interval / 4) {
+      for (const bool killed : {true, false}) {
+        Show show{{.input_lag = {0s, lag},
+                   .keyframe_interval = interval,
+                   .two_encoders = true,
+                   .sabotage = Sabotage::kViewerTakesAll}};
+        show.open();
+        show.run_for(phase);
+        killed ? show.kill(kA) : show.ask(kA, Request::kHandOver);
+        EXPECT_LT(show.pause_in(4s), 2700ms);
+        const std::vector<int>& played = show.checkers.played();
+        EXPECT_EQ(std::ranges::adjacent_find(played, std::greater_equal{}), played.end());
+        Editor editor;
+        for (const auto& entry : show.machine(kB).disk.segments) editor.add(entry.second);
+        EXPECT_FALSE(editor.finish().guesses.empty());
+      }
+    }
+  }
 }
 
 TEST(Failover, AStandbyWhoseInputEndedEarlierDoesNotEndTheEventAndGivesUp) {

@@ -148,6 +148,20 @@ TEST_F(Splicing, AnotherEncodersStreamBeginsAtItsNextKeyframe) {
   EXPECT_TRUE(goes_on_with(other.frames(50, 70)));
 }
 
+TEST_F(Splicing, AnotherEncoderThatIsBackSoonGoesOnAfterItsPartnerAndNotAfterItself) {
+  read(show, 0, 200);
+  publish(film({.encoder = 2, .first_stamp = 1min}), 50, 140, 2, publish(show, 0, 40));
+  ASSERT_EQ(splice(), Splice::kOtherEncoder);
+  EXPECT_TRUE(goes_on_with(show.frames(150, 200)));
+}
+
+TEST_F(Splicing, AnEncoderThatComesBackToUsAfterAWhileIsNoOtherEncoder) {
+  read(film({.first_stamp = 1h}), 0, 25, -1min);
+  publish(show, 0, 100);
+  read(film({.encoder = 2}), 0, 50, 5s);
+  EXPECT_EQ(splice(), Splice::kAtKeyframe);
+}
+
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {
   read(show, 0, 40);
   ASSERT_EQ(splice(), Splice::kAtKeyframe);

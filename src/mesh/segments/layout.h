@@ -84,6 +84,8 @@ class Body {
   [[nodiscard]] ByteView whole() const;
   [[nodiscard]] wire::SegmentHeader header() const;
   [[nodiscard]] EventTime born() const;
+  // How much older it is than that.
+  [[nodiscard]] Duration waited() const;
   [[nodiscard]] Rate stream_rate() const;
   [[nodiscard]] Headroom headroom() const;
   // The segments just before it were never pushed, so nobody should wait for them.
@@ -94,6 +96,7 @@ class Body {
  private:
   Body(const Channel& channel, const wire::SegmentHeader& header);
   [[nodiscard]] bool is_signed(const Channel& channel) const;
+  [[nodiscard]] std::uint64_t birth_field() const;
   [[nodiscard]] std::uint32_t rate_field() const;
   [[nodiscard]] ByteSpan blocks();
   [[nodiscard]] ByteView signed_part() const;
