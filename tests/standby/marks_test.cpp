@@ -2,7 +2,6 @@
 
 #include "archive/edit_list.h"
 #include "tests/standby/show.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -230,9 +229,20 @@ TEST(Failover, AHandoverFromLateInputPushesNothingThatViewersWouldPlayTooOld) {
   EXPECT_LT(backlog_after_handover(4s), 300ms);
 }
 
-TEST(Failover, NorDoesItForAViewerThatHasChosenTheLongestDelay) {
-  const Duration backlog = backlog_after_handover(1500ms);
-  known_issue([&] { EXPECT_LT(backlog, 300ms); });
+TEST(Failover, AfterAHandoverFromLateInputEachSegmentTellsViewersItsTrueAge) {
+  Show show{{.input_lag = {1500ms, 0s}}};
+  show.open();
+  std::vector<Segment> pushed;
+  show.on_push = [&](Host host, const Segment& segment) {
+    if (host == kB) pushed.push_back(segment);
+  };
+  show.ask(kA, Request::kHandOver);
+  show.run_for(2s);
+  ASSERT_GT(pushed.size(), 40);
+  for (const Segment& segment : pushed) {
+    const EventTime read = wall_clock_at(kStart + show.footage.frames_in(segment.media).front() * kFrameTime);
+    EXPECT_LT(segment.born - segment.dealing->waited_steps * Dealing::kWaitingStep - read, 100ms);
+  }
 }
 
 // Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.
