@@ -5,8 +5,8 @@
 **Cause.** The successor's input had a gap just after the last frame that it knew to be published, so its splice was exact, and yet skipped frames.
 Another origin had stored some of those. The export took an exact splice to lie before all that follows the segment which it names, and put them after it.
 
-**Fix.** An exact splice is no such anchor if timestamps and births agree that time passed at it. The timestamps then place the other version, as anywhere
-else. If the two servers' inputs are apart by over half the gap, they do not agree, and the order can still be wrong: over RTMP that looks like timestamps with another start.
+**Fix.** An exact splice is no such anchor if the timestamps put another version's frame inside it. They then place that version, as anywhere else, and the order
+[must be proved](export-order-unproved.md). Our first fix asked the births too, and failed where the two inputs were apart by over half the gap.
 
 **Test.** `Editing.AReplacedOriginFillsAGapThatItsSuccessorsInputHasRightAtTheSplice`.
 

@@ -5,10 +5,11 @@
 **Cause.** Births must not fall, so the successor's backlog is dated just after its predecessor's last segment, and passed for live.
 
 **Fix.** If that correction and the delay come to over 5.8 s, the backlog is only archived, and viewers go on at the next keyframe. Where viewers choose
-their own delay it is taken to be 3 s, so that a usual handover still skips nothing. A viewer that is further behind is a known issue.
+their own delay it is taken to be 3 s, so that a usual handover still skips nothing. That left out viewers who are further behind. So each such segment now also says how much older it is
+than its birth, and each viewer skips what would be too old for it. To skip for all would have lost frames at most handovers between uneven inputs.
 
-**Test.** `Failover.AHandoverFromLateInputPushesNothingThatViewersWouldPlayTooOld`.
+**Test.** `Failover.AHandoverFromLateInputPushesNothingThatViewersWouldPlayTooOld`, `Failover.AfterAHandoverFromLateInput*` and `Playback.AfterAHandoverFromLateInput*`.
 
 **Found by.** An independent tester.
 
-**Cost.** In that case viewers skip the backlog, and up to a keyframe interval.
+**Cost.** In that case viewers skip the backlog, and up to a keyframe interval. The birth's top byte on the wire has a meaning, and a copy is a byte longer.

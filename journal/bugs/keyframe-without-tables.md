@@ -4,7 +4,7 @@
 
 **Cause.** The cutter held the tables for 16 packets, and the null packets before the keyframe counted. A packet with only the clock passed for a picture, which our first fix missed.
 
-**Fix.** It holds them for as much as fits in a segment. A muxer that sends tables on a timer, and not before each keyframe, is a known issue.
+**Fix.** It holds them for as much as fits in a segment. A muxer that sends tables on a timer, and not before each keyframe, [has its own story](tables-on-a-timer.md).
 
 **Test.** `Cutting.AKeyframeKeepsItsTablesAcrossTheStuffingOfAConstantRate`.
 
