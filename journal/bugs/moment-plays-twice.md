@@ -7,7 +7,8 @@ and input, most went back by up to 2.8 s.
 skipped passed for new.
 
 **Fix.** They look for 8 s, at every jump of the numbers, and take a frame in a hole of what they showed for a repeat. Where the pictures
-leave doubt, as in a loop, 3 s stay the limit.
+leave doubt, as in a loop, 3 s stay the limit. At first that limit also held for a frame that the viewer never had, which the failover simulator
+showed to let a whole run in (`TwoTerms.NorIsOneFromBefore*`). A viewer that has just joined may now wait up to 8 s for an origin whose timestamps are only behind.
 
 **Test.** `TwoTerms.NorDoesOneWhoseInputIsAsLateAsASpliceAllows`, `TwoTerms.ASecondOriginWithoutTerms*` and
 `TwoTerms.AFrameThatWasSkipped*`.

@@ -89,6 +89,11 @@ TEST_F(TwoTerms, AFrameThatWasSkippedIsNotPlayedAfterItsSuccessors) {
   EXPECT_EQ(goes_on_with(), 104);
 }
 
+TEST_F(TwoTerms, NorIsOneFromBeforeItsFirstPictureHoweverLateTheInputIs) {
+  take_over(10, 4s);
+  EXPECT_EQ(goes_on_with(), 100);
+}
+
 TEST_F(TwoTerms, TheRestOfARepeatedFrameIsNotPlayedEither) {
   screen.deliver_as(kTermSpan + 98, 5s, 200ms, frames(99, 100));
   screen.deliver_as(kTermSpan + 99, 5s, 200ms, Bytes(kTsPacketBytes));

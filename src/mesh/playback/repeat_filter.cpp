@@ -8,8 +8,8 @@ namespace {
 
 // Two origins that read a frame at once may date it this differently.
 constexpr Duration kOriginSkew = 100ms;
-// Where the pictures leave doubt, a standby's input is taken to be no later than this. It is the longest that
-// a wrong guess stops the picture.
+// Where both pictures and timestamps recur, as in a loop, a standby's input is taken to be no later than
+// this. It is the longest that a wrong guess stops the picture.
 constexpr std::chrono::seconds kGuessedLag = 3s;
 // Twice the most skew at 60 frames a second, so that the pictures of a still or a loop are seen to recur.
 constexpr std::size_t kRemembered = 1024;
@@ -69,8 +69,7 @@ bool RepeatFilter::was_shown(const Picture& picture) const {
   // Those of a still recur, but with other timestamps.
   const auto same = [&](const Picture& each) { return each.hash == picture.hash && each.dts == picture.dts; };
   if (std::ranges::count_if(shown_, same) == 1) return true;
-  if (picture.born - born_ > kGuessedLag + kOriginSkew) return false;
-  if (std::ranges::any_of(shown_, same)) return true;
+  if (std::ranges::any_of(shown_, same)) return picture.born - born_ <= kGuessedLag + kOriginSkew;
   // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
   // another base.
   std::int64_t step = kTsTicksPerSecond / 20;
@@ -81,7 +80,8 @@ bool RepeatFilter::was_shown(const Picture& picture) const {
   const auto at_that_time = [&](const Picture& each) {
     return std::abs(ticks_between(each.dts, picture.dts)) <= step * 3 / 4;
   };
-  return since(picture.dts, shown_.back().dts) <= kGuessedLag.count() * kTsTicksPerSecond &&
+  const Duration behind = since(picture.dts, shown_.back().dts) * 1000 / kTsTicksPerSecond * 1ms;
+  return behind + (picture.born - born_) <= kMostSkew + kOriginSkew &&
          std::ranges::none_of(shown_, at_that_time);
 }
 
