@@ -57,6 +57,7 @@ enum class Joint : std::uint8_t {
   kBeginsArchive,  // A lone origin's first, in an empty folder. What came before it is elsewhere.
   kRestarts,       // A lone origin's first, inside an event.
   kByClock,        // A term's first, from another encoder. Only the servers' clocks say what it follows.
+  kFollowsEnd,     // A term's first. The organizer ended an event with Segment::previous.
 };
 
 // A segment that is known to have been published, by somebody who need not have it.
