@@ -257,11 +257,6 @@ EditList Editor::finish() const {
   }
   for (const auto& [at, hole] : holes)
     at == 0 ? void(list.begins_after = hole.last_missing) : list.holes.push_back(hole);
-  // What was kept from the time of a pruned beginning goes with it.
-  std::erase_if(list.fills, [&](const Fill& fill) {
-    return fill.before_clip == 0 && list.begins_after > stretches_[fill.stretch - 1].previous &&
-           runs_.front().joint != Joint::kBeginsArchive;
-  });
   list.replaced = left_out_of(list.clips);
   return list;
 }

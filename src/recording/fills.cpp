@@ -1,18 +1,69 @@
 #include "recording/fills.h"
 
-#include "archive/kept/files.h"
-
 namespace mixcast {
+namespace {
+
+bool ended_between(const Borders& borders, EventTime from, EventTime to) {
+  const auto time = borders.times.lower_bound(from);
+  return time != borders.times.end() && *time < to;
+}
+
+// Of a cut before the first clip. A lone origin's names the segment before it. With partners, it comes after
+// all that is gone if that ends with an event, and it was read after that end.
+bool is_pruned(const Held::Edge& cut, const EditList& list, const Borders& borders) {
+  if (cut.previous != 0 || list.begins_after == 0) return cut.previous < list.begins_after;
+  if (!borders.ends.contains(list.begins_after)) return !borders.breaks.contains(list.begins_after);
+  return ended_between(borders, cut.born, list.clips.front().born);
+}
+
+std::size_t clips_before(const Held::Edge& cut, std::span<const Clip> clips) {
+  const auto is_later = [&](const Clip& clip) {
+    return cut.previous != 0 ? clip.segment > cut.previous : clip.born > cut.born;
+  };
+  return std::ranges::find_if(clips, is_later) - clips.begin();
+}
+
+// Between two events, only the time of the first one's end tells whose it is.
+bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& range,
+               const Borders& borders) {
+  const std::size_t first = clips_before(lost.first, clips);
+  const std::size_t last = clips_before(lost.last, clips);
+  if (last < range.begin.clip || first > range.end.clip) return false;
+  const bool clock_was_behind = first > 0 && lost.last.born < clips[first - 1].born - kMostSkew;
+  if (range.begin.clip == range.end.clip || clock_was_behind) return true;
+  if (last == range.begin.clip && range.begin.clip + range.begin.fill > 0)
+    return !ended_between(borders, lost.last.born, clips[last].born);
+  const bool is_beyond =
+      first == range.end.clip && range.asked.numbers.last != SegmentRange{}.last && !range.later;
+  return !is_beyond || !ended_between(borders, clips[first - 1].born, lost.first.born);
+}
+
+}  // namespace
 
 void Fills::read(const Path& data, Editor& editor) {
   const auto add = [&](const Path& file, std::span<const Segment> cuts, bool continues) {
-    files_[{editor.add_kept(cuts, continues), cuts.back().id}] = file;
+    const std::size_t stretch = editor.add_kept(cuts, continues);
+    files_[{stretch, cuts.back().id}] = file;
+    beginnings_.emplace(stretch, Held::Edge::of(cuts.front()));
   };
-  const Result<> read = list_kept(data).and_then([&](const auto& files) { return read_kept(files, add); });
-  if (!read) trouble_ = read.error();
+  const auto losses = read_kept(data, add);
+  losses ? void(losses_ = *losses) : void(troubles_.insert(losses.error()));
 }
 
-void Fills::choose(const EditList& list, const ClipRange& range) {
+void Fills::drop_pruned(EditList& list, const Borders& borders) {
+  std::erase_if(list.fills, [&](const Fill& fill) {
+    return fill.before_clip == 0 && is_pruned(beginnings_.at(fill.stretch), list, borders);
+  });
+  std::erase_if(losses_, [&](const KeptLoss& loss) {
+    return clips_before(loss.held.last, list.clips) == 0 && is_pruned(loss.held.first, list, borders);
+  });
+}
+
+void Fills::choose(const EditList& list, const ClipRange& range, const Borders& borders) {
+  for (const KeptLoss& loss : losses_) {
+    if (may_touch(loss.held, list.clips, range, borders))
+      troubles_.insert("of the kept input, " + loss.words);
+  }
   clips_ = range.end.clip - range.begin.clip;
   for (Fill fill : std::span{list.fills}.first(range.end.fill).subspan(range.begin.fill)) {
     fill.before_clip -= range.begin.clip;
@@ -24,7 +75,7 @@ Result<> Fills::play(std::size_t clip, const SegmentVisitor& visit) {
   for (const Fill& fill : std::ranges::equal_range(chosen_, clip, {}, &Fill::before_clip)) {
     const Segment* cut = load(fill);
     // A running server removes what it has published since. That leaves no hole at the very end.
-    if (cut == nullptr && clip < clips_) trouble_ = "kept input was removed during the export";
+    if (cut == nullptr && clip < clips_) troubles_.insert("kept input was removed during the export");
     if (cut == nullptr) break;
     if (auto visited = visit(cut_out(*cut, fill.clip)); !visited) return visited;
   }
@@ -33,7 +84,7 @@ Result<> Fills::play(std::size_t clip, const SegmentVisitor& visit) {
 
 const Segment* Fills::load(const Fill& fill) {
   const Path& file = files_.lower_bound({fill.stretch, fill.clip.segment})->second;
-  if (std::exchange(loaded_, file) != file) cuts_ = read_chunk(file).value_or(Chunk{}).segments;
+  if (std::exchange(loaded_, file) != file) cuts_ = read_chunk(file, kAllSynced).value_or(Chunk{}).segments;
   const auto cut = std::ranges::lower_bound(cuts_, fill.clip.segment, {}, &Segment::id);
   return cut != cuts_.end() && cut->id == fill.clip.segment ? &*cut : nullptr;
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "archive/archive_reader.h"
+#include "archive/kept/files.h"
 #include "recording/excerpt.h"
 
 namespace mixcast {
@@ -11,22 +12,26 @@ namespace mixcast {
 class Fills {
  public:
   void read(const Path& data, Editor& editor);
-  void choose(const EditList& list, const ClipRange& range);
+  // What was kept from the time of a pruned beginning goes with it.
+  void drop_pruned(EditList& list, const Borders& borders);
+  void choose(const EditList& list, const ClipRange& range, const Borders& borders);
   // Those before that one of the chosen clips. It fails only if `visit` does.
   Result<> play(std::size_t clip, const SegmentVisitor& visit);
 
   // Why some may be missing.
-  [[nodiscard]] const std::optional<std::string>& trouble() const { return trouble_; }
+  [[nodiscard]] const std::set<std::string>& troubles() const { return troubles_; }
 
  private:
   [[nodiscard]] const Segment* load(const Fill& fill);
 
   std::map<std::pair<std::size_t, SegmentId>, Path> files_;  // By stretch and last cut.
+  std::map<std::size_t, Held::Edge> beginnings_;             // By stretch.
+  std::vector<KeptLoss> losses_;
   std::vector<Fill> chosen_;
   std::size_t clips_ = 0;
   Path loaded_;
   std::vector<Segment> cuts_;  // Of that file.
-  std::optional<std::string> trouble_;
+  std::set<std::string> troubles_;
 };
 
 }  // namespace mixcast

@@ -52,6 +52,16 @@ class Kept : public ::testing::Test {
     };
     return Recording::open(folder, excerpt).value().play(add) && all == expected;
   }
+  [[nodiscard]] std::set<std::string> holes(const Excerpt& excerpt) const {
+    Recording recording = Recording::open(folder, excerpt).value();
+    EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+    return recording.holes();
+  }
+  static void flip_bit(const Path& file, std::size_t offset) {
+    Bytes bytes = contents(file);
+    bytes.at(offset) ^= 1;
+    put(file, bytes);
+  }
 
   Footage show = film({}, 600);
   Scratch scratch;
@@ -336,6 +346,77 @@ TEST_F(Kept, WhatAFullDiskRefusesIsWrittenLater) {
   disk.free.reset();
   sweep();
   EXPECT_TRUE(exports(show.frames(0, 100)));
+}
+
+TEST_F(Kept, APruneTakesWhatWasKeptOfItsTimeButNotAPairsNextOpening) {
+  start(false);
+  store(0, 50);
+  read(show, 0, 100);
+  sweep();
+  store(100, 150);
+  sweep();
+  end_at(150);
+  start(false);
+  read(show, 200, 300);
+  sweep();
+  store(400, 500);
+  ASSERT_TRUE(prune_archive(folder, 0));
+  const Bytes final = join({show.frames(200, 300), show.frames(400, 500)});
+  EXPECT_TRUE(exports(final, {.event = "last"}));
+  EXPECT_TRUE(exports(final));
+}
+
+TEST_F(Kept, AFileThatIsLostCutShortOrRottenFailsItsOwnEventAndNoOther) {
+  const std::array<std::function<void(const Path&)>, 4> faults{
+      [](const Path& file) { std::filesystem::remove(file); },
+      [](const Path& file) { std::filesystem::resize_file(file, 0); },
+      [](const Path& file) { flip_bit(file, std::filesystem::file_size(file) - 100); },
+      [](const Path& file) { flip_bit(file, 5000); }};
+  // Kept input is the second event's opening, its middle and its tail.
+  for (const bool alone : {true, false}) {
+    std::filesystem::remove_all(folder);
+    last = 0;
+    start(alone);
+    store(0, 50);
+    end_at(50);
+    for (const int from : {100, 200, 300}) {
+      start(alone);
+      read(show, from, from + 40);
+      sweep();
+      if (from < 300) store(from + 50, from + 75);
+    }
+    end_at(350);
+    store(400, 500);
+    end_at(500);
+    ASSERT_EQ(files().size(), 3);
+    EXPECT_THAT(holes({}), IsEmpty());
+    for (const Path& file : files()) {
+      const Bytes whole = contents(file);
+      for (const auto& fault : faults) {
+        fault(file);
+        start(alone);
+        sweep();
+        for (const std::string event : {"", "1", "2", "3"})
+          EXPECT_EQ(holes({.event = event}).empty(), event == "1" || event == "3")
+              << alone << file << &fault - faults.data() << " in event " << event;
+        put(file, whole);
+      }
+    }
+  }
+}
+
+TEST_F(Kept, AFileThatHasLostItsEndIsNotTakenForPublished) {
+  start(true);
+  read(show, 0, 50);
+  sweep();
+  const auto size = std::filesystem::file_size(files().at(0));
+  read(show, 50, 100);
+  sweep();
+  std::filesystem::resize_file(files().at(0), size);
+  start(true);
+  store(0, 50);
+  sweep();
+  EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("is damaged")));
 }
 
 TEST_F(Kept, DamageFailsTheExport) {

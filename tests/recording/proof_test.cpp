@@ -152,6 +152,14 @@ TEST_F(Proof, AnEventsFirstSegmentStandsInForALostNote) {
   EXPECT_EQ(open({.event = "last"}).clips().front().segment, number(100));
 }
 
+TEST_F(Proof, AnExportSaysThatTimesCountFromAMoveToANewFolder) {
+  std::vector<Segment> rest = run(100, 250, number(49));
+  rest[0].joint = Joint::kBeginsArchive;
+  store(rest);
+  EXPECT_THAT(open({.from = "0:03"}).remarks(), Contains(HasSubstr("times count from")));
+  EXPECT_THAT(open().remarks(), Not(Contains(HasSubstr("times count from"))));
+}
+
 TEST_F(Proof, ALostBeginningIsAHoleAndAPrunedOneIsNot) {
   const auto chunks = record_two_events();
   fs::remove(chunks[0]);

@@ -89,7 +89,7 @@ void Courier::take(Reader& in) {
   if (offset != bytes.size()) return;
   std::ranges::copy(in.bytes(in.remaining()), std::back_inserter(bytes));
   if (bytes.size() < size) return;
-  if (store(name, bytes)) received_.push_back(kept_in(data_) / name);
+  if (store(name, bytes)) note_copy(received_.emplace_back(kept_in(data_) / name));
   partial_.erase(name);
 }
 

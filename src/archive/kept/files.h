@@ -9,6 +9,9 @@
 // Its files are chunks (archive_chunk.h) whose records are cuts. Their numbers only count one process's cuts,
 // and all its files have the same salt. A lone origin sets `previous` to the last segment that it had stored
 // when it read the cut, or to 1. With partners that proves nothing about the cut's place, and is 0.
+//
+// Beside each file, one with the extension .held says which cuts have been synced to it. That is written
+// after them and removed before them, so whatever it names and the file lacks has been lost.
 namespace mixcast {
 
 inline Path kept_in(const Path& data) { return data / "input"; }
@@ -19,8 +22,34 @@ Result<std::vector<Path>> list_kept(const Path& data);
 // `continues`: the file goes on from the one visited before it.
 using KeptVisitor = std::function<void(const Path& file, std::span<const Segment> cuts, bool continues)>;
 
-// Visits all that can be read, also while an origin writes and removes files. Then it fails if any is
-// damaged.
-Result<> read_kept(std::span<const Path> files, const KeptVisitor& visit);
+// The first and the last cut of a file.
+struct Held {
+  struct Edge {
+    SegmentId id = 0;
+    SegmentId previous = 0;
+    EventTime born;
+
+    static Edge of(const Segment& cut) { return {cut.id, cut.previous, cut.born}; }
+  };
+
+  Edge first{.born = EventTime::min()};
+  Edge last{.born = EventTime::max()};
+};
+
+// Where the disk refuses it, a later loss only goes unnoticed.
+void note_held(const Path& file, const Held& held);
+// For a file that has come whole from a partner.
+void note_copy(const Path& file);
+void remove_kept(const Path& file);
+
+// A file that is gone, or of which a part cannot be read.
+struct KeptLoss {
+  Path file;
+  Held held;  // As far as that is known.
+  std::string words;
+};
+
+// Visits all that can be read, also while an origin writes and removes files.
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit);
 
 }  // namespace mixcast

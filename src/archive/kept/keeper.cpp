@@ -28,9 +28,12 @@ Keeper::Keeper(Config config, Disk& disk)
       past_{.first = std::numeric_limits<SegmentId>::max()},
       live_{Backlog{config_.alone}},
       next_cut_(1) {
-  list_kept(config_.data)
-      .and_then([&](const auto& files) { return read_kept(files, std::bind_front(&Keeper::adopt, this)); })
-      .or_else(warn);
+  const auto losses = read_kept(config_.data, std::bind_front(&Keeper::adopt, this));
+  if (!losses) warn(losses.error());
+  for (const KeptLoss& loss : losses.value_or(std::vector<KeptLoss>{})) {
+    warn(loss.words);
+    damaged_.insert(loss.file);
+  }
   before_first_ = next_cut_ - 1;
 }
 
@@ -108,7 +111,7 @@ void Keeper::remove_needless() {
     std::erase_if(stretch.files, [&](const File& file) {
       if (file.last_live_cut >= first_held_ || stretch.backlog.needs(file.frames.first, file.frames.last))
         return false;
-      ::unlink(file.path.c_str());
+      if (!damaged_.contains(file.path)) remove_kept(file.path);
       return true;
     });
   };
@@ -154,6 +157,7 @@ Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
   const bool is_new =
       files.empty() || files.back().next != cuts.front().id || files.back().bytes >= kFileBytes;
   File file = is_new ? File{chunk_path(folder, cuts.front().id, salt_), frames} : files.back();
+  if (is_new) file.first = Held::Edge::of(cuts.front());
   if (is_new) ::mkdir(folder.c_str(), 0755);
 
   const Fd fd{::open(file.path.c_str(), O_WRONLY | O_CLOEXEC | (is_new ? O_CREAT : 0), 0644)};
@@ -165,6 +169,7 @@ Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
     is_new ? void(::unlink(file.path.c_str())) : void(files.back().next = 0);
     return failed;
   }
+  note_held(file.path, {file.first, Held::Edge::of(cuts.back())});
   file.frames.last = frames.last;
   file.last_born = cuts.back().born;
   file.bytes += records.size();
@@ -191,7 +196,7 @@ bool Keeper::make_room(std::size_t bytes) {
       retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data, bytes);
   if (oldest != nullptr &&
       (gives_way || kept - oldest->front().bytes > retention.keep_bytes.value_or(UINT64_MAX))) {
-    ::unlink(oldest->front().path.c_str());
+    remove_kept(oldest->front().path);
     oldest->pop_front();
   }
   const bool enough = has_room();

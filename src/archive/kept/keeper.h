@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/disk.h"
 #include "archive/high_water.h"
@@ -68,6 +69,7 @@ class Keeper {
     std::size_t bytes = 0;
     SegmentId next = 0;  // The cut that may be appended, if any.
     SegmentId last_live_cut = 0;
+    Held::Edge first;
   };
   struct Stretch {
     Backlog backlog;
@@ -86,6 +88,7 @@ class Keeper {
   Duration offset_{};
   StoredFrames stored_;
   std::deque<Stretch> found_;
+  std::set<Path> damaged_;  // Nobody can tell whether all of such a file has been published.
   Past past_;
   Stretch live_;  // Its births are by the host's clock.
   std::deque<std::pair<Segment, Frames>> unwritten_;
