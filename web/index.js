@@ -9,6 +9,7 @@ import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
+const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
 
 const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
@@ -19,6 +20,7 @@ const linkSecret = ticket ? keptLinkSecret() : undefined;
 let route = null;
 let hls = null; // Its player, while that is on the screen. The route goes on beside it.
 let endedAt = null; // When the end was last heard of.
+let playedOutAt = -Infinity; // When a viewer last told of it.
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
 function sharesByDefault() {
@@ -84,7 +86,10 @@ function end() {
 }
 
 function handleStatus(status) {
-  if (status.state === "ended") return end();
+  if (status.state === "ended") {
+    playedOutAt = performance.now();
+    return end();
+  }
   if (status.state === "live") {
     endedAt = null;
     stopHls();
@@ -103,7 +108,7 @@ function handleEvent(event) {
   screen.describe(event);
   if (event.ended) return end();
   if (["open", "full"].includes(event.tunnel) && performance.now() - endedAt > FRESH_ANSWER_MS) endedAt = null;
-  if (!route && canRun()) join();
+  if (!route && canRun() && performance.now() - playedOutAt > LAST_VIDEO_MS) join();
   route?.setSiteTunnel(event.tunnel === "open" ? new URL(".", location).href : null);
   if (canRun() || hls || endedAt !== null) return;
   if (hlsSites().length > 0) startHls();

@@ -14,6 +14,7 @@ export class Screen {
   #story = new Story();
   #status;
   #figuresAt = 0;
+  #ending;
 
   constructor(openVideo) {
     this.player = new LivePlayer(byId("screen"), openVideo, { keysFrom: document });
@@ -34,6 +35,12 @@ export class Screen {
 
   // Call ten times a second.
   update(status) {
+    clearTimeout(this.#ending);
+    // The player may hold a reserve, so the curtain waits for its last picture.
+    if (status.state === "ended" && this.state === "live" && this.player.showing) {
+      this.#ending = setTimeout(() => this.update(status), 100);
+      return;
+    }
     this.#status = status;
     // A player takes a while to open, so it does that while the first keyframe is on its way.
     if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();

@@ -96,7 +96,7 @@ struct WatchPage::Site {
   void note(const News& news) {
     event["viewers"] = news.viewers;
     event["starts_at"] = news.on_air ? "" : starts_at;  // An event may begin early.
-    event["tunnel"] = news.ended ? "closed" : news.tunnels_full ? "full" : "open";
+    event["tunnel"] = news.ended || news.closing ? "closed" : news.tunnels_full ? "full" : "open";
     event["ended"] = news.ended;
   }
 

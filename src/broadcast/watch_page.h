@@ -28,6 +28,7 @@ class WatchPage {
     std::int64_t viewers = 0;
     bool on_air = false;
     bool tunnels_full = false;
+    bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
     bool ended = false;
   };
 

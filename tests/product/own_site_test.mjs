@@ -105,4 +105,8 @@ test("the component plays in an HTTPS site without UDP, with a ticket, and only 
     await says(first, "output", /live/);
     await first.$eval("mixcast-player", (player) => player.remove());
     await says(second, "output", /live/);
+
+    await second.$eval("mixcast-player", (player) => document.body.append(player));
+    await until("it plays in its new place", async () => (await pictureAge(second.frames().at(-1))) !== null);
+    assert.ok(await second.$eval("mixcast-player", (player) => player.muted));
   }));

@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { chooseFewerGlitches, hasWasm, openPage, pictureAge, says, untilHeard } from "./browser.mjs";
-import { knownIssue, Show, sleep, until } from "./harness.mjs";
+import { getJson, knownIssue, Show, sleep, until } from "./harness.mjs";
 import { recordPictures, smallStampedSource } from "./probe.mjs";
 
 const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
@@ -91,6 +91,25 @@ story("a joiner's page plays a stream whose keyframes are not IDR frames", async
   const page = await openPage(show, show.page);
   await says(page, "#badge", /Live|No player/);
   await knownIssue(async () => assert.equal(await page.textContent("#badge"), "Live"));
+});
+
+story("the page shows the last pictures, and never takes the end back", async (show) => {
+  const origin = await broadcast(show);
+  const page = await openPage(show, show.page);
+  await moves(page);
+  await chooseFewerGlitches(page);
+  await until("it has its reserve", async () => (await pictureAge(page)) > 1500);
+  await show.endEvent();
+  await says(page, "#badge", /Ended/);
+  assert.equal(await pictureAge(page), null);
+  assert.equal((await getJson(new URL(`${show.link.slice(-64)}/event.json`, show.page))).tunnel, "closed");
+  await page.evaluate(() => {
+    window.states = new Set();
+    new MutationObserver(() => window.states.add(document.body.dataset.state)).observe(document.body, { attributes: true });
+  });
+  await origin.exited;
+  await sleep(6000);
+  assert.deepEqual(await page.evaluate(() => [...window.states].filter((state) => state !== "ended")), []);
 });
 
 story("a page that was opened after the rehearsal plays the final", async (show) => {

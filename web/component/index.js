@@ -49,6 +49,7 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   disconnectedCallback() {
     removeEventListener("message", this.#hear);
+    this.#link = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
     this.#load();
   }
 
