@@ -12,6 +12,7 @@ set(patterns base coding crypto schedule wire link ticket tracker mesh safety br
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 add_executable(viewer.wasm ${sources}
+  ${root}/src/media/latest_tables.cpp ${root}/src/media/program.cpp
   ${root}/src/watch/feed.cpp ${root}/src/watch/progress.cpp ${root}/src/watch/showing.cpp)
 
 # The system's LEMON is configured for threads.
