@@ -9,11 +9,13 @@ namespace {
 constexpr Duration kPatience = 1s;  // Also what bounds the queue.
 constexpr Duration kRetry = 4ms;    // The kernel can signal some room, but not enough room.
 constexpr int kPipeBytes = 256 << 10;
+// Later than the viewer itself would speak, since that knows the reason.
+constexpr Duration kLongestSilence = 3800ms;
 
 }  // namespace
 
-Playout::Playout(std::optional<Outlet> outlet, EventLog& events)
-    : outlet_(std::move(outlet)), events_(events) {
+Playout::Playout(std::optional<Outlet> outlet, EventLog& events, Instant silent_since)
+    : outlet_(std::move(outlet)), events_(events), spoke_(silent_since) {
   if (!outlet_) return;
   fcntl(outlet_->fd(), F_SETPIPE_SZ, kPipeBytes);
   pipe_bytes_ = std::max(0, fcntl(outlet_->fd(), F_GETPIPE_SZ));
@@ -21,7 +23,7 @@ Playout::Playout(std::optional<Outlet> outlet, EventLog& events)
 
 void Playout::add(Instant now, Played played) {
   // If the first keyframe was dropped here, the viewer takes itself for playing, and says nothing.
-  if (!started_ && now >= retry_at_) events_.add(RetryLater{kPatience, "waiting for a keyframe"});
+  if (!started_ && now >= retry_at_) add(now, RetryLater{kPatience, "waiting for a keyframe"});
   if (now >= retry_at_ || retry_at_ == kNever) retry_at_ = now + kPatience / 2;
   played.latest = std::min(played.latest, now + kPatience);
   queue_.emplace_back(std::move(played));
@@ -29,19 +31,29 @@ void Playout::add(Instant now, Played played) {
 
 void Playout::add(const Skipped& skipped) { queue_.emplace_back(skipped); }
 
+void Playout::add(Instant now, const RetryLater& retry) {
+  events_.add(retry);
+  spoke_ = now;
+}
+
+void Playout::break_silence(Instant now) {
+  if (now - spoke_ < kLongestSilence) return;
+  add(now, RetryLater{kPatience, idle() ? "waiting for video" : "waiting for the player to read"});
+}
+
 Result<> Playout::advance() {
   Result<> result = flush();
   for (; result && !queue_.empty(); queue_.pop_front()) {
     const auto* played = std::get_if<Played>(&queue_.front());
     if (played == nullptr) {
-      events_.add(std::get<Skipped>(queue_.front()));
+      skip(std::get<Skipped>(queue_.front()));
       continue;
     }
     const Segment& segment = played->segment;
     const bool room = has_room(segment.size);
     // The clock is read last, since the process may have been paused at any point.
     if ((!started_ && !segment.keyframe) || host_now() > played->latest) {
-      events_.add(Skipped{segment.id, segment.id});
+      skip({segment.id, segment.id});
       ++dropped_;
     } else if (room) {
       result = play(*played);
@@ -74,10 +86,16 @@ bool Playout::has_room(std::size_t size) const {
 
 Result<> Playout::play(const Played& played) {
   started_ = true;
+  spoke_ = host_now();
   events_.add(played);
   events_.flush();  // The line announces the bytes.
   if (outlet_) outlet_->queue(played.segment.media);
   return flush();
+}
+
+void Playout::skip(const Skipped& skipped) {
+  events_.add(skipped);
+  if (started_) spoke_ = host_now();
 }
 
 Result<> Playout::flush() {

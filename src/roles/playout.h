@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "os/outlet.h"
+#include "os/system.h"
 #include "roles/event_log.h"
 
 namespace mixcast {
@@ -16,10 +17,14 @@ namespace mixcast {
 class Playout {
  public:
   // Without an outlet, segments are only reported.
-  Playout(std::optional<Outlet> outlet, EventLog& events);
+  Playout(std::optional<Outlet> outlet, EventLog& events, Instant silent_since = host_now());
 
   void add(Instant now, Played played);
   void add(const Skipped& skipped);
+  void add(Instant now, const RetryLater& retry);
+  // Promise 4 is about what is reported, and only here is that known. So whatever keeps the viewer's own
+  // words from coming, or from counting, this speaks before 4 s are over.
+  void break_silence(Instant now);
   // Writes or skips what it can. It fails once the player has gone.
   Result<> advance();
   // Before exit: completes the segment that it began, if the player will have it.
@@ -36,6 +41,7 @@ class Playout {
  private:
   [[nodiscard]] bool has_room(std::size_t size) const;
   Result<> play(const Played& played);
+  void skip(const Skipped& skipped);
   Result<> flush();
 
   std::optional<Outlet> outlet_;
@@ -45,6 +51,7 @@ class Playout {
   std::uint64_t dropped_ = 0;
   bool started_ = false;
   Instant retry_at_ = kNever;
+  Instant spoke_;
 };
 
 }  // namespace mixcast

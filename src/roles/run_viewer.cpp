@@ -36,7 +36,7 @@ class ViewerHost {
         gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : viewer_, real_crypto(), most_channels(config),
                  fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),
-        playout_(std::move(output), events) {}
+        playout_(std::move(output), events, host_now() - config.startup) {}
 
   Result<> run() {
     while (!viewer_.finished() || (!playout_.idle() && !stop_requested())) turn();
@@ -58,6 +58,7 @@ class ViewerHost {
       outcome_ = fail("--output: {}", advanced.error());
       loop_.stop();
     }
+    playout_.break_silence(host_now());
     if (ticker_.take(host_now())) {
       tend_mapping();
       report_stats();
@@ -71,7 +72,7 @@ class ViewerHost {
     if (options_.on_verified && held != nullptr && held->body())
       options_.on_verified(*held->body(), viewer_.trackers().wallet().secrets());
   }
-  void handle(const RetryLater& event) { events_.add(event); }
+  void handle(const RetryLater& event) { playout_.add(host_now(), event); }
   void handle(Played event) { playout_.add(host_now(), std::move(event)); }
   void handle(const Skipped& event) { playout_.add(event); }
   void handle(const Ended& /*event*/) { loop_.stop(); }

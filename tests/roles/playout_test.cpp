@@ -65,6 +65,21 @@ TEST_F(Playing, WhileItWaitsForThatKeyframeItSaysSo) {
   EXPECT_THAT(lines(), ::testing::HasSubstr("retry_later"));
 }
 
+TEST_F(Playing, ItSpeaksWithinFourSecondsIfTheViewerDoesNot) {
+  offer(1, 188);
+  playout->break_silence(host_now());
+  EXPECT_EQ(lines(), played_line(1, 188));
+  playout->break_silence(host_now() + 3900ms);
+  EXPECT_THAT(lines(), ::testing::HasSubstr("retry_later"));
+}
+
+TEST_F(Playing, SkippingIsNoWordBeforeTheFirstPicture) {
+  playout.emplace(std::nullopt, events, host_now() - 3900ms);
+  offer(1, 188, 1us);
+  playout->break_silence(host_now());
+  EXPECT_THAT(lines(), ::testing::HasSubstr("retry_later"));
+}
+
 TEST_F(Playing, AStuckPlayerIsNeverLeftWithHalfASegment) {
   // Just over half a page is the size that wastes most of a pipe.
   for (const std::size_t size : {std::size_t{2'068}, std::size_t{6'204}, kMaxSegmentBytes}) {
