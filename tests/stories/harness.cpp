@@ -1,5 +1,7 @@
 #include "tests/stories/harness.h"
 
+#include <fstream>
+
 namespace mixcast::lab {
 namespace {
 
@@ -75,6 +77,24 @@ const Json& Mesh::report() {
     report_ = make_report(record, sum_up(record));
   }
   return report_;
+}
+
+Traces::Traces(int viewers) {
+  std::string folder = testing::TempDir() + "mixcast-traces-XXXXXX";
+  MIXCAST_CHECK(mkdtemp(folder.data()) != nullptr);
+  options_.out = folder;
+  for (int viewer = 0; viewer < viewers; ++viewer)
+    options_.traced.push_back(first_viewer(Scenario{}) + viewer);
+}
+
+std::vector<Duration> Traces::times(int viewer, std::string_view what) const {
+  std::vector<Duration> times;
+  std::ifstream file{options_.trace_file(options_.traced.at(viewer))};
+  for (std::string line; std::getline(file, line);) {
+    if (line.find(fmt::format(R"("what":"{}")", what)) != std::string::npos)
+      times.push_back(from_ms(Json::parse(line).at("t_ms").get<double>()));
+  }
+  return times;
 }
 
 }  // namespace mixcast::lab

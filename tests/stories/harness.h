@@ -52,4 +52,19 @@ class Mesh {
   Json report_;
 };
 
+// Every viewer's decisions. Read them once the Mesh is gone.
+class Traces {
+ public:
+  explicit Traces(int viewers);
+  Traces(const Traces&) = delete;
+  ~Traces() { std::filesystem::remove_all(options_.out); }
+
+  [[nodiscard]] const Options& options() const { return options_; }
+  // When the viewer made this decision, each time that it did.
+  [[nodiscard]] std::vector<Duration> times(int viewer, std::string_view what) const;
+
+ private:
+  Options options_;
+};
+
 }  // namespace mixcast::lab

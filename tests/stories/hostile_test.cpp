@@ -71,21 +71,36 @@ INSTANTIATE_TEST_SUITE_P(Hostile, Deceit,
                                          "false_witness"),
                          name_of);
 
+// The alarm stands still until the poison has found enough victims, so when it spreads is chance.
 TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
+  constexpr int kHonest = 40;
   const std::string toml = invasion("early_polluter", 0.1);
-  Mesh mesh({.viewers = 40, .toml = toml});
-  const auto poisoned = [&] {
-    std::uint64_t sum = 0;
-    for (int viewer = 0; viewer < 40; ++viewer) sum += mesh.stats(viewer).poisoned;
-    return sum;
-  };
-  mesh.run_for(15s);
-  const std::uint64_t at_first = poisoned();
+  const Traces traces{kHonest};
+  std::array<std::uint64_t, kHonest> poisoned{};
+  std::array<Duration, kHonest> last_poisoned{};
+  {
+    Mesh mesh({.viewers = kHonest, .toml = toml, .options = traces.options()});
+    mesh.run_for(5s);
+    for (Duration now = 5s + 100ms; now <= 35s; now += 100ms) {
+      mesh.run_for(100ms);
+      for (int viewer = 0; viewer < kHonest; ++viewer) {
+        const std::uint64_t count = mesh.stats(viewer).poisoned;
+        if (std::exchange(poisoned[viewer], count) != count) last_poisoned[viewer] = now;
+      }
+    }
+  }
 
-  mesh.run_for(20s);
-
-  EXPECT_GT(at_first, 0U);
-  EXPECT_EQ(poisoned(), at_first);
+  std::vector<Duration> alarms;
+  for (int viewer = 0; viewer < kHonest; ++viewer) {
+    const std::vector<Duration> raised = traces.times(viewer, "alarm.raised");
+    if (!raised.empty()) alarms.push_back(raised[0]);
+    EXPECT_LE(to_ms(last_poisoned[viewer]), raised.empty() ? 0 : to_ms(raised[0] + 1s)) << viewer;
+  }
+  EXPECT_GT(std::ranges::max(poisoned), 0U);
+  std::ranges::sort(alarms);
+  if (alarms.size() <= kHonest * 2 / 3) return;
+  ASSERT_EQ(alarms.size(), kHonest);
+  EXPECT_LE(to_ms(alarms.back() - alarms[kHonest * 2 / 3]), 3000);
 }
 
 TEST(Hostile, TheOriginReplacesReceiversThatPassNothingOn) {

@@ -20,11 +20,22 @@ TEST(Start, DoesNotDependOnTheNextKeyframe) {
   EXPECT_LE(mesh.figure("start_p50_ms"), 1500);
 }
 
+// A joiner holds its first picture as soon as at a short delay, and from then on is never told to retry.
 TEST(Start, WaitingForTheLongestDelayBreaksNoPromiseAndCostsNoRetry) {
-  Mesh mesh(joiners_at(kMaxDelay));
+  MeshSetup setup = joiners_at(kMaxDelay);
+  const Traces traces{setup.viewers};
+  setup.options = traces.options();
+  setup.options.delay = kMaxDelay;
 
-  EXPECT_TRUE(mesh.kept_promises());
-  EXPECT_LE(mesh.figure("retry_later_share"), Mesh(joiners_at(1800ms)).figure("retry_later_share"));
+  EXPECT_TRUE(Mesh{setup}.kept_promises());
+  std::vector<Duration> waits;
+  for (int viewer = 0; viewer < setup.viewers; ++viewer) {
+    const Duration ready = traces.times(viewer, "play.began").at(0);
+    waits.push_back(ready - traces.times(viewer, "host.began").at(0));
+    for (const Duration retry : traces.times(viewer, "play.put_off")) EXPECT_TRUE(retry < ready) << viewer;
+  }
+  std::ranges::sort(waits);
+  EXPECT_LE(to_ms(waits[waits.size() / 2]), 1500);
 }
 
 // They cannot reach each other, and each host takes only eight links from their address.
