@@ -88,6 +88,13 @@ TEST_F(Audited, LeavingDoesNotWipeTheSlate) {
   EXPECT_EQ(reported_, 700ms);
 }
 
+TEST_F(Audited, NorDoesComingBackOnANewLink) {
+  verdict_ = {.overdrawn = true};
+  run_for(100ms);
+  neighbor_.id = {2, 2};
+  EXPECT_TRUE(books_.record(neighbor_).verdict.value_or(tracking::Verdict{}).overdrawn);
+}
+
 TEST_F(Audited, AGluttonKeepsOnlyTheLaneThatItNamesUsFor) {
   catch_a_taker();
   verdict_ = {.overdrawn = true, .lanes = 0b1};

@@ -61,6 +61,7 @@ void Books::handle_verdicts(Instant now, const Verdicts& verdicts) {
     if (record.neighbor != sent.listed[i] || sent.at < record.asked) continue;
     record.verdict = sent.at == record.asked ? merged(*record.verdict, verdicts.peers[i]) : verdicts.peers[i];
     record.asked = sent.at;
+    remember(record);
     if (const auto port = verdicts.peers[i].port; port != 0 && port != record.ports[0])
       record.ports = {port, record.ports[0]};
   }
@@ -91,7 +92,18 @@ Books::Record& Books::open(const Neighbor& neighbor) {
   Record& record = records_[neighbor.id.link];
   if (record.neighbor == neighbor.id && record.peer == neighbor.peer) return record;
   close(record);
-  return record = {neighbor.id, neighbor.peer};
+  record = {neighbor.id, neighbor.peer};
+  const auto known = std::ranges::find(overdrawn_, neighbor.peer, &Overdrawn::peer);
+  if (known != overdrawn_.end()) record.verdict = known->verdict;
+  return record;
+}
+
+void Books::remember(const Record& record) {
+  std::erase_if(overdrawn_, [&](const Overdrawn& each) { return each.peer == record.peer; });
+  if (!record.verdict->overdrawn) return;
+  if (overdrawn_.size() == records_.size()) overdrawn_.erase(overdrawn_.begin());
+  overdrawn_.push_back({record.peer, *record.verdict});
+  overdrawn_.back().verdict.lanes = 0;  // Those end with the link.
 }
 
 void Books::close(Record& record) {

@@ -47,7 +47,12 @@ class Books {
     std::vector<NeighborId> listed;
     bool answered = false;
   };
+  struct Overdrawn {
+    PeerId peer{};
+    tracking::Verdict verdict;
+  };
 
+  void remember(const Record& record);
   void begin_round(Instant now, std::span<const Neighbor* const> neighbors);
   static bool list(Instant now, Record& record, tracking::Statement& statement, Sent& sent);
   Record& open(const Neighbor& neighbor);
@@ -56,6 +61,8 @@ class Books {
 
   std::vector<Record> records_;  // By link.
   std::vector<Record> closed_;   // Of links that have ended: leaving must not wipe the slate.
+  // Nor must coming back, or a taker would get a first helping on each new link. The oldest is first.
+  std::vector<Overdrawn> overdrawn_;
   std::array<Sent, 8> sent_;
   tracking::Sources named_;
   tracking::Verdict own_;
