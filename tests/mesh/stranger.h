@@ -24,8 +24,8 @@ class Stranger {
   // As `ours` knows it.
   [[nodiscard]] const Neighbor& neighbor() const { return *ours_.find(theirs_.self()); }
   // Moves our receive clock on.
-  void send_keepalive(Instant now, bool lost = false) {
-    const Writer empty = Neighborhood::begin(now, buffer_);
+  void send_keepalive(Instant now, bool lost = false, Duration held_up = {}) {
+    const Writer empty = Neighborhood::begin(now - held_up, buffer_);
     const Transmit sent = theirs_.finish(now, *theirs_.all().at(0), buffer_, empty);
     if (!lost) deliver(now, sent, there_, ours_);
   }

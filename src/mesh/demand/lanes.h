@@ -63,6 +63,8 @@ class Lanes {
   void order(Instant now, const Neighbor& supplier, wire::Lane lane, const Situation& situation);
 
   void keep_sealing(Instant now, wire::Lane lane, bool wanted);
+  [[nodiscard]] SegmentId believed(SegmentId from) const;
+  void recall_from_future(Instant now, wire::Lane lane);
 
   Neighborhood& neighbors_;
   const Store& store_;

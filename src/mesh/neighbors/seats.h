@@ -37,6 +37,7 @@ class Seats {
   [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);
   // For a neighbor whose packets have come, or may come. It does nothing for one that has never had a seat.
   // One whose seat has lapsed gets it back even if none is free, since its packets count whatever we do.
+  // That takes a path that holds packets back for longer than tuning::kLongestHiccup, or a hostile host.
   void extend(NeighborId neighbor, Instant until);
   // The link is gone. Its seat stays taken for as long as it would have.
   void vacate(Instant now, NeighborId neighbor);
