@@ -96,7 +96,8 @@ bool Chain::end_is_in_doubt(const Evidence& evidence) const {
 std::set<SegmentId> Chain::ends(const Notes& notes) const {
   std::set<SegmentId> ends = notes.ends;
   for (const Link& link : links_) {
-    if (link.joint == Joint::kBeginsEvent && link.previous != 0) ends.insert(link.previous);
+    const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;
+    if (follows_end && link.previous != 0) ends.insert(link.previous);
   }
   return ends;
 }

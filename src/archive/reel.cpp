@@ -298,7 +298,7 @@ bool Reel::lay(const Shot& shot) {
   // What its origin had published itself, or has gone on from, is before it for certain. In an archive that
   // does not record splices, a run that began at a keyframe may only have heard of the segment that it names.
   const bool exact = shot.joint == Joint::kExact || (first.position == 0 && !first.clip.keyframe);
-  const bool goes_on = exact || shot.joint == Joint::kLoose;
+  const bool goes_on = exact || shot.joint == Joint::kLoose || shot.joint == Joint::kFollowsEnd;
   const auto settled = std::ranges::find_if(std::views::reverse(parts_), [&](const Part& part) {
     return part.shot->term == shot.term || (goes_on && part.clip.segment == shot.previous) ||
            born_of(part) < born_of(first) - 2 * kMostSkew;

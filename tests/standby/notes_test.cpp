@@ -1,5 +1,6 @@
 // Ends, floors and refused reads between partners, on the simulator's stage.
 
+#include "archive/chain.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
@@ -28,6 +29,21 @@ TEST(Notes, AnEndReachesAPartnerThatWasAway) {
   show.run_for(3s);
   EXPECT_THAT(show.machine(kB).disk.notes.ends, ElementsAre(last));
   EXPECT_EQ(show.machine(kA).server->partnership().member().copier().partners_last_end(0), last);
+}
+
+TEST(Notes, TheNextEventsFirstSegmentTellsOfAnEndToo) {
+  Show show;
+  show.open();
+  for (const Host host : {kB, kA}) show.kill(host);
+  Disk& disk = show.machine(kA).disk;
+  const SegmentId last = newest_on(disk);
+  disk.notes.ends.insert(last);
+  show.run_for(5s);
+  for (const Host host : {kA, kB}) show.start(host);
+  show.run_for(10s);
+  Chain chain;
+  for (const auto& [id, segment] : show.machine(kB).disk.segments) chain.add(segment);
+  EXPECT_THAT(chain.ends({}), ElementsAre(last));
 }
 
 TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
