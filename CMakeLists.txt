@@ -12,7 +12,11 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
+# Finds memory errors and undefined behavior. Off, since it is slow enough to break promises on a busy machine
+# (journal/true-lab.md). `make sanitize` turns it on: run that before a release. The gain was not measured.
 option(MIXCAST_SANITIZE "Build with AddressSanitizer and UBSan" OFF)
+# Finds inputs that break a parser: one forged an archive's record in 19 minutes (journal/archive.md). Off, since it is
+# slow and needs clang. `make fuzz` turns it on: run that after changing a parser.
 option(MIXCAST_FUZZ "Build for libFuzzer, with the sanitizers; needs clang 16 or later" OFF)
 if(MIXCAST_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

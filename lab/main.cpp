@@ -40,9 +40,14 @@ CLI::App& add_mode(CLI::App& app, const char* name, const char* description, Arg
           fmt::format("One playback delay for all. By default each viewer chooses; a rival strategy takes {}",
                       kMaxDelay / 1ms))
       ->check(CLI::Range(std::int64_t{1}, std::int64_t{kMaxDelay / 1ms}));
+  // The rivals gain nothing, and so are off. Turn one on only to compare. Simulated on the finals, `greedy`
+  // and `unmixed` tie with mixcast, at a decode p99 of 338 and 336 ms against 337 (journal/ablations.md).
+  // `gates`, `blind`, `whole` and `pull` had 583, 924, 1,872 and 1,880 against 370 (journal/strategies.md).
   mode.add_option("--strategy", arguments.options.strategy, "How viewers get their packets")
       ->check(CLI::IsMember({"mixcast", "greedy", "unmixed", "gates", "whole", "pull", "blind"}))
       ->capture_default_str();
+  // Off, since a trace is large. Turn it on for the hosts that broke a promise, to find the cause, as in
+  // journal/lost-time.md. There is no gain to measure.
   mode.add_option("--trace", arguments.options.traced,
                   "N,N...: writes these hosts' decisions to trace-N.jsonl; 0 is the origin")
       ->delimiter(',');
@@ -57,11 +62,22 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
   const auto switch_off = [](const std::string& name) {
     rules_off.set(std::ranges::find(kRuleNames, name) - kRuleNames.begin());
   };
+  // Off, since each rule earns its place. Name one only to measure it again. Without it, simulated:
+  // - standbys: the finals' decode p99 is 5 ms lower, but a flash crowd's 60 higher (journal/placement.md).
+  // - headroom: that of homes is 871 ms, not 810 (journal/surplus.md).
+  // - early_repair: that of the finals is 342 ms, not 331 to 334 (journal/surplus.md).
+  // - pausing: 34 of 101 hard events broke, not 21 (journal/narrow-downlinks.md).
+  // - rescue: 84 runs of 90 hard events lost over 2.5 s, not 59 (journal/one-way.md).
+  // - seeding: 55 of 80 runs in which roots fail together broke, not 35 (journal/lost-time.md).
+  // - ledger: 30 viewers' decode p99 is 285 ms, not 290, but with accomplices nobody plays
+  //   (journal/hearsay.md).
   sim.add_option("--without", "Switches these rules of the mesh off")
       ->delimiter(',')
       ->expected(1, kRuleNames.size())
       ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
       ->each(switch_off);
+  // Replaces the usual 5%. On the finals 10% took 3 ms more off the decode p99, for 4.4 points of overhead,
+  // so it is not used. Give it only to measure that again (simulated: docs/spares.md, journal/surplus.md).
   sim.add_option_function<double>(
          "--spares", [](double percent) { spare_share = percent / 100; },
          "The percentage of packets that the origin adds as spares while it is hedging")
@@ -126,6 +142,9 @@ CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
   command.add_option("--count", options.count, "How many; a single one is told in full")
       ->check(CLI::PositiveNumber);
   command.add_option("--jobs", options.jobs, "How many at once")->check(CLI::Range(1, 256));
+  // Finds what milder schedules miss: at first, 47 of 300 broke. Off, so that the seeds that the journal
+  // quotes keep their faults. Turn it on after any change to the standby
+  // (journal/bugs/lenient-failover-checker.md).
   command.add_flag("--harsh", options.harsh, "Also disks that hang, and inputs that are up to 7 s late");
   return command;
 }

@@ -47,6 +47,8 @@ function keptLinkSecret() {
 
 function openPeer(relay) {
   const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
+  // The link's `events` logs each segment. Off, since only tests and benchmarks read that. There is no gain to measure,
+  // and no journal entry.
   return new Peer(link, { maxUploadKbps: uploadLimit(relay), relay, linkSecret, waitingSince, logEvents: link.options.has("events") });
 }
 

@@ -93,6 +93,9 @@ void add_page_flags(CLI::App& command, WatchPageOptions& page) {
       .add_option("--web-url", page.url,
                   "The page's address for the link, if a proxy or another web host serves it")
       ->type_name("URL");
+  // Serves more browsers without UDP than the few that a third of the origin's uplink can. Off, since it
+  // needs a relay. Turn it on for an audience in offices or schools. The gain was not measured
+  // (journal/fans.md, "Without UDP").
   command
       .add_option("--fallback", page.fallbacks,
                   "A relay's --web, as a URL, for browsers that UDP cannot reach; repeat it for each")
@@ -134,6 +137,9 @@ void add_broadcast_command(CLI::App& app) {
       ->type_name("SECRET");
   add_address(command, "--control", options.control, "Where the control room is served");
   add_page_flags(command, options.page);
+  // Real browsers got their first picture in 1.1 to 1.6 s, where they had taken 3.4 to 4. Off, since it needs
+  // a relay and a CDN, which carried about 3% of the bytes, and they play 1.15 s behind, not 0.7 to 0.9. Turn
+  // it on if many watch by phone or on lossy lines (journal/safety-net.md).
   command
       .add_option("--safety-net", options.page.safety_net,
                   "A relay's --web, or a CDN in front of it: browsers start from there, "
@@ -146,6 +152,8 @@ void add_broadcast_command(CLI::App& app) {
         flags->caps_net = true;
       },
       "The most that all browsers together take from it");
+  // Lets a script wait for the end. Off, since only a running server can tell a late fan that the event is
+  // over. Turn it on when a script starts the next show. There is no gain to measure (journal/fans.md).
   command.add_flag("--exit-at-end", options.exit_at_end,
                    "Do not stay to tell latecomers that the event has ended");
   command

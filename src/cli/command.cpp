@@ -28,6 +28,9 @@ void add_relays(CLI::App& command, std::vector<Address>& relays) {
       relays.push_back(*relay);
     }
   };
+  // In a starved event, 24 real viewers played smoothly within 6 s of a named relay's start. Off, since a
+  // relay earns its lanes by itself, and a named one is believed unchecked. Turn it on for a relay of your
+  // own, above all for the safety net's (journal/relay.md).
   command
       .add_option_function<std::vector<std::string>>(
           "--relay", parse, "A relay of yours, to be served before any viewer; repeat it for each")
@@ -79,6 +82,9 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
   CLI::Option* uplink = add_kbps(
       command, "--upload-kbps", [&](Rate rate) { config.uplink = rate; },
       "This host's uplink, counting whole IP packets");
+  // Puts viewers in step, so that nobody hears of a goal before seeing it. Off, since viewers on good lines
+  // play much sooner by themselves: at a median of 551 ms on the finals (simulated). Turn it on where people
+  // watch side by side, at 3000 or more (journal/playout.md).
   command
       .add_option_function<int>(
           "--delay-ms", [&](int ms) { config.event.delay = ms * 1ms; },
@@ -87,12 +93,16 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
                       kMaxDelay / 1ms))
       ->type_name("N")
       ->transform(decimal(1, kMaxDelay / 1ms));
+  // Bounds the archive's size. Off, since a recording cannot be replaced. Turn it on for a channel that never
+  // ends. There is no gain to measure (journal/archive.md, "What may be deleted").
   command
       .add_option_function<std::uint64_t>(
           "--keep-mb", [&](std::uint64_t mb) { options.retention.keep_bytes = mb * 1'000'000; },
           "Keep the newest N MB of the recording, and delete what is older; by default all is kept")
       ->type_name("N")
       ->transform(decimal(1, 1e9));
+  // Keeps the show on air when the disk fills. Off, since it deletes what cannot be replaced. Turn it on if
+  // the live show matters more than its recording. The gain was not measured (journal/archive.md).
   command.add_flag("--oldest-gives-way", options.retention.oldest_gives_way,
                    "When the disk fills, delete the oldest recording instead of stopping");
   add_relays(command, config.relays);
@@ -100,6 +110,9 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
 }
 
 void add_least_delay(CLI::App& command, Duration& least) {
+  // Rides out longer hiccups. Off, since the viewer already follows its own line, and each millisecond here
+  // is one further behind live. Turn it on where a smooth picture matters most. The gain was not measured
+  // (journal/player.md, "Fewer glitches").
   command
       .add_option_function<int>(
           "--min-delay-ms", [&](int ms) { least = ms * 1ms; },
@@ -141,6 +154,9 @@ CLI::Option* add_events(CLI::App& command, Path& events) {
 }
 
 void add_port_mapping(CLI::App& command, bool& wanted) {
+  // A mapped port lets strangers reach a host behind a home's router. It is on for `broadcast` and `watch`.
+  // It is off for `origin` and `view`, which by the contract open no other port, and for `relay`, which runs
+  // on a server. Turn it on to run those at home. The gain was not measured (journal/verdict.md).
   const bool usual = wanted;
   command.add_flag_function(
       usual ? "--no-port-mapping" : "--port-mapping",

@@ -113,6 +113,8 @@ Result<> check_is_archive(const Path& folder) {
 }
 
 void add_holes_flag(CLI::App& command, ArchiveFlags& flags) {
+  // Lets a script go on with a recording that has holes. Off, so that success means that nothing is missing.
+  // Give it once no partner or backup has the rest. There is no gain to measure (journal/one-archive.md).
   command.add_flag("--accept-holes", flags.accept_holes, "Succeed even if published segments are missing");
 }
 

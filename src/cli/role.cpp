@@ -91,8 +91,14 @@ std::optional<std::string> config_file_in(const std::vector<std::string>& words)
 
 void make_role(CLI::App& command, Role role) {
   const auto flags = std::make_shared<RoleFlags>();
+  // Shows the health to a monitor. Off, since it opens a port without a password, and starts a thread. Turn
+  // it on for any server. There is no gain to measure (journal/verdict.md; journal/player.md has the cost).
   add_address(command, "--metrics", flags->metrics, "Serve /metrics and /healthz here, over HTTP");
+  // Off, since people read plain lines more easily. Turn it on for a log collector. There is no gain to
+  // measure, and no journal entry.
   command.add_flag("--log-json", flags->log_json, "Log one JSON object a line");
+  // Shows why the mesh did what it did. Off, since it writes up to 128 MB, with neighbors' addresses. Turn it
+  // on to find a fault's cause, as in journal/shed-with-room.md. Neither gain nor cost was measured.
   command.add_option("--trace", flags->trace, "Record the mesh's decisions here, one JSON object a line")
       ->type_name("FILE");
   command.add_option("--config", "A TOML file of settings; 'mixcast config' prints one")

@@ -25,6 +25,9 @@ void add_partners(CLI::App& command, std::vector<Address>& partners) {
       partners.push_back(*partner);
     }
   };
+  // The show survives its origin's machine: after a kill, viewers paused for 0.67 to 1.34 s (real processes,
+  // at f2a2fb9). Off, since it needs a second server with the same input, and etcd. Turn it on when the show
+  // cannot wait for a restart (journal/standby-origin.md).
   command
       .add_option_function<std::vector<std::string>>(
           "--partner", parse, "Another server with this key, to stand by or to stand by for; needs --etcd")
@@ -65,6 +68,9 @@ void add_standby_flags(CLI::App& command, standby::Config& config) {
       command, "--copy-kbps", [&](Rate rate) { config.copy_rate = rate; },
       "How fast a partner may catch up on the recording, beside --upload-kbps")
       ->default_str(fmt::format("{:.0f}", config.copy_rate.to_kbps()));
+  // Goes on air without waiting for a person when no server has the whole recording. Off, since the recording
+  // then has a hole. Turn it on for an unattended show that matters more than its recording. The gain was not
+  // measured (journal/fit-servers.md).
   command.add_flag("--even-if-unfit", config.even_if_unfit,
                    "When no fit server is left, go on air although this one lacks part of the recording");
 }
@@ -86,6 +92,9 @@ void add_handover_command(CLI::App& app) {
   command
       .add_option("--key", flags->key_file, "The event's secret key; by default the one that broadcast made")
       ->type_name("FILE");
+  // Ends a wait for a fit server or a second disk. Off, since the recording may then have a hole, or be on
+  // one disk only. Give it when you know that the partner will not come back soon. The gain was not measured
+  // (journal/fit-servers.md).
   command.add_flag("--force", flags->force,
                    "Order that very server on, fit or not, and with one disk if need be; if it lacks part of "
                    "the recording, its archive is marked");

@@ -72,6 +72,8 @@ void add_ticket_command(CLI::App& app) {
                   "Whose it is. All tickets of one subject serve one viewer at a time")
       ->type_name("NAME")
       ->excludes(count);
+  // Lets a relay's web site admit viewers. Off, since whoever holds such a ticket can let anyone in. Give it
+  // only for your own relay. There is no gain to measure (journal/tickets.md has the design).
   command.add_flag("--relay", flags->relay,
                    "For a relay with --web, which can then let anyone in: keep it secret");
   command.add_option("--link", flags->link, "Print each as part of this link to the event")
@@ -91,7 +93,12 @@ void add_ticket_rule(CLI::App& command, AnnouncerConfig& event) {
     if (!key) throw CLI::ValidationError{"--ticket-key", key.error()};
     event.ticket_issuer = *key;
   };
+  // Only those with a ticket can watch, at no cost in delay beyond the noise (simulated). Off, since each fan
+  // then needs a link of their own, and a tracker admits at most 5,000 a second. Turn it on for a paid or
+  // private event (journal/tickets.md).
   command.add_flag("--tickets", event.own_tickets, "Watching needs a ticket from 'mixcast ticket'");
+  // The same gate, and off for the same reasons. Turn this one on if your own login service is to issue the
+  // tickets (journal/tickets.md).
   command
       .add_option_function<std::string>("--ticket-key", name_issuer,
                                         "Watching needs a ticket from your login service instead; this is "

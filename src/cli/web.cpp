@@ -18,6 +18,9 @@ void add_web(CLI::App& command, http::PublicPort& web, const std::string& purpos
     };
     return command.add_option_function<std::string>(flag, set, help)->type_name("FILE");
   };
+  // With these two, nobody on a fan's path can alter the page. Off, since they need a name and a certificate.
+  // Turn them on for any public event, unless a proxy does TLS. The gain was not measured, and there is no
+  // journal entry: docs/security.md has the threat.
   file("--web-cert", &http::Certificate::chain, "A certificate chain, to serve it by HTTPS");
   file("--web-key", &http::Certificate::key, "That certificate's secret key");
 }

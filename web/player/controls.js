@@ -26,6 +26,8 @@ export class Controls {
   paused = false;
   muted;
   volume = storage.get("volume") ?? 1;
+  // "Fewer glitches" rides out a stall of 1.5 s. Off, since the page then adds 1.6 s of delay, not 0.1. A fan turns it
+  // on when the picture stutters. How many glitches it saves was not measured (journal/player.md).
   steady = storage.get("steady") ?? false;
   #screen;
   #onChange;
