@@ -84,3 +84,21 @@ test("a standby is unhealthy as soon as it could not take over", () =>
     await until("it is not", async () => (await health()) === 503);
     assert.doesNotMatch(standby.err.slice(said), /no failover: etcd/i, "the badge and the terminal wait five seconds more");
   }));
+
+test("the show's last seconds, which only the standby got, are in both exports", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [acting, standby] = await pair.settled();
+    await Promise.all([pair.etcd.stop("SIGKILL"), pair.encoder.stop("SIGKILL")]);
+    await show.makeClip("tail.ts", 14, 15);
+    await succeeds(show.ffmpeg(`-re -i tail.ts -c copy -f mpegts udp://${pair.hosts[standby.index]}:5000?pkt_size=1316`));
+    await fetch(`${acting.control}end`, { method: "POST" });
+    const late = (await show.decode("tail.ts")).video.at(-45);
+    for (const server of pair.servers) {
+      await succeeds(server);
+      await succeeds(show.mixcast("archive", "export", "--data", `data${server.index}`, "--event", "last", "--out", `${server.index}.mkv`));
+      assert.ok((await show.decode(`${server.index}.mkv`)).video.includes(late), `server ${server.index}`);
+    }
+  }));

@@ -20,6 +20,8 @@ class Courier {
     return !message.empty() && (message[0] == 'A' || message[0] == 'P');
   }
 
+  static bool is_piece(ByteView message) { return !message.empty() && message[0] == 'P'; }
+
   [[nodiscard]] Bytes ask() const;
   // Returns the answer, if there is one. `settled` are this server's files that may be copied.
   [[nodiscard]] std::optional<Bytes> handle(ByteView message, std::span<const Path> settled);

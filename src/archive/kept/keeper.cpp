@@ -90,11 +90,12 @@ std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const
   return media;
 }
 
-std::vector<Path> Keeper::settle() {
+std::vector<Path> Keeper::settle(bool over) {
   std::vector<Path> settled;
   const auto add = [&](Stretch& stretch, Duration wait) {
     for (File& file : stretch.files) {
-      if (!stretch.backlog.is_passed(file.frames.last) && config_.stored.time <= file.last_born + wait)
+      if (!over && !stretch.backlog.is_passed(file.frames.last) &&
+          config_.stored.time <= file.last_born + wait)
         continue;
       file.next = 0;
       settled.push_back(file.path);

@@ -47,8 +47,9 @@ class Keeper {
   // The media of those that can be read, by their counts.
   [[nodiscard]] std::map<SegmentId, Bytes> fetch(SegmentId first, SegmentId count) const;
 
-  // The files that the archive has gone past without them. Nothing more is added to those.
-  [[nodiscard]] std::vector<Path> settle();
+  // The files that the archive has gone past without them. Nothing more is added to those. Once the event is
+  // `over`, that is all.
+  [[nodiscard]] std::vector<Path> settle(bool over = false);
 
   // The stored segments that may hold what the found files have. They should be given to add_stored().
   struct Past {

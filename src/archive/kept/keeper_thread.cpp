@@ -58,6 +58,12 @@ std::vector<Path> KeeperThread::settled() {
   return settled_;
 }
 
+void KeeperThread::settle_all() {
+  const std::lock_guard lock{mutex_};
+  over_ = true;
+  changed_.notify_all();
+}
+
 Result<> KeeperThread::finish() {
   thread_ = {};
   return outcome_;
@@ -70,12 +76,16 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
       [&, past = keeper.past()](const std::stop_token& done) { recall(done, config.data, past); }};
   while (!stop.stop_requested()) {
     serve_fetch(keeper);
-    const Result<> swept = sweep(keeper, std::min<Instant>(last_due_, host_now() - Keeper::kPatience));
+    const bool over = over_;
+    const Result<> swept =
+        sweep(keeper, std::min<Instant>(last_due_, over ? kNever : host_now() - Keeper::kPatience));
     std::unique_lock lock{mutex_};
-    settled_ = keeper.settle();
+    settled_ = keeper.settle(over);
+    all_settled_ = over;
     written_ = keeper.written();
     if (std::exchange(outcome_, swept) && !swept) warning_ = swept.error();
-    changed_.wait_for(lock, stop, kSweepPeriod, [&] { return mail_.bytes > kMuchMail || to_fetch_; });
+    changed_.wait_for(lock, stop, kSweepPeriod,
+                      [&] { return mail_.bytes > kMuchMail || to_fetch_ || over_ != over; });
   }
   outcome_ = sweep(keeper, last_due_);
 }

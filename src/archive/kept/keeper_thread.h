@@ -29,6 +29,9 @@ class KeeperThread {
   [[nodiscard]] std::optional<std::map<SegmentId, Bytes>> poll_fetched();
   // As Keeper::settle() last said.
   [[nodiscard]] std::vector<Path> settled();
+  // Nothing more of this event will be published, so all that is missing is written and settled.
+  void settle_all();
+  [[nodiscard]] bool has_settled_all() const { return all_settled_; }
   // The organizer has ended the event. What is still on its way to being published need not be kept.
   void close(Instant now) { last_due_ = std::min<Instant>(last_due_, now - Keeper::kPatience); }
   // Writes all else that is missing, and stops. It fails if some of that is not on disk.
@@ -50,6 +53,8 @@ class KeeperThread {
   std::atomic<Duration> offset_;
   std::atomic<SegmentId> first_held_ = 0;  // 0: none.
   std::atomic<Instant> last_due_ = kNever;
+  std::atomic<bool> over_ = false;
+  std::atomic<bool> all_settled_ = false;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Mail mail_;

@@ -32,6 +32,7 @@ class Driver {
   // Before Member::advance(), and after it. Neither blocks.
   void deliver(Instant now, Member& member);
   void dispatch(Instant now, Member& member);
+  [[nodiscard]] KeptPost& kept_post() { return *kept_post_; }
   // What to wait for before deliver().
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 

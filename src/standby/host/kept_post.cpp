@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kAskingPeriod = 125ms;
 // What a slow disk has no time for is asked for again.
 constexpr int kMostJobs = 16;
+// A partner that has not asked or answered for this long has all, or is gone.
+constexpr Duration kLull = 1s;
+// A partner that cannot store what it is sent asks for it again for ever.
+constexpr Duration kLongestStay = 2min;
 
 }  // namespace
 
@@ -16,6 +20,7 @@ bool KeptPost::takes(Input& input, bool incomplete) {
   if (message == nullptr || !Courier::is_ours(message->bytes)) return false;
   post([this, incomplete, message = std::move(*message)] {
     auto answer = courier_.handle(message.bytes, incomplete ? std::vector<Path>{} : keeper_.settled());
+    if (answer || Courier::is_piece(message.bytes)) last_piece_ = host_now();
     if (answer) links_.carry_out(LinkMessage{message.link, std::move(*answer)});
   });
   return true;
@@ -30,6 +35,16 @@ void KeptPost::ask(Instant now) {
         links_.carry_out(LinkMessage{link, std::move(question)});
     });
   }
+}
+
+bool KeptPost::is_done(Instant now) {
+  if (!leaving_since_) {
+    leaving_since_ = now;
+    keeper_.settle_all();
+  }
+  const bool has_none = keeper_.has_settled_all() && keeper_.settled().empty();
+  const Instant busy = has_none ? last_piece_.load() : std::max<Instant>(last_piece_, *leaving_since_);
+  return now > std::min(busy + kLull, *leaving_since_ + kLongestStay);
 }
 
 void KeptPost::post(std::function<void()> job) {

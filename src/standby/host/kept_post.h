@@ -22,6 +22,9 @@ class KeptPost {
   // in it, and so is not passed on.
   [[nodiscard]] bool takes(Input& input, bool incomplete);
   void ask(Instant now);
+  // For a server that is about to leave after the event's end. Its partner's export would lack what only this
+  // one has kept, and the other way round.
+  [[nodiscard]] bool is_done(Instant now);
 
  private:
   void post(std::function<void()> job);
@@ -30,6 +33,8 @@ class KeptPost {
   Links& links_;
   std::set<LinkId> dialed_;
   Instant next_ask_ = kLongAgo;
+  std::optional<Instant> leaving_since_;
+  std::atomic<Instant> last_piece_ = kLongAgo;  // Sent or received.
   std::atomic<int> waiting_jobs_ = 0;
   // The worker's own.
   Disk disk_;
