@@ -11,7 +11,7 @@ namespace mixcast {
 // All that a viewer needs: mixcast://HOST:PORT[,HOST:PORT...]/CHANNEL, with a host for each tracker.
 // The hosts are trusted for nothing. What plays is checked against the channel id.
 struct EventLink {
-  static constexpr std::size_t kMaxTrackers = 8;
+  static constexpr std::size_t kMaxTrackers = 16;  // As in the page, and in a tracker with its siblings.
 
   std::vector<std::string> trackers;
   ChannelId channel{};

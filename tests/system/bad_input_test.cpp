@@ -66,9 +66,11 @@ TEST_F(BadInput, CheckRefusesWhatCouldNotStart) {
   expect_refusal(origin, "--data");
 
   lab::Command crowded = check;
-  for (int port = 1; port <= 8; ++port)
+  for (int port = 1; port <= 15; ++port)
     crowded.insert(crowded.end(), {"--tracker", fmt::format("127.0.0.1:{}", port)});
-  expect_refusal(crowded, "at most 8");
+  EXPECT_EQ(Program{crowded}.wait(), 0);
+  crowded.insert(crowded.end(), {"--tracker", "127.0.0.1:16"});
+  expect_refusal(crowded, "at most 16");
   expect_refusal({"check", "broadcast", "--data", data, "--title"}, "--title");
 }
 
