@@ -239,6 +239,20 @@ TEST_F(OriginRestart, WithNobodyToAskItKeepsItsInputUntilATrackerIsUp) {
   expect_exact(viewer, viewer.output());
 }
 
+TEST_F(OriginRestart, AnEndIsStoredEvenIfNoRunCouldBegin) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  const FakeClock clock;
+  clock.set("-1h");
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address}, lab::Streams{},
+                  clock.wrapper());
+  Program& second = start_origin(clock.wrapper());
+  end_input();
+  ASSERT_EQ(second.wait(), 0);
+  EXPECT_EQ(read_notes(data)->ends, std::set{read_high_water(data)->number});
+}
+
 TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
   ASSERT_TRUE(run_until([&] { return !published().empty(); }));
   lab::Command command = origin_command(free_address());
