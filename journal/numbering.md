@@ -47,6 +47,9 @@ the origin takes the earliest tracker's clock. The mark names its own inode, so 
 short. With a number it publishes that backlog at once, and pushes only what can still play. For that it begins up to 2,000 numbers
 back, among those of its own wait, unless another run began meanwhile ([cutting.md](cutting.md)).
 
+**Receipts.** Viewers also show the signature of the highest segment that they have verified, which refutes a clock like the disk does. So a retold
+clock need hardly be believed any more ([the bug](bugs/stranger-moves-clock.md)).
+
 **What it cannot do.**
 - **Start with nobody to ask.** If no tracker is up and no viewer calls (none is left, or the origin has moved), it waits, and promise 3 breaks for
   that time. Disk and mark may both be old copies, and look the same as kept ones; only another host can tell.

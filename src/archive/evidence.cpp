@@ -59,8 +59,9 @@ Result<Evidence> read_evidence(const Path& folder) {
                      : is_there(folder / kLevel) ? Evidence::Company::kPartners
                                                  : Evidence::Company::kUnsaid;
   std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};
-  // An archive from before those files may have its key beside it.
-  if (*newest.rbegin() == 0) newest.insert(KeyMark::number_beside(folder / "event.key"));
+  // The key may be beside it, and its mark newer than a backup, or than an archive from before those files.
+  if (*newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone)
+    newest.insert(KeyMark::number_beside(folder / "event.key"));
   return read_notes(folder).map([&](Notes notes) {
     notes.reached.merge(newest);
     evidence.notes = std::move(notes);

@@ -20,7 +20,7 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   // Earlier versions wrote only the time.
   std::istringstream fields{line.substr(prefix_.size())};
   if (std::int64_t us = 0; fields >> us) found_.time = EventTime{Duration{us}};
-  fields >> found_.number >> found_.term;
+  fields >> found_.number >> found_.term >> ended_;
 }
 
 SegmentId KeyMark::number_beside(const Path& key_file) {
@@ -40,9 +40,9 @@ void KeyMark::advance(HighWater reached) {
   if (!first && !*file_) return;
   if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Always as long, so that each covers the last.
-  const std::string line = fmt::format("{}{:020} {:015} {:010}\n", prefix_,
+  const std::string line = fmt::format("{}{:020} {:015} {:010} {:015}\n", prefix_,
                                        reached.time.value_or(EventTime{}).time_since_epoch().count(),
-                                       reached.number, reached.term);
+                                       reached.number, reached.term, ended_);
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))
@@ -51,6 +51,13 @@ void KeyMark::advance(HighWater reached) {
                   path_.string())
            .value());
   file_ = Fd{};
+}
+
+void KeyMark::note_end(const Path& key_file, const ChannelId& channel, SegmentId last) {
+  KeyMark mark{key_file, channel};
+  mark.ended_ = std::max(mark.ended_, last);
+  // With no time, it would read as one that has published in 1970.
+  if (mark.found_.time) mark.advance({});
 }
 
 // It names the file's inode, which a copy does not keep.

@@ -20,6 +20,8 @@ class KeyMark {
 
   // What it said when it was opened.
   [[nodiscard]] const HighWater& found() const { return found_; }
+  // All up to this number belongs to events that were ended.
+  [[nodiscard]] SegmentId ended() const { return ended_; }
   // A copy of a new key's mark does not count, since the original may have been used. Nor does one that we
   // could not overwrite.
   [[nodiscard]] bool key_is_new() const { return key_is_new_; }
@@ -28,6 +30,8 @@ class KeyMark {
   // Call it before publishing. Only a run's first mark is synced: the others survive a kill, but a power cut
   // may take those of the last half minute. Where it cannot write, it warns once.
   void advance(HighWater reached);
+  // The event has ended with that segment. It is synced.
+  static void note_end(const Path& key_file, const ChannelId& channel, SegmentId last);
 
  private:
   [[nodiscard]] std::string line_for_new_key(const Fd& file) const;
@@ -35,6 +39,7 @@ class KeyMark {
   Path path_;
   std::string prefix_;
   HighWater found_;
+  SegmentId ended_ = 0;
   bool key_is_new_ = false;
   std::optional<Fd> file_;
 };

@@ -1,30 +1,30 @@
 #pragma once
 
+#include "archive/high_water.h"
 #include "archive/notes.h"
-#include "base/segment.h"
 
 namespace mixcast {
 
-// What an origin without partners finds when it starts.
+// What an origin without partners knows of the runs before its own. Its folder may be old or empty, so it
+// writes down there what the key's mark, trackers and viewers prove, and an export then holds it to that.
 struct LonePast {
   Notes notes;
-  SegmentId stored = 0;  // The highest number in its archive.
-  SegmentId marked = 0;  // The same in its key's mark.
+  SegmentId stored = 0;                // The highest number in its archive before this run.
+  SegmentId marked = 0;                // The same in its key's mark.
+  std::optional<EventTime> marked_at;  // About when that was born.
+  SegmentId told = 0;                  // The same as trackers and viewers tell.
+  SegmentId ended = 0;                 // All up to this number belongs to events that were ended.
 
-  [[nodiscard]] SegmentId on_disk() const {
-    const std::set<SegmentId> owed = notes.owed();
-    return std::max({stored, notes.floor, owed.empty() ? 0 : *owed.rbegin()});
-  }
-  // The highest number that anybody knows of. `told` is what the trackers know.
-  [[nodiscard]] SegmentId last(SegmentId told) const { return std::max({on_disk(), marked, told}); }
-  // Joins its first segment to that, so that the archive shows what it lacks.
-  void link(Segment& first, SegmentId told) const {
-    first.known.number = told < first.id ? told : 0;
-    first.previous = last(first.known.number);
-    first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
-                  : on_disk() == 0                                           ? Joint::kBeginsArchive
-                                                                             : Joint::kRestarts;
-  }
+  [[nodiscard]] SegmentId on_disk() const;
+  // The highest number that anybody knows of.
+  [[nodiscard]] SegmentId last() const { return std::max({on_disk(), marked, told}); }
+
+  // Notes in that folder what it lacks. A new folder that follows an ended event lacks nothing.
+  Result<> note_loss(const Path& folder);
+  // Joins the run's first segment to last().
+  void link(Segment& first) const;
+  // After link(): so that a folder which has missed an event that nobody ended can export the next.
+  Result<> note_break(const Path& folder, const Segment& first) const;
 };
 
 }  // namespace mixcast

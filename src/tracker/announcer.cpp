@@ -200,6 +200,8 @@ std::vector<Address> Announcer::silent_trackers(Instant now) const {
 bool Announcer::handle_viewer(Instant now, const Address& from, const Request& request) {
   const auto answers = [&](const Session& session) { return now - session.heard < kTrackerSilence; };
   if (retired_ || !request.retelling || std::ranges::any_of(sessions_, answers)) return false;
+  if (request.receipt && is_earlier(request.receipt->number))
+    note_earlier(last_resort_.hear(now, from, *request.receipt));
   if (beacon_) {
     last_resort_.answer(now, from, request, *beacon_, event_time(now));
   } else {
@@ -215,6 +217,8 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   if (!sent) return false;
   const bool foreign = status.beacon && status.beacon->beacon.origin != self_;
   if (foreign && !is_authentic(*crypto_, config_.key.channel, *status.beacon)) return false;
+  const bool has_news = status.receipt && (!beacon_ || status.receipt->number > published_before_);
+  if (has_news && !is_authentic(*crypto_, config_.key.channel, *status.receipt)) return false;
 
   session.cookie = status.cookie;
   session.heard = arrived;
@@ -222,7 +226,9 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   session.audience = status.audience;
   if (foreign) highest_term_ = std::max(highest_term_, status.beacon->beacon.term);
   session.key = status.key;
-  if (!beacon_) published_before_ = std::max(published_before_, status.published.value_or(0));
+  note_earlier(status.published.value_or(0));
+  if (foreign) note_earlier(status.beacon->beacon);
+  if (has_news) note_earlier(status.receipt->number);
   if (!beacon_) {
     take_testimony(now, *sent, session, status);
     return true;
@@ -234,6 +240,20 @@ bool Announcer::handle_status(Instant now, Instant arrived, Session& session, co
   return true;
 }
 
+bool Announcer::is_earlier(SegmentId number) const {
+  return !beacon_ || has_lost() || number < beacon_->beacon.first_segment;
+}
+
+void Announcer::note_earlier(SegmentId published) {
+  if (is_earlier(published)) published_before_ = std::max(published_before_, published);
+}
+
+void Announcer::note_earlier(const Beacon& beacon) {
+  if (!beacon.end || !is_earlier(*beacon.end)) return;
+  ended_before_ = std::max(ended_before_, *beacon.end);
+  if (*beacon.end > beacon.first_segment) note_earlier(*beacon.end - 1);
+}
+
 void Announcer::take_testimony(Instant now, Instant sent, Session& session, const Status& status) {
   // The tracker read its clocks after `sent`, so dating them then can only err forward. But one that was
   // frozen answers so late that it would step the event clock, and so is heard only for want of a better
@@ -242,7 +262,8 @@ void Announcer::take_testimony(Instant now, Instant sent, Session& session, cons
   session.testimony = {.at = sent,
                        .wall_clock = status.wall_clock,
                        .running_clock = status.running_clock,
-                       .retold_clock = status.retold_clock};
+                       .retold_clock = status.retold_clock,
+                       .receipt = status.receipt};
   if (status.beacon) session.testimony->beacon = status.beacon->beacon;
   const Duration wait = (now - sent) + (status.running_clock ? kWaitIfKnown : kWaitIfUnknown);
   decide_at_ = std::min(decide_at_, now + wait);
@@ -276,8 +297,10 @@ void Announcer::try_to_start(Instant now) {
   decide_at_ = kNever;
   if (awaits_viewers(now)) return;
   if (testimonies.empty() && now >= hearing_until_) {
-    if (const auto told = last_resort_.testimony(now, config_.last_stored.has_value()))
+    if (const auto told = last_resort_.testimony(now, config_.last_stored.has_value())) {
       testimonies.push_back(*told);
+      note_earlier(*told->beacon);
+    }
   }
 
   const OwnKnowledge own = own_knowledge(now);
@@ -303,6 +326,8 @@ bool Announcer::awaits_viewers(Instant now) const {
 
 void Announcer::begin_run(Instant now, EventTime start, SegmentId first_segment) {
   clock_offset_ = start.time_since_epoch() - now.time_since_epoch();
+  // A rival may have come further than we begin.
+  if (published_before_ >= first_segment) published_before_ = 0;
   may_warn_ = now;
   superseded_since_.reset();
   publish_beacon(now, {.first_segment = first_segment,

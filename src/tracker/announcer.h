@@ -46,8 +46,11 @@ class Announcer {
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
   void note_published(SegmentId id) { published_ = id; }
-  // The highest number that a tracker knew to be published when this run began, or 0.
+  // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
+  // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won
+  // counts too.
   [[nodiscard]] SegmentId published_before() const { return published_before_; }
+  [[nodiscard]] SegmentId ended_before() const { return ended_before_; }
   // The host's clock may be set while it waits to begin.
   void set_wall_clock(Instant now, EventTime time);
   void appoint(Instant now, const Appointment& appointment);
@@ -115,6 +118,9 @@ class Announcer {
   [[nodiscard]] bool handle_viewer(Instant now, const Address& from, const tracking::Request& request);
   [[nodiscard]] bool handle_status(Instant now, Instant arrived, Session& session,
                                    const tracking::Status& status);
+  [[nodiscard]] bool is_earlier(SegmentId number) const;
+  void note_earlier(SegmentId published);
+  void note_earlier(const Beacon& beacon);
   void take_testimony(Instant now, Instant sent, Session& session, const tracking::Status& status);
   void try_to_start(Instant now);
   [[nodiscard]] bool awaits_viewers(Instant now) const;
@@ -140,6 +146,7 @@ class Announcer {
   tracking::LastResort last_resort_;
   SegmentId published_ = 0;
   SegmentId published_before_ = 0;
+  SegmentId ended_before_ = 0;
   int spare_lanes_ = 0;
   Instant decide_at_ = kNever;      // When to stop waiting for the slower trackers.
   Instant hearing_until_ = kNever;  // The same, for viewers.

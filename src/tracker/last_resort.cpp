@@ -11,7 +11,8 @@ std::optional<Testimony> LastResort::testimony(Instant now, bool has_floor) cons
       .at = now,
       .wall_clock = has_floor ? std::min(*status.retold_clock, status.wall_clock) : status.wall_clock,
       .beacon = status.beacon->beacon,
-      .retold_clock = status.retold_clock};
+      .retold_clock = status.retold_clock,
+      .receipt = status.receipt};
 }
 
 void LastResort::answer(Instant now, const Address& from, const Request& request, const SignedBeacon& beacon,

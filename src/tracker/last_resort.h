@@ -21,6 +21,11 @@ class LastResort {
   void hear(Instant now, const Address& from, const Retelling& retelling) {
     hearsay_.hear_retelling(now, from, retelling);
   }
+  // At any time. Returns the highest number that is proved.
+  SegmentId hear(Instant now, const Address& from, const Receipt& receipt) {
+    hearsay_.hear_receipt(now, from, receipt);
+    return number_of(hearsay_.status(now).receipt);
+  }
   // What the viewers have told, if any has. `has_floor`: whether the disk or the mark can refute it.
   [[nodiscard]] std::optional<Testimony> testimony(Instant now, bool has_floor) const;
 

@@ -39,9 +39,9 @@ class Encoder {
     ((bits |= (flag ? 1 : 0) << place++), ...);
     out_.u8(bits);
   }
-  // Unless it is set, the datagram ends here. So an event without a safety net spends nothing on one.
-  void last_flag(bool flag) {
-    if (flag) out_.u8(1);
+  // Unless one is set, the datagram ends here. So an event without a safety net spends nothing on one.
+  void last_flags(const auto&... flag) {
+    if ((flag || ...)) flags(flag...);
   }
   void count(const auto& list, std::size_t limit) {
     MIXCAST_CHECK(list.size() <= limit);
@@ -95,9 +95,10 @@ class Decoder {
     ((set(flag, bits & 1), bits >>= 1), ...);
     require(bits == 0);
   }
-  void last_flag(bool& flag) {
-    flag = in_.remaining() > 0;
-    if (flag) require(in_.u8() == 1);
+  void last_flags(auto&... flag) {
+    if (in_.remaining() == 0) return;
+    flags(flag...);
+    require((flag || ...));
   }
   void count(auto& list, std::size_t limit) {
     const std::size_t size = in_.u8();
@@ -149,6 +150,14 @@ void layout(Io& io, Field<Io, SignedBeacon>& held) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, Receipt>& receipt) {
+  io.u48(receipt.number);
+  io.time(receipt.born);
+  io.bytes(receipt.content);
+  io.bytes(receipt.signature);
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
   io.bytes(envelope.sender);
   io.sized(envelope.box, ticket::kMaxTicketBytes + sizeof(Tag));
@@ -167,7 +176,7 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
   bool on_net = presence.net_rate != Rate{};
-  io.flags(presence.waiting, presence.relay, presence.shed, on_net);
+  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -180,6 +189,7 @@ void layout(Io& io, Field<Io, Request>& request) {
     layout(io, request.retelling->beacon);
     io.time(request.retelling->latest);
   }
+  if (request.receipt) layout(io, *request.receipt);
   if (request.ticket) layout(io, *request.ticket);
   if (request.padded) io.pad();
 }
@@ -215,7 +225,7 @@ void layout(Io& io, Field<Io, Reply>& reply) {
     if (reply.secrets) layout(io, *reply.secrets);
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
-  io.last_flag(reply.net_closed);
+  io.last_flags(reply.net_closed);
 }
 
 template <typename Io>
@@ -289,10 +299,10 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.audience) layout(io, *status.audience);
   if (status.key) io.bytes(*status.key);
   if (status.published) io.u48(*status.published);
-  if (!status.audience) return;
-  bool on_net = status.audience->net_rate != Rate{};
-  io.last_flag(on_net);
-  if (on_net) io.kbps(status.audience->net_rate);
+  bool on_net = status.audience && status.audience->net_rate != Rate{};
+  io.last_flags(on_net, status.receipt);
+  if (on_net && status.audience) io.kbps(status.audience->net_rate);
+  if (status.receipt) layout(io, *status.receipt);
 }
 
 template <typename Io>

@@ -9,6 +9,7 @@
 #include "ticket/pass.h"
 #include "tracker/beacon.h"
 #include "tracker/presence.h"
+#include "tracker/receipt.h"
 #include "tracker/statement.h"
 #include "tracker/version.h"
 
@@ -52,6 +53,7 @@ struct Request {
   Duration round_trip{};
   Presence presence;
   std::optional<Retelling> retelling;
+  std::optional<Receipt> receipt;  // With a retelling, its highest. Otherwise its last of the run before.
   bool wants_pass = false;
   std::optional<ticket::Envelope> ticket;  // Never with padding.
 };
@@ -145,6 +147,8 @@ struct Status {
   std::optional<AudienceSummary> audience;  // Only if accepted.
   std::optional<Key> key;                   // For an origin that has tickets.
   std::optional<SegmentId> published;       // The highest that any origin has claimed.
+  // The highest that a viewer has shown. For an origin that has begun, the highest from before its run.
+  std::optional<Receipt> receipt;
 };
 
 // Tracker to a host of another version, which reads ours in the datagram's head. See version.h.

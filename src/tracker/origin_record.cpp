@@ -60,8 +60,18 @@ void OriginRecord::hear_retelling(Instant now, const Address& from, const Retell
   retold_offset_ = std::max(offset, retold_offset_.value_or(offset));
 }
 
+void OriginRecord::hear_receipt(Instant now, const Address& from, const Receipt& receipt) {
+  const bool is_earlier = beacon_ && receipt.number < beacon_->beacon.first_segment;
+  if (receipt.number <= number_of(is_earlier ? earlier_receipt_ : receipt_) ||
+      !verifications_.take(now, from) || !is_authentic(crypto_, channel_, receipt))
+    return;
+  if (is_earlier) earlier_receipt_ = receipt;
+  if (receipt.number > number_of(receipt_)) receipt_ = receipt;
+}
+
 Status OriginRecord::status(Instant now, const Address& asker) const {
-  Status status{.wall_clock = wall_clock(now), .beacon = beacon_, .published = published_};
+  Status status{
+      .wall_clock = wall_clock(now), .beacon = beacon_, .published = published_, .receipt = receipt_};
   if (now - rival_heard_ < kGone && rival_ != asker) status.rival = rival_;
   if (run_ && now - run_->heard < kGone && run_->address != asker) status.rival = run_->address;
   if (run_) status.running_clock = run_->clock.latest(now);
@@ -78,6 +88,7 @@ void OriginRecord::adopt(const SignedBeacon& beacon) {
   if (!beacon_ || beacon.beacon.first_segment != beacon_->beacon.first_segment) {
     run_.reset();
     retold_offset_.reset();
+    if (number_of(receipt_) < beacon.beacon.first_segment) earlier_receipt_ = receipt_;
   }
   beacon_ = beacon;
 }

@@ -27,6 +27,7 @@ class OriginRecord {
   bool accept(const Datagram& datagram, const SignedClaim& held, Instant issued);
   // From a viewer at a proven address.
   void hear_retelling(Instant now, const Address& from, const Retelling& retelling);
+  void hear_receipt(Instant now, const Address& from, const Receipt& receipt);
   // Counts the origin's spare lanes down until its next announcement. Only if run() is known.
   void note_offered() { run_->offers_left = std::max(run_->offers_left - 1, 0); }
   void set_wall_clock(Instant now, EventTime time) {
@@ -40,6 +41,8 @@ class OriginRecord {
   // Whether an event is on, or has only just ended. Otherwise a newcomer has come for the next one.
   [[nodiscard]] bool on_air(Instant now) const;
   [[nodiscard]] const std::optional<SignedBeacon>& beacon() const { return beacon_; }
+  // The highest from before that beacon's run.
+  [[nodiscard]] const std::optional<Receipt>& earlier_receipt() const { return earlier_receipt_; }
   [[nodiscard]] std::optional<ticket::PublicKeys> ticket_keys() const {
     return beacon_ ? beacon_->beacon.tickets : std::nullopt;
   }
@@ -59,6 +62,8 @@ class OriginRecord {
   std::optional<SignedBeacon> beacon_;
   std::optional<Run> run_;
   std::optional<SegmentId> published_;
+  std::optional<Receipt> receipt_;
+  std::optional<Receipt> earlier_receipt_;
   std::optional<Duration> retold_offset_;
   Address rival_;  // An origin of an earlier run that is still announcing.
   Instant rival_heard_ = kLongAgo;

@@ -27,6 +27,7 @@ EventTime proved_floor(std::span<const Testimony> testimonies, Reading last_stor
   EventTime floor = last_stored.value_or(EventTime{});
   for (const Testimony& each : testimonies) {
     if (each.beacon) floor = std::max(floor, proved_by(*each.beacon));
+    if (each.receipt) floor = std::max(floor, proved_by(*each.receipt));
   }
   return floor;
 }
@@ -64,9 +65,14 @@ Reading believed_retelling(Instant now, std::span<const Testimony> testimonies, 
   const Reading retold = clock_of_newest_run(now, testimonies, &Testimony::retold_clock);
   EventTime wall = own.wall_clock;
   for (const Testimony& each : testimonies) wall = std::max(wall, *advanced(now, each, each.wall_clock));
-  if (wall + kMostHearsay < floor && retold > floor + kMostHearsay * kMillisecondsPerNumber)
+  // The last start may have taken such a step, and they must not add up.
+  if (wall + 2 * kAgreement >= floor) return std::min(retold, Reading{std::max(wall + kAgreement, floor)});
+  const bool has_receipt = std::ranges::any_of(testimonies, [&](const Testimony& each) {
+    return each.receipt && each.beacon && each.receipt->number >= each.beacon->first_segment;
+  });
+  if (!has_receipt && wall + kMostHearsay < floor && retold > floor + kMostHearsay * kMillisecondsPerNumber)
     return std::nullopt;
-  return std::min(retold, Reading{std::max(wall, floor) + kMostHearsay});
+  return std::min(retold, Reading{floor + kMostHearsay});
 }
 
 // A later run can step forward from a slow clock, but would have to wait for a fast one.

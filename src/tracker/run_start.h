@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "tracker/beacon.h"
+#include "tracker/receipt.h"
 
 namespace mixcast::tracking {
 
@@ -15,6 +16,7 @@ struct Testimony {
   std::optional<Beacon> beacon;
   std::optional<EventTime> running_clock;
   std::optional<EventTime> retold_clock;
+  std::optional<Receipt> receipt;
 };
 
 // What that origin knows by itself.
@@ -24,19 +26,20 @@ struct OwnKnowledge {
   bool key_is_new = false;
 };
 
-// Anybody can retell a clock, so that takes it no further than this beyond what the origin has signed and
-// what the servers' wall clocks say. It is less than the pause that parts two events in an archive, and yet
-// passes the numbers of a run of 600,000 segments whose start is all that is known.
+// Anybody can retell a clock, so that takes it only 2 s beyond the servers' wall clocks. If those are
+// provably behind, it takes it this far beyond what the origin has signed. That is less than the pause that
+// parts two events in an archive, and yet passes the numbers of a run of 600,000 segments whose start is all
+// that is known.
 inline constexpr Duration kMostHearsay = 10min;
 
 // What the event clock may safely read at `now`, or why that cannot be told. In order of preference:
 //  1. the running clock of a tracker that heard the newest known run;
-//  2. the clock that viewers of that run tell, up to kMostHearsay, or a tracker's wall clock if that is
-//  later;
+//  2. the clock that viewers of that run tell, within limits, or a tracker's wall clock if that is later;
 //  3. a tracker's wall clock that a second host confirms;
 //  4. for a key that was never used, where any number is safe: the earliest of the trackers' wall clocks.
-// None is believed if it is behind the disk or a beacon: these may be old, so they can refute a reading but
-// never supply one. Nor is our own wall clock more than a witness, so setting it back changes nothing.
+// None is believed if it is behind the disk, a beacon or a receipt: these may be old, so they can refute a
+// reading but never supply one. Nor is our own wall clock more than a witness, so setting it back changes
+// nothing.
 [[nodiscard]] Result<EventTime> choose_run_start(Instant now, std::span<const Testimony> testimonies,
                                                  const OwnKnowledge& own);
 

@@ -11,6 +11,7 @@ void TrackerSession::complete(Instant now, Request& request) {
   request.wants_candidates = asking_;
   request.padded = asking_ && now - cookie_arrived_ > CookieJar::kLifetime - 5s;
   request.round_trip = round_trip_;
+  sent_receipt_ = request.receipt && !request.retelling;
   asking_ = urgent_ = changed_ = false;
 }
 
@@ -28,6 +29,7 @@ std::optional<Instant> TrackerSession::accept(Instant arrived, const Reply& repl
   if (std::exchange(edition_, reply.edition) != reply.edition) ended_before_us_ = false;
   ended_before_us_ |= reply.refusal == Refusal::kNoOrigin && has_ended(reply.edition);
   lacks_clock_ = !reply.time;
+  if (reply.proven && sent_receipt_) owes_receipt_ = false;
   refusal_ = reply.refusal;
   flaw_ = reply.flaw;
   refused_until_ = refusal_ == Refusal::kNone ? kLongAgo : arrived + std::min<Duration>(reply.wait, 5s);

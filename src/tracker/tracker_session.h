@@ -15,6 +15,10 @@ class TrackerSession {
   void report_now() { urgent_ = true; }
   void report_soon() { changed_ = true; }
 
+  // It is to get our last receipt of the run before, until it has answered a request with that.
+  void owe_receipt() { owes_receipt_ = true; }
+  [[nodiscard]] bool owes_receipt() const { return owes_receipt_; }
+
   // Fills in our part of a request that leaves now.
   void complete(Instant now, Request& request);
   // When the answered request left, if the reply is genuine.
@@ -59,6 +63,8 @@ class TrackerSession {
   bool changed_ = false;
   bool ended_before_us_ : 1 = false;
   bool echoing_ : 1 = false;
+  bool owes_receipt_ : 1 = false;
+  bool sent_receipt_ : 1 = false;  // In the latest request.
   bool lacks_clock_ = false;
 };
 

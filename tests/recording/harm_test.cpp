@@ -47,7 +47,7 @@ class Harmed : public ::testing::TestWithParam<int> {
       segment.id += 10 * from;
       if (&segment != run.data()) segment.previous = segment.id - 1;
     }
-    if (!pair) LonePast{read_notes(data).value(), archive.high_water().number, marked}.link(run[0], 0);
+    if (!pair) LonePast{read_notes(data).value(), archive.high_water().number, marked}.link(run[0]);
     for (std::span rest{run}; !rest.empty();) {
       const std::size_t count = std::min<std::size_t>(1 + random.below(6), rest.size());
       if (random.chance(0.2)) archive.end_chunk();

@@ -236,7 +236,7 @@ TEST_F(Kept, WhatWaitedInANewFolderIsNotTakenForPruned) {
   read(show, 0, 100);
   sweep();
   std::vector<Segment> segments = numbered(show.cuts(show.starts[125], show.starts[200]), 1, 0);
-  LonePast{.marked = 1000}.link(segments.front(), 0);
+  LonePast{.marked = 1000}.link(segments.front());
   ASSERT_TRUE(Archive::open(folder, disk)->commit(segments));
   EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(125, 200)})));
 }

@@ -146,7 +146,7 @@ TEST_F(Proof, AnEventsFirstSegmentStandsInForALostNote) {
   store(run(0, 50, 0));
   end_at(number(49));
   std::vector<Segment> final = run(100, 150, 0);
-  LonePast{read_notes(data).value(), number(49)}.link(final[0], 0);
+  LonePast{read_notes(data).value(), number(49)}.link(final[0]);
   store(final);
   fs::remove(data / fmt::format("{:015}.end", number(49)));
   EXPECT_EQ(open({.event = "last"}).clips().front().segment, number(100));
@@ -230,12 +230,40 @@ TEST_F(Proof, ALoneOriginsRestartNeedsNoWitnessButHeedsOne) {
     fs::remove_all(data);
     store(run(0, 50, 0));
     std::vector<Segment> next = run(100, 150, 0);
-    LonePast{{}, number(49)}.link(next[0], told);
+    LonePast{.stored = number(49), .told = told}.link(next[0]);
     store(next);
     EXPECT_EQ(holes().empty(), told != number(80));
     EXPECT_EQ(open().remarks().empty(), told != 0);
     EXPECT_FALSE(open().open_end());
   }
+}
+
+TEST_F(Proof, AnEmptyFolderIsWholeOnlyAfterAnEndedEvent) {
+  const auto start = [&](LonePast past) {
+    fs::remove_all(data);
+    fs::create_directory(data);
+    std::vector<Segment> next = run(100, 150, 0);
+    ASSERT_TRUE(past.note_loss(data));
+    past.link(next[0]);
+    ASSERT_TRUE(past.note_break(data, next[0]));
+    store(next);
+  };
+  start({.marked = number(49), .marked_at = kShowBegins});
+  EXPECT_THAT(holes(), ElementsAre(HasSubstr("its beginning is missing")));
+  EXPECT_THAT(holes({.event = "last"}), Not(IsEmpty()));
+  EXPECT_FALSE(list());
+
+  start({.marked = number(49), .ended = number(49)});
+  EXPECT_THAT(holes(), IsEmpty());
+  EXPECT_THAT(open().remarks(), ElementsAre(HasSubstr("an empty folder")));
+  EXPECT_TRUE(list());
+
+  start({.marked = number(49), .told = number(80), .ended = number(49)});
+  EXPECT_THAT(holes({.event = "last"}), Not(IsEmpty())) << "the next event had begun";
+
+  start({.marked = number(49), .marked_at = kShowBegins - 1h});
+  EXPECT_THAT(holes(), Not(IsEmpty()));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
 }
 
 TEST_F(Proof, WithPartnersTheEndIsStoredOrVouchedFor) {
@@ -282,7 +310,7 @@ TEST_F(Proof, AnArchiveFromBeforeNotesAndJointsIsReadAndContinued) {
   const HighWater water = Archive::open(data, disk)->high_water();
   Segment next = run(0, 1, 0)[0];
   std::tie(next.id, next.born) = std::pair{water.number + 1000, *water.time + 1s};
-  LonePast{read_notes(data).value(), water.number}.link(next, 0);
+  LonePast{read_notes(data).value(), water.number}.link(next);
   store({&next, 1});
   EXPECT_EQ(open().clips().size(), clips + 1);
   EXPECT_THAT(holes(), IsEmpty());

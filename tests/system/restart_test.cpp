@@ -6,7 +6,6 @@
 #include "archive/high_water.h"
 #include "archive/notes.h"
 #include "lab/source/transport_stream.h"
-#include "tests/support/known_issue.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
 
@@ -41,6 +40,10 @@ class OriginRestart : public Stage {
     EXPECT_GT(second.events("published")[0]["segment"], first.events("published").back()["segment"]);
     expect_exact(viewer, viewer.output());
     expect_archived(second, list_status);
+  }
+
+  [[nodiscard]] std::optional<int> export_status() const {
+    return Program{{"archive", "export", "--data", data}}.wait();
   }
 
   Program& first = start_origin();
@@ -105,9 +108,60 @@ TEST_F(OriginRestart, WithAnOldDiskAndAnOldMarkAViewerKnowsWhatIsMissing) {
   Program& second = start_origin();
   ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
   Program exported{{"archive", "export", "--data", data}};
-  const auto status = exported.wait();
-  ASSERT_TRUE(status == 0 || status == 1);
-  known_issue([&] { EXPECT_EQ(status, 1); });
+  EXPECT_EQ(exported.wait(), 1);
+  EXPECT_TRUE(says(exported, "are missing")) << exported.errors();
+}
+
+TEST_F(OriginRestart, AViewerThatWasPausedMeanwhileStillSaysWhatIsMissing) {
+  Program& viewer = start_viewer();
+  ASSERT_TRUE(plays(viewer, 10));
+  viewer.signal(SIGSTOP);
+  first.signal(SIGKILL);
+  ASSERT_TRUE(first.wait());
+  fs::remove_all(data);
+  fs::remove(scratch / "key.used");
+  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+
+  Program& second = start_origin();
+  ASSERT_TRUE(run_until([&] { return !second.events("published").empty(); }));
+  ASSERT_EQ(export_status(), 0);
+  viewer.signal(SIGCONT);
+  EXPECT_TRUE(run_until([&] { return export_status() == 1; }));
+}
+
+TEST_F(OriginRestart, AnOldDiskIsHeldToTheMarkThoughNothingNewIsPublished) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  fs::copy(data, scratch / "old");
+  ASSERT_TRUE(run_until([&, before = published().size()] { return published().size() > before + 10; }));
+  end_input();
+  ASSERT_EQ(first.wait(), 0);
+  fs::remove_all(data);
+  fs::rename(scratch / "old", data);
+  tracker.reset();
+
+  Pipe silence = Pipe::open();
+  const Program second{origin_command(origin_address), {.input = std::move(silence.reading)}};
+  ASSERT_TRUE(run_until([&] { return says(second, "no tracker answers"); }));
+  EXPECT_EQ(export_status(), 1);
+}
+
+TEST_F(OriginRestart, ANewFolderAfterAnEndedEventIsWhole) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  end_input();
+  ASSERT_EQ(first.wait(), 0);
+  // Each time one witness of the end is left.
+  for (const bool by_tracker : {true, false}) {
+    fs::remove_all(data);
+    if (by_tracker) fs::remove(scratch / "key.used");
+    if (!by_tracker)
+      tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+    Program& next = start_origin();
+    ASSERT_TRUE(run_until([&] { return !next.events("published").empty(); }));
+    end_input();
+    ASSERT_EQ(next.wait(), 0);
+    EXPECT_EQ(export_status(), 0) << by_tracker;
+    expect_archived(next);
+  }
 }
 
 TEST_F(OriginRestart, ThatEndsTheEventWithoutPublishingStillEndsIt) {
@@ -121,10 +175,15 @@ TEST_F(OriginRestart, ThatEndsTheEventWithoutPublishingStillEndsIt) {
 }
 
 TEST_F(OriginRestart, WithAnEmptyDiskAndAFreshTracker) {
-  restart([&] {
-    fs::remove_all(data);
-    tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
-  });
+  restart(
+      [&] {
+        fs::remove_all(data);
+        tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+      },
+      {}, 1);
+  Program exported{{"archive", "export", "--data", data}};
+  EXPECT_EQ(exported.wait(), 1);
+  EXPECT_TRUE(says(exported, "its beginning is missing")) << exported.errors();
 }
 
 TEST_F(OriginRestart, WithAnEmptyDiskNoMarkAFreshTrackerAndItsClockSetBack) {
@@ -136,7 +195,7 @@ TEST_F(OriginRestart, WithAnEmptyDiskNoMarkAFreshTrackerAndItsClockSetBack) {
         fs::remove(scratch / "key.used");
         tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
       },
-      clock.wrapper());
+      clock.wrapper(), 1);
 }
 
 TEST_F(OriginRestart, WhatItReadWhileItWaitedForATrackerOutlastsAKill) {
@@ -205,10 +264,12 @@ TEST_F(OriginRestart, WithEveryClockSetBackItGoesOnOnceTheyAreSetRight) {
 }
 
 TEST_F(OriginRestart, WithAnEmptyDiskAndNoTrackerItAsksItsViewers) {
-  restart([&] {
-    fs::remove_all(data);
-    tracker.reset();
-  });
+  restart(
+      [&] {
+        fs::remove_all(data);
+        tracker.reset();
+      },
+      {}, 1);
 }
 
 TEST_F(OriginRestart, WithNobodyToAskItKeepsItsInputUntilATrackerIsUp) {
@@ -230,7 +291,8 @@ TEST_F(OriginRestart, WithNobodyToAskItKeepsItsInputUntilATrackerIsUp) {
   ASSERT_EQ(viewer.wait(), 0);
 
   Program stored{{"archive", "export", "--data", data}};
-  ASSERT_EQ(stored.wait(), 0);
+  ASSERT_EQ(stored.wait(), 1);
+  EXPECT_TRUE(says(stored, "its beginning is missing")) << stored.errors();
   const Bytes archived = stored.output();
   EXPECT_TRUE(archived.size() <= fed.size() && std::equal(archived.rbegin(), archived.rend(), fed.rbegin()));
   // It may wait for a keyframe, which comes each second.
@@ -261,6 +323,26 @@ TEST_F(OriginRestart, BesideOneThatStillRunsBothSaySo) {
   const Program second{command, {.input = std::move(silence.reading)}};
 
   EXPECT_TRUE(run_until([&] { return says(first, "another origin") && says(second, "another origin"); }));
+}
+
+TEST_F(OriginRestart, OneThatTakesItsAudienceBackLacksWhatTheOtherPublished) {
+  ASSERT_TRUE(run_until([&] { return !published().empty(); }));
+  lab::Command command = origin_command(free_address());
+  std::ranges::replace(command, data.string(), (scratch / "other").string());
+  fs::copy(scratch / "key", scratch / "copy");
+  std::ranges::replace(command, (scratch / "key").string(), (scratch / "copy").string());
+  Pipe source = Pipe::open();
+  ASSERT_GT(::write(source.writing.get(), stream.data(), 300 * 188), 0);
+  Program second{command, {.input = std::move(source.reading)}};
+  ASSERT_TRUE(run_until([&] { return export_status() == 1; }));
+  const SegmentId theirs = second.events("published").at(0)["segment"];
+  second.signal(SIGKILL);
+
+  ASSERT_TRUE(run_until([&] { return first.events("published").back()["segment"] > theirs; }));
+  end_input();
+  ASSERT_EQ(first.wait(), 0);
+  EXPECT_EQ(export_status(), 1);
+  expect_archived(first, 1);
 }
 
 using FirstStart = Stage;

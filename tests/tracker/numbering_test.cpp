@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 #include "tracker/run_start.h"
 
@@ -36,6 +35,13 @@ class Restart : public testing::Test {
     world.run_for(20s);
     EXPECT_FALSE(origin->origin->first_segment());
     EXPECT_THAT(origin->warnings, Contains(HasSubstr(reason)));
+  }
+  // That viewer has verified the newest segment of a run that has lasted until `last_birth`.
+  SegmentId give_receipt(const Host& viewer) {
+    Receipt receipt{viewer.viewer->beacon()->first_segment + 1800, last_birth};
+    receipt.signature = sign_receipt(real_crypto(), world.key(), receipt);
+    viewer.viewer->keep_receipt(receipt);
+    return receipt.number;
   }
 
   World world;
@@ -140,24 +146,70 @@ TEST_F(Restart, ViewersVouchForTheClockWhenEveryWallClockIsSetBack) {
   EXPECT_LT(jump, 100ms);
 }
 
-TEST_F(Restart, AStrangersWordMovesTheClockOnlyByMinutes) {
+TEST_F(Restart, AStrangersWordMovesTheClockOnlyBySeconds) {
   run_event(1);
   world.restart_trackers();
   world.call(*audience[0], [&](Instant now) { audience[0]->viewer->note_birth(now, last_birth + 11h); });
   world.run_for(2500ms);
   last_birth += 2500ms;
 
-  EXPECT_NEAR(to_seconds(jump_of({.last_stored = last_birth - 3s})), 600, 1);
+  EXPECT_NEAR(to_seconds(jump_of({.last_stored = last_birth - 3s})), 2, 0.1);
+}
+
+TEST_F(Restart, AViewerProvesToFreshTrackersWhatWasPublished) {
+  run_event(1);
+  const SegmentId last = give_receipt(*audience[0]);
+  world.restart_trackers();
+  world.run_for(2500ms);
+  last_birth += 2500ms;
+  jump_of({});
+  EXPECT_EQ(origin->origin->published_before(), last);
+}
+
+TEST_F(Restart, AViewerThatComesBackLateProvesItToo) {
+  run_event(1);
+  const SegmentId last = give_receipt(*audience[0]);
+  audience[0]->line.cut = true;
+  world.restart_trackers();
+  jump_of({});
+  world.run_for(10s);
+  ASSERT_EQ(origin->origin->published_before(), 0);
+  audience[0]->line.cut = false;
+  world.run_for(10s);
+  EXPECT_EQ(origin->origin->published_before(), last);
+
+  world.wiretap = [&](const Packet& packet) {
+    const auto message = tracking::decode(world.key().channel, packet.bytes).value();
+    const auto* request = std::get_if<tracking::Request>(&message);
+    EXPECT_FALSE(request && request->receipt) << "once is enough";
+  };
+  world.run_for(5s);
+}
+
+TEST_F(Restart, AForgedReceiptOrThatOfAnEventsEndProvesNothing) {
+  run_event(2);
+  Receipt receipt{audience[0]->viewer->beacon()->first_segment + 1800, last_birth};
+  audience[0]->viewer->keep_receipt(receipt);
+  receipt.signature = sign_receipt(real_crypto(), world.key(), receipt, Signed::kEnd);
+  audience[1]->viewer->keep_receipt(receipt);
+  world.restart_trackers();
+  world.run_for(2500ms);
+  last_birth += 2500ms;
+  jump_of({});
+  world.run_for(5s);
+  EXPECT_EQ(origin->origin->published_before(), 0);
 }
 
 // Whether a run of that length, at 60 segments a second, is followed by higher numbers or by none. All that
 // is left of it is what its viewers retell, and the servers' clocks show `wall` since its start.
-bool numbers_rise_after(Duration run, Duration wall) {
+bool numbers_rise_after(Duration run, Duration wall, bool with_receipt = false) {
   const SegmentId first = number_at(kEpoch, 0);
-  const tracking::Testimony told{
+  const SegmentId last = first + 60 * (run / 1s);
+  tracking::Testimony told{
       .wall_clock = kEpoch + wall, .beacon = Beacon{.first_segment = first}, .retold_clock = kEpoch + run};
+  if (with_receipt) told.receipt = Receipt{last, kEpoch + run};
   const auto start = tracking::choose_run_start({}, {&told, 1}, {.wall_clock = told.wall_clock});
-  return !start || number_at(*start, 0) > first + 60 * (run / 1s);
+  return !start || number_at(*start, 0) > last;
 }
 
 TEST(Hearsay, NumbersDoNotFallWhenOnlyViewersKnowTheTime) {
@@ -167,7 +219,29 @@ TEST(Hearsay, NumbersDoNotFallWhenOnlyViewersKnowTheTime) {
 }
 
 TEST(Hearsay, NumbersDoNotFallWhenAllClocksAreSetBackToTheStartOfALongRun) {
-  known_issue([] { EXPECT_TRUE(numbers_rise_after(6h, 0h)); });
+  for (const Duration run : {1min, 360min}) EXPECT_TRUE(numbers_rise_after(run, 0h, true));
+}
+
+TEST(Hearsay, AStrangersStepsDoNotAddUpAndDoNotHoldUpALaterStart) {
+  EventTime wall = kEpoch;
+  EventTime stored = kEpoch;
+  tracking::Testimony told{.beacon = Beacon{.first_segment = number_at(kEpoch, 0)}};
+  for (int restart = 0; restart < 20; ++restart) {
+    told.wall_clock = wall += 100ms;
+    told.retold_clock = wall + 23h;
+    stored = tracking::choose_run_start({}, {&told, 1}, {wall, stored}).value();
+    EXPECT_LT(stored, wall + 2100ms);
+  }
+  told = {.wall_clock = wall += 2s};
+  EXPECT_TRUE(tracking::choose_run_start({}, {&told, 1}, {wall, stored}));
+}
+
+TEST(Hearsay, WhereAllClocksAreBehindAStrangerMovesTheClockByMinutesAndDoesNotStopTheStart) {
+  const tracking::Testimony told{.wall_clock = kEpoch - 1h,
+                                 .beacon = Beacon{.first_segment = number_at(kEpoch, 0)},
+                                 .retold_clock = kEpoch + 23h,
+                                 .receipt = Receipt{number_at(kEpoch, 0) + 1800, kEpoch + 1min}};
+  EXPECT_EQ(tracking::choose_run_start({}, {&told, 1}, {told.wall_clock}), kEpoch + 11min + 1ms);
 }
 
 TEST_F(Restart, WaitsWhileOneFreshTrackerDisagreesAndGoesOnWhenViewersReturn) {
@@ -273,6 +347,15 @@ TEST_F(LastResort, AViewerBringsTheClockToAnOriginThatHasLostItsDiskAndItsTime) 
   expect_clock_to_go_on();
 }
 
+TEST_F(LastResort, AViewerProvesWhatWasPublished) {
+  restart({});
+  const SegmentId last = give_receipt(*audience[1]);
+  miss_origin(*audience[0], 800ms);
+  ASSERT_TRUE(origin->origin->first_segment());
+  miss_origin(*audience[1], 400ms);
+  EXPECT_EQ(origin->origin->published_before(), last);
+}
+
 TEST_F(LastResort, AFastWallClockDoesNotLeaveTheOtherViewersBehind) {
   restart({.wall_clock_error = 1h, .last_stored = kEpoch});
   miss_origin(*audience[0], 800ms);
@@ -290,7 +373,7 @@ TEST_F(LastResort, ALiarThatComesFirstDoesNotSetTheEventBack) {
   expect_clock_to_go_on();
 }
 
-TEST_F(LastResort, ALiarMovesTheClockOnlyByMinutes) {
+TEST_F(LastResort, ALiarMovesTheClockOnlyBySeconds) {
   restart({.last_stored = kEpoch + 59s});
   tracking::Request lie = overhear(*audience[1]);
   lie.retelling->latest += 23h;
@@ -298,7 +381,7 @@ TEST_F(LastResort, ALiarMovesTheClockOnlyByMinutes) {
   world.run_for(2s);
 
   ASSERT_TRUE(origin->origin->first_segment());
-  EXPECT_LT(world.event_time(*origin), last_birth + 11min);
+  EXPECT_LT(world.event_time(*origin), last_birth + 2s + 2100ms);
 }
 
 TEST_F(LastResort, ALiarAloneIsRefutedByTheMark) {
@@ -414,6 +497,8 @@ TEST(End, ReachesViewersAndANewRunFollows) {
   world.kill(origin);
   const Host& next = world.start_event();
   EXPECT_GT(next.origin->first_segment(), end);
+  EXPECT_EQ(next.origin->published_before(), end - 1);
+  EXPECT_EQ(next.origin->ended_before(), end);
   EXPECT_FALSE(world.add_audience(1)[0]->viewer->beacon()->end);
   EXPECT_FALSE(audience[0]->viewer->beacon()->end);
 }

@@ -4,6 +4,7 @@
 #include "coding/generation.h"
 #include "crypto/crypto.h"
 #include "link/links.h"
+#include "tracker/receipt.h"
 #include "wire/codec.h"
 
 // How a segment becomes blocks, and its packets are dealt over the lanes. What is coded is the segment's
@@ -91,6 +92,7 @@ class Body {
   // The segments just before it were never pushed, so nobody should wait for them.
   [[nodiscard]] bool resumes() const;
   [[nodiscard]] ByteView media() const;
+  [[nodiscard]] Receipt receipt(const Crypto& crypto) const;
   [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
 
  private:
@@ -99,7 +101,6 @@ class Body {
   [[nodiscard]] std::uint64_t birth_field() const;
   [[nodiscard]] std::uint32_t rate_field() const;
   [[nodiscard]] ByteSpan blocks();
-  [[nodiscard]] ByteView signed_part() const;
 
   coding::Shape shape_;
   std::size_t media_bytes_;

@@ -1,0 +1,38 @@
+#include "archive/lone_past.h"
+
+#include "archive/events.h"
+
+namespace mixcast {
+
+SegmentId LonePast::on_disk() const {
+  const std::set<SegmentId> owed = notes.owed();
+  return std::max({stored, notes.floor, owed.empty() ? 0 : *owed.rbegin()});
+}
+
+Result<> LonePast::note_loss(const Path& folder) {
+  const SegmentId number = last();
+  const auto note = [&](NoteKind kind) {
+    return write_note(folder, kind, number).map([&] { notes.add(kind, number); });
+  };
+  if (number <= ended)
+    return on_disk() == 0 || notes.ends.contains(number) ? Result<>{} : note(NoteKind::kEnd);
+  // One note shows the loss. A stranger could tell of it number by number.
+  const bool shows = on_disk() > std::max({stored, notes.floor, ended});
+  return number <= on_disk() || shows ? Result<>{} : note(NoteKind::kReached);
+}
+
+void LonePast::link(Segment& first) const {
+  first.known.number = told;
+  first.previous = last();
+  first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
+                : stored == 0 && notes.floor == 0                          ? Joint::kBeginsArchive
+                                                                           : Joint::kRestarts;
+}
+
+Result<> LonePast::note_break(const Path& folder, const Segment& first) const {
+  const bool is_missed = first.previous == marked && marked > std::max(stored, ended);
+  if (!is_missed || !marked_at || first.born - *marked_at <= kLongestBreak) return {};
+  return write_note(folder, NoteKind::kBreak, marked);
+}
+
+}  // namespace mixcast
