@@ -1,6 +1,7 @@
 // Archives are harmed at random. Each export is then byte for byte what was published, or names what it
 // lacks.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
@@ -47,7 +48,7 @@ class Harmed : public ::testing::TestWithParam<int> {
       segment.id += 10 * from;
       if (&segment != run.data()) segment.previous = segment.id - 1;
     }
-    if (!pair) LonePast{read_notes(data).value(), archive.high_water().number, marked}.link(run[0]);
+    if (!pair) recall(archive).link(run[0]);
     for (std::span rest{run}; !rest.empty();) {
       const std::size_t count = std::min<std::size_t>(1 + random.below(6), rest.size());
       if (random.chance(0.2)) archive.end_chunk();
@@ -61,6 +62,13 @@ class Harmed : public ::testing::TestWithParam<int> {
     published.insert(published.end(), run.begin(), run.end());
   }
 
+  // As a lone origin does when it starts. Its key's mark is not harmed.
+  LonePast recall(const Archive& archive) {
+    LonePast past{read_notes(data).value(), archive.high_water().number, published.empty() ? 0 : last()};
+    EXPECT_TRUE(past.note_loss(data));
+    return past;
+  }
+
   // Without the zeros that are written ahead, which would only make the test slow.
   void back_up() {
     const Path backup = scratch / std::to_string(backups++);
@@ -69,12 +77,8 @@ class Harmed : public ::testing::TestWithParam<int> {
     for (const ChunkFile& file : *files) fs::resize_file(file.path, read_chunk(file.path)->end);
   }
 
-  // Returns whether the origin has to start again, before which nobody could know.
-  bool harm() {
-    if (random.chance(0.15)) {
-      copy(scratch / std::to_string(random.below(backups)), data);
-      return !pair;
-    }
+  void harm() {
+    if (random.chance(0.2)) return put_back();
     // Witnesses are harmed too, but not together with what they witness.
     const bool any_file = random.chance(0.2);
     for (auto count = any_file ? 1 : 1 + random.below(3); count > 0; --count) {
@@ -86,7 +90,17 @@ class Harmed : public ::testing::TestWithParam<int> {
       std::ranges::sort(files);
       harm(files[random.chance(0.3) && !any_file ? files.size() - 1 : random.below(files.size())]);
     }
-    return false;
+  }
+
+  // An old folder or an empty one. Nobody could know that of a lone origin's before it has started again.
+  void put_back() {
+    copy(scratch / std::to_string(random.below(backups)), data);
+    if (random.chance(0.2)) {
+      fs::remove_all(data);
+      fs::create_directory(data);
+      EXPECT_TRUE(!pair || VouchFile::open(data));
+    }
+    if (!pair) recall(Archive::open(data, disk, {}, last()).value());
   }
 
   void harm(const Path& file) {
@@ -100,19 +114,33 @@ class Harmed : public ::testing::TestWithParam<int> {
     put(file, bytes);
   }
 
-  // What is missing, in the export's words. If nothing, all must be there.
+  // What is missing, in the export's words. It must write all that is intact, and name each stretch that is
+  // not.
   std::string export_all() {
     auto recording = Recording::open(data);
+    EXPECT_TRUE(recording || intact().empty());
     if (!recording) return recording.error();
     Bytes all;
     EXPECT_TRUE(recording->play([&](const Segment& clip) {
       return all.insert(all.end(), clip.media.begin(), clip.media.end()), Result<>{};
     }));
-    if (!recording->holes().empty()) return *recording->holes().begin();
-    if (recording->open_end()) return *recording->open_end();
-    EXPECT_TRUE(all == show.frames(0, static_cast<int>(published.size())))
-        << "it succeeds with " << all.size() << " bytes";
-    return {};
+    const std::string said =
+        fmt::format("{}{}", fmt::join(recording->holes(), "; "), recording->open_end().value_or(""));
+    const std::set<SegmentId> held = intact();
+    Bytes expected;
+    bool named = false;
+    for (const Segment& segment : published) {
+      named =
+          !held.contains(segment.id) && (named || said.find(std::to_string(segment.id)) != std::string::npos);
+      const bool is_last = segment.id == last();
+      if (held.contains(segment.id)) {
+        expected.insert(expected.end(), segment.media.begin(), segment.media.end());
+      } else if (is_last || held.contains((&segment)[1].id)) {
+        EXPECT_TRUE(named || (is_last && recording->open_end())) << segment.id << " is not in: " << said;
+      }
+    }
+    EXPECT_TRUE(all == expected) << "it writes " << all.size() << " bytes of " << expected.size();
+    return said;
   }
 
   // Those whose tag is right, wherever they lie.
@@ -159,7 +187,8 @@ TEST_P(Harmed, AnExportIsWholeOrSaysThatItIsNot) {
     SCOPED_TRACE(round);
     copy(scratch / "sound", data);
     published.resize(kRuns * kGop);
-    if (const bool must_restart = harm(); !must_restart) failures += export_all().empty() ? 0 : 1;
+    harm();
+    failures += export_all().empty() ? 0 : 1;
 
     const std::set<SegmentId> before = intact();
     pair ? void(Archive::open(data, disk, {}, last()).value()) : publish(false);
