@@ -15,6 +15,7 @@ constexpr Duration kReadAgain = 1s;
 
 void Lender::handle_holdings(Instant now, const Numbers& theirs) {
   heard_ = now;
+  dealt_with_ -= std::exchange(theirs_, theirs) - theirs;  // It has found those damaged.
   dealt_with_ += theirs;
   for (; !unconfirmed_.empty() && contains(theirs, unconfirmed_.front().first); unconfirmed_.pop_front())
     unconfirmed_bytes_ -= unconfirmed_.front().second;

@@ -31,6 +31,7 @@ class Lender {
   LinkId link_;
   Instant heard_;
   Instant next_holdings_ = kLongAgo;
+  Numbers theirs_;      // As it last said.
   Numbers dealt_with_;  // They hold them, or will get them.
   bool reading_ = false;
   Numbers unread_;  // The disk has refused them.

@@ -1,6 +1,7 @@
 // Ends, floors and refused reads between partners, on the simulator's stage.
 
 #include "archive/chain.h"
+#include "standby/scrubber.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {
@@ -58,6 +59,39 @@ TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
   EXPECT_GT(show.machine(kA).disk.segments.begin()->first, floor);
   EXPECT_EQ(show.machine(kB).disk.segments.begin()->first, first);
   EXPECT_EQ(show.machine(kB).disk.notes.floor, 0);
+}
+
+TEST(Scrubbing, WhatHasRottedIsCopiedAgainWithoutARestart) {
+  for (const Host host : {kA, kB}) {
+    Show show;
+    show.open();
+    auto& segments = show.machine(host).disk.segments;
+    const SegmentId rotten = segments.begin()->first;
+    segments.erase(rotten);
+    show.machine(host).server->partnership().member().handle(
+        show.agenda.now(), standby::WasRead{{.first = rotten, .last = rotten}});
+    show.run_for(3s);
+    EXPECT_TRUE(segments.contains(rotten));
+    EXPECT_TRUE(show.ready(kB));
+  }
+}
+
+TEST(Scrubbing, ComesRoundToEverySegmentThoughMoreAreStored) {
+  standby::Scrubber scrubber;
+  standby::Numbers held{standby::from_to(10, 1000)};
+  standby::Numbers read;
+  int rounds = 0;
+  for (int second = 0; second < 200; ++second) {
+    held.add(standby::from_to(5000, 5000 + 30 * second));
+    const auto next = scrubber.poll(Instant{second * 1s}, held);
+    if (!next) continue;
+    EXPECT_LT(next->last - next->first, standby::Scrubber::kMostInRead);
+    read.add(standby::from_to(next->first, next->last));
+    rounds += next->first == 10;
+  }
+  EXPECT_TRUE(contains(held, read));
+  EXPECT_TRUE(contains(read, held & standby::from_to(0, 6000)));
+  EXPECT_GT(rounds, 1);
 }
 
 TEST(Notes, AnEmptyDiskTakesItsPartnersFloor) {

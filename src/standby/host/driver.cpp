@@ -68,6 +68,7 @@ void Driver::dispatch(Instant now, Member& member) {
     next_inspection_ = kNever;
     library_.inspect();
   }
+  if (const auto read = scrubber_.poll(now, member.copier().shelf().offered())) library_.carry_out(*read);
   kept_post_->ask(now);
   const auto route = [&]<typename Kind>(Kind& output) {
     if constexpr (std::is_same_v<Kind, EtcdCall>) {

@@ -5,6 +5,7 @@
 #include "standby/host/library.h"
 #include "standby/host/links.h"
 #include "standby/member.h"
+#include "standby/scrubber.h"
 
 namespace mixcast::standby {
 
@@ -49,6 +50,7 @@ class Driver {
   Library library_;
   std::optional<Links> links_;
   std::optional<KeptPost> kept_post_;
+  Scrubber scrubber_;
   Instant next_inspection_ = kLongAgo;
 };
 
