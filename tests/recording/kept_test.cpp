@@ -266,7 +266,7 @@ TEST_F(Kept, AShowThatWasOnlyKeptIsListedAndExportedByItsTime) {
 
 // As after a restart without a tracker, or on a standby that could not take over.
 TEST_F(Kept, WhatCameBeforeTheEndBelongsToTheEventAndNotToTheNext) {
-  for (const auto [alone, from] : {std::pair{true, 125}, std::pair{false, 100}}) {
+  for (const auto& [alone, from] : {std::pair{true, 125}, std::pair{false, 100}}) {
     std::filesystem::remove_all(folder);
     last = 0;
     start(alone);
@@ -334,7 +334,9 @@ TEST_F(Kept, NoTimeCountsFromKeptInputWhoseClockWasWrong) {
   read(show, 0, 100, 1h);
   sweep();
   store(300, 600);
-  EXPECT_FALSE(Recording::open(folder, {.from = "0:02"}));
+  const auto refused = Recording::open(folder, {.from = "0:02"});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), ::testing::HasSubstr("clock"));
   EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(300, 600)}), {.event = "1"}));
 }
 
