@@ -40,6 +40,9 @@ class Reserve {
   // `offset` is the event clock less ours. Without any segment to go by, the stream is taken to have got as
   // far as `fallback`. `same_run`: our numbers will go on from last_published(), so only its version counts.
   [[nodiscard]] Splice splice(Duration offset, Instant fallback, bool same_run);
+  // After an exact splice: puts about that much of the published segments before it, cut just as they were,
+  // if our input has the very same bytes.
+  void step_back(Duration by);
   [[nodiscard]] std::optional<Cut> poll_cut();
   // Whether the published stream has gone on beyond all of our input.
   [[nodiscard]] bool is_outrun(Duration offset) const;

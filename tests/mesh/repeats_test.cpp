@@ -83,6 +83,14 @@ TEST_F(TwoTerms, AfterAnExactSpliceTheVeryNextFrameIsPlayed) {
   EXPECT_EQ(goes_on_with(), 101);
 }
 
+TEST_F(TwoTerms, SoIsItIfTheSuccessorBeginsALittleEarlier) {
+  screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 101));
+  for (int frame = 97; frame < 110; ++frame)
+    screen.deliver_as(kTermSpan + frame, std::max(frame, 102) * kFrame + frame * 1us, 600ms,
+                      frames(frame, frame + 1));
+  EXPECT_EQ(goes_on_with(), 101);
+}
+
 TEST_F(TwoTerms, AFrameThatWasSkippedIsNotPlayedAfterItsSuccessors) {
   screen.deliver_as(100, 101 * kFrame, 200ms, frames(101, 104));
   take_over(90, 1500ms);

@@ -212,6 +212,20 @@ TEST(Failover, AfterAnExactSpliceViewersDoNotWaitForAKeyframeThatIsFar) {
   EXPECT_THAT(show.checkers.violations(), ::testing::IsEmpty());
 }
 
+TEST(Failover, NorDoTheyLackTheFramesThatItsOriginWasPushingAsItDied) {
+  Show show{{.keyframe_interval = 10s}};
+  show.open();
+  show.kill(kA);
+  const auto& old = show.machine(kA).disk.segments;
+  show.run_for(3s);
+  const auto& all = show.machine(kB).disk.segments;
+  const auto first = all.upper_bound(old.rbegin()->first);
+  ASSERT_NE(first, all.end());
+  EXPECT_EQ(first->second.media, old.at(first->second.previous + 1).media);
+  EXPECT_GE(old.rbegin()->second.born - old.at(first->second.previous).born, 200ms);
+  show.heal_and_check();
+}
+
 // How much more than two seconds of the stream is pushed in the two seconds after a handover from late input.
 Duration backlog_after_handover(Duration lag) {
   Show show{{.input_lag = {lag, 0s}}};

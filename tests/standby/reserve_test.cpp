@@ -162,6 +162,23 @@ TEST_F(Splicing, AnEncoderThatComesBackToUsAfterAWhileIsNoOtherEncoder) {
   EXPECT_EQ(splice(), Splice::kAtKeyframe);
 }
 
+TEST_F(Splicing, WhatIsPublishedAgainIsCutAsItWasAndOnlyIfTheBytesAreOurs) {
+  for (const Cut& cut : show.cuts(0, show.starts[60], {}, 4)) reserve.add(cut);
+  publish(show, 0, 45, 1, 0, 3);
+  ASSERT_EQ(splice(), Splice::kExact);
+  reserve.step_back(200ms);
+  for (int frame = 41; frame < 45; ++frame)
+    EXPECT_EQ(reserve.poll_cut()->media, show.frames(frame, frame + 1));
+  EXPECT_TRUE(goes_on_with(show.frames(45, 60)));
+
+  reserve = {};
+  read(show, 0, 60);
+  publish(film({.first_stamp = 4s}), 0, 45);
+  ASSERT_EQ(splice(), Splice::kExact);
+  reserve.step_back(200ms);
+  EXPECT_TRUE(goes_on_with(show.frames(45, 60)));
+}
+
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {
   read(show, 0, 40);
   ASSERT_EQ(splice(), Splice::kAtKeyframe);

@@ -13,6 +13,9 @@ constexpr Duration kOriginSkew = 100ms;
 constexpr std::chrono::seconds kGuessedLag = 3s;
 // Twice the most skew at 60 frames a second, so that the pictures of a still or a loop are seen to recur.
 constexpr std::size_t kRemembered = 1024;
+// What a successor publishes again is dated just after its predecessor's last segment, which we may lack.
+constexpr Duration kPublishedAgain = 500ms;
+constexpr std::size_t kSegmentsRemembered = 16;
 // Within one run, numbers rise more slowly than this. The next run begins at one for each millisecond.
 constexpr Duration kLeastSpacing = 10ms;
 constexpr SegmentId kLargestBurst = 100;
@@ -25,18 +28,31 @@ constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
   return (to - from) & ((std::int64_t{1} << 33) - 1);
 }
 
+std::size_t digest_of(const HeldSegment& segment) {
+  const ByteView media = segment.body()->media();
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(media.data()), media.size()});
+}
+
 }  // namespace
 
 void RepeatFilter::note_played(const HeldSegment& segment) {
   id_ = segment.header().id;
   born_ = segment.body()->born();
   refused_ = false;
+  if (digests_.size() == kSegmentsRemembered) digests_.pop_front();
+  digests_.push_back(digest_of(segment));
   for (const Picture& picture : pictures_in(segment)) shown_.push_back(picture);
   while (shown_.size() > kRemembered) shown_.pop_front();
 }
 
 bool RepeatFilter::repeats(const HeldSegment& segment) {
-  const bool repeat = begins_run(segment) && is_repeat(segment);
+  if (!begins_run(segment) || segment.header().id == follower_) return false;
+  // A successor may publish the last segments again. What follows the one that we played last is new.
+  const std::size_t digest = digest_of(segment);
+  const bool again = !shown_.empty() && std::ranges::count(digests_, digest) == 1 &&
+                     segment.body()->born() - born_ < kPublishedAgain;
+  if (again && digest == digests_.back()) follower_ = segment.header().id + 1;
+  const bool repeat = again || is_repeat(segment);
   refused_ = refused_ || repeat;
   return repeat;
 }

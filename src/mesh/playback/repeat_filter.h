@@ -34,7 +34,9 @@ class RepeatFilter {
   std::optional<SegmentId> id_;
   EventTime born_;
   std::deque<Picture> shown_;
-  bool refused_ = false;  // A segment since then.
+  std::deque<std::size_t> digests_;    // Of the last few.
+  bool refused_ = false;               // A segment since then.
+  std::optional<SegmentId> follower_;  // The one after a refused segment that had its very bytes.
 };
 
 }  // namespace mixcast
