@@ -101,8 +101,14 @@ function handleStatus(status) {
   screen.update(status);
 }
 
+// The viewer that was left may run on, and its stream would then never end.
+function handleMove({ peer }) {
+  window.peer = peer;
+  if (!hls) screen.player.reopen();
+}
+
 function join() {
-  route = new Route(relays, { openPeer, onMove: ({ peer }) => (window.peer = peer), onStatus: handleStatus, onNoAnswer: considerHls });
+  route = new Route(relays, { openPeer, onMove: handleMove, onStatus: handleStatus, onNoAnswer: considerHls });
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.

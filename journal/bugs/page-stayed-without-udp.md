@@ -4,7 +4,8 @@
 
 **Cause.** That tunnel is only for pages that reach no tracker, and a page counted as connected for good once it had reached one.
 
-**Fix.** It counts as connected while it has heard any host in the last 8 s.
+**Fix.** It counts as connected while it has heard any host in the last 8 s. That alone left a page with WebCodecs waiting on the stream of the viewer that it had left,
+as a second tester found, so the player now opens its stream afresh at every move.
 
 **Test.** In `product.watch_page`, "a page that loses UDP in mid-event...".
 

@@ -28,6 +28,12 @@ async function stage(show) {
   return { internet, broadcast };
 }
 
+async function tlsFlags(show) {
+  const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout key.pem -out chain.pem";
+  await show.run("openssl", request.split(" ")).exited;
+  return ["--web-cert", "chain.pem", "--web-key", "key.pem"];
+}
+
 // The next two seconds that reach the page's player are a run of the archive's segments.
 async function assertExact(show, page) {
   const played = await page.evaluate(async () => {
@@ -133,9 +139,7 @@ test("without UDP the page goes through a relay, over HTTPS; a phone uploads not
   Show.of(async (show) => {
     const { internet, broadcast } = await stage(show);
     const relay = await internet.home({ nat: "none" });
-    const request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout key.pem -out chain.pem";
-    await show.run("openssl", request.split(" ")).exited;
-    const tls = ["--web-cert", "chain.pem", "--web-key", "key.pem"];
+    const tls = await tlsFlags(show);
     await broadcast(...tls, "--fallback", `https://${relay.ip}:443`, "--relay", relay.ip);
     show.enter = relay.enter;
     show.mixcast("relay", show.page, "--listen", `${relay.ip}:7000`, "--upload-kbps", 50_000, "--web", `${relay.ip}:443`, ...tls);
@@ -159,7 +163,8 @@ test("without UDP the page goes through a relay, over HTTPS; a phone uploads not
 test("a page that loses UDP in mid-event goes on through the WebSocket of `broadcast`", () =>
   Show.of(async (show) => {
     const { internet } = await stage(show);
-    await show.broadcast("--input", "test", "--upload-kbps", 20_000, "--delay-ms", DELAY_MS); // A third is for its tunnel.
+    // A third of the uplink is for its tunnel. Only by HTTPS does the page have WebCodecs.
+    await show.broadcast("--input", "test", "--upload-kbps", 20_000, "--delay-ms", DELAY_MS, ...(await tlsFlags(show)));
     const home = await internet.home();
     const page = await openPage(show, show.page, { home });
     await until("it plays from the mesh", async () => (await page.textContent("#badge")) === "Live" && (await page.isHidden("#tunneled")));

@@ -57,6 +57,11 @@ export class LivePlayer {
     this.#fitReserve();
   }
 
+  // Keeps the last picture, and takes a new stream at the next steer().
+  reopen() {
+    this.#player.stop();
+  }
+
   // Goes on with another kind of player, by default the best for the viewer's stream.
   use(player = CodecPlayer.available() ? new CodecPlayer(this.#open) : new MsePlayer(this.#open)) {
     this.#player?.close();
