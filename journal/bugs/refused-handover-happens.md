@@ -5,9 +5,10 @@ An organizer who then stopped the "standby" stopped the show.
 
 **Cause.** The standby's write timed out, but lay in etcd's socket and was carried out later. The command knew only success and refusal.
 
-**Fix, in part.** Once the origin has named a successor, or a ready standby has taken the request, the command says that the takeover may still happen. It still exits 1.
-The winner could decline such a term, but the write has deposed the origin by then, so that would stop the picture.
+**Fix.** No write can be called back, so a handover no longer rests on one. A standby that the origin names, or that is ordered on, takes its term at once, and tells etcd afterward.
+That is safe, since terms have one owner each, and nothing is published without the partners' receipts or a write to etcd. The command also exited 0 if the same server came back in a later term, and now
+demands another owner. What is left is a standby that is paused or cut off just as it takes the term: no message can settle that, and the command says so.
 
-**Test.** `HandoverRequest.That...IsNotReportedAsRefused`, and `KnownIssue.AHandoverCanHappenLongAfterItWasAskedForIfEtcdFreezes`.
+**Test.** `Fitness.AHandoverHappensAtOnceOrNeverThoughEtcdFreezes`, `HandoverRequest.*`.
 
 **Found by** an independent tester. **Cost.** None.

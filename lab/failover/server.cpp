@@ -31,10 +31,10 @@ standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, 
       .address = setup.sabotage == Sabotage::kSameRank ? Address{} : address_of(host),
       .copy_rate = setup.copy_rate,
       .even_if_unfit = setup.even_if_unfit,
-      .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now)
-                                                                      : water.time.value_or(EventTime{})},
+      .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now) : water.born},
       .marked_incomplete = disk.incomplete,
-      .notes = disk.notes};
+      .notes = disk.notes,
+      .disk = disk.id};
   for (Host other = 0; other < setup.servers; ++other) {
     if (other != host) config.partners.push_back(address_of(other));
   }

@@ -40,7 +40,8 @@ void Stage::start(Host host) {
   past.term = past.ordered_in = 0;
   standby::Stock stock;
   for (const auto& entry : machine.disk.segments) stock.add(entry.second);
-  answer(host, 10 * setup.disk_time, std::move(stock));
+  const Duration reading = 10 * setup.disk_time + (stock.held.empty() ? 0s : setup.stock_time);
+  answer(host, reading, std::move(stock));
 }
 
 void Stage::kill(Host host) {
@@ -58,6 +59,7 @@ void Stage::swap_disk(Host host, Disk disk) {
     if (&each != &machines_[host]) others.push_back(&each.disk);
   }
   checkers.note_swap(host, machines_[host].disk, disk, others);
+  disk.id = machines_[host].disk.id + 1;
   machines_[host].disk = std::move(disk);
 }
 
@@ -126,11 +128,11 @@ void Stage::turn(Host host) {
   for (Segment& segment : outbox.published) {
     segment.media = machines_[host].disk.segments.at(segment.id).media;
     const SegmentId leave = etcd.alone_from[server.state().term];
-    checkers.note_published(
-        host, segment, (leave != 0 && leave <= segment.id) || pasts_[host].ordered_in == server.state().term);
+    checkers.note_published(host, segment, (leave != 0 && leave <= segment.id) ||
+                            pasts_[host].ordered_in == server.state().term);
     // A root orders from a new origin only once a tracker has named it.
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
-    if (!segment.dealing || unknown || !paths.udp(host, kAudience)) continue;
+    if (!segment.dealing || unknown || !paths.udp(host, kAudience) || machines_[host].unreached > 0) continue;
     checkers.note_pushed(segment);
     if (on_push) on_push(host, segment);
     viewer_fed_ = agenda.now();
@@ -227,9 +229,9 @@ void Stage::carry_out(Host host, standby::Write write) {
   });
 }
 
-void Stage::carry_out(Host host, const standby::Note& note) {
+void Stage::carry_out(Host host, const Note& note) {
   on_disk(host, [=](Machine& machine) {
-    machine.disk.notes.add(note.kind, note.number);
+    machine.disk.notes.add(note.kind, note.number, note.term);
     machine.server->inbox.inputs.emplace_back(standby::WasNoted{note});
   });
 }

@@ -78,7 +78,7 @@ class Stage {
   void carry_out(Host host, const standby::EtcdCall& call);
   void carry_out(Host host, const standby::Read& read);
   void carry_out(Host host, standby::Write write);
-  void carry_out(Host host, const standby::Note& note);
+  void carry_out(Host host, const Note& note);
   void carry_out(Host host, const standby::Vouch& vouch);
   void carry_out(Host host, const standby::Mark& mark);
   // After `delay`, unless that process has ended by then.

@@ -39,6 +39,7 @@ struct Setup {
   bool even_if_unfit = false;
   Duration latency = 5ms;
   Duration disk_time = 5ms;
+  Duration stock_time{};              // To read a large archive, at each start.
   Rate copy_rate = Rate::kbps(2000);  // The stream has about 80.
   std::array<Duration, kMostServers> input_lag{};
   Duration length = 2min;  // Of the encoder's stream.
@@ -61,6 +62,7 @@ struct Disk {
   Instant vouched_until = kLongAgo;
   bool incomplete = false;
   HighWater key_mark;
+  SegmentId id = 0;  // A copy has another.
 };
 
 // Which way packets pass.
@@ -91,6 +93,7 @@ class Paths {
 // One key of etcd, with compare-and-swap.
 struct Etcd {
   standby::Record record;
+  bool knew_nothing = false;  // When the term in the record was first written.
   int down = 0;
   int electing = 0;  // It answers nobody, but what it has been asked to write may still be written later.
   std::vector<standby::EtcdCall> unanswered;  // While it was down.
@@ -98,6 +101,7 @@ struct Etcd {
 
   standby::Record serve(const standby::EtcdCall& call) {
     if (call.swap.revision == record.revision) {
+      if (record.term == 0 || call.swap.term != record.term) knew_nothing = record.term == 0;
       record = call.swap;
       ++record.revision;
       alone_from[record.term] = record.alone_from;

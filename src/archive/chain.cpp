@@ -19,6 +19,23 @@ std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
   return std::ranges::find_if(clips, [&](const Clip& clip) { return clip.segment > id; }) - clips.begin();
 }
 
+// An open term may have published whatever the stream lacks from there to the event's end, unless its server
+// has been seen since.
+void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
+  const std::size_t from = clip_after(list.clips, open.number);
+  const auto end = notes.ends.upper_bound(open.number);
+  const auto over = notes.find(NoteKind::kOver, open.term);
+  if (from == list.clips.size() && notes.last_end() < std::max<SegmentId>(open.number, 1))
+    holes.push_back({from, open.number + 1, open.term});
+  for (const std::size_t at : list.gaps) {
+    if (at < from || at == list.clips.size()) continue;
+    if (end != notes.ends.end() && list.clips[at].segment > *end) return;
+    if (over && at > from && list.clips[at - 1].born > EventTime{*over * 1ms} + kMostSkew) return;
+    if (std::ranges::count(holes, at, &Hole::before_clip) == 0)
+      holes.push_back({at, list.clips[at].segment, open.term});
+  }
+}
+
 }  // namespace
 
 void Chain::add(const Segment& segment) {
@@ -78,12 +95,22 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
     };
     add(std::ranges::find_if(list.clips, is_beyond) - list.clips.begin(), doubt.lacking.number);
   }
+  for (const Note& note : notes.of_terms) {
+    if (note.kind == NoteKind::kOpen && !is_closed(note, notes)) add_gaps_in(note, list, notes, holes);
+  }
   return holes;
 }
 
 bool Chain::was_published_alone(SegmentId id) const {
   const Joint joint = std::prev(std::ranges::upper_bound(links_, id, {}, &Link::id))->joint;
   return joint == Joint::kBeginsEvent || joint == Joint::kRestarts || joint == Joint::kBeginsArchive;
+}
+
+// A disk that lacks what others knew of is an old one.
+bool Chain::is_closed(const Note& open, const Notes& notes) const {
+  const auto is_here = [&](SegmentId id) { return id <= notes.floor || contains(held_, id); };
+  const auto last = notes.find(NoteKind::kClosed, open.term);
+  return last && is_here(*last) && is_here(open.number);
 }
 
 bool Chain::end_is_in_doubt(const Evidence& evidence) const {

@@ -52,6 +52,7 @@ class Chain {
     std::optional<FrameIndex> frames;  // Until it is settled.
   };
 
+  [[nodiscard]] bool is_closed(const Note& open, const Notes& notes) const;
   void follow(Doubt& doubt, const Segment& segment) const;
 
   boost::icl::interval_set<SegmentId> held_;

@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "archive/gaps.h"
 #include "archive/kept/filler.h"
 #include "base/term.h"
 #include "media/alignment.h"
@@ -226,9 +227,12 @@ EditList Editor::finish() const {
 
   std::map<const Shot*, std::size_t> breaks;  // The clips at which those begin.
   std::map<std::size_t, Hole> holes;
+  Gaps gaps;
   for (const Part* before = nullptr; const Part& part : parts) {
     const bool opens_shot = part.position == part.shot->parts.front().position;
+    const bool follows_gap = gaps.lies_before(part, part.shot->kept == 0 && !loose.contains(part.shot));
     append(list, part);
+    if (follows_gap) list.gaps.push_back(list.clips.size() - (part.shot->kept == 0 ? 1 : 0));
     if (part.shot->kept != 0) continue;
     if (opens_shot && loose.contains(part.shot)) {
       const std::size_t at = breaks[part.shot] = list.clips.size() - 1;

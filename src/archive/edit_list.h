@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/segment.h"
+#include "base/term.h"
 #include "media/alignment.h"
 
 namespace mixcast {
@@ -33,6 +34,7 @@ struct Clip {
 struct Hole {
   std::size_t before_clip = 0;
   SegmentId last_missing = 0;
+  Term open_term = 0;  // If set, nobody knows whether that one has published anything there.
 };
 
 // Births between which two versions are joined, though nothing proves that their order is right, or that what
@@ -58,6 +60,7 @@ struct EditList {
   std::vector<Clip> clips;
   std::vector<Fill> fills;
   std::vector<Hole> holes;
+  std::vector<std::size_t> gaps;  // The first clip, and all before which the stream may lack a frame.
   std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.

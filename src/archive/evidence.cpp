@@ -1,6 +1,7 @@
 #include "archive/evidence.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "archive/archive_chunk.h"
 #include "archive/disk.h"
@@ -45,6 +46,20 @@ void VouchFile::renew(Instant until) const {
   std::array<std::uint8_t, 8> bytes;
   Writer{bytes}.u64(until.time_since_epoch().count());
   std::ignore = Disk{}.write(file_, 0, bytes);
+}
+
+bool VouchFile::probe() const {
+  constexpr std::array<std::uint8_t, 1> kBeyondTheTime{};
+  return Disk{}.write(file_, 8, kBeyondTheTime) && Disk{}.sync(file_);
+}
+
+// No program can set a file's birth time. Inodes are used again, and not all file systems keep them.
+SegmentId disk_id(const Path& folder) {
+  struct statx status {};
+  ::statx(AT_FDCWD, (folder / kLevel).c_str(), 0, STATX_BTIME | STATX_INO, &status);
+  const std::uint64_t born = status.stx_btime.tv_sec * 1'000'000ULL + status.stx_btime.tv_nsec / 1000;
+  const bool has_birth = (status.stx_mask & STATX_BTIME) != 0 && born != 0;
+  return static_cast<SegmentId>((has_birth ? born : status.stx_ino) % (1ULL << 48));
 }
 
 Result<> mark_alone(const Path& folder) {

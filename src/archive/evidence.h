@@ -13,12 +13,18 @@ class VouchFile {
   static Result<VouchFile> open(const Path& folder);
 
   void renew(Instant until) const;
+  // Whether the disk takes a sync.
+  [[nodiscard]] bool probe() const;
 
  private:
   explicit VouchFile(Fd file) : file_(std::move(file)) {}
 
   Fd file_;
 };
+
+// Tells a folder with partners from any copy of it, such as a backup that was put back. A snapshot of the
+// whole file system has the same.
+[[nodiscard]] SegmentId disk_id(const Path& folder);
 
 // Marks the archive as that of an origin without partners, whose end needs nobody's word.
 Result<> mark_alone(const Path& folder);

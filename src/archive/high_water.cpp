@@ -9,13 +9,13 @@ namespace mixcast {
 void HighWater::add(const Segment& segment) {
   const Term its_term = term_of(segment.id, segment.born);
   time = std::max(time, std::optional{std::max(segment.born, time_of(segment.id, its_term))});
-  // Only the highest number's term counts. A run's first segments were born before it began, and so pass for
-  // the next term's.
+  born = std::max(born, segment.born);
   if (segment.id > number) std::tie(number, term) = std::pair{segment.id, its_term};
 }
 
 void HighWater::add(const HighWater& other) {
-  *this = {std::max(number, other.number), std::max(term, other.term), std::max(time, other.time)};
+  *this = {std::max(number, other.number), std::max(term, other.term), std::max(time, other.time),
+           std::max(born, other.born)};
 }
 
 Result<HighWater> read_high_water(const Path& folder) {

@@ -12,6 +12,7 @@ struct HighWater {
   Term term = 0;
   // Neither the birth nor the number, read as a time, of any segment is beyond it.
   std::optional<EventTime> time;
+  EventTime born;  // The latest birth.
 
   void add(const Segment& segment);
   void add(const HighWater& other);

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
-#include "base/ids.h"
+#include "base/term.h"
 #include "os/system.h"
 
 // What an archive records beside its segments: facts about a segment's number. Each is an empty file named
@@ -15,6 +16,22 @@ enum class NoteKind {
   kReached,  // An origin that started learned that this segment had been stored, and did not find it.
   kBreak,    // Nothing came for so long after this segment that the next begins another event.
   kFloor,    // All up to this number was pruned on request.
+  // These are about a term too, and named NUMBER-TERM.KIND. standby/term_notes.h explains them.
+  kBegan,   // This disk has stood for it. The number is the disk's.
+  kOpen,    // It was replaced when this segment was the highest known, and may have gone on.
+  kClosed,  // It has published nothing beyond this segment.
+  kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
+};
+
+struct Note {
+  NoteKind kind;
+  SegmentId number = 0;
+  Term term = 0;
+
+  bool operator==(const Note&) const = default;
+  bool operator<(const Note& other) const {
+    return std::tie(term, kind, number) < std::tie(other.term, other.kind, other.number);
+  }
 };
 
 struct Notes {
@@ -23,8 +40,11 @@ struct Notes {
   std::set<SegmentId> reached;
   std::set<SegmentId> breaks;
   SegmentId floor = 0;
+  std::set<Note> of_terms;
 
-  void add(NoteKind kind, SegmentId number);
+  void add(NoteKind kind, SegmentId number, Term term = 0);
+  // The number in such a note of that term.
+  [[nodiscard]] std::optional<SegmentId> find(NoteKind kind, Term term) const;
   [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
   // Whether a disk with these notes ends inside an event.
   [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }
@@ -34,7 +54,7 @@ struct Notes {
 };
 
 // Durable when it returns. Any thread or process may call it.
-Result<> write_note(const Path& folder, NoteKind kind, SegmentId number);
+Result<> write_note(const Path& folder, NoteKind kind, SegmentId number, Term term = 0);
 Result<Notes> read_notes(const Path& folder);
 
 }  // namespace mixcast

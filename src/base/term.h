@@ -15,6 +15,7 @@ inline constexpr SegmentId kTermSpan = 100'000'000;
 inline constexpr Term kLastTerm = 1'000'000;
 // Three years, so that an elected origin's number can never be taken for a time.
 inline constexpr SegmentId kElectedLead = 1'000 * kTermSpan;
+inline constexpr Duration kLongestWait = 1h;
 
 constexpr SegmentId lead_of(Term term) { return term == 0 ? 0 : kElectedLead + term * kTermSpan; }
 // The highest number that a term may have used by then, and the reverse.
@@ -23,9 +24,10 @@ constexpr SegmentId number_at(EventTime time, Term term) {
 }
 constexpr EventTime time_of(SegmentId number, Term term) { return EventTime{(number - lead_of(term)) * 1ms}; }
 
-// The lowest term in which a segment born then can have got that number.
+// The lowest term in which a segment born then can have got that number. A run's first segments may have
+// waited for it.
 constexpr Term term_of(SegmentId number, EventTime born) {
-  const SegmentId lead = number - number_at(born, 0);
+  const SegmentId lead = number - number_at(born + kLongestWait, 0);
   if (lead < kElectedLead / 2) return 0;
   return lead <= lead_of(1) ? 1 : static_cast<Term>((lead - kElectedLead + kTermSpan - 1) / kTermSpan);
 }

@@ -24,7 +24,8 @@ timespec time_until(Instant deadline) {
 
 }  // namespace
 
-Loop::Loop(UdpSocket& socket, Node& node, const LoopOptions& options) : socket_(socket), node_(node) {
+Loop::Loop(UdpSocket& socket, Node& node, const LoopOptions& options)
+    : socket_(socket), node_(node), puts_off_stop_(options.puts_off_stop) {
   if (options.send_threads > 0) sender_.emplace(socket, options.send_threads);
   if (!options.batches) return;
   batcher_.emplace();
@@ -36,7 +37,7 @@ void Loop::turn(Instant deadline, std::span<pollfd> others) {
   const std::size_t received = readable ? receive() : 0;
   more_to_read_ = received == UdpSocket::kBatch;
   wake();
-  if (stop_requested()) stop();
+  if (stop_requested() && !(puts_off_stop_ && puts_off_stop_())) stop();
   transmit();
 }
 

@@ -4,7 +4,9 @@
 
 #include <span>
 
+#include <functional>
 #include "base/node.h"
+
 #include "net/batcher.h"
 #include "net/parallel_sender.h"
 #include "net/udp_socket.h"
@@ -14,6 +16,7 @@ namespace mixcast {
 struct LoopOptions {
   int send_threads = 0;  // Without any it sends by itself, which is quicker unless it is very busy.
   bool batches = false;  // See Batcher. Deadlines and `others` then wait for its turns, and get no revents.
+  std::function<bool()> puts_off_stop;  // While it says so, request_stop() has no effect.
 };
 
 // Drives a Node with a socket and the host's clock. Its owner calls turn() until done, and tends its other
@@ -41,6 +44,7 @@ class Loop {
   Node& node_;
   std::optional<ParallelSender> sender_;
   std::optional<Batcher> batcher_;
+  std::function<bool()> puts_off_stop_;
   bool stopping_ = false;
   bool more_to_read_ = false;
   bool more_to_send_ = true;

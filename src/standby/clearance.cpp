@@ -14,11 +14,9 @@ constexpr Duration kProbation = 500ms;
 // By then etcd has had time to answer.
 constexpr Duration kOverdue = kLongPatience + 500ms;
 
-bool is_confirmed(SegmentId id, Term term, std::span<const Partner> partners) {
-  return std::ranges::any_of(partners, [&](const Partner& each) {
-    const Receipt& receipt = each.state.receipt;
-    return receipt.term == term && id <= receipt.last && (id >= receipt.first || receipt.level);
-  });
+bool has_confirmed(const Partner& partner, SegmentId id, Term term) {
+  const Receipt& receipt = partner.state.receipt;
+  return receipt.term == term && id <= receipt.last && (id >= receipt.first || receipt.level);
 }
 
 }  // namespace
@@ -27,19 +25,28 @@ bool could_confirm(const Partner& partner) {
   return partner.state.flaw != Flaw::kNoRoom && partner.state.flaw != Flaw::kBehind;
 }
 
-void Clearance::begin_term(SegmentId alone_from) {
+void Clearance::begin_term(const Record& record, const State& own, std::span<const Partner> partners) {
   waiting_.clear();
-  alone_from_ = alone_from;
-  granted_ = alone_from != 0;
-  kept_up_since_ = kNever;
+  leaves_.clear();
+  for (const Partner& partner : partners) {
+    const Servers server = server_of(partner, partners, own.rank);
+    const bool granted = record.term == own.term && (record.without & server) != 0;
+    leaves_.push_back({.server = server, .asked = granted, .granted = granted});
+  }
+  alone_from_ = alone() ? record.alone_from : 0;
 }
 
 void Clearance::end_term(SegmentId last) {
   abandoned_ = last;
   waiting_.clear();
   recent_.clear();
+  leaves_.clear();
   alone_from_ = due_ = 0;
-  granted_ = ordered_ = withholds_ = false;
+  withholds_ = false;
+}
+
+void Clearance::order_on() {
+  for (Leave& leave : leaves_) leave.ordered = leave.ordered || (withholds_ && leave.asked);
 }
 
 void Clearance::add(Instant now, Segment segment) {
@@ -54,21 +61,29 @@ void Clearance::add(Instant now, Segment segment) {
 
 void Clearance::advance(Instant now, const State& own, const Record& record,
                         std::span<const Partner> partners) {
-  // A write that gives up an earlier leave may still be on its way, but not once the revision has changed.
-  if (asks_leave() && record.term == own.term && record.alone_from == alone_from_)
-    granted_ = record.revision != asked_at_;
-  watch_for_return(now, own.term, partners);
-
-  const bool in_office = own.role != Role::kDeposed;
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    Segment& next = waiting_.front().segment;
-    if (!(in_office && alone()) && !is_confirmed(next.id, own.term, partners)) break;
-    cleared_.push_back(std::move(next));
+  for (; !recent_.empty() && now - recent_.front().first >= kPrompt; recent_.pop_front())
+    due_ = recent_.front().second;
+  for (std::size_t i = 0; Leave & leave : leaves_) {
+    // A write that gives up an earlier leave may still be on its way, but not once the revision has changed.
+    if (leave.asked && record.term == own.term && (record.without & leave.server) != 0)
+      leave.granted = leave.granted || record.revision != leave.asked_at;
+    // We wait for the partner again from this moment, and etcd hears of it afterward.
+    leave.kept_up_since =
+        keeps_up(now, own.term, partners[i++]) ? std::min(leave.kept_up_since, now) : kNever;
+    if (leave.asked && leave.kept_up_since <= now - kProbation) leave = {leave.server};
   }
-  if (alone_from_ == 0 && is_let_down(now, partners)) {
+
+  for (; !waiting_.empty() && is_cleared(waiting_.front().segment.id, own, partners); waiting_.pop_front())
+    cleared_.push_back(std::move(waiting_.front().segment));
+
+  for (std::size_t i = 0; Leave & leave : leaves_) {
+    if (is_let_down(now, own.term, partners[i++]) && !leave.asked)
+      leave = {.server = leave.server, .asked = true, .asked_at = record.revision};
+  }
+  if (!std::ranges::all_of(leaves_, &Leave::asked)) {
+    alone_from_ = 0;
+  } else if (alone_from_ == 0) {
     alone_from_ = waiting_.empty() ? own.stored.number + 1 : waiting_.front().segment.id;
-    asked_at_ = record.revision;
-    kept_up_since_ = kNever;
   }
   withholds_ = !waiting_.empty() && now - waiting_.front().stored > kOverdue;
 }
@@ -80,27 +95,42 @@ std::optional<Segment> Clearance::poll() {
   return segment;
 }
 
-bool Clearance::is_let_down(Instant now, std::span<const Partner> partners) const {
-  if (find_alive(now, partners, could_confirm) == nullptr) return true;
-  const auto answers = [&](const Partner& each) {
-    return could_confirm(each) && now - each.answered < kShortPatience;
-  };
-  const Duration patience = std::ranges::any_of(partners, answers) ? kLongPatience : kShortPatience;
-  return !waiting_.empty() && now - waiting_.front().stored >= patience;
+Servers Clearance::without() const {
+  Servers all = 0;
+  for (const Leave& leave : leaves_) all |= leave.asked ? leave.server : 0;
+  return all;
 }
 
-// We wait for the partner again from this moment, and etcd hears of it afterward.
-void Clearance::watch_for_return(Instant now, Term term, std::span<const Partner> partners) {
-  for (; !recent_.empty() && now - recent_.front().first >= kPrompt; recent_.pop_front())
-    due_ = recent_.front().second;
-  const auto keeps_up = [&](const Partner& each) {
-    const Receipt& receipt = each.state.receipt;
-    return could_confirm(each) && receipt.term == term && receipt.level && receipt.last >= due_;
-  };
-  kept_up_since_ = find_alive(now, partners, keeps_up) != nullptr ? std::min(kept_up_since_, now) : kNever;
-  if (kept_up_since_ > now - kProbation) return;
-  alone_from_ = 0;
-  granted_ = ordered_ = false;
+bool Clearance::asks_leave() const {
+  return std::ranges::any_of(leaves_, [](const Leave& each) { return each.asked && !each.granted; });
+}
+
+// One that has been deposed goes only by its successor, since the others confirm no more once they hear of
+// that.
+bool Clearance::is_cleared(SegmentId id, const State& own, std::span<const Partner> partners) const {
+  const auto confirms = [&](const Partner& each) { return has_confirmed(each, id, own.term); };
+  if (own.role == Role::kDeposed) {
+    return std::ranges::all_of(partners, confirms) || std::ranges::any_of(partners, [&](const Partner& each) {
+             return confirms(each) && each.state.term == own.highest_term;
+           });
+  }
+  for (std::size_t i = 0; const Leave& leave : leaves_) {
+    if (!confirms(partners[i++]) && !leave.holds()) return false;
+  }
+  return true;
+}
+
+bool Clearance::is_let_down(Instant now, Term term, const Partner& partner) const {
+  if (!partner.alive(now) || !could_confirm(partner)) return true;
+  const Duration patience = now - partner.answered < kShortPatience ? kLongPatience : kShortPatience;
+  return !waiting_.empty() && now - waiting_.front().stored >= patience &&
+         !has_confirmed(partner, waiting_.front().segment.id, term);
+}
+
+bool Clearance::keeps_up(Instant now, Term term, const Partner& partner) const {
+  const Receipt& receipt = partner.state.receipt;
+  return partner.alive(now) && could_confirm(partner) && receipt.term == term && receipt.level &&
+         receipt.last >= due_;
 }
 
 }  // namespace mixcast::standby

@@ -49,7 +49,13 @@ void Copier::handle(Instant now, WasRead read) {
 
 void Copier::handle(Instant now, const WasNoted& noted) {
   may_note_ = noted.outcome ? now : now + kRetryDisk;
-  if (noted.outcome) shelf_.add_note(noted.note);
+  if (!noted.outcome) return;
+  shelf_.add_note(noted.note);
+  unstored_.erase(noted.note);
+}
+
+void Copier::note_term(const Note& note) {
+  if (!shelf_.notes().of_terms.contains(note)) unstored_.insert(note);
 }
 
 // After a failure, new links bring again what was not stored.
@@ -129,6 +135,7 @@ void Copier::borrow(Instant now, Source& source, CopyMessage message) {
   }
   if (auto* notes = std::get_if<Notes>(&message)) {
     ends_.insert(notes->ends.begin(), notes->ends.end());
+    for (const Note& note : notes->of_terms) note_term(note);
     source.notes = std::move(*notes);
     return;
   }
@@ -154,6 +161,7 @@ std::optional<Note> Copier::missing_note() const {
   for (const SegmentId last : ends_) {
     if (last != 0 && !shelf_.notes().ends.contains(last)) return Note{NoteKind::kEnd, last};
   }
+  if (!unstored_.empty()) return *unstored_.begin();
   // What every partner has pruned, and we have none of, is pruned here too. A floor never removes anything.
   SegmentId floor = sources_.empty() ? 0 : INT64_MAX;
   for (const Source& source : sources_) floor = std::min(floor, source.notes.floor);

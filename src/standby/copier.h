@@ -23,6 +23,13 @@ class Copier {
   void note_published(const Segment& segment) { shelf_.add_published(segment); }
   // Stores the event's end, and then copies it to every partner. shelf().notes() shows when it is durable.
   void note_end(SegmentId last) { ends_.insert(last); }
+  // The same for a note about a term.
+  void note_term(const Note& note);
+  [[nodiscard]] bool has_unstored_notes() const { return !unstored_.empty(); }
+  // Whether such a note waits for a disk that has not refused it.
+  [[nodiscard]] bool awaits_note(Instant now) const {
+    return !unstored_.empty() && (may_note_ == kNever || may_note_ <= now);
+  }
   // One that has come by another way than our links.
   void take(Instant now, Copy copy);
   // For partners that still serve viewers. See Origin::follow().
@@ -75,6 +82,7 @@ class Copier {
   std::vector<Dealt> dealt_;
   std::vector<Segment> arrivals_;
   std::set<SegmentId> ends_;  // Ours and our partners', stored or not.
+  std::set<Note> unstored_;   // About terms.
   Instant may_note_ = kLongAgo;
   Instant copied_from_incomplete_ = kLongAgo;
   bool has_room_ = false;

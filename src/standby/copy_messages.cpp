@@ -18,6 +18,7 @@ enum Flag : std::uint8_t {
 constexpr std::size_t kIntervalBytes = 12;
 constexpr std::size_t kSegmentHeaderBytes = 44;
 constexpr std::size_t kNumberBytes = 6;
+constexpr std::size_t kNoteBytes = 11;
 
 Numbers read_numbers(Reader& in) {
   Numbers numbers;
@@ -28,9 +29,16 @@ Numbers read_numbers(Reader& in) {
   return numbers;
 }
 
-Notes read_ends_and_floor(Reader& in) {
+Notes read_shared_notes(Reader& in) {
   Notes notes{.floor = in.u48()};
-  while (in.remaining() > 0) notes.ends.insert(in.u48());
+  while (in.remaining() > 0) {
+    const Note note{NoteKind{in.u8()}, in.u48(), in.u32()};
+    if ((note.kind != NoteKind::kEnd && note.kind < NoteKind::kOpen) || note.kind > NoteKind::kOver ||
+        note.term >= kLastTerm)
+      in.reject();
+    if (!in.ok()) break;
+    notes.add(note.kind, note.number, note.term);
+  }
   return notes;
 }
 
@@ -102,11 +110,19 @@ Bytes encode(const Copy& copy) {
 }
 
 Bytes encode(const Notes& notes) {
-  Bytes bytes(1 + kNumberBytes * (1 + notes.ends.size()));
+  std::vector<Note> shared;
+  for (const SegmentId end : notes.ends) shared.push_back({NoteKind::kEnd, end});
+  std::ranges::copy_if(notes.of_terms, std::back_inserter(shared),
+                       [](const Note& each) { return each.kind != NoteKind::kBegan; });
+  Bytes bytes(1 + kNumberBytes + kNoteBytes * shared.size());
   Writer out{bytes};
   out.u8(kNotes);
   out.u48(notes.floor);
-  for (const SegmentId end : notes.ends) out.u48(end);
+  for (const auto& [kind, number, term] : shared) {
+    out.u8(static_cast<std::uint8_t>(kind));
+    out.u48(number);
+    out.u32(term);
+  }
   return bytes;
 }
 
@@ -128,7 +144,7 @@ std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
       message = read_copy(in);
       break;
     case kNotes:
-      message = read_ends_and_floor(in);
+      message = read_shared_notes(in);
       break;
     case kPushed: {
       const Segment segment = read_copy(in).segment;

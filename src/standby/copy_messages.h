@@ -27,7 +27,7 @@ struct Dealt {
 };
 
 // What partners say on a link for copies: the numbers that the sender holds, a segment, that one was pushed,
-// or its notes. Of those, only the ends and the floor are sent.
+// or its notes. Of those, only the ends, the floor and what became of terms are sent.
 using CopyMessage = std::variant<Numbers, Copy, Dealt, Notes>;
 
 inline constexpr std::size_t kLongestCopyMessage = 1 << 20;

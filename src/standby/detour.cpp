@@ -18,20 +18,21 @@ constexpr std::size_t kMostQueued = 256;
 
 void Detour::advance(Instant now, const std::deque<Clearance::Waiting>& waiting,
                      std::span<const Partner> partners) {
-  sent_.erase(sent_.begin(), waiting.empty() ? sent_.end() : sent_.lower_bound(waiting.front().segment.id));
-  if (waiting.empty()) return;
-  const Partner* partner = find_alive(now, partners, [&](const Partner& each) {
-    return could_confirm(each) && each.state.receipt.taken >= waiting.front().segment.previous;
-  });
-  if (partner == nullptr) return;
-  const Receipt& receipt = partner->state.receipt;
-  for (const auto& [segment, stored] : waiting | std::views::take(kMostSegments)) {
-    if (segment.id <= receipt.taken) continue;
-    if (segment.media.empty() || outbox_.size() > kMostQueued) return;
-    Instant& sent = sent_.try_emplace(segment.id, receipt.level ? stored : kLongAgo).first->second;
-    if (now - sent < kResend) continue;
-    sent = now;
-    send(segment, partner->address);
+  for (const Partner& partner : partners) {
+    auto& sent = sent_[partner.address];
+    sent.erase(sent.begin(), waiting.empty() ? sent.end() : sent.lower_bound(waiting.front().segment.id));
+    const Receipt& receipt = partner.state.receipt;
+    if (waiting.empty() || !partner.alive(now) || !could_confirm(partner) ||
+        receipt.taken < waiting.front().segment.previous)
+      continue;
+    for (const auto& [segment, stored] : waiting | std::views::take(kMostSegments)) {
+      if (segment.id <= receipt.taken) continue;
+      if (segment.media.empty() || outbox_.size() > kMostQueued) break;
+      Instant& last = sent.try_emplace(segment.id, receipt.level ? stored : kLongAgo).first->second;
+      if (now - last < kResend) continue;
+      last = now;
+      send(segment, partner.address);
+    }
   }
 }
 

@@ -35,7 +35,7 @@ class Detour {
   Key key_;
   MemberId self_;
   std::uint64_t sealed_ = 0;
-  std::map<SegmentId, Instant> sent_;
+  std::map<Address, std::map<SegmentId, Instant>> sent_;
   std::deque<std::pair<Address, Bytes>> outbox_;
   std::map<SegmentId, std::vector<Bytes>> pieces_;
   std::map<SegmentId, Copy> whole_;

@@ -26,6 +26,9 @@ struct Fitness {
   bool lost_viewers = false;
   // It has no tracker of its own for viewers to call, but the trackers count some.
   bool has_viewers_elsewhere = false;
+  bool has_finished =
+      false;  // All its input is published, no more comes, and no partner is known to have any.
+  Term noted_term = kLastTerm;  // It stands for no higher one, until its disk has taken a note of that.
 };
 
 struct Takeover {
@@ -33,13 +36,15 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
-  bool first = false;  // No earlier term is known.
+  Term replaced = 0;    // The highest earlier term that is known.
+  bool fenced = false;  // etcd said that its holder had no leave.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
 //
-// etcd alone says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
-// wrong guess costs a takeover, never two winners. The acting member publishes what a partner has
+// etcd says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
+// wrong guess costs a takeover, never two winners. Only a member that the holder or the organizer has named
+// takes its term first, and writes it then. The acting member publishes what its partners have
 // confirmed, or else with etcd's leave (Clearance). It stops when it hears of a later term.
 //
 //   standby -> elected -> acting -> deposed -> standby
@@ -65,14 +70,21 @@ class Election {
   [[nodiscard]] const Clearance& clearance() const { return clearance_; }
   // The term whose segments it may confirm, or 0.
   [[nodiscard]] Term confirmed_term() const;
-  // Whether etcd says that the organizer has ended the event since this member started.
+  // Whether etcd says that the event has ended since this member started.
   [[nodiscard]] bool end_is_in_etcd() const { return end_is_in_etcd_; }
   // Whether it heard of that only from etcd, and so may hold input from after the end.
   [[nodiscard]] bool missed_end() const { return missed_end_; }
-  // For one that acts: whether no partner can miss the organizer's end, so that it may be announced.
+  // For one that acts: whether no partner can miss the event's end, so that it may be announced.
   [[nodiscard]] bool end_is_safe() const { return end_is_safe_; }
+  // Whether it wants the end of an event, and another has begun since.
+  [[nodiscard]] bool is_outlived() const { return is_outlived_; }
   // Whether it may soon have to stand, since the acting origin has gone quiet.
   [[nodiscard]] bool misses_holder() const { return misses_holder_; }
+  // Whether it wants to stand, or soon may, and for which term.
+  [[nodiscard]] bool may_stand() const {
+    return state_.role == Role::kStandby && (stands_ || misses_holder_);
+  }
+  [[nodiscard]] Term next_term() const { return rank_.first_after(state_.highest_term); }
   // Whether nobody acts because it waits for a partner with more input to catch up.
   [[nodiscard]] bool gives_way() const { return gives_way_; }
 
@@ -86,9 +98,12 @@ class Election {
   };
 
   void observe(const View& view);
+  void enter_term(Instant now, Term term);
   [[nodiscard]] Flaw find_flaw(const View& view) const;
   [[nodiscard]] bool is_fit(const Fitness& fitness) const;
   void stand_by(const View& view);
+  void claim(const View& view, Term term);
+  void win(Instant now, Term term);
   void watch_holder(const View& view, const Partner* holder);
   [[nodiscard]] bool should_replace(const View& view, const Partner& holder) const;
   [[nodiscard]] bool has_its_viewers(const View& view, const State& holder) const;
@@ -102,7 +117,7 @@ class Election {
   [[nodiscard]] bool lacks_what_others_confirmed(const View& view) const;
   void act(const View& view);
   void secure_end(const View& view);
-  void propose(const View& view, Term term, SegmentId alone_from);
+  void propose(const View& view, Term term, SegmentId alone_from, Servers without);
   [[nodiscard]] bool asked(Instant now, Request request) const {
     return request_ == request && now < asked_until_;
   }
@@ -124,12 +139,18 @@ class Election {
   Instant partner_behind_ = kLongAgo;  // When one was last seen catching up.
   Instant stored_at_ = kLongAgo;       // When our disk last got a newer segment.
   Instant viewers_since_ = kNever;
+  Instant wanted_since_ = kNever;
+  Instant missed_viewers_ = kLongAgo;  // When we last acted for an audience of which none reached us.
+  bool stands_ = false;
   bool gives_way_ = false;
   bool knows_past_ = false;
+  bool lacks_confirmed_ = false;
 
   bool saw_event_run_ = false;  // In the record. Otherwise an end there is an earlier event's.
   bool end_is_in_etcd_ = false;
   bool missed_end_ = false;
+  std::optional<Term> wished_in_;  // The highest term when it came to want the end.
+  bool is_outlived_ = false;
   bool end_is_safe_ = false;
 
   // Of the holder of the highest term.
@@ -141,8 +162,11 @@ class Election {
 
   // Of our latest candidacy and term.
   Term replaced_ = 0;
+  bool fenced_ = false;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
+  bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.
+  Term first_term_ = 0;
   Instant elected_at_;
   Instant named_successor_ = kLongAgo;
 };

@@ -16,12 +16,14 @@ void write_state(Writer& out, const State& state) {
   out.u32(state.heir);
   out.u32(state.highest_term);
   out.u8(state.rank);
+  out.u8(state.servers);
   out.u48(state.stored.number);
   out.u48(state.stored.born.time_since_epoch() / 1ms);
   out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
   out.u32(state.input_span / 1ms);
   out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2 |
-         int{state.receipt.level} << 3 | int{state.withholds} << 4 | int{state.has_input} << 5);
+         int{state.receipt.level} << 3 | int{state.withholds} << 4 | int{state.has_input} << 5 |
+         int{state.may_trail} << 6 | int{state.is_ending} << 7);
   out.u64(static_cast<std::uint64_t>(state.successor));
   out.u32(state.receipt.term);
   out.u48(state.receipt.first);
@@ -29,6 +31,7 @@ void write_state(Writer& out, const State& state) {
   out.u48(state.receipt.taken);
   out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
   out.u32(state.acting_term);
+  out.u8(state.is_wanted ? 1 : 0);
 }
 
 State read_state(Reader& in) {
@@ -39,6 +42,7 @@ State read_state(Reader& in) {
               .heir = in.u32(),
               .highest_term = in.u32(),
               .rank = in.u8(),
+              .servers = in.u8(),
               .stored{in.u48(), EventTime{in.u48() * 1ms}},
               .input_silence = in.u16() * 1ms,
               .input_span = in.u32() * 1ms};
@@ -48,11 +52,15 @@ State read_state(Reader& in) {
   state.wants_office = (flags & 4) != 0;
   state.withholds = (flags & 16) != 0;
   state.has_input = (flags & 32) != 0;
+  state.may_trail = (flags & 64) != 0;
+  state.is_ending = (flags & 128) != 0;
   state.successor = MemberId{in.u64()};
   state.receipt = {in.u32(), in.u48(), in.u48(), in.u48(), (flags & 8) != 0};
   state.viewer_silence = in.u16() * 1ms;
   state.acting_term = in.u32();
-  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || state.highest_term >= kLastTerm)
+  state.is_wanted = in.u8() != 0;
+  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || state.highest_term >= kLastTerm ||
+      state.servers == 0)
     in.reject();
   return state;
 }

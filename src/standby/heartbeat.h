@@ -50,17 +50,21 @@ struct State {
   Term heir = 0;          // The one term that may go on from that number.
   Term highest_term = 0;  // Of all that it knows of.
   Term rank = 0;
+  Term servers = 2;
   Progress stored;  // On its disk.
   Duration input_silence{};
   Duration input_span{};  // How far back its reserve reaches without a break.
   bool has_input = false;
   bool incomplete = false;    // Its archive is marked so.
   bool wants_end = false;     // The organizer has ended the event, here or at a partner.
+  bool is_ending = false;     // It acts, and ends the event with its input, unless it has been replaced.
   bool wants_office = false;  // The organizer has asked for a handover here.
   bool withholds = false;     // It acts, but has neither a partner's receipt nor leave to do without.
+  bool may_trail = false;     // It acts, but a replaced origin may have published beyond its newest segment.
   MemberId successor{};       // It asks this one to take over.
   Receipt receipt;
   Duration viewer_silence{};  // Since a neighbor, or a caller of its own tracker, last answered it.
+  bool is_wanted = false;     // It acts, without a tracker of its own, and the trackers count viewers.
   Term acting_term = 0;       // Its own if it acts, or else that of a partner which it hears acting.
 
   // Whether it could take over now, and lose no frame.

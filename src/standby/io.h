@@ -50,10 +50,6 @@ struct Write {
 struct WasWritten {
   Result<> outcome;
 };
-struct Note {
-  NoteKind kind;
-  SegmentId number = 0;
-};
 struct WasNoted {
   Note note;
   Result<> outcome;

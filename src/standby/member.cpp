@@ -22,6 +22,7 @@ Member::Member(Instant now, const MemberConfig& config, MemberId self)
       copier_(config.partners, config.stored, config.notes),
       detour_(config.key, self),
       completeness_(config.marked_incomplete),
+      term_notes_(rank_of(config), config.disk),
       copy_rate_(config.copy_rate),
       marked_incomplete_(config.marked_incomplete) {}
 
@@ -54,6 +55,9 @@ void Member::advance(Instant now, const Health& health) {
     election_.ask(request, now + kRequestLife);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover);
   const Duration span = health.cover.to - health.cover.from;
+  const Term next_term = election_.next_term();
+  const bool is_noted = copier_.shelf().notes().of_terms.contains(term_notes_.began(next_term)) ||
+                        (copier_.has_unstored_notes() && !copier_.awaits_note(now));
   election_.advance(now, registrar_, partners_.all(),
                     {.has_room = copier_.can_store(),
                      .caught_up = completeness_.caught_up(),
@@ -72,15 +76,30 @@ void Member::advance(Instant now, const Health& health) {
                      .wants_end = wants_end_,
                      .reached_viewers = health.reached_viewers,
                      .lost_viewers = health.lost_viewers,
-                     .has_viewers_elsewhere = health.has_viewers_elsewhere});
-  const auto wishes_end = [](const Partner& each) { return each.heard_before_end && each.state.wants_end; };
+                     .has_viewers_elsewhere = health.has_viewers_elsewhere,
+                     .has_finished = health.has_finished,
+                     .noted_term = is_noted ? next_term : 0});
+  const auto wishes_end = [&](const Partner& each) {
+    const bool ends_with_input =
+        each.state.is_ending && each.state.term == state().highest_term && !state().has_input;
+    return each.heard_before_end && (each.state.wants_end || ends_with_input);
+  };
   if (election_.end_is_in_etcd() || find_alive(now, partners_.all(), wishes_end) != nullptr) wish_end();
+  note_terms(health.clock);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
   told.receipt = receipt(now);
   told.incomplete = completeness_.incomplete();
+  told.may_trail = may_trail_ = health.may_trail && state().acts();
   told.wants_end = wants_end_;
   partners_.set_state(told);
+}
+
+void Member::note_terms(std::optional<EventTime> clock) {
+  if (election_.may_stand()) copier_.note_term(term_notes_.began(election_.next_term()));
+  if (copier_.has_unstored_notes()) return;
+  for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))
+    copier_.note_term(note);
 }
 
 std::optional<Output> Member::poll(Instant now) {
@@ -88,9 +107,13 @@ std::optional<Output> Member::poll(Instant now) {
     ++marks_under_way_;
     return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
   }
-  if (now >= may_vouch_ && has_the_newest(now)) {
+  if (now >= may_vouch_ && !copier_.has_unstored_notes() && has_the_newest(now)) {
     may_vouch_ = now + kHoldingsPeriod;
     return Vouch{now + kVouchLife};
+  }
+  if (state().role == Role::kDeposed && may_vouch_ != kLongAgo && !has_the_newest(now)) {
+    may_vouch_ = kLongAgo;
+    return Vouch{now};
   }
   if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
   // Off the air, the uplink is free.
@@ -124,6 +147,11 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
   return heard;
 }
 
+bool Member::has_heard_since(Instant time) const {
+  return registrar_.asked() >= time ||
+         std::ranges::any_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
+}
+
 // One that has never heard us waits for the record to lapse. Others wait only for our silence.
 bool Member::may_be_replaced(Instant now) const {
   const auto was_heard = [](const Partner& each) { return each.answered != kLongAgo; };
@@ -147,6 +175,7 @@ Receipt Member::receipt(Instant now) const {
 
 // A partner or etcd would tell an acting origin of its successor.
 bool Member::has_the_newest(Instant now) const {
+  if (may_trail_ || find(now, [](const State& each) { return each.may_trail; }) != nullptr) return false;
   if (state().role == Role::kActing) {
     return find(now, [](const State&) { return true; }) != nullptr ||
            (registrar_.up_since(now) != kNever && now - registrar_.asked() < 2 * kRenewalPeriod);

@@ -4,6 +4,7 @@
 #include "standby/detour.h"
 #include "standby/election.h"
 #include "standby/status.h"
+#include "standby/term_notes.h"
 
 namespace mixcast::standby {
 
@@ -17,6 +18,7 @@ struct MemberConfig {
   Progress stored;
   bool marked_incomplete = false;
   Notes notes;
+  SegmentId disk = 0;  // See disk_id().
 };
 
 // What a member is told of the origin that it belongs to. Fitness explains the fields.
@@ -32,6 +34,9 @@ struct Health {
   Instant reached_viewers = kLongAgo;
   bool lost_viewers = false;
   bool has_viewers_elsewhere = false;
+  std::optional<EventTime> clock;
+  bool has_finished = false;
+  bool may_trail = false;  // As in State.
 };
 
 // One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
@@ -47,6 +52,8 @@ class Member {
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_break() { completeness_.note_hole(); }
+  // For a term that we have replaced, and whose holder has not said where it stopped.
+  void note_open(Term term) { copier_.note_term({NoteKind::kOpen, highest_published(), term}); }
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }
@@ -58,14 +65,16 @@ class Member {
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
   // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
+  // From etcd or a partner, to a question that was put since then.
+  [[nodiscard]] bool has_heard_since(Instant time) const;
   // Whether a partner may have been elected without our knowing.
   [[nodiscard]] bool may_be_replaced(Instant now) const;
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
   [[nodiscard]] Witness known() const { return completeness_.known(); }
   [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
-  // Whether its disk says the same.
-  [[nodiscard]] bool mark_is_stored() const {
-    return marked_incomplete_ == incomplete() && marks_under_way_ == 0;
+  // Whether its disk says the same, and has all notes about terms.
+  [[nodiscard]] bool mark_is_stored(Instant now) const {
+    return marked_incomplete_ == incomplete() && marks_under_way_ == 0 && !copier_.awaits_note(now);
   }
   [[nodiscard]] Status status(Instant now) const;
 
@@ -75,6 +84,7 @@ class Member {
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
+  void note_terms(std::optional<EventTime> clock);
   [[nodiscard]] bool has_the_newest(Instant now) const;
   [[nodiscard]] bool gets_copies(Instant now) const;
   [[nodiscard]] Receipt receipt(Instant now) const;
@@ -85,11 +95,13 @@ class Member {
   Copier copier_;
   Detour detour_;
   Completeness completeness_;
+  TermNotes term_notes_;
   Rate copy_rate_;
   Instant may_vouch_ = kLongAgo;
   bool marked_incomplete_;
   int marks_under_way_ = 0;
   bool wants_end_ = false;
+  bool may_trail_ = false;
 };
 
 }  // namespace mixcast::standby

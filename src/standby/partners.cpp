@@ -9,6 +9,12 @@ constexpr Duration kRequestLife =
 
 }  // namespace
 
+Servers server_of(const Partner& partner, std::span<const Partner> partners, Term own_rank) {
+  const auto before = static_cast<Term>(
+      std::ranges::count_if(partners, [&](const Partner& each) { return each.address < partner.address; }));
+  return server_of(before < own_rank ? before : before + 1);
+}
+
 Partners::Partners(const EventKey& event, MemberId self, const std::vector<Address>& addresses)
     : key_(partner_key(event, "heartbeats")), self_(self) {
   for (const Address& address : addresses) partners_.push_back({address});
@@ -16,7 +22,8 @@ Partners::Partners(const EventKey& event, MemberId self, const std::vector<Addre
 
 void Partners::set_state(const State& state) {
   if (!state_ || state.role != state_->role || state.successor != state_->successor ||
-      state.wants_office != state_->wants_office || state.receipt.term != state_->receipt.term ||
+      state.wants_office != state_->wants_office || state.is_ending != state_->is_ending ||
+      state.receipt.term != state_->receipt.term ||
       (state.receipt.last != state_->receipt.last && !state.acts()))
     next_round_ = kLongAgo;
   state_ = state;

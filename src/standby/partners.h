@@ -35,6 +35,9 @@ const Partner* find_alive(Instant now, std::span<const Partner> partners, const 
   return found == partners.end() ? nullptr : &*found;
 }
 
+// By the order of the addresses, which needs no word of the partner's.
+[[nodiscard]] Servers server_of(const Partner& partner, std::span<const Partner> partners, Term own_rank);
+
 // The other members, as their heartbeats show them. Only a timely answer is a sign of life, so a replayed or
 // long delayed datagram is none. It owns no socket or clock.
 class Partners {

@@ -17,10 +17,12 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 }  // namespace
 
 std::string to_text(const Record& record) {
-  return fmt::format("term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d}",
-                     record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
-                     record.published.born.time_since_epoch() / 1ms, record.reaches_audience,
-                     record.alone_from, record.ended);
+  return fmt::format(
+      "term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d} without {:x} "
+      "first_term {}",
+      record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
+      record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
+      record.ended, record.without, record.first_term);
 }
 
 // Earlier versions wrote fewer fields.
@@ -32,11 +34,15 @@ Result<Record> parse_record(std::string_view text) {
   int audience = 0;
   std::uint64_t alone_from = 0;
   int ended = 0;
+  Servers without = 0;
+  Term first_term = 0;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
                         take_field(text, " audience ", audience))) &&
-      (text.empty() || (take_field(text, " alone_from ", alone_from) && take_field(text, " ended ", ended)));
+      (text.empty() ||
+       (take_field(text, " alone_from ", alone_from) && take_field(text, " ended ", ended) &&
+        take_field(text, " without ", without, 16) && take_field(text, " first_term ", first_term)));
   if (!valid || term >= kLastTerm || (number | born_ms | alone_from) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
@@ -45,7 +51,9 @@ Result<Record> parse_record(std::string_view text) {
                 audience != 0,
                 0,
                 static_cast<SegmentId>(alone_from),
-                ended != 0};
+                ended != 0,
+                without,
+                first_term};
 }
 
 }  // namespace mixcast::standby

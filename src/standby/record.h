@@ -26,6 +26,10 @@ struct Rank {
 static_assert(Rank{0, 2}.first_after(0) == 1 && Rank{0, 2}.first_after(1) == 3 &&
               Rank{1, 3}.first_after(3) == 5);
 
+// Some of an event's servers, with one bit for each rank.
+using Servers = std::uint64_t;
+constexpr Servers server_of(Term rank) { return Servers{1} << rank % 64; }
+
 // How far a recording has come.
 struct Progress {
   SegmentId number = 0;  // The highest.
@@ -44,7 +48,9 @@ struct Record {
   std::int64_t revision = 0;  // Zero if there is none. In a proposal: that of the record which it replaces.
   // Unless it is zero, the holder publishes from this number on without waiting for a second disk.
   SegmentId alone_from = 0;
-  bool ended = false;  // By the organizer. Any member may add that.
+  bool ended = false;   // Any member may add that.
+  Servers without = 0;  // The holder waits for all others' disks.
+  Term first_term = 0;  // Of this event.
 
   bool operator==(const Record&) const = default;
 };

@@ -40,7 +40,7 @@ void Shelf::withdraw(const Numbers& numbers) {
 }
 
 void Shelf::add_note(const Note& note) {
-  notes_.add(note.kind, note.number);
+  notes_.add(note.kind, note.number, note.term);
   if (notes_.floor == 0) return;
   for (Numbers* each : {&held_, &taken_}) each->add(from_to(0, notes_.floor));
   offered_.subtract(from_to(0, notes_.floor));

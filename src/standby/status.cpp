@@ -71,7 +71,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   if (!own.acts() && !own.ready()) status.not_ready = explain("this standby", own.flaw);
   if (own.withholds) {
     status.withheld =
-        "Nothing is being published, since no partner confirms that it has stored a copy, and etcd does not "
+        "Nothing is being published, since a partner does not confirm that it has stored a copy, and etcd "
+        "does not "
         "answer. The input is being recorded here. Bring either back, or go on with one disk: `mixcast "
         "handover "
         "--force`.";

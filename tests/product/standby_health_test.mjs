@@ -1,5 +1,7 @@
 // What two real servers say of themselves when etcd or the standby fails.
 import assert from "node:assert/strict";
+import { readdirSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { Show, until } from "./harness.mjs";
@@ -101,4 +103,31 @@ test("the show's last seconds, which only the standby got, are in both exports",
       await succeeds(show.mixcast("archive", "export", "--data", `data${server.index}`, "--event", "last", "--out", `${server.index}.mkv`));
       assert.ok((await show.decode(`${server.index}.mkv`)).video.includes(late), `server ${server.index}`);
     }
+  }));
+
+test("a standby whose disk hangs before the show says so", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    const acting = await pair.start(0);
+    await until("it acts", async () => (await acting.room()).standby?.acting);
+    const hanging = show.preload(`int fdatasync(int fd) { while (!access("hung", F_OK)) usleep(10000); return syscall(SYS_fdatasync, fd); }`);
+    show.enter = ["env", hanging, "ASAN_OPTIONS=verify_asan_link_order=0"];
+    const standby = await pair.start(1);
+    const blames = (what) => until(`it blames its ${what}`, async () => (await standby.room()).standby?.no_failover?.includes(what));
+    await blames("input");
+    writeFileSync(join(show.folder, "hung"), "");
+    await blames("disk");
+    rmSync(join(show.folder, "hung"));
+    await blames("input");
+  }));
+
+test("an End that SIGTERM follows at once is stored", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 30);
+    const origin = await show.broadcast("--input", "clip.ts");
+    await origin.says(/video is coming in/);
+    await show.endEvent();
+    await origin.stop("SIGTERM");
+    assert.ok(readdirSync(join(show.folder, show.data)).some((name) => name.endsWith(".end")));
   }));

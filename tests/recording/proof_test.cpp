@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "archive/archive.h"
 #include "archive/incomplete.h"
 #include "archive/lone_past.h"
@@ -301,6 +303,28 @@ TEST_F(Proof, WhatOnlyEtcdKnowsOfIsAHoleUnlessTheNextTermHasAllItsMoments) {
 }
 
 // That folder was written by the program at commit 4699904: an event, and one that was killed.
+TEST_F(Proof, AGapIsAHoleWhileATermIsOpen) {
+  store(run(0, 50, 0));
+  store(run(100, 150, number(49)));
+  end_at(number(149));
+  EXPECT_THAT(holes(), ::testing::IsEmpty());
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));
+  EXPECT_THAT(holes(), ::testing::ElementsAre(::testing::HasSubstr("may have published")));
+  ASSERT_TRUE(write_note(data, NoteKind::kClosed, number(49), 3));
+  EXPECT_THAT(holes(), ::testing::IsEmpty());
+}
+
+TEST_F(Proof, ACopyOfAFolderIsAnotherDisk) {
+  store(run(0, 50, 0));
+  ASSERT_TRUE(VouchFile::open(data));
+  const SegmentId id = disk_id(data);
+  std::this_thread::sleep_for(20ms);  // File times are coarse.
+  std::filesystem::copy(data, scratch / "backup");
+  ASSERT_TRUE(VouchFile::open(data));
+  EXPECT_EQ(disk_id(data), id);
+  EXPECT_NE(disk_id(scratch / "backup"), id);
+}
+
 TEST_F(Proof, AnArchiveFromBeforeNotesAndJointsIsReadAndContinued) {
   fs::copy(Path{MIXCAST_SOURCE_DIR} / "tests/recording/older_archive", data);
   ASSERT_EQ(open().events().size(), 2);

@@ -11,7 +11,7 @@ Partnership& at(Show& show, Host host) { return show.machine(host).server->partn
 bool tend_end(Show& show, Host host, Duration span) {
   for (Duration time{}; time < span; time += kStep) {
     show.run_for(kStep);
-    if (!at(show, host).may_end(show.agenda.now())) continue;
+    if (!at(show, host).may_end()) continue;
     at(show, host).end_event(show.agenda.now());
     return true;
   }
@@ -103,6 +103,79 @@ TEST(End, OfOneServersInputEndsNothingWhileItsPartnerHasInputAndIsNotYetReady) {
   show.etcd.down = 0;
   EXPECT_FALSE(tend_end(show, kA, 4s));
   EXPECT_TRUE(show.acts(kB));
+}
+
+TEST(End, OfItsInputEndsNothingAtAnOriginThatMayHaveBeenReplaced) {
+  for (const bool has_leave : {false, true}) {
+    Show show;
+    show.open();
+    close_input(show, kA);
+    show.run_for(100ms);
+    show.cut(kA, {kB, kAudience});
+    if (has_leave) show.run_for(550ms);
+    show.cut(kA, {kEtcd});
+    EXPECT_FALSE(tend_end(show, kA, 8s));
+    EXPECT_TRUE(show.acts(kB));
+    show.paths = {};
+    EXPECT_FALSE(tend_end(show, kA, 5s));
+    EXPECT_FALSE(at(show, kB).ends_elsewhere(show.agenda.now()));
+  }
+}
+
+TEST(End, OfTheInputIsNotRepeatedByAStandbyThatWasAway) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(6s);
+  for (const Host host : {kA, kB}) close_input(show, host);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  show.kill(kA);
+  show.run_for(5s);
+  show.paths = {};
+  EXPECT_FALSE(tend_end(show, kB, 10s));
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+  EXPECT_TRUE(at(show, kB).dismissal());
+}
+
+TEST(End, OfTheInputNeedsNoEtcdWhileThePartnerAnswers) {
+  Show show;
+  show.open();
+  show.etcd.down = 1;
+  for (const Host host : {kA, kB}) close_input(show, host);
+  EXPECT_TRUE(tend_end(show, kA, 1s));
+}
+
+TEST(End, ThatWasPressedOnACutOffStandbyIsNotThatOfTheNextEvent) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(1s);
+  for (const Host host : {kA, kB}) press_end(show, host);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  show.kill(kA);
+  show.machine(kA).unfed = 0;
+  show.start(kA);
+  show.run_for(5s);
+  show.paths = {};
+  show.run_for(3s);
+  EXPECT_TRUE(show.acts(kA) && !at(show, kA).ends_elsewhere(show.agenda.now()));
+  EXPECT_TRUE(at(show, kB).dismissal());
+}
+
+TEST(End, AnOriginThatWasPausedMeanwhileStoresNothingFromAfterIt) {
+  Show show;
+  show.open();
+  show.machine(kA).frozen = 1;
+  show.cut(kA, {kB});
+  show.run_for(2s);
+  press_end(show, kB);
+  ASSERT_TRUE(tend_end(show, kB, 1s));
+  show.kill(kB);
+  show.run_for(5s);
+  const std::size_t stored = show.machine(kA).disk.segments.size();
+  show.machine(kA).frozen = 0;
+  show.run_for(2s);
+  EXPECT_LE(show.machine(kA).disk.segments.size(), stored + 1);
 }
 
 }  // namespace

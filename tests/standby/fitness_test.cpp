@@ -87,6 +87,14 @@ TEST(Fitness, AnOriginThatNoViewerHasEverReachedIsReplacedToo) {
   EXPECT_EQ(show.checkers.terms().size(), 2);
 }
 
+TEST(Fitness, WithoutTrackersOfTheirOwnAnOriginThatLosesItsViewersIsReplacedOnce) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.machine(kA).unreached = 1;
+  EXPECT_LT(show.pause_in(25s), 3s);
+  EXPECT_EQ(show.checkers.terms().size(), 2);
+}
+
 TEST(Fitness, AnAudienceThatVanishesForBothServersChangesNothing) {
   Show show;
   show.open();
@@ -122,25 +130,6 @@ TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 
-TEST(KnownIssue, WhatALoneOriginPublishedWhileEtcdWasDownGoesWithItsDiskUnnoticed) {
-  Show show;
-  show.open();
-  show.machine(kA).unfed = show.machine(kB).unfed = 1;
-  show.run_for(1s);
-  show.kill(kB);
-  show.run_for(1s);
-  show.etcd.down = 1;
-  show.machine(kA).unfed = show.machine(kB).unfed = 0;
-  show.run_for(5s);
-  show.restart(kA, {});
-  show.start(kB);
-  show.etcd.down = 0;
-  show.run_for(15s);
-  ASSERT_GT(show.checkers.destroyed(), 0);
-  show.checkers.check_proof(kB, show.machine(kB).disk);
-  known_issue([&] { EXPECT_FALSE(show.checkers.violations().contains(Promise::kExportProved)); });
-}
-
 TEST(KnownIssue, AnOriginThatLosesItsPartnerAndEtcdTogetherShowsNoPicture) {
   Show show;
   show.open();
@@ -151,34 +140,19 @@ TEST(KnownIssue, AnOriginThatLosesItsPartnerAndEtcdTogetherShowsNoPicture) {
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 
-TEST(KnownIssue, WithoutTrackersOfTheirOwnAnOriginThatNoViewerHasEverReachedStays) {
+TEST(Fitness, WithoutTrackersOfTheirOwnAnOriginThatNoViewerHasEverReachedIsReplacedToo) {
   Show show{{.own_trackers = false}};
   show.machine(kA).unreached = 1;
-  show.open();
-  show.run_for(30s);
-  known_issue([&] { EXPECT_TRUE(show.acts(kB)); });
+  show.start(kA);
+  show.run_for(2s);
+  show.start(kB);
+  show.run_for(10s);
+  EXPECT_TRUE(show.acts(kB));
+  show.run_for(90s);
+  EXPECT_EQ(show.checkers.terms().size(), 2);
 }
 
-TEST(KnownIssue, AThirdServerThatHearsOfNoTakeoverLetsTheOldOriginGoOnPublishing) {
-  constexpr Host kC = 2;
-  Show show{{.servers = 3}};
-  show.open();
-  show.start(kC);
-  show.run_for(3s);
-  for (const Host host : {kA, kC}) show.cut(host, {kB, kEtcd, kAudience});
-  show.run_for(5s);
-  const auto publishes = [&](Host host) {
-    const SegmentId newest = show.machine(host).disk.segments.rbegin()->first;
-    show.run_for(1s);
-    return show.acts(host) && show.checkers.was_published(newest);
-  };
-  const bool both = publishes(kA) && publishes(kB);
-  show.heal_and_check();
-  ASSERT_FALSE(HasFailure());
-  known_issue([&] { EXPECT_FALSE(both); });
-}
-
-TEST(KnownIssue, AHandoverCanHappenLongAfterItWasAskedForIfEtcdFreezes) {
+TEST(Fitness, AHandoverHappensAtOnceOrNeverThoughEtcdFreezes) {
   Show show;
   show.open();
   // So that the standby has read the latest renewal, and no later one comes between.
@@ -186,15 +160,16 @@ TEST(KnownIssue, AHandoverCanHappenLongAfterItWasAskedForIfEtcdFreezes) {
   show.run_for(700ms);
   show.etcd.down = 1;
   show.ask(kB, Request::kHandOver);
-  show.run_for(8s);
-  // The standby's write has lain in etcd's socket.
-  const auto stands = [&](const standby::EtcdCall& call) { return call.swap.term > show.etcd.record.term; };
-  const auto call = std::ranges::find_if(show.etcd.unanswered, stands);
-  ASSERT_TRUE(show.acts(kA) && call != show.etcd.unanswered.end());
-  ASSERT_EQ(show.etcd.serve(*call).term, call->swap.term);
+  EXPECT_LT(show.pause_in(4s), 5 * kFrameTime);
+  const bool handed_over = show.acts(kB);
+  show.run_for(4s);
+  // These have lain in etcd's socket.
+  for (const standby::EtcdCall& call : show.etcd.unanswered) show.etcd.serve(call);
   show.etcd.down = 0;
   show.run_for(5s);
-  known_issue([&] { EXPECT_TRUE(show.acts(kA)); });
+  EXPECT_EQ(show.acts(kB), handed_over);
+  EXPECT_NE(show.acts(kA), handed_over);
+  show.heal_and_check();
 }
 
 }  // namespace

@@ -181,7 +181,7 @@ TEST(Failover, AStandbyWhoseInputEndsBeforeItHasTakenOverPublishesTheRest) {
   standby.end_input();
   show.run_for(5s);
   EXPECT_FALSE(standby.dismissal());
-  EXPECT_TRUE(standby.may_end(show.agenda.now()));
+  EXPECT_TRUE(standby.may_end());
   EXPECT_GT(show.machine(kB).disk.segments.size(), stored + 1);
   EXPECT_TRUE(show.holds_every_frame(kB));
 }

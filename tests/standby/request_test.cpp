@@ -34,17 +34,18 @@ TEST(HandoverRequest, CannotBeReplayedLaterOrToAnotherProcess) {
   EXPECT_EQ(server.take_request(), Request::kNone);
 }
 
-// What the command says to a server that always answers the same.
-std::string refusal_by(const State& state) {
+// What the command says to a server that always answers the same, once it has been asked.
+std::string refusal_by(const State& before, const std::optional<State>& after = {}) {
   const EventKey event{};
   const Key key = partner_key(event, "heartbeats");
   UdpSocket socket = UdpSocket::bind(Address::loopback(0)).value();
   const Address address = socket.local_address();
   const std::jthread server{[&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
+    for (State state = before; !stop.stop_requested(); std::this_thread::sleep_for(2ms)) {
       for (const Datagram& datagram : socket.receive()) {
-        const Heartbeat answer{
-            .answer = true, .stamp = decode(key, datagram.bytes).value().stamp, .state = state};
+        const Heartbeat question = decode(key, datagram.bytes).value();
+        if (question.request != Request::kNone) state = after.value_or(before);
+        const Heartbeat answer{.answer = true, .stamp = question.stamp, .state = state};
         socket.queue(datagram.from, encode(key, answer, socket.send_buffer()));
       }
       socket.flush();
@@ -62,6 +63,14 @@ TEST(HandoverRequest, ThatAStandbyHasTakenUpIsNotReportedAsRefused) {
 TEST(HandoverRequest, ThatNamedASuccessorIsNotReportedAsRefused) {
   const State origin{.role = Role::kActing, .highest_term = 1, .successor = MemberId{7}, .acting_term = 1};
   EXPECT_THAT(refusal_by(origin), ::testing::HasSubstr("may still"));
+}
+
+TEST(HandoverRequest, DoesNotSucceedByALaterTermOfTheSameServer) {
+  const auto acting = [](Term term) {
+    return State{.role = Role::kActing, .highest_term = term, .acting_term = term};
+  };
+  EXPECT_EQ(refusal_by(acting(1), acting(2)), "");
+  EXPECT_NE(refusal_by(acting(1), acting(3)), "");
 }
 
 }  // namespace

@@ -148,5 +148,53 @@ TEST(TwoDisks, AWinnerFirstFetchesWhatAThirdServerConfirmed) {
   show.heal_and_check();
 }
 
+TEST(TwoDisks, AThirdServerThatHearsOfNoTakeoverDoesNotLetTheOldOriginGoOnPublishing) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.start(kC);
+  show.run_for(3s);
+  for (const Host host : {kA, kC}) show.cut(host, {kB, kEtcd, kAudience});
+  show.run_for(5s);
+  const auto publishes = [&](Host host) {
+    const SegmentId newest = show.machine(host).disk.segments.rbegin()->first;
+    show.run_for(1s);
+    return show.acts(host) && show.checkers.was_published(newest);
+  };
+  EXPECT_FALSE(publishes(kA));
+  EXPECT_TRUE(publishes(kB));
+  show.heal_and_check();
+}
+
+TEST(TwoDisks, AServerThatWasLeftOutWaitsForASilentThirdOrAnOrder) {
+  constexpr Host kC = 2;
+  Show show{{.servers = 3}};
+  show.open();
+  show.start(kC);
+  show.run_for(3s);
+  show.cut(kA, {kB}, Paths::kCopies);
+  show.run_for(2s);
+  for (const Host host : {kA, kC}) show.cut(host, {kB, kEtcd, kAudience});
+  show.run_for(8s);
+  EXPECT_FALSE(show.acts(kB));
+  EXPECT_TRUE(show.status(kB).no_fit_server);
+  show.ask(kB, Request::kForce);
+  show.run_for(2s);
+  EXPECT_TRUE(show.acts(kB));
+  show.heal_and_check();
+}
+
+TEST(TwoDisks, OfThreeServersAnyOneMayFail) {
+  for (const Host host : {0, 1, 2}) {
+    Show show{{.servers = 3}};
+    show.open();
+    show.start(2);
+    show.run_for(3s);
+    show.kill(host);
+    EXPECT_LT(show.pause_in(6s), host == kA ? 2500ms : 2 * kFrameTime) << host;
+    for (const Host each : {0, 1, 2}) EXPECT_TRUE(each == host || !show.status(each).one_disk);
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

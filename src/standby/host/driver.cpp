@@ -7,6 +7,9 @@ namespace mixcast::standby {
 namespace {
 
 constexpr Duration kInspectionPeriod = 250ms;
+// A standby that gets no copies, as before the show, finds out about its disk by itself.
+constexpr Duration kProbePeriod = 1s;
+constexpr Duration kHungDisk = 2s;
 
 Result<Record> record_in(const Etcd::Entry& entry) {
   if (entry.revision == 0) return Record{};
@@ -58,15 +61,28 @@ Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Rete
 
 void Driver::deliver(Instant now, Member& member) {
   for (Input& input : mailbox_.take()) {
-    if (std::holds_alternative<Room>(input)) next_inspection_ = now + kInspectionPeriod;
+    if (std::holds_alternative<Room>(input)) {
+      next_inspection_ = now + kInspectionPeriod;
+      inspection_due_ = kNever;
+    }
+    if (std::holds_alternative<WasWritten>(input)) next_probe_ = now + kProbePeriod;
     if (!kept_post_->takes(input, member.incomplete())) member.handle(now, std::move(input));
+  }
+  if (now > inspection_due_) {
+    inspection_due_ = kNever;
+    member.handle(now, Room{false});
   }
 }
 
 void Driver::dispatch(Instant now, Member& member) {
   if (now >= next_inspection_) {
     next_inspection_ = kNever;
-    library_.inspect();
+    const bool probe = now >= next_probe_ && member.state().role == Role::kStandby;
+    if (probe) {
+      next_probe_ = now + kProbePeriod;
+      inspection_due_ = now + kHungDisk;
+    }
+    library_.inspect(probe);
   }
   if (const auto read = scrubber_.poll(now, member.copier().shelf().offered())) library_.carry_out(*read);
   kept_post_->ask(now);

@@ -52,6 +52,8 @@ class Driver {
   std::optional<KeptPost> kept_post_;
   Scrubber scrubber_;
   Instant next_inspection_ = kLongAgo;
+  Instant inspection_due_ = kNever;
+  Instant next_probe_ = kLongAgo;
 };
 
 }  // namespace mixcast::standby

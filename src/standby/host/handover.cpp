@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPatience = 4s;
 // After that, for an election that is under way.
 constexpr Duration kAftermath = 1500ms;
+// For one that has been won, while the last segments pass slow disks.
+constexpr Duration kLongestAftermath = 6s;
 
 // Sends a question, and returns the answer if one comes within a heartbeat.
 std::optional<State> ask(UdpSocket& socket, const Key& key, const Address& address, Heartbeat& question) {
@@ -35,12 +37,15 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
   Heartbeat question{.stamp = Reader{fresh_seed()}.u64()};
   std::optional<State> before;  // The first answer to which the request can refer.
   bool answered = false;
-  bool taken_up = false;  // A standby may have stood, and etcd can carry out a write long after it timed out.
-  for (const Instant deadline = host_now() + kPatience; host_now() < deadline + kAftermath;) {
+  bool taken_up = false;  // A standby may have taken the term, and fallen silent.
+  Duration aftermath = kAftermath;
+  for (const Instant deadline = host_now() + kPatience; host_now() < deadline + aftermath;) {
     question.request = before && host_now() < deadline ? request : Request::kNone;
     const auto state = ask(*socket, partner_key(key, "heartbeats"), address, question);
     if (!state) continue;
     answered = true;
+    if (state->role == Role::kElected || (before && state->highest_term > before->highest_term))
+      aftermath = kLongestAftermath;
     const bool on_air = state->role == Role::kActing && !state->withholds;
     if (request == Request::kForce) {
       if (on_air && !before)
@@ -50,7 +55,10 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
     } else {
       taken_up = taken_up || state->successor != MemberId{} || (state->wants_office && state->ready());
       // A later term is not enough: it may be old news to that server, and its winner may decline it.
-      if (before && state->acting_term > before->acting_term) return state->acting_term;
+      // Or the same server has it, after a restart.
+      if (before && state->acting_term > before->acting_term &&
+          (state->acting_term - before->acting_term) % state->servers != 0)
+        return state->acting_term;
       if (!before && state->acting_term != 0 && state->acting_term == state->highest_term) before = state;
     }
     if (before) question.state.highest_term = before->highest_term;
@@ -60,7 +68,8 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
     return fail("it needs etcd and a tracker even so; the control room says more");
   if (taken_up)
     return fail(
-        "the standby has not taken over yet, but may still once etcd answers; see in the control room which "
+        "the standby has not taken over, but may still if it has only been paused or cut off; see in the "
+        "control room which "
         "server is on air before you stop either");
   return fail("no standby is ready to take over; the control room says why");
 }

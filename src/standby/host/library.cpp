@@ -52,7 +52,7 @@ void Library::carry_out(Write write) {
 
 void Library::carry_out(const Note& note) {
   writer_.post([this, note](const std::stop_token&) {
-    mailbox_.put(WasNoted{note, write_note(data_, note.kind, note.number).or_else(warn)});
+    mailbox_.put(WasNoted{note, write_note(data_, note.kind, note.number, note.term).or_else(warn)});
   });
 }
 
@@ -71,9 +71,10 @@ void Library::carry_out(const Mark& mark) {
   });
 }
 
-void Library::inspect() {
-  writer_.post([this](const std::stop_token&) {
-    const bool writable = apply_mark().has_value();
+void Library::inspect(bool probe) {
+  writer_.post([this, probe](const std::stop_token&) {
+    if (probe || !takes_syncs_) takes_syncs_ = !vouch_file_ || vouch_file_->probe();
+    const bool writable = apply_mark().has_value() && takes_syncs_;
     mailbox_.put(Room{writable && (retention_.oldest_gives_way ||
                                    disk_.free_bytes(data_).value_or(kLeastRoom) >= kLeastRoom)});
   });

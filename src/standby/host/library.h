@@ -20,8 +20,8 @@ class Library {
   void carry_out(const Note& note);
   void carry_out(const Vouch& vouch);
   void carry_out(const Mark& mark);
-  // Reports a Room, and tries again to set a mark that could not be.
-  void inspect();
+  // Reports a Room, and tries again to set a mark that could not be. With `probe` the disk must take a sync.
+  void inspect(bool probe);
 
  private:
   void take_stock(const std::stop_token& stop);
@@ -36,6 +36,7 @@ class Library {
   Disk disk_;
   std::optional<Archive> copies_;
   Result<VouchFile> vouch_file_;
+  bool takes_syncs_ = true;
   SegmentId last_copy_ = 0;
   std::optional<Mark> mark_;  // Not yet on disk.
 

@@ -1,0 +1,18 @@
+# An export succeeded without what a lost disk had published
+
+**How it showed.** An origin published alone, with etcd's leave, and then came back with an empty or old disk. Once the servers were level, the mark went,
+and the export succeeded across the gap. `failover --harsh` objected to 41 of 300 schedules (simulated), 39 of them for this.
+
+**Cause.** Being level with a partner was taken for its word that it had published no more, though it had forgotten. etcd's record shows only how far the last renewal came.
+
+**Fix.** Terms are accounted for in notes (`standby/term_notes.h`). A successor notes the term that it replaces as open. Only the disk that stood for it closes it, and a disk is known
+by the birth time of a file, which a backup that is put back does not keep. While a term is open, every gap in the stream is a hole, up to the moment at which its server was back.
+A successor whose input is late, or has stopped, does not vouch for its end while an origin with leave may go on.
+
+**No fix is possible** where the same state can come from a harmless past, whose export must succeed: a snapshot of a file system is the disk of a crash at that moment; an empty disk
+that meets a wiped etcd, and nobody else, is a first start; and an origin that is cut off and ordered on looks like a dead one. Each has a `KnownIssue` test.
+
+**Test.** `Terms.*`, `Proof.AGapIsAHoleWhileATermIsOpen`, `HarshFaults.BreakNoPromise`. The simulator now also objects to an export that fails though nothing is lost.
+
+**Found by** an outside review. **Cost.** One sync before a takeover, which overlaps the wait for the origin's silence, and about four empty files for each term. If a disk is lost at a takeover,
+a frame that the encoder skips before that server is back fails the export for good.

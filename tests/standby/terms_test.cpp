@@ -1,0 +1,148 @@
+// A replaced origin may have published more than anybody knows of, until its own disk says otherwise.
+
+#include "archive/chain.h"
+#include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+bool has_holes(const Disk& disk) {
+  Editor editor;
+  Chain chain;
+  for (const auto& [id, segment] : disk.segments) {
+    editor.add(segment);
+    chain.add(segment);
+  }
+  return !chain.holes(editor.finish(), disk.notes).empty();
+}
+
+// A publishes for 5 s while B and etcd are down. Returns A's disk from just before.
+Disk publish_unseen(Show& show) {
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(1s);
+  show.kill(kB);
+  show.run_for(1s);
+  show.etcd.down = 1;
+  Disk before = show.machine(kA).disk;
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(5s);
+  show.kill(kA);
+  show.etcd.down = 0;
+  return before;
+}
+
+void start_both(Show& show) {
+  show.start(kA);
+  show.start(kB);
+  show.run_for(15s);
+}
+
+TEST(Terms, WhatALoneOriginPublishedWhileEtcdWasDownIsMissedWhenItsDiskIsEmptyOrABackup) {
+  for (const bool backup : {false, true}) {
+    Show show;
+    const Disk before = publish_unseen(show);
+    show.swap_disk(kA, backup ? before : Disk{});
+    start_both(show);
+    ASSERT_GT(show.checkers.destroyed(), 0);
+    for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk)) << backup;
+  }
+}
+
+TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
+  Show show;
+  publish_unseen(show);
+  start_both(show);
+  for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+}
+
+TEST(Terms, ALostDiskCostsNothingIfTheStreamIsUnbrokenUntilItsServerIsBack) {
+  Show show;
+  show.open();
+  show.restart(kA, {});
+  show.run_for(15s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 0;
+  show.run_for(5s);
+  for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+}
+
+TEST(Terms, ASuccessorWithLaterInputDoesNotVouchWhileAnOriginWithLeaveMayGoOn) {
+  for (const Duration lag : {0s, 4s}) {
+    Show show{{.input_lag = {0s, lag}}};
+    show.open();
+    show.cut(kA, {kB});
+    show.run_for(400ms);
+    show.cut(kA, {kEtcd, kAudience});
+    show.run_for(10s);
+    ASSERT_TRUE(show.acts(kA) && show.acts(kB));
+    EXPECT_EQ(show.machine(kB).disk.vouched_until > show.agenda.now(), lag == 0s);
+  }
+}
+
+TEST(Terms, AServerWhoseDiskHangsDoesNotStand) {
+  Show show;
+  show.machine(kA).hung = 1;
+  show.start(kA);
+  show.run_for(5s);
+  EXPECT_EQ(show.etcd.record.term, 0);
+}
+
+TEST(Terms, AStandbyThatHoldsOnlyATermsBacklogDeposesNobodyWhenItStarts) {
+  Show show;
+  show.machine(kB).hung = show.etcd.down = 1;
+  show.start(kA);
+  show.start(kB);
+  show.run_for(3s);
+  show.etcd.down = 0;
+  show.run_for(3s);
+  Disk disk;
+  disk.segments.insert(*show.machine(kA).disk.segments.begin());
+  show.machine(kB).hung = 0;
+  show.restart(kB, disk);
+  show.run_for(5s);
+  EXPECT_EQ(show.etcd.record.term, 1);
+}
+
+// Nothing tells it from the disk of an origin that was killed at that moment.
+TEST(KnownIssue, ASnapshotOfAFileSystemHidesWhatWasPublishedUnseenAfterIt) {
+  Show show;
+  const Disk before = publish_unseen(show);
+  show.swap_disk(kA, before);
+  show.machine(kA).disk.id = before.id;
+  start_both(show);
+  ASSERT_GT(show.checkers.destroyed(), 0);
+  known_issue([&] { EXPECT_TRUE(has_holes(show.machine(kB).disk)); });
+}
+
+// Nothing tells it from a first start.
+TEST(KnownIssue, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseTakesItsStartForTheEvents) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.restore_etcd({});
+  show.cut(kA, {kAudience});
+  show.restart(kA, {});
+  show.run_for(15s);
+  const Disk& disk = show.machine(kA).disk;
+  ASSERT_TRUE(show.acts(kA));
+  known_issue(
+      [&] { EXPECT_TRUE(disk.incomplete || has_holes(disk) || disk.vouched_until < show.agenda.now()); });
+}
+
+// Nothing tells it from an origin that has been killed.
+TEST(KnownIssue, ASuccessorCannotKnowThatTheOriginWhichItReplacedWasOrderedOn) {
+  Show show{{.input_lag = {0s, 4s}}};
+  show.open();
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.run_for(2s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(10s);
+  ASSERT_TRUE(show.acts(kB) && show.status(kA).one_disk);
+  known_issue([&] { EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now()); });
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover
