@@ -5,15 +5,12 @@
 **Cause.** It asked nothing of a segment whose disk was gone, and of an export only what its server had been told. It drew no disk that hangs, and no
 input over 2 s late.
 
-**Fix, in part.** Every schedule now demands two disks or a leave for each published segment. `mixcast-lab failover --harsh` also draws disks that hang
+**Fix.** Every schedule now demands two disks or a leave for each published segment. `mixcast-lab failover --harsh` also draws disks that hang
 and inputs up to 7 s late, and judges exports by the archive's own proof, with no excuse (`Checkers::check_proof`).
 
-**What it still finds** (simulated, `--harsh --seed 5000 --count 300`): 47 schedules.
-- 40: an export succeeds without frames whose disks are all gone. If etcd was not wiped, its record of the leave could raise a doubt; that is not built.
-- 5: an export succeeds without frames that a stopped or cut-off partner has: after a takeover by a server with late input (5033, 5073), or with an
-  empty disk and a wiped etcd (5107).
-- 5164: an export was out of order. That is [mended](gap-at-an-exact-splice.md).
-- 5239: the modelled viewer, which looks back only 3 s, plays a moment twice. Real viewers look back 8 s.
+**What it found** (simulated, `--harsh --seed 5000 --count 300`): 47 schedules, nearly all for [exports without what a lost disk had published](export-without-a-lost-disks-segments.md).
+That is mended, and CI runs those 300. Two losses of which no trace is left are not owed: what came before a start with an empty disk, a wiped etcd and no partner, and what a replaced origin
+publishes by order beyond its successor's end. The viewer is no longer a model, but the real filter for repeats.
 
 Two excuses were too wide, as a review of the tests found. An order to go on excused one disk until the process ended; it now does so only in that term, and
 until a partner has been back for 2 s. A disk that had hung was never judged again; now only an export that fails for want of its server's word need not be whole, until the
@@ -21,6 +18,6 @@ server vouches again. `Failover.TheCheckersExcuseOneDisk...` and `Failover.TheCh
 
 It still does not compare the input with the recording, since it has no model of kept input, and draws no timestamps that step back.
 
-**Test.** `RandomFaults.BreakNoPromise`, and `KnownIssue.WhatALoneOriginPublishedWhileEtcdWasDownGoesWithItsDiskUnnoticed`.
+**Test.** `RandomFaults.BreakNoPromise`, and `HarshFaults.BreakNoPromise`.
 
 **Found by** an outside review. **Cost.** None.

@@ -1,6 +1,8 @@
 #include "lab/failover/checkers.h"
 
 #include "archive/chain.h"
+#include "lab/failover/server.h"
+#include "lab/stand_in_crypto.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -23,11 +25,22 @@ Bytes stream_of(const Disk& disk, const EditList& list) {
   return stream;
 }
 
+// Empty if it is proved whole.
+std::string doubts_of(const Disk& disk, const EditList& list, bool beginning_too = true) {
+  Chain chain;
+  for (const auto& [id, segment] : disk.segments) chain.add(segment);
+  std::string doubts = list.guesses.empty() ? "" : " a guess";
+  for (const Hole& hole : chain.holes(list, disk.notes))
+    if (beginning_too || hole.before_clip > 0)
+      doubts += fmt::format(" a hole before clip {} (open term: {})", hole.before_clip, hole.open_term);
+  return doubts;
+}
+
 }  // namespace
 
 const char* name_of(Promise promise) {
-  constexpr std::array kNames{"nothing lost",  "number once", "term once", "moment once",  "export whole",
-                              "only fit acts", "recovers",    "two disks", "export proved"};
+  constexpr std::array kNames{"nothing lost",  "number once", "term once", "moment once",   "export whole",
+                              "only fit acts", "recovers",    "two disks", "export proved", "no false alarm"};
   return kNames[static_cast<std::size_t>(promise)];
 }
 
@@ -41,13 +54,14 @@ void Checkers::note_term(Host host, Term term, const Disk& disk) {
             fmt::format("server {} began term {} after {}", host, term, disk.key_mark.term));
 }
 
-void Checkers::note_published(Host host, const Segment& segment, bool alone) {
+void Checkers::note_published(Host host, const Segment& segment, bool has_leave, bool ordered) {
   const auto [entry, is_new] =
       published_.emplace(segment.id, Published{segment.media, footage_.frames_in(segment.media)});
   if (!is_new) return violate(Promise::kNumberOnce, fmt::format("server {} used {} again", host, segment.id));
   entry->second.at = agenda_.now();
+  entry->second.by_order = ordered && !has_leave;
   relate(entry->second);
-  if (!alone && std::ranges::count(stored_[segment.id], true) < 2)
+  if (!has_leave && !ordered && std::ranges::count(stored_[segment.id], true) < 2)
     violate(Promise::kTwoDisks, fmt::format("server {} published {} from one disk", host, segment.id));
   for (Host each = 0; each < kMostServers; ++each) {
     if (holds_[each].contains(segment.id)) note_stored(each, segment);
@@ -66,21 +80,21 @@ bool Checkers::was_told(Host host, const Published& published) const {
 }
 
 void Checkers::note_pushed(const Segment& segment) {
+  if (segment.id <= last_played_) return;
+  const Channel channel{stand_in_crypto(), event_key().channel};
+  const wire::SegmentHeader header{.id = segment.id,
+                                   .size = static_cast<std::uint16_t>(segment.media.size()),
+                                   .keyframe = segment.keyframe};
+  HeldSegment held{channel, header, agenda_.now()};
+  held.set_body(Body::sign(channel, event_key(), header, segment, *segment.dealing));
+  if (!viewer_takes_all_ && repeat_filter_.repeats(held)) return;
+  repeat_filter_.note_played(held);
   const std::vector<int> frames = footage_.frames_in(segment.media);
-  if (segment.id <= last_played_ || viewer_skips(segment, frames.front())) return;
   if (!played_.empty() && frames.front() <= played_.back())
     violate(Promise::kMomentOnce,
             fmt::format("a viewer played frame {} after {}", frames.front(), played_.back()));
   played_.insert(played_.end(), frames.begin(), frames.end());
   last_played_ = segment.id;
-  last_played_born_ = segment.born;
-}
-
-// The rule of docs/standby.md, which holds only where the numbers show a new term.
-bool Checkers::viewer_skips(const Segment& segment, int first_frame) const {
-  if (played_.empty() || viewer_takes_all_ || !is_new_term(last_played_, segment.id)) return false;
-  const Duration behind = (played_.back() - first_frame) * kFrameTime;
-  return behind <= 3s ? behind >= 0s : segment.born < last_played_born_ + 100ms;
 }
 
 void Checkers::note_stored(Host host, const Segment& segment) {
@@ -100,6 +114,7 @@ void Checkers::note_swap(Host host, const Disk& before, const Disk& after,
     if (after.segments.contains(id) && destroyed_.erase(id) > 0) relate(published);
     published.relations[host] = {};
   }
+  swapped_ = true;
   told_[host] = {};
   furthest_[host] = 0;
   holds_[host].clear();
@@ -136,12 +151,13 @@ void Checkers::check_export(Host host, const Disk& disk, bool whole_past, bool n
 void Checkers::check_proof(Host host, const Disk& disk) {
   if (disk.incomplete || agenda_.now() >= disk.vouched_until) return;
   const EditList list = edit(disk);
-  Chain chain;
-  for (const auto& [id, segment] : disk.segments) chain.add(segment);
-  if (!list.guesses.empty() || !chain.holes(list, disk.notes).empty()) return;
+  if (!doubts_of(disk, list).empty()) return;
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   for (const auto& [id, published] : published_) {
+    if (published.at < blind_start_ && (destroyed_.contains(id) || !was_told(host, published))) continue;
     for (const int frame : published.frames) {
+      if (published.by_order && (frames.empty() || frame > frames.back()) && !was_told(host, published))
+        continue;
       if (agenda_.now() - published.at > kProofLag && !std::ranges::binary_search(frames, frame))
         return violate(
             Promise::kExportProved,
@@ -149,6 +165,16 @@ void Checkers::check_proof(Host host, const Disk& disk) {
                         destroyed_.contains(id) ? ", whose disks are gone" : ""));
     }
   }
+}
+
+void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
+  const EditList list = edit(disk);
+  const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
+  const bool has_every_frame = !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
+  const std::string doubts = doubts_of(disk, list, !swapped_);
+  if (destroyed_.empty() && (!swapped_ || has_every_frame) && !doubts.empty())
+    violate(Promise::kNoFalseAlarm,
+            fmt::format("server {}'s export lacks nothing, and fails for{}", host, doubts));
 }
 
 void Checkers::check_holds_all(Host host, const Disk& disk) {

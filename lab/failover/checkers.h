@@ -3,6 +3,7 @@
 #include <string>
 
 #include "lab/failover/footage.h"
+#include "mesh/playback/repeat_filter.h"
 
 namespace mixcast::lab::failover {
 
@@ -15,7 +16,8 @@ enum class Promise {
   kOnlyFitActs,
   kRecovers,
   kTwoDisks,
-  kExportProved
+  kExportProved,
+  kNoFalseAlarm
 };
 
 const char* name_of(Promise promise);
@@ -27,9 +29,12 @@ class Checkers {
       : footage_(footage), agenda_(agenda), viewer_takes_all_(viewer_takes_all) {}
 
   void note_term(Host host, Term term, const Disk& disk);
-  // `alone`: etcd has recorded that, or the organizer has ordered it on.
-  void note_published(Host host, const Segment& segment, bool alone);
-  // It has reached the audience.
+  // It may do so from one disk if etcd has recorded that, or the organizer has ordered it on.
+  void note_published(Host host, const Segment& segment, bool has_leave, bool ordered);
+  // A server with an empty disk has been elected by an etcd without a record, and is in touch with no
+  // partner.
+  void note_blind_start() { blind_start_ = agenda_.now(); }
+  // It has reached the audience, where a viewer's own filter judges it.
   void note_pushed(const Segment& segment);
   // It has been in touch with `other` for long enough to know what was on that one's disk at `time`.
   void note_told(Host host, Host other, Instant time) { told_[host][other] = time; }
@@ -42,10 +47,14 @@ class Checkers {
   // or a hole or, with `needs_word`, if its server does not vouch for it.
   void check_export(Host host, const Disk& disk, bool whole_past, bool needs_word = false);
   // An export that succeeds by the archive's own proof has every frame that was published a while ago,
-  // whatever its server has been told, and whatever disks are gone.
+  // whatever its server has been told, and whatever disks are gone. Two things leave no trace, and so are not
+  // owed: what came before a blind start, and what a replaced origin publishes by order beyond its
+  // successor's end.
   void check_proof(Host host, const Disk& disk);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
+  // Then too. Where a disk was swapped, an export may fail for any gap in the stream, and for its beginning.
+  void check_no_false_alarm(Host host, const Disk& disk);
   void violate(Promise promise, const std::string& how);
 
   [[nodiscard]] const std::map<Promise, std::string>& violations() const { return violations_; }
@@ -67,11 +76,11 @@ class Checkers {
     std::vector<int> frames;
     std::array<Relation, kMostServers> relations;
     Instant at;
+    bool by_order = false;
   };
 
   void relate(Published& published) const;
   [[nodiscard]] bool was_told(Host host, const Published& published) const;
-  [[nodiscard]] bool viewer_skips(const Segment& segment, int first_frame) const;
 
   const Footage& footage_;
   const Agenda& agenda_;
@@ -82,11 +91,13 @@ class Checkers {
   std::map<SegmentId, std::array<bool, kMostServers>> stored_;  // By whom, at any time.
   std::array<std::set<SegmentId>, kMostServers> holds_;
   std::set<SegmentId> destroyed_;
+  bool swapped_ = false;
+  Instant blind_start_ = kLongAgo;
   std::array<std::array<Instant, kMostServers>, kMostServers> told_{};
   std::array<int, kMostServers> furthest_{};
   std::vector<int> played_;
   SegmentId last_played_ = 0;
-  EventTime last_played_born_;
+  RepeatFilter repeat_filter_;
 };
 
 }  // namespace mixcast::lab::failover

@@ -128,7 +128,7 @@ void Stage::turn(Host host) {
   for (Segment& segment : outbox.published) {
     segment.media = machines_[host].disk.segments.at(segment.id).media;
     const SegmentId leave = etcd.alone_from[server.state().term];
-    checkers.note_published(host, segment, (leave != 0 && leave <= segment.id) ||
+    checkers.note_published(host, segment, leave != 0 && leave <= segment.id,
                             pasts_[host].ordered_in == server.state().term);
     // A root orders from a new origin only once a tracker has named it.
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);

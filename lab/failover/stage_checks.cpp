@@ -39,6 +39,10 @@ void Stage::watch(Host host) {
   if (!acts(host) || past.term == machine.server->state().term) return;
   past.term = machine.server->state().term;
   checkers.note_term(host, past.term, machine.disk);
+  const auto is_in_touch = [&](Instant since) { return since < agenda.now() - standby::kSilence; };
+  if (machine.disk.segments.empty() && (etcd.knew_nothing || etcd.record.term == 0) &&
+      std::ranges::none_of(std::span{past.in_touch_since}.first(setup.servers), is_in_touch))
+    checkers.note_blind_start();
   if (!setup.even_if_unfit && agenda.now() - past.ordered > kOrderLife) check_fit(host);
 }
 
@@ -101,6 +105,7 @@ void Stage::conclude() {
   for (Host host = 0; host < setup.servers; ++host) {
     checkers.check_holds_all(host, machines_[host].disk);
     checkers.check_export(host, machines_[host].disk, true);
+    checkers.check_no_false_alarm(host, machines_[host].disk);
     if (machines_[host].disk.incomplete)
       checkers.violate(Promise::kRecovers,
                        fmt::format("server {}'s archive is still marked incomplete", host));

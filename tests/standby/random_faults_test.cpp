@@ -2,7 +2,6 @@
 
 #include "lab/failover/schedule.h"
 #include "tests/standby/show.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -87,15 +86,16 @@ TEST_P(RandomFaults, BreakNoPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Failover, RandomFaults, ::testing::Range(0, 12));
 
-TEST(KnownIssue, HarshFaultsBreakNoPromiseButTheProofOfAnExport) {
-  int unproved = 0;
-  for (int seed = 5000; seed < 5025; ++seed) {
-    auto violations = run_schedule(seed, Sabotage::kNone, true)->checkers.violations();
-    unproved += static_cast<int>(violations.erase(Promise::kExportProved));
-    EXPECT_THAT(violations, IsEmpty()) << "mixcast-lab failover --harsh --count 1 --seed " << seed;
-  }
-  known_issue([&] { EXPECT_EQ(unproved, 0); });
+class HarshFaults : public ::testing::TestWithParam<int> {};
+
+TEST_P(HarshFaults, BreakNoPromise) {
+  constexpr int kEach = 25;
+  for (int seed = 5000 + GetParam() * kEach; seed < 5000 + (GetParam() + 1) * kEach; ++seed)
+    EXPECT_THAT(run_schedule(seed, Sabotage::kNone, true)->checkers.violations(), IsEmpty())
+        << "mixcast-lab failover --harsh --count 1 --seed " << seed;
 }
+
+INSTANTIATE_TEST_SUITE_P(Failover, HarshFaults, ::testing::Range(0, 12));
 
 }  // namespace
 }  // namespace mixcast::lab::failover
