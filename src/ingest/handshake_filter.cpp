@@ -3,6 +3,8 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <utility>
+
 #include "base/bytes.h"
 #include "ingest/rtmp_chunks.h"
 
@@ -20,15 +22,25 @@ std::uint32_t key_of(const Address& address) {
 
 }  // namespace
 
-void HandshakeFilter::mute(const Address& caller) {
+HandshakeFilter::HandshakeFilter(std::vector<Fd> sockets, std::string_view stream_id)
+    : sockets_(std::move(sockets)) {
+  for (int shift = 0; const char each : stream_id.substr(0, 4))
+    id_word_ |= std::uint32_t{static_cast<std::uint8_t>(each)} << std::exchange(shift, shift + 8);
+}
+
+void HandshakeFilter::mute(const Address& caller, bool had_stream_id) {
   const std::lock_guard lock{mutex_};
-  if (muted_until_.size() < kMaxMuted && muted_until_.emplace(key_of(caller), host_now() + 1s).second)
-    attach();
+  if (muted_.size() == kMaxMuted && !muted_.contains(key_of(caller))) return;
+  const bool wholly = had_stream_id || id_word_ == 0;
+  const auto [site, is_new] = muted_.emplace(key_of(caller), Muted{host_now() + 1s});
+  if (!is_new && (site->second.wholly || !wholly)) return;
+  site->second.wholly = wholly;
+  attach();
 }
 
 void HandshakeFilter::unmute_the_due() {
   const std::lock_guard lock{mutex_};
-  if (std::erase_if(muted_until_, [now = host_now()](const auto& site) { return now >= site.second; }) > 0)
+  if (std::erase_if(muted_, [now = host_now()](const auto& site) { return now >= site.second.until; }) > 0)
     attach();
 }
 
@@ -50,9 +62,18 @@ void HandshakeFilter::attach() const {
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kIp + 12),
       BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
   };
-  for (const auto& [key, until] : muted_until_)
-    program.insert(program.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1), kDrop});
-  program.push_back(kPass);
+  for (std::uint32_t left = muted_.size(); const auto& [key, muted] : muted_) {
+    const sock_filter to_the_end = BPF_STMT(BPF_JMP | BPF_JA, 2 * --left + 1);
+    program.insert(program.end(),
+                   {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, key, 0, 1), muted.wholly ? kDrop : to_the_end});
+  }
+  // A call's first step costs libsrt no memory. In the second, libsrt puts the stream id right after its
+  // options.
+  constexpr std::uint32_t kStepAt = kPayload + 36, kFirstStep = 1, kStreamIdAt = kPayload + 84;
+  program.insert(program.end(), {kPass, BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kStepAt),
+                                 BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFirstStep, 2, 0),
+                                 BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kStreamIdAt),
+                                 BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, id_word_, 0, 1), kPass, kDrop});
   const sock_fprog filter{static_cast<unsigned short>(program.size()), program.data()};
   for (const Fd& socket : sockets_)
     setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <string_view>
 #include <vector>
 
 #include "base/address.h"
@@ -14,19 +15,27 @@ namespace mixcast::ingest {
 // Shared between threads.
 class HandshakeFilter {
  public:
-  explicit HandshakeFilter(std::vector<Fd> sockets) : sockets_(std::move(sockets)) {}
+  explicit HandshakeFilter(std::vector<Fd> sockets, std::string_view stream_id = {});
 
-  void mute(const Address& caller);
+  // Anybody can forge the encoder's address. So calls with the stream id still pass, unless that caller had
+  // it.
+  void mute(const Address& caller, bool had_stream_id = true);
   // Call it a few times a second.
   void unmute_the_due();
   [[nodiscard]] const std::vector<Fd>& sockets() const { return sockets_; }
 
  private:
+  struct Muted {
+    Instant until;
+    bool wholly = false;
+  };
+
   void attach() const;
 
   std::vector<Fd> sockets_;
+  std::uint32_t id_word_ = 0;  // How the stream id begins on the wire.
   std::mutex mutex_;
-  std::map<std::uint32_t, Instant> muted_until_;  // By the IPv4 address, or both words of the /48 xored.
+  std::map<std::uint32_t, Muted> muted_;  // By the IPv4 address, or both words of the /48 xored.
 };
 
 }  // namespace mixcast::ingest

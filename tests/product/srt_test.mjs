@@ -101,6 +101,20 @@ test("callers from many addresses do not keep out an encoder that has the stream
     }
   }));
 
+test("nor do calls that bear its own address", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const proxy = await interpose(show, (bytes) => [bytes]);
+    const calls = [];
+    const flood = setInterval(() => calls.length < 900 && calls.push(intrude(show, STRANGERS["no key"], proxy.address).catch(() => {})), 10);
+    show.atEnd(() => (clearInterval(flood), Promise.all(calls)));
+    await until("the flood is under way", () => calls.length > 100);
+    for (let turn = 1; turn <= 5; ++turn) {
+      await publish(show, proxy, packets("true", 5), "&streamid=ours");
+      await assertOutput(ingest, turn, Array(turn).fill(packets("true", 5)).flat());
+    }
+  }));
+
 // Stands between the encoder and the port. `change` gets each datagram of the encoder's, and returns what is passed on.
 async function interpose(show, change, delayMs = 0) {
   const socket = await openUdp(show);
