@@ -7,6 +7,8 @@ A server that took over again within 10 s went back to where it had stopped itse
 
 **Fix.** It has a joint of its own, at which an export fails, as it does where another encoder's kept input fills a break. An encoder that has only reconnected is told from
 a second one, since it sent nothing meanwhile. Only the last published take decides whether the encoder is ours. Viewers get nothing until the last keyframe within 2.5 s of their last picture.
+Our first fix took the next keyframe to be as near as those of the last 10 s, and a tester made the pause 5.4 s with cuts in the picture. It now counts on 2 s, unless the
+interval has been even for 30 s (`Splicing.KeyframesThatAreCloseTogether*`).
 
 No more can be done without decoding: two encoders' streams look the same however far they are apart, and promise 3 limits the wait to 3 s. So a repeat remains a known issue
 from 2.5 s less the keyframe interval on, and while the replaced origin still reaches viewers.

@@ -269,7 +269,7 @@ TEST(Failover, AnotherEncoderThatIsLateRepeatsNoMomentAndItsExportSaysThatItMay)
                    .two_encoders = true,
                    .sabotage = Sabotage::kViewerTakesAll}};
         show.open();
-        show.run_for(phase);
+        show.run_for(24s + phase);
         killed ? show.kill(kA) : show.ask(kA, Request::kHandOver);
         EXPECT_LT(show.pause_in(4s), 2700ms);
         const std::vector<int>& played = show.checkers.played();

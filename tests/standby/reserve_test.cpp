@@ -179,6 +179,16 @@ TEST_F(Splicing, WhatIsPublishedAgainIsCutAsItWasAndOnlyIfTheBytesAreOurs) {
   EXPECT_TRUE(goes_on_with(show.frames(45, 60)));
 }
 
+TEST_F(Splicing, KeyframesThatAreCloseTogetherPromiseNothingUntilTheyHaveLongBeenEven) {
+  show = film({}, 1000);
+  read(show, 0, 400);
+  EXPECT_EQ(reserve.keyframe_interval(), 2s);
+  read(show, 400, 900);
+  EXPECT_EQ(reserve.keyframe_interval(), 1s);
+  read(show, 900, 1000, 500ms);
+  EXPECT_EQ(reserve.keyframe_interval(), 2s);
+}
+
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {
   read(show, 0, 40);
   ASSERT_EQ(splice(), Splice::kAtKeyframe);
