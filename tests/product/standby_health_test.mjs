@@ -1,7 +1,7 @@
 // What two real servers say of themselves when etcd or the standby fails.
 import assert from "node:assert/strict";
 import { readdirSync, rmSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
 import { test } from "node:test";
 
 import { Show, until } from "./harness.mjs";
@@ -129,5 +129,5 @@ test("an End that SIGTERM follows at once is stored", () =>
     await origin.says(/video is coming in/);
     await show.endEvent();
     await origin.stop("SIGTERM");
-    assert.ok(readdirSync(join(show.folder, show.data)).some((name) => name.endsWith(".end")));
+    assert.ok(readdirSync(resolve(show.folder, show.data)).some((name) => name.endsWith(".end")));
   }));
