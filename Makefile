@@ -36,11 +36,12 @@ test: tests
 # (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still may. Those in
 # scenarios/own-delays show a bug of journal/bugs, unless it stays mended.
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
+OPEN = seed-2618 seed-4324 seed-5718
 simulate: all
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(SAVED)
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" $(SAVED) $(wildcard scenarios/own-delays/*.toml)
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce)
-	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" scenarios/hard/open/seed-2618.toml
+	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(patsubst %,scenarios/hard/open/%.toml,$(OPEN))
 	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" $(wildcard scenarios/known/*.toml)
 	@if [ "$$(nproc)" -ge 16 ]; then \
 	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \

@@ -27,6 +27,15 @@ endforeach()
 
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 
+# Cheap stories that once passed by luck, with other luck.
+if(NOT MIXCAST_SANITIZE)
+  foreach(shuffle RANGE 1 3)
+    add_test(NAME stories.shuffle_${shuffle} COMMAND stories_tests
+      --gtest_filter=Start.Waiting*:Hostile.PoisonThatCannot*:Takers*/glutton:NarrowDownlink.Pauses*)
+    set_tests_properties(stories.shuffle_${shuffle} PROPERTIES ENVIRONMENT SHUFFLE=${shuffle} TIMEOUT ${timeout})
+  endforeach()
+endif()
+
 add_dependencies(system_tests mixcast mixcast-ingest)
 add_executable(delay_line EXCLUDE_FROM_ALL product/delay_line.cpp)
 add_executable(insider EXCLUDE_FROM_ALL product/insider.cpp)

@@ -10,6 +10,7 @@ while the viewer waited for a place had no want.
 for any segment that is not verified.
 
 **Test.** `Fetching.AJoinerInStepGoesOn...`, `Fetching.BehindADownlinkThatDrops...`, `Fetching.OrdersASegmentOfWhichItHoldsAPartButNoWant`.
+The last two were seen to fail with the pacer and the new want taken out.
 
 **Found by.** An independent tester.
 

@@ -7,7 +7,7 @@
 **Fix.** Lanes are renewed from no later than the segment after the newest verified. And whatever its cause, an order that begins over 2 s ahead of a segment that was
 born since is placed again.
 
-**Test.** `Ordering.LanesDoNotStartOverAtAMadeUpNumber`, `Ordering.ALaneThatBeginsAtAMadeUpNumberIsOrderedAgain`.
+**Test.** `Ordering.LanesDoNotStartOverAtAMadeUpNumber`, `Ordering.ALaneThatBeginsAtAMadeUpNumberIsOrderedAgain`. The attack now leaves all 25 at 100%.
 
 **Found by.** An independent tester.
 

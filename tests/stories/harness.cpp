@@ -22,7 +22,7 @@ Scenario scenario_of(const MeshSetup& setup) {
 
 Options options_of(const MeshSetup& setup) {
   Options options = setup.options;
-  if (const char* shuffle = std::getenv("SHUFFLE")) options.shuffle = std::stoul(shuffle);
+  if (const char* shuffle = std::getenv("SHUFFLE")) options.shuffle += std::stoul(shuffle);
   if (!setup.own_delays) options.delay = options.delay.value_or(1800ms);
   return options;
 }

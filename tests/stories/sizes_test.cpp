@@ -1,5 +1,6 @@
 #include "mesh/segments/layout.h"
 #include "tests/stories/harness.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab {
 namespace {
@@ -22,6 +23,16 @@ INSTANTIATE_TEST_SUITE_P(Mesh, AnySize,
                          testing::Combine(testing::Values(1, 3, 20), testing::Values(500, 2500, 8000)));
 // With up to 20 viewers, nobody could have too many neighbors.
 INSTANTIATE_TEST_SUITE_P(Crowd, AnySize, testing::Combine(testing::Values(60), testing::Values(500, 2500)));
+
+// The story above keeps this limit on most shuffles, but not on all.
+TEST(KnownIssue, ACrowdOnSlowLinesStartsWithinFourSecondsWhateverItsLuck) {
+  double slowest_ms = 0;
+  for (std::uint32_t shuffle = 0; shuffle < 150 && slowest_ms <= 4000; ++shuffle) {
+    Mesh mesh({.viewers = 60, .duration = 7s, .bitrate_kbps = 500, .options = {.shuffle = shuffle}});
+    slowest_ms = mesh.figure("start_p99_ms");
+  }
+  known_issue([&] { EXPECT_LE(slowest_ms, 4000); });
+}
 
 // Processes play on after the source has ended, so what a simulated viewer still holds then is no overhead.
 TEST(Overhead, DoesNotGrowWithTheDelay) {
