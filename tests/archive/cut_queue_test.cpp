@@ -16,8 +16,8 @@ class Queueing : public ::testing::Test {
     keeper.emplace(Keeper::Config{scratch / "", retention});
     queue.emplace(*keeper, kMemory);
   }
-  void turn() {
-    queue->advance(host_now());
+  void turn(bool waits = false) {
+    queue->advance(host_now(), waits);
     std::this_thread::sleep_for(1ms);
   }
   // The cuts reach the keeper at once, and wait in the ingest for the queue.
@@ -28,7 +28,7 @@ class Queueing : public ::testing::Test {
       keeper->add_cut(cut);
     }
     for (const Cut& cut : cuts) {
-      while (!queue->has_room()) turn();
+      while (!queue->has_room()) turn(true);
       queue->add(cut);
     }
   }
@@ -70,6 +70,7 @@ TEST_F(Queueing, AFileThatIsGoneDoesNotHoldUpTheRest) {
   read(show);
   std::filesystem::remove(list_kept(scratch / "").value().at(1));
   const Bytes published = publish_all();
+  EXPECT_TRUE(queue->take_loss(host_now()));
   EXPECT_NEAR(show.stream.size() - published.size(), 1 << 20, 100'000);
   EXPECT_TRUE(std::ranges::equal(ByteView{published}.last(1 << 20), ByteView{show.stream}.last(1 << 20)));
   EXPECT_THAT(keeper->poll_warning().value_or(""), ::testing::HasSubstr("is not published"));

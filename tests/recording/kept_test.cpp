@@ -108,6 +108,31 @@ TEST_F(Kept, ALoneOriginsInputHasItsPlaceWhateverItsClockSaid) {
       join({show.frames(0, 100), show.frames(125, 185), show.frames(200, 260), show.frames(300, 400)})));
 }
 
+// The published part has left the kept files by then.
+TEST_F(Kept, TheRestOfABacklogThatWasPartlyPublishedFollowsItThoughTheEncoderBeganAnew) {
+  const Footage advert = film({.encoder = 2}, 100);
+  const Footage match = film({.first_stamp = 2s}, 1500);
+  for (const bool advert_again : {false, true}) {
+    std::filesystem::remove_all(folder);
+    std::filesystem::create_directory(folder);
+    last = 0;
+    start(true);
+    std::vector<Cut> cuts = advert.cuts(0, advert.stream.size());
+    std::ranges::copy(match.cuts(0, match.stream.size(), 4s), std::back_inserter(cuts));
+    if (advert_again) std::ranges::copy(advert.cuts(0, advert.stream.size(), 64s), std::back_inserter(cuts));
+    for (const Cut& cut : cuts) keeper->add_cut(cut);
+    keeper->hold_from(1);
+    sweep();
+    const std::size_t kept = files().size();
+    store({cuts.begin(), cuts.begin() + 900});
+    keeper->hold_from(901);
+    sweep();
+    ASSERT_LT(files().size(), kept);
+    EXPECT_TRUE(exports(join({advert.stream, match.stream, advert_again ? advert.stream : Bytes{}})))
+        << advert_again;
+  }
+}
+
 TEST_F(Kept, ALaterProcessRemovesWhatTurnsOutToBePublished) {
   start(false);
   read(show, 0, 100);

@@ -4,6 +4,7 @@
 
 #include "archive/archive_chunk.h"
 #include "archive/high_water.h"
+#include "archive/kept/files.h"
 #include "archive/notes.h"
 #include "lab/source/transport_stream.h"
 #include "tests/system/fake_clock.h"
@@ -347,27 +348,45 @@ TEST_F(OriginRestart, OneThatTakesItsAudienceBackLacksWhatTheOtherPublished) {
 
 using FirstStart = Stage;
 
-// A live encoder cannot wait.
-TEST_F(FirstStart, ThreeMinutesOfInputAreReadWhileItWaitsForATrackerAndAreThenPublished) {
-  tracker.reset();
-  Pipe source = Pipe::open();
-  fcntl(source.writing.get(), F_SETFL, O_NONBLOCK);
-  Program origin{origin_command(origin_address), {.input = std::move(source.reading)}};
-  const Bytes input = lab::render_stream(lab::plan_frames({}, 3min, 1), 1);
-  ASSERT_GT(input.size(), 52U << 20);
-  for (ByteView rest = input; !rest.empty();) {
-    pollfd writable{source.writing.get(), POLLOUT};
-    ASSERT_EQ(poll(&writable, 1, 60'000), 1) << rest.size() << " bytes were not read";
-    const ssize_t count = ::write(source.writing.get(), rest.data(), rest.size());
-    ASSERT_GT(count, 0);
-    rest = rest.subspan(count);
+// An origin that has no tracker is given three minutes of input, which a live encoder could not hold back.
+class LongWait : public Stage {
+ protected:
+  void SetUp() override {
+    tracker.reset();
+    Pipe source = Pipe::open();
+    fcntl(source.writing.get(), F_SETFL, O_NONBLOCK);
+    origin.emplace(origin_command(origin_address), lab::Streams{.input = std::move(source.reading)});
+    ASSERT_GT(input.size(), 52U << 20);
+    for (ByteView rest = input; !rest.empty();) {
+      pollfd writable{source.writing.get(), POLLOUT};
+      ASSERT_EQ(poll(&writable, 1, 60'000), 1) << rest.size() << " bytes were not read";
+      const ssize_t count = ::write(source.writing.get(), rest.data(), rest.size());
+      ASSERT_GT(count, 0);
+      rest = rest.subspan(count);
+    }
   }
-  source.writing = Fd{};
-  tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
-  ASSERT_EQ(origin.wait(3min), 0) << origin.errors();
+  void bring_tracker() {
+    tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+    ASSERT_EQ(origin->wait(3min), 0) << origin->errors();
+  }
 
+  const Bytes input = lab::render_stream(lab::plan_frames({}, 3min, 1), 1);
+  std::optional<Program> origin;
+};
+
+TEST_F(LongWait, WhatTheDiskLosesMeanwhileIsAHoleInTheChain) {
+  ASSERT_TRUE(run_until([&] { return list_kept(data)->size() > 40; }));
+  run_for(6s);  // What is too old to play leaves the memory.
+  fs::remove(list_kept(data)->at(12));
+  ASSERT_NO_FATAL_FAILURE(bring_tracker());
+  Program list{{"archive", "list", "--data", data}};
+  EXPECT_EQ(list.wait(3min), 1);
+}
+
+TEST_F(LongWait, AllIsReadAndThenPublished) {
+  ASSERT_NO_FATAL_FAILURE(bring_tracker());
   std::size_t bytes = 0;
-  for (const Json& line : origin.events("published")) bytes += line["bytes"].get<std::size_t>();
+  for (const Json& line : origin->events("published")) bytes += line["bytes"].get<std::size_t>();
   EXPECT_EQ(bytes, input.size());
   Program exported{{"archive", "export", "--data", data}};
   ASSERT_EQ(exported.wait(3min), 0) << exported.errors();

@@ -15,16 +15,16 @@ Cut pop(std::deque<Cut>& cuts) {
 
 CutQueue::CutQueue(KeeperThread& keeper, std::size_t most_bytes) : keeper_(keeper), most_bytes_(most_bytes) {}
 
-void CutQueue::advance(Instant now) {
+void CutQueue::advance(Instant now, bool waits) {
   take_fetched();
-  keeper_.hold_from(first_on_disk());
+  keeper_.hold_from(first_on_disk() - std::ssize(fetched_));
   for (; bytes_ > most_bytes_ / 2 && now - newest_.front().born > kMaxDelay && keeper_.holds(first_newest_);
        ++first_newest_) {
     on_disk_.push_back(pop(newest_));
     on_disk_.back().media = Bytes{};
     bytes_ -= on_disk_.back().size;
   }
-  if (fetched_.empty() && asked_for_ == 0) fetch_more();
+  if (!waits && fetched_.empty() && asked_for_ == 0) fetch_more();
 }
 
 void CutQueue::add(Cut cut) {
@@ -33,7 +33,11 @@ void CutQueue::add(Cut cut) {
 }
 
 std::optional<Cut> CutQueue::poll() {
-  if (!fetched_.empty()) return pop(fetched_);
+  while (!fetched_.empty()) {
+    Cut cut = pop(fetched_);
+    if (cut.media.size() == cut.size) return cut;
+    lost_ = std::min(lost_, cut.born);
+  }
   if (!on_disk_.empty() || newest_.empty()) return std::nullopt;
   ++first_newest_;
   bytes_ -= newest_.front().size;
@@ -50,7 +54,7 @@ void CutQueue::take_fetched() {
   auto media = asked_for_ > 0 ? keeper_.poll_fetched() : std::nullopt;
   for (; media && asked_for_ > 0; --asked_for_) {
     on_disk_.front().media = std::move((*media)[first_on_disk()]);
-    if (Cut cut = pop(on_disk_); cut.media.size() == cut.size) fetched_.push_back(std::move(cut));
+    fetched_.push_back(pop(on_disk_));
   }
 }
 

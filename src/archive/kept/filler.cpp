@@ -29,6 +29,7 @@ class Filler {
       const std::optional<Place>& place = places_.emplace_back(locate(part));
       if (place) present_.add(Positions::interval_type::right_open(place->begin, place->end));
     }
+    if (after_ != 0) find_turn();
   }
 
   std::vector<Part> merge() {
@@ -47,16 +48,42 @@ class Filler {
     std::int64_t offset = 0;
   };
 
-  // If a lone origin went on to publish this input, its next segment has one of these frames.
+  // The first run of numbers after the segment that a lone origin's input names.
+  [[nodiscard]] std::span<const Part> next_run() const {
+    const auto begin = std::ranges::find_if(reel_, [&](const Part& part) { return is_later(part); });
+    auto end = begin;
+    for (auto part = begin; part != reel_.end(); ++part) {
+      if (part->shot->kept) continue;
+      if (part != begin && part->clip.segment > end[-1].clip.segment + 1) break;
+      end = part + 1;
+    }
+    return {begin, end};
+  }
+
+  // If a lone origin went on to publish some of this input, that run ends or begins with one of these frames.
+  // The beginning may be long gone from here, and an encoder may send a frame again.
   void find_clock_error() {
-    const auto next =
-        std::ranges::find_if(reel_, [&](const Part& part) { return is_later(part) && part.frame; });
-    if (next == reel_.end()) return;
-    const auto twin = std::ranges::find_if(parts_, [&](const Part& part) {
-      return part.frame && ticks_between(part.frame->dts, next->frame->dts) == 0 &&
-             part.frame->opening == next->frame->opening;
-    });
-    if (twin != parts_.end()) clock_error_ = twin->frame->born - next->frame->born;
+    const std::span<const Part> run = next_run();
+    if (run.empty()) return;
+    for (const VideoFrame* edge : {run.back().frame, run.front().frame}) {
+      std::optional<Duration> least;
+      for (const Part& part : parts_) {
+        if (!edge || !part.frame || ticks_between(part.frame->dts, edge->dts) != 0 ||
+            part.frame->opening != edge->opening)
+          continue;
+        const Duration error = part.frame->born - edge->born;
+        if (!least || std::chrono::abs(error) < std::chrono::abs(*least)) least = error;
+      }
+      if (least) return void(clock_error_ = *least);
+    }
+  }
+
+  // A lone origin's input goes before the next run, or where that reaches it if that is its own beginning.
+  void find_turn() {
+    const std::span<const Part> run = next_run();
+    const auto is_placed = [&](const Part& part) { return is_later(part) && places_[&part - reel_.data()]; };
+    if (const auto placed = std::ranges::find_if(run, is_placed); placed != run.end())
+      turn_ = &*placed - reel_.data();
   }
 
   [[nodiscard]] bool is_later(const Part& part) const {
@@ -117,7 +144,8 @@ class Filler {
   [[nodiscard]] std::int64_t begin_before(std::size_t next) const {
     if (next > 0 && places_[next - 1]) return places_[next - 1]->end;
     const bool has_turn =
-        (next == 0 || !is_later(reel_[next - 1])) && (next == reel_.size() || is_later(reel_[next]));
+        turn_ ? next == *turn_
+              : (next == 0 || !is_later(reel_[next - 1])) && (next == reel_.size() || is_later(reel_[next]));
     if (after_ != 0 ? !has_turn : next > 0 && next == reel_.size() && may_be_only_late())
       return end_of(parts_.back());
     return first_that([&](const Part& part) {
@@ -193,6 +221,7 @@ class Filler {
   SegmentId after_;
   std::vector<Part> parts_;  // Of all the kept shots.
   Duration clock_error_{};
+  std::optional<std::size_t> turn_;
   std::map<const Shot*, std::optional<Fit>> fits_;
   std::vector<std::optional<Place>> places_;  // One for each part of the reel.
   Positions present_;
