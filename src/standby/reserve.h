@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/segment.h"
+#include "media/continuity.h"
 #include "media/frame_index.h"
 
 namespace mixcast::standby {
@@ -31,8 +32,8 @@ class Reserve {
   };
 
   // It keeps the last two minutes, also of what has been polled. Returns whether frames are missing before
-  // the cut.
-  bool add(Cut cut);
+  // the cut or, with `by_packets`, anything at all.
+  bool add(Cut cut, bool by_packets = false);
   // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
 
@@ -84,6 +85,7 @@ class Reserve {
   std::deque<Held> cuts_;
   std::size_t next_ = 0;
   FrameIndex index_;
+  Continuity continuity_;
   std::map<SegmentId, Segment> published_;
   EventTime latest_birth_ = EventTime::min();  // Among those.
   SegmentId spliced_after_ = 0;

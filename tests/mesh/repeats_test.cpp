@@ -151,6 +151,17 @@ TEST_F(TwoTerms, AnotherEncoderThatIsLateRepeatsNoMoment) {
   known_issue([&] { EXPECT_GE(first, 100); });
 }
 
+TEST(TwoTermsOfALoop, WhoseTimestampsBeginAgainRepeatNothingHoweverLateTheInputIs) {
+  Screen screen;
+  const auto looped = [](int frame) { return frames(frame % 25, frame % 25 + 1); };
+  for (int frame = 25; frame < 100; ++frame) screen.deliver_as(frame, frame * kFrame, 200ms, looped(frame));
+  for (int frame = 90; frame < 200; ++frame)
+    screen.deliver_as(kTermSpan + frame, frame * kFrame + 4s, 200ms, looped(frame));
+  screen.run_until(20s);
+  ASSERT_TRUE(screen.ages.contains(kTermSpan + 199));
+  known_issue([&] { EXPECT_GE(screen.ages.lower_bound(kTermSpan)->first - kTermSpan, 100); });
+}
+
 TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {
   take_over(90, 1s);
   EXPECT_EQ(goes_on_with(), 100);

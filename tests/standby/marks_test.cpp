@@ -2,6 +2,7 @@
 
 #include "archive/edit_list.h"
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -257,6 +258,28 @@ TEST(Failover, AfterAHandoverFromLateInputEachSegmentTellsViewersItsTrueAge) {
     const EventTime read = wall_clock_at(kStart + show.footage.frames_in(segment.media).front() * kFrameTime);
     EXPECT_LT(segment.born - segment.dealing->waited_steps * Dealing::kWaitingStep - read, 100ms);
   }
+}
+
+TEST(KnownIssue, WithoutAnExactSpliceViewersWaitForAKeyframeHoweverFar) {
+  Show show{{.keyframe_interval = 10s, .two_encoders = true}};
+  show.open();
+  show.kill(kA);
+  const Duration pause = show.pause_in(10s);
+  ASSERT_TRUE(show.acts(kB));
+  known_issue([&] { EXPECT_LE(pause, 3s); });
+}
+
+TEST(KnownIssue, AFrameThatTheEncoderSkipsWhileThePartnerIsDownMarksTheArchive) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.run_for(3s);
+  ASSERT_FALSE(show.machine(kA).disk.incomplete);
+  show.machine(kA).unfed = 1;
+  show.run_for(kFrameTime);
+  show.machine(kA).unfed = 0;
+  show.run_for(5s);
+  known_issue([&] { EXPECT_FALSE(show.machine(kA).disk.incomplete); });
 }
 
 // Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.

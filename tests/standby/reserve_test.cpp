@@ -4,6 +4,7 @@
 
 #include "os/child.h"
 #include "tests/support/footage.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -187,6 +188,25 @@ TEST_F(Splicing, KeyframesThatAreCloseTogetherPromiseNothingUntilTheyHaveLongBee
   EXPECT_EQ(reserve.keyframe_interval(), 1s);
   read(show, 900, 1000, 500ms);
   EXPECT_EQ(reserve.keyframe_interval(), 2s);
+}
+
+TEST_F(Splicing, APacketThatIsLostInsideAFrameIsABreakToo) {
+  const auto adds = [&](int frame, int first_counter, bool by_packets) {
+    Cut cut = show.cuts(show.starts[frame], show.starts[frame + 1]).front();
+    for (int i = 0; i < 8; ++i) cut.media[i * kTsPacketBytes + 3] |= (first_counter + i) % 16;
+    return reserve.add(cut, by_packets);
+  };
+  EXPECT_FALSE(adds(1, 0, true) || adds(2, 8, true));
+  EXPECT_TRUE(adds(3, 1, true));
+  EXPECT_FALSE(adds(4, 12, false));
+}
+
+TEST_F(Splicing, AStillPictureInSilenceWithOtherTimestampsKeepsItsLength) {
+  const Footage ours = film({.still = true, .silent = true, .first_stamp = 1min});
+  read(ours, 0, 150, 1s);
+  publish(film({.still = true, .silent = true}), 0, 110);
+  ASSERT_EQ(splice(), Splice::kExact);
+  known_issue([&] { EXPECT_TRUE(goes_on_with(ours.frames(110, 150))); });
 }
 
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {
