@@ -39,6 +39,7 @@ void RepeatFilter::note_played(const HeldSegment& segment) {
   id_ = segment.header().id;
   born_ = segment.body()->born();
   refused_ = false;
+  follower_.reset();
   if (digests_.size() == kSegmentsRemembered) digests_.pop_front();
   digests_.push_back(digest_of(segment));
   for (const Picture& picture : pictures_in(segment)) shown_.push_back(picture);
