@@ -6,9 +6,9 @@ A rehearsal that nobody had ended held the final's kept opening. `--event last` 
 **Cause.** Events were made of segments, and kept input was added to them afterwards, case by case. An end named only a segment, so nothing said which kept input lay before it.
 
 **Fix.** One walk through clips and kept input, in the order in which they play, puts each in one event. A range is two places in that order. With each end a server notes
-the last moment at which it knew the event to be running.
+the time. A second tester found that the partner lacked that note, so it is copied like the end; and that a long kept stretch was still noted as a break, which moved numbers.
 
-**Test.** `Kept.WhatCameBeforeTheEnd*`, `Kept.AShowThatWasOnlyKept*`, `Kept.AnEventThatNobodyEnded*` and `Kept.TimesCutKeptInput*`.
+**Test.** `Kept.WhatCameBeforeTheEnd*`, `Kept.AShowThatWasOnlyKept*`, `Kept.AnEventThatNobodyEnded*` `Kept.TimesCutKeptInput*`, `Kept.ALongStretch*` and `product.standby_health`.
 
 **Found by.** An independent tester.
 

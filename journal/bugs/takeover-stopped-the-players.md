@@ -4,7 +4,7 @@
 
 **Cause.** They took the jump in a new term's numbers for a skip, after which a decoder needs a keyframe.
 
-**Fix.** A new term whose first picture comes one frame after the last is no skip (`SkipFinder`). If the two servers' timestamps differ, players still wait for a keyframe.
+**Fix.** A new term whose first picture comes one frame after the last is no skip (`SkipFinder`), also if its input is late, as a second tester found necessary. If the two servers' timestamps differ, players still wait for a keyframe.
 
 **Test.** `FeedTest.ATakeoverIsNoBreak*` and `Hls.ATakeoverThatGoesOn*`.
 

@@ -8,6 +8,7 @@
 
 #include "archive/archive_reader.h"
 #include "archive/events.h"
+#include "archive/kept/files.h"
 #include "archive/notes.h"
 
 namespace mixcast {
@@ -123,7 +124,8 @@ void Archive::note_long_break(const Segment& next) const {
     const auto take = [&](const Segment& segment) { return before = segment.born, Result<>{}; };
     std::ignore = read_archive(root_, take, {next.previous, next.previous});
   }
-  if (before && next.born - *before > kLongestBreak)
+  if (before && next.born - *before > kLongestBreak &&
+      longest_lull(root_, *before, next.born) > kLongestBreak)
     write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
 }
 

@@ -8,7 +8,7 @@ namespace mixcast {
 namespace {
 
 constexpr std::array kExtensions{".end",   ".stop", ".reached", ".break", ".floor",
-                                 ".began", ".open", ".closed",  ".over"};
+                                 ".began", ".open", ".closed",  ".over",  ".time"};
 
 Path path_of(const Path& folder, NoteKind kind, SegmentId number, Term term = 0) {
   return folder / fmt::format("{:015}{}{}", number, term == 0 ? "" : fmt::format("-{}", term),
@@ -31,6 +31,14 @@ std::optional<SegmentId> Notes::find(NoteKind kind, Term term) const {
   const auto note = of_terms.lower_bound({kind, 0, term});
   if (note == of_terms.end() || note->kind != kind || note->term != term) return std::nullopt;
   return note->number;
+}
+
+std::set<EventTime> Notes::times_of_ends() const {
+  std::set<EventTime> times;
+  for (const Note& note : of_terms) {
+    if (note.kind == NoteKind::kTime && note.number < Duration::max() / 1ms) times.emplace(note.number * 1ms);
+  }
+  return times;
 }
 
 std::set<SegmentId> Notes::owed() const {

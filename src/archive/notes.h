@@ -21,6 +21,7 @@ enum class NoteKind {
   kOpen,    // It was replaced when this segment was the highest known, and may have gone on.
   kClosed,  // It has published nothing beyond this segment.
   kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
+  kTime,  // Of no term: an event was ended at this millisecond. That places kept input, which has no numbers.
 };
 
 struct Note {
@@ -43,6 +44,7 @@ struct Notes {
   std::set<Note> of_terms;
 
   void add(NoteKind kind, SegmentId number, Term term = 0);
+  [[nodiscard]] std::set<EventTime> times_of_ends() const;
   // The number in such a note of that term.
   [[nodiscard]] std::optional<SegmentId> find(NoteKind kind, Term term) const;
   [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }

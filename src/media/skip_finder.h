@@ -13,9 +13,11 @@ class SkipFinder {
   // For each played segment.
   [[nodiscard]] bool follows_skip(const Segment& segment) {
     const SegmentId last = std::exchange(last_id_, segment.id).value_or(segment.id - 1);
-    const bool goes_on = note_pictures(segment.media).value_or(!segment.keyframe);
-    return segment.id != last + 1 && !(is_new_term(last, segment.id) && goes_on);
+    goes_on_ = note_pictures(segment.media);
+    return segment.id != last + 1 && !(is_new_term(last, segment.id) && goes_on_.value_or(!segment.keyframe));
   }
+  // Whether that segment has the very next picture, however much later it was born.
+  [[nodiscard]] bool has_next_picture() const { return goes_on_ == true; }
 
  private:
   // Whether the first that begins here comes one frame after the last.
@@ -35,6 +37,7 @@ class SkipFinder {
   std::optional<SegmentId> last_id_;
   std::optional<std::int64_t> last_dts_;
   std::int64_t step_ = 0;
+  std::optional<bool> goes_on_;
 };
 
 }  // namespace mixcast

@@ -33,7 +33,7 @@ Notes read_shared_notes(Reader& in) {
   Notes notes{.floor = in.u48()};
   while (in.remaining() > 0) {
     const Note note{NoteKind{in.u8()}, in.u48(), in.u32()};
-    if ((note.kind != NoteKind::kEnd && note.kind < NoteKind::kOpen) || note.kind > NoteKind::kOver ||
+    if ((note.kind != NoteKind::kEnd && note.kind < NoteKind::kOpen) || note.kind > NoteKind::kTime ||
         note.term >= kLastTerm)
       in.reject();
     if (!in.ok()) break;

@@ -69,7 +69,7 @@ void PlayerFeed::end() {
 void PlayerFeed::note_break(const Segment& next) {
   const bool missing = skips_.follows_skip(next);
   if (missing) move_all(players_.receiving, players_.waiting);
-  if (missing || next.born - last_born_ > kLongestSilence) {
+  if (missing || (next.born - last_born_ > kLongestSilence && !skips_.has_next_picture())) {
     end_all(pages_.receiving);
     since_keyframe_.clear();
   }

@@ -39,7 +39,8 @@ class Kept : public ::testing::Test {
   }
   void store(int from, int to) { store(show.cuts(show.starts[from], show.starts[to])); }
   void end_at(int frame) {
-    ASSERT_TRUE(note_time_of_end(folder, kShowBegins + frame * kFrameTime));
+    ASSERT_TRUE(
+        write_note(folder, NoteKind::kTime, (kShowBegins + frame * kFrameTime).time_since_epoch() / 1ms));
     ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
   }
   void sweep(Instant due = kNever) { ASSERT_TRUE(keeper->sweep(due)); }
@@ -331,6 +332,17 @@ TEST_F(Kept, AnEventThatNobodyEndedHasItsOwnTailButNotTheNextOnesOpening) {
   end_at(500);
   EXPECT_TRUE(exports(join({show.frames(0, 100), show.frames(125, 150)}), {.event = "1"}));
   EXPECT_TRUE(exports(join({show.frames(200, 300), show.frames(400, 500)}), {.event = "2"}));
+}
+
+TEST_F(Kept, ALongStretchInsideAnEventIsNoBreak) {
+  start(true);
+  store(show.cuts(0, show.starts[100], -40min));
+  read(show, 125, 200, -20min);
+  sweep();
+  store(300, 400);
+  end_at(400);
+  store(500, 600);
+  EXPECT_TRUE(exports(show.frames(500, 600), {.event = "2"}));
 }
 
 TEST_F(Kept, TimesCutKeptInputInsideAnEventToo) {

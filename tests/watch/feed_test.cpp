@@ -78,7 +78,8 @@ TEST_F(FeedTest, ATakeoverIsNoBreakIfItGoesOnWithTheNextPicture) {
     feed.add_player(player);
     feed.add_page({}, page);
     for (const auto [from, to, term] : {std::array{0, 10, 1}, std::array{resumes, 20, 2}}) {
-      for (Segment& each : testing::numbered(show.cuts(show.starts[from], show.starts[to]), term))
+      for (Segment& each :
+           testing::numbered(show.cuts(show.starts[from], show.starts[to], term * 1400ms), term))
         feed.play({}, {}, std::move(each));
     }
     EXPECT_EQ(player->got.size(), resumes == 10 ? 20 : 10);

@@ -62,6 +62,17 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
 
 }  // namespace
 
+Duration longest_lull(const Path& data, EventTime from, EventTime to) {
+  std::set<EventTime> births{from, to};
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const Held held = read_held(file).value_or(Held{});
+    for (const EventTime born : {held.first.born, held.last.born}) births.insert(std::clamp(born, from, to));
+  }
+  Duration longest{};
+  for (const EventTime born : births) longest = std::max(longest, born - std::exchange(from, born));
+  return longest;
+}
+
 void note_held(const Path& file, const Held& held) {
   Bytes bytes(2 * kHeldBytes);
   Writer out{bytes};

@@ -42,6 +42,9 @@ void note_held(const Path& file, const Held& held);
 void note_copy(const Path& file);
 void remove_kept(const Path& file);
 
+// The longest time between those two in which nothing was kept.
+[[nodiscard]] Duration longest_lull(const Path& data, EventTime from, EventTime to);
+
 // A file that is gone, or of which a part cannot be read.
 struct KeptLoss {
   Path file;
