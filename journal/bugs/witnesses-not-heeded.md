@@ -6,7 +6,7 @@ until something new was published. And an origin that took its audience back exp
 **Cause.** What the key's mark and the trackers knew reached the archive only in a process's first segment, and there an empty folder was always excused.
 
 **Fix.** `LonePast` writes it down as a note as soon as it is known, and each run's first segment is joined to it. The mark and the beacon also tell whether
-the event was ended. Only then is an empty folder a new archive. If nobody ended it and 30 minutes have passed, `--event last` succeeds, but a whole export does not.
+the event was ended. An end that only a beacon tells of is written to the mark, since a tester showed that the next start had lost it. Only then is an empty folder a new archive. If nobody ended it and 30 minutes have passed, `--event last` succeeds, but a whole export does not.
 
 **Test.** `OriginRestart.WithAnEmptyDiskAndAFreshTracker`, `.AnOldDiskIsHeldToTheMark...`, `.OneThatTakesItsAudienceBack...`, `.ANewFolderAfterAnEndedEventIsWhole`, `Proof.AnEmptyFolder...`.
 

@@ -19,7 +19,7 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   key_is_new_ = writable && line == line_for_new_key(writable);
   // Earlier versions wrote only the time.
   std::istringstream fields{line.substr(prefix_.size())};
-  if (std::int64_t us = 0; fields >> us) found_.time = EventTime{Duration{us}};
+  if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
   fields >> found_.number >> found_.term >> ended_;
 }
 
@@ -56,8 +56,7 @@ void KeyMark::advance(HighWater reached) {
 void KeyMark::note_end(const Path& key_file, const ChannelId& channel, SegmentId last) {
   KeyMark mark{key_file, channel};
   mark.ended_ = std::max(mark.ended_, last);
-  // With no time, it would read as one that has published in 1970.
-  if (mark.found_.time) mark.advance({});
+  mark.advance({});
 }
 
 // It names the file's inode, which a copy does not keep.

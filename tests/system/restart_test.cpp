@@ -156,6 +156,12 @@ TEST_F(OriginRestart, ANewFolderAfterAnEndedEventIsWhole) {
     if (by_tracker) fs::remove(scratch / "key.used");
     if (!by_tracker)
       tracker.emplace(lab::Command{"tracker", "--channel", channel, "--listen", tracker_address});
+    // A run without input replaces the beacon that tells of the end.
+    Pipe silence = Pipe::open();
+    Program idle{origin_command(origin_address), {.input = std::move(silence.reading)}};
+    ASSERT_TRUE(run_until([&] { return idle.events("stats").size() >= 2; }));
+    idle.signal(SIGTERM);
+    ASSERT_EQ(idle.wait(), 0);
     Program& next = start_origin();
     ASSERT_TRUE(run_until([&] { return !next.events("published").empty(); }));
     end_input();
