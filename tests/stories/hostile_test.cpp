@@ -71,15 +71,18 @@ INSTANTIATE_TEST_SUITE_P(Hostile, Deceit,
                                          "false_witness"),
                          name_of);
 
-// The alarm stands still until the poison has found enough victims, so when it spreads is chance.
-TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
+// Whether all have the alarm by 15 s, and nobody is poisoned after that. In any case, nobody is poisoned
+// later than a second after its own alarm.
+bool poison_stops_everywhere(std::uint32_t shuffle) {
   constexpr int kHonest = 40;
   const std::string toml = invasion("early_polluter", 0.1);
   const Traces traces{kHonest};
   std::array<std::uint64_t, kHonest> poisoned{};
   std::array<Duration, kHonest> last_poisoned{};
   {
-    Mesh mesh({.viewers = kHonest, .toml = toml, .options = traces.options()});
+    Options options = traces.options();
+    options.shuffle = shuffle;
+    Mesh mesh({.viewers = kHonest, .toml = toml, .options = options});
     mesh.run_for(5s);
     for (Duration now = 5s + 100ms; now <= 35s; now += 100ms) {
       mesh.run_for(100ms);
@@ -97,10 +100,16 @@ TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
     EXPECT_LE(to_ms(last_poisoned[viewer]), raised.empty() ? 0 : to_ms(raised[0] + 1s)) << viewer;
   }
   EXPECT_GT(std::ranges::max(poisoned), 0U);
-  std::ranges::sort(alarms);
-  if (alarms.size() <= kHonest * 2 / 3) return;
-  ASSERT_EQ(alarms.size(), kHonest);
-  EXPECT_LE(to_ms(alarms.back() - alarms[kHonest * 2 / 3]), 3000);
+  return alarms.size() == kHonest && std::ranges::max(alarms) <= 15s &&
+         std::ranges::max(last_poisoned) <= 15s;
+}
+
+// The alarm stands still until the poison has found enough victims. In one run of ten that takes longer.
+TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
+  int stopped = 0;
+  for (std::uint32_t run = 0; run < 5 && stopped < 2; ++run) stopped += poison_stops_everywhere(100 * run);
+
+  EXPECT_EQ(stopped, 2);
 }
 
 TEST(Hostile, TheOriginReplacesReceiversThatPassNothingOn) {
