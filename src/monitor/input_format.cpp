@@ -5,6 +5,8 @@ namespace {
 
 using Kind = ElementaryStream::Kind;
 
+// Closed GOPs have such keyframes too, between their IDR frames. OBS by default sends those 8.3 s apart.
+constexpr Duration kLongestGop = 10s;
 constexpr int kSlice = 1;
 constexpr int kIdrSlice = 5;
 constexpr int kSequenceParameterSet = 7;
@@ -23,6 +25,7 @@ std::optional<int> profile_in(ByteView payload) {
 }  // namespace
 
 bool FormatSniffer::add(const Segment& segment) {
+  last_born_ = segment.born;
   bool has_video = false;
   for (ByteView rest = segment.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
     const TsPacket packet{rest.first(kTsPacketBytes)};
@@ -44,7 +47,7 @@ void FormatSniffer::look_for_slice(ByteView bytes) {
     last_bytes_ = *last_bytes_ << 8 | bytes[0];
     const int type = bytes[0] & 0x9f;
     if (!after_start_code || (type != kSlice && type != kIdrSlice)) continue;
-    (not_idr_ <<= 1)[0] = type == kSlice;
+    not_idr_since_ = type == kSlice ? std::optional{not_idr_since_.value_or(last_born_)} : std::nullopt;
     last_bytes_.reset();
   }
 }
@@ -62,7 +65,7 @@ InputFormat FormatSniffer::format() const {
   const bool nameless = !program_.first(Kind::kAudio) && std::ranges::any_of(program_.streams(), is_nameless);
   return {!program_.streams().empty(), codec(Kind::kVideo),
           nameless ? "of an unknown kind, such as PCM" : codec(Kind::kAudio), h264_profile_ > kHighProfile,
-          not_idr_.any()};
+          not_idr_since_ && last_born_ - *not_idr_since_ > kLongestGop};
 }
 
 }  // namespace mixcast

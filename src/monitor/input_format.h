@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <string>
 
 #include "base/segment.h"
@@ -14,8 +13,7 @@ struct InputFormat {
   std::string video;
   std::string audio;
   bool studio_profile = false;  // H.264 beyond 8 bits and 4:2:0.
-  bool open_gops =
-      false;  // Of late, an H.264 keyframe was no IDR frame, and so no place for a browser to start.
+  bool open_gops = false;       // For long, no H.264 keyframe has been an IDR frame, at which browsers start.
 };
 
 // Reads the format from the segments' tables, and from H.264's parameter sets.
@@ -31,7 +29,8 @@ class FormatSniffer {
   Program program_;
   int h264_profile_ = 0;
   std::optional<std::uint32_t> last_bytes_;  // Of a keyframe whose first slice has yet to come.
-  std::bitset<4> not_idr_;                   // Of the latest keyframes.
+  std::optional<EventTime> not_idr_since_;   // The first keyframe since the last that was an IDR frame.
+  EventTime last_born_;
 };
 
 }  // namespace mixcast
