@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { PlayoutClock } from "../../web/player/clock.js";
-import { Demuxer, UnsupportedStream } from "../../web/player/demuxer.js";
+import { Demuxer, TablesFirst, UnsupportedStream } from "../../web/player/demuxer.js";
 import { stretch } from "../../web/player/stretch.js";
 
 function encode(options) {
@@ -41,6 +41,14 @@ test("the demuxer begins with a keyframe whose tables come only after it", () =>
   const bytes = encode("-pat_period 0.1");
   const late = bytes.subarray(3 * 188); // Without the first SDT, PAT and PMT.
   assert.deepEqual(demux(late, 1000)("picture"), demux(bytes, 1000)("picture"));
+});
+
+test("for mpegts.js, such tables are moved to the front", () => {
+  const late = encode("-pat_period 0.1").subarray(3 * 188);
+  const tablesFirst = new TablesFirst();
+  const out = Buffer.concat([late.subarray(0, 376), late.subarray(376)].map((chunk) => tablesFirst.push(chunk)));
+  assert.deepEqual([0, 188, 376].map((at) => out.readUInt16BE(at + 1) & 0x1fff), [0, 0x1000, 0x100]);
+  assert.equal(out.length, late.length);
 });
 
 test("timestamps go on across their wrap, after 26.5 hours", () => {

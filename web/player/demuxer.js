@@ -15,6 +15,12 @@ const WRAP_MS = 2 ** 33 / 90;
 export class UnsupportedStream extends Error {}
 
 const u16 = (bytes, at) => (bytes[at] << 8) | bytes[at + 1];
+const pidOf = (packet) => u16(packet, 1) & 0x1fff;
+const pmtPidIn = (pat) => u16(pat, u16(pat, 8) === 0 ? 14 : 10) & 0x1fff; // Program 0 is the network's table.
+function sectionOf(packet) {
+  const payload = packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4);
+  return payload.subarray(1 + payload[0]);
+}
 const stampMs = (bytes, at) => (((bytes[at] >> 1) & 7) * 2 ** 30 + (u16(bytes, at + 1) >> 1) * 2 ** 15 + (u16(bytes, at + 3) >> 1)) / 90;
 
 // A muxer pads only the last packet of a PES packet, though the standard does not say so.
@@ -67,6 +73,22 @@ export const msBetween = (from, to) => to - from - WRAP_MS * Math.round((to - fr
 
 const MOST_EARLY = 8192; // Packets: half a second at 24 Mbit/s.
 
+// For mpegts.js, which drops what comes before the first PMT. It is given whole packets, and returns what may be passed on.
+export class TablesFirst {
+  #held = []; // Null once the tables have come.
+
+  push(chunk) {
+    if (!this.#held) return chunk;
+    for (let at = 0; at + PACKET_BYTES <= chunk.length; at += PACKET_BYTES) this.#held.push(chunk.slice(at, at + PACKET_BYTES));
+    const pat = this.#held.find((packet) => pidOf(packet) === 0);
+    const pmt = pat && this.#held.find((packet) => pidOf(packet) === pmtPidIn(sectionOf(pat)));
+    if (!pmt && this.#held.length < MOST_EARLY) return chunk.subarray(0, 0);
+    const packets = pmt ? [pat, pmt, ...this.#held.filter((packet) => packet !== pat && packet !== pmt)] : this.#held;
+    this.#held = null;
+    return join(packets);
+  }
+}
+
 export class Demuxer {
   #rest = new Uint8Array(); // Less than a packet.
   #pmtPid = null;
@@ -84,11 +106,11 @@ export class Demuxer {
   }
 
   *#packet(packet) {
-    const [pid, starts] = [u16(packet, 1) & 0x1fff, packet[1] & 0x40];
+    const [pid, starts] = [pidOf(packet), packet[1] & 0x40];
     const payload = packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4);
     if (!(packet[3] & 0x10)) return;
-    if (pid === 0 && starts) this.#readPat(payload.subarray(1 + payload[0]));
-    if (pid === this.#pmtPid && starts) this.#readPmt(payload.subarray(1 + payload[0]));
+    if (pid === 0 && starts) this.#pmtPid = pmtPidIn(sectionOf(packet));
+    if (pid === this.#pmtPid && starts) this.#readPmt(sectionOf(packet));
     if (!this.#tracks.size) return void (pid !== 0 && pid !== this.#pmtPid && this.#early.length < MOST_EARLY && this.#early.push(packet.slice()));
     for (const early of this.#early.splice(0)) yield* this.#packet(early);
     const track = this.#tracks.get(pid);
@@ -105,11 +127,6 @@ export class Demuxer {
     const stated = u16(track.parts[0], 4);
     track.endedByPadding = !stated && this.#paddingEnds && isPadded(packet);
     if (track.endedByPadding || (stated && track.size >= stated + 6)) yield* this.#finish(track);
-  }
-
-  #readPat(section) {
-    const at = u16(section, 8) === 0 ? 12 : 8; // Program 0 is the network's table.
-    this.#pmtPid = u16(section, at + 2) & 0x1fff;
   }
 
   // The first H.264 and the first AAC track are played.

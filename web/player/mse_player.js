@@ -2,7 +2,7 @@
 // only has to cover this machine's own hiccups.
 
 import { uptime } from "../time.js";
-import { msBetween, stampsIn } from "./demuxer.js";
+import { msBetween, stampsIn, TablesFirst } from "./demuxer.js";
 import { isOverdue, OLDEST_MS } from "./gate.js";
 import { VideoPlayer } from "./video_player.js";
 
@@ -50,9 +50,11 @@ function loaderOf(open, run) {
       let total = 0;
       try {
         this.#reader = (await open()).getReader();
-        for (let chunk; this.isWorking() && !run.over && (chunk = (await this.#reader.read()).value); total += chunk.length) {
+        const tablesFirst = new TablesFirst();
+        for (let chunk; this.isWorking() && !run.over && (chunk = (await this.#reader.read()).value); ) {
           run.note(chunk);
-          if (this.isWorking()) this._onDataArrival(chunk.slice().buffer, total, total + chunk.length);
+          const bytes = tablesFirst.push(chunk);
+          if (this.isWorking() && bytes.length) this._onDataArrival(bytes.slice().buffer, total, (total += bytes.length));
         }
       } catch {
         // To the player, a stream that fails has ended.
