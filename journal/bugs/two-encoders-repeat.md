@@ -10,6 +10,8 @@ a second one, since it sent nothing meanwhile. Only the last published take deci
 Our first fix took the next keyframe to be as near as those of the last 10 s, and a tester made the pause 5.4 s with cuts in the picture. It now counts on 2 s, unless the
 interval has been even for 30 s (`Splicing.KeyframesThatAreCloseTogether*`).
 
+It also failed the export of a show without any fault, if the standby's encoder began a little earlier. Up to 8 s of that are now left out, as at the end (`Kept.AnotherEncoderThatBegins*`).
+
 No more can be done without decoding: two encoders' streams look the same however far they are apart, and promise 3 limits the wait to 3 s. So a repeat remains a known issue
 from 2.5 s less the keyframe interval on, and while the replaced origin still reaches viewers.
 

@@ -239,6 +239,15 @@ TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk)
   EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
+TEST_F(Kept, AnotherEncoderThatBeginsALittleEarlierAddsNothingAndFailsNoExport) {
+  start(false);
+  store(0, 104);
+  read(film({.encoder = 2}), 0, 104, -400ms);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 104)));
+  EXPECT_THAT(Recording::open(folder).value().holes(), ::testing::Each(Not(::testing::HasSubstr("clocks"))));
+}
+
 TEST_F(Kept, AnotherEncoderThatIsLateAddsNothingAtTheEnd) {
   start(false);
   store(0, 104);

@@ -260,6 +260,15 @@ TEST(Failover, AfterAHandoverFromLateInputEachSegmentTellsViewersItsTrueAge) {
   }
 }
 
+TEST(KnownIssue, AnotherEncoderThatIsLaterThanViewersWaitRepeatsAMoment) {
+  Show show{{.input_lag = {0s, 3s}, .two_encoders = true, .sabotage = Sabotage::kViewerTakesAll}};
+  show.open();
+  show.kill(kA);
+  ASSERT_LT(show.pause_in(5s), 3s);
+  const std::vector<int>& played = show.checkers.played();
+  known_issue([&] { EXPECT_EQ(std::ranges::adjacent_find(played, std::greater_equal{}), played.end()); });
+}
+
 TEST(KnownIssue, WithoutAnExactSpliceViewersWaitForAKeyframeHoweverFar) {
   Show show{{.keyframe_interval = 10s, .two_encoders = true}};
   show.open();

@@ -3,6 +3,7 @@
 #include <boost/icl/interval_set.hpp>
 #include <map>
 
+#include "archive/events.h"
 #include "media/alignment.h"
 
 namespace mixcast {
@@ -169,6 +170,15 @@ class Filler {
     return parts_.front().clip.born < end && parts_.back().clip.born <= end + kMostSkew;
   }
 
+  // Of another encoder's input that begins just before an event, and runs on beside it.
+  [[nodiscard]] bool may_be_only_early(std::size_t next) const {
+    if (after_ != 0 || next == reel_.size() || places_[next] || follows_kept(reel_[next])) return false;
+    const Part& first = reel_[next];
+    const bool begins_event = next == 0 || first.shot->joint == Joint::kFollowsEnd ||
+                              first.clip.born - reel_[next - 1].clip.born > kLongestBreak;
+    return begins_event && ran_at(first.clip.born) && first.clip.born - parts_.front().clip.born <= kMostSkew;
+  }
+
   // Whether its timestamp goes on from where the kept input ends.
   [[nodiscard]] bool follows_kept(const Part& part) const {
     if (part.frame == nullptr || parts_.back().frame == nullptr) return false;
@@ -190,7 +200,7 @@ class Filler {
   }
 
   void insert(std::int64_t begin, std::int64_t end, std::size_t next) {
-    if (begin >= end) return;
+    if (begin >= end || may_be_only_early(next)) return;
     const std::size_t before = merged_.size();
     const auto wanted = Positions::interval_type::right_open(begin, end);
     for (const auto& lacking : Positions{wanted} - present_) {
