@@ -75,9 +75,12 @@ Result<Evidence> read_evidence(const Path& folder) {
                                                  : Evidence::Company::kUnsaid;
   std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};
   // The key may be beside it, and its mark newer than a backup, or than an archive from before those files.
-  if (*newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone)
-    newest.insert(KeyMark::number_beside(folder / "event.key"));
+  const bool heeds_mark = *newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone;
+  const auto mark = heeds_mark ? KeyMark::beside(folder / "event.key") : std::nullopt;
   return read_notes(folder).map([&](Notes notes) {
+    // A later event may have been held with this key in another folder.
+    if (mark && (!mark->is_lent() || notes.inside_event(*newest.rbegin())))
+      newest.insert(mark->found().number);
     notes.reached.merge(newest);
     evidence.notes = std::move(notes);
     return evidence;

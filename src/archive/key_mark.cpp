@@ -20,12 +20,18 @@ KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
   // Earlier versions wrote only the time.
   std::istringstream fields{line.substr(prefix_.size())};
   if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
-  fields >> found_.number >> found_.term >> ended_;
+  fields >> found_.number >> found_.term >> ended_ >> lent_;
 }
 
-SegmentId KeyMark::number_beside(const Path& key_file) {
+std::optional<KeyMark> KeyMark::beside(const Path& key_file) {
   const auto key = read_key_file(key_file);
-  return key ? KeyMark{key_file, key->channel}.found().number : 0;
+  return key ? std::optional{KeyMark{key_file, key->channel}} : std::nullopt;
+}
+
+void KeyMark::serve(const Path& data) {
+  std::error_code ignored;
+  lent_ =
+      !std::filesystem::equivalent(data, std::filesystem::absolute(path_, ignored).parent_path(), ignored);
 }
 
 void KeyMark::declare_new() const {
@@ -40,9 +46,9 @@ void KeyMark::advance(HighWater reached) {
   if (!first && !*file_) return;
   if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Always as long, so that each covers the last.
-  const std::string line = fmt::format("{}{:020} {:015} {:010} {:015}\n", prefix_,
+  const std::string line = fmt::format("{}{:020} {:015} {:010} {:015} {:d}\n", prefix_,
                                        reached.time.value_or(EventTime{}).time_since_epoch().count(),
-                                       reached.number, reached.term, ended_);
+                                       reached.number, reached.term, ended_, lent_);
   Disk disk;
   if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
       (!first || (disk.sync(*file_) && disk.sync_entry(path_))))

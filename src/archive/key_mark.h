@@ -15,8 +15,13 @@ class KeyMark {
   // A mark that is missing, or of another key, says nothing.
   KeyMark(const Path& key_file, const ChannelId& channel);
 
-  // The number in the mark of the key in that file, or 0.
-  [[nodiscard]] static SegmentId number_beside(const Path& key_file);
+  // That of the key in this file, if it can be read.
+  [[nodiscard]] static std::optional<KeyMark> beside(const Path& key_file);
+
+  // The archive that it is advanced for.
+  void serve(const Path& data);
+  // Whether it last served another folder than the key's own.
+  [[nodiscard]] bool is_lent() const { return lent_; }
 
   // What it said when it was opened.
   [[nodiscard]] const HighWater& found() const { return found_; }
@@ -41,6 +46,7 @@ class KeyMark {
   HighWater found_;
   SegmentId ended_ = 0;
   bool key_is_new_ = false;
+  bool lent_ = false;
   std::optional<Fd> file_;
 };
 

@@ -6,6 +6,8 @@
 
 #include "archive/archive.h"
 #include "archive/incomplete.h"
+#include "archive/key_file.h"
+#include "archive/key_mark.h"
 #include "archive/lone_past.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
@@ -266,6 +268,23 @@ TEST_F(Proof, AnEmptyFolderIsWholeOnlyAfterAnEndedEvent) {
   start({.marked = number(49), .marked_at = kShowBegins - 1h});
   EXPECT_THAT(holes(), Not(IsEmpty()));
   EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+}
+
+TEST_F(Proof, TheMarkInItsFolderIsAWitnessUnlessTheNextEventWasHeldElsewhere) {
+  store(run(0, 50, 0));
+  ASSERT_TRUE(mark_alone(data));
+  const ChannelId channel = create_key_file(data / "event.key").value().channel;
+  const auto go_on_in = [&](const Path& folder) {
+    KeyMark mark{data / "event.key", channel};
+    mark.serve(folder);
+    mark.advance({number(149), 0, kShowBegins});
+  };
+  go_on_in(scratch / "");
+  EXPECT_THAT(holes(), ElementsAre(HasSubstr("its end is missing")));
+  end_at(number(49));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  go_on_in(data);
+  EXPECT_THAT(holes({.event = "last"}), Not(IsEmpty()));
 }
 
 TEST_F(Proof, WithPartnersTheEndIsStoredOrVouchedFor) {
