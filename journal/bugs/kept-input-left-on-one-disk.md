@@ -4,7 +4,7 @@
 
 **Cause.** Kept input was copied only once the archive had gone past it, which never happens at the end.
 
-**Fix.** At the end all kept input is offered, and neither server leaves while pieces of it are moving, for two minutes at most.
+**Fix.** At the end all kept input is offered, and neither server leaves while pieces of it are moving, for two minutes at most. A second tester found that a third server left before the offer, so it now waits a second.
 
 **Test.** In `product.standby_health`, "the show's last seconds...".
 

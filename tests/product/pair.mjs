@@ -16,9 +16,9 @@ const linesOf = (text) => text.split("\n").slice(0, -1).map((line) => JSON.parse
 export class Pair {
   servers = [];
 
-  constructor(show, scheme = "http") {
+  constructor(show, scheme = "http", count = 2) {
     this.show = show;
-    this.hosts = [show.newHost(), show.newHost()];
+    this.hosts = Array.from({ length: count }, () => show.newHost());
     this.etcdHost = show.newHost();
     this.etcdUrl = `${scheme}://${this.etcdHost}:2379`;
     this.keygen = show.mixcast("keygen", "--out", "key");
@@ -36,7 +36,8 @@ export class Pair {
     await this.keygen.exited;
     [show.origin, show.data] = [hosts[index], `data${index}`];
     const own = ["--key", "key", "--input", `udp://${hosts[index]}:5000`, "--delay-ms", 3000];
-    const program = await show.broadcast(...own, "--partner", `${hosts[1 - index]}:7700`, "--etcd", this.etcdUrl, ...flags);
+    const partners = hosts.flatMap((host, other) => (other === index ? [] : ["--partner", `${host}:7700`]));
+    const program = await show.broadcast(...own, ...partners, "--etcd", this.etcdUrl, ...flags);
     const { control } = show;
     return (this.servers[index] = Object.assign(program, { index, control, room: () => getJson(`${control}status.json`) }));
   }
@@ -50,7 +51,7 @@ export class Pair {
   async open(...flags) {
     const { show } = this;
     await show.makeClip("clip.ts", 90, 30, this.rate);
-    for (const index of [0, 1]) await this.start(index, ...flags);
+    for (const index of this.hosts.keys()) await this.start(index, ...flags);
     this.feed(this.hosts);
     await show.watch("--events", "events");
     await this.plays();
@@ -61,8 +62,8 @@ export class Pair {
     return until("one acts and the other is ready", async () => {
       const standbys = await Promise.all(this.servers.map(async (each) => (await each.room()).standby));
       const acting = standbys.findIndex((each) => each.acting);
-      const ready = standbys.every((each) => !each.no_failover) && !standbys[1 - acting].acting;
-      return ready && [this.servers[acting], this.servers[1 - acting]];
+      const ready = standbys.every((each) => !each.no_failover) && standbys.filter((each) => each.acting).length === 1;
+      return ready && [this.servers[acting], this.servers.at(acting - 1)];
     });
   }
 

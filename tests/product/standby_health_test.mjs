@@ -87,9 +87,9 @@ test("a standby is unhealthy as soon as it could not take over", () =>
     assert.doesNotMatch(standby.err.slice(said), /no failover: etcd/i, "the badge and the terminal wait five seconds more");
   }));
 
-test("the show's last seconds, which only the standby got, are in both exports", () =>
+test("the show's last seconds, which only one standby got, are in every server's export", () =>
   Show.of(async (show) => {
-    const pair = new Pair(show);
+    const pair = new Pair(show, "http", 3);
     pair.startEtcd();
     await pair.open();
     const [acting, standby] = await pair.settled();

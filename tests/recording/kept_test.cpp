@@ -345,12 +345,12 @@ TEST_F(Kept, AnEventThatNobodyEndedHasItsOwnTailButNotTheNextOnesOpening) {
 
 TEST_F(Kept, ALongStretchInsideAnEventIsNoBreak) {
   start(true);
-  store(show.cuts(0, show.starts[100], -40min));
-  read(show, 125, 200, -20min);
+  store(0, 100);
+  read(show, 125, 200, 20min);
   sweep();
-  store(300, 400);
-  end_at(400);
-  store(500, 600);
+  store(show.cuts(show.starts[300], show.starts[400], 40min));
+  ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
+  store(show.cuts(show.starts[500], show.starts[600], 40min));
   EXPECT_TRUE(exports(show.frames(500, 600), {.event = "2"}));
 }
 

@@ -42,8 +42,9 @@ bool KeptPost::is_done(Instant now) {
     leaving_since_ = now;
     keeper_.settle_all();
   }
-  const bool has_none = keeper_.has_settled_all() && keeper_.settled().empty();
-  const Instant busy = has_none ? last_piece_.load() : std::max<Instant>(last_piece_, *leaving_since_);
+  // A fellow standby offers its input only now. The acting origin's has been published.
+  const bool expects_none = dialed_.size() < 2 && keeper_.has_settled_all() && keeper_.settled().empty();
+  const Instant busy = expects_none ? last_piece_.load() : std::max<Instant>(last_piece_, *leaving_since_);
   return now > std::min(busy + kLull, *leaving_since_ + kLongestStay);
 }
 
