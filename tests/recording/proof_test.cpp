@@ -11,6 +11,7 @@
 #include "archive/lone_past.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -268,6 +269,19 @@ TEST_F(Proof, AnEmptyFolderIsWholeOnlyAfterAnEndedEvent) {
   start({.marked = number(49), .marked_at = kShowBegins - 1h});
   EXPECT_THAT(holes(), Not(IsEmpty()));
   EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+}
+
+// Nobody is left to tell of that end. Nor does an old receipt show a break, since the viewer may have been
+// away.
+TEST_F(Proof, AViewerThatSleptThroughAnEndDoesNotFailTheNextEventInANewFolder) {
+  LonePast past;
+  std::vector<Segment> next = run(100, 150, 0);
+  past.link(next[0]);
+  store(next);
+  ASSERT_THAT(holes({.event = "last"}), IsEmpty());
+  past.told = number(30);
+  ASSERT_TRUE(past.note_loss(data));
+  known_issue([&] { EXPECT_THAT(holes({.event = "last"}), IsEmpty()); });
 }
 
 TEST_F(Proof, TheMarkInItsFolderIsAWitnessUnlessTheNextEventWasHeldElsewhere) {
