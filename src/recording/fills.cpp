@@ -71,6 +71,17 @@ void Fills::choose(const EditList& list, const ClipRange& range, const Borders& 
   }
 }
 
+bool Fills::may_have_opened(const Event& event, const EditList& list, const Borders& borders) const {
+  const std::size_t clip = event.keyframes.front().at.clip;
+  return std::ranges::any_of(losses_, [&](const KeptLoss& loss) {
+    const auto& [first, last] = loss.held;
+    if (clips_before(first, list.clips) > clip || clips_before(last, list.clips) < event.edge) return false;
+    const bool clock_was_ahead = clip < list.clips.size() && first.born > list.clips[clip].born;
+    return clock_was_ahead ||
+           (first.born < event.began() && !ended_between(borders, last.born, event.began()));
+  });
+}
+
 Result<> Fills::play(std::size_t clip, const SegmentVisitor& visit) {
   for (const Fill& fill : std::ranges::equal_range(chosen_, clip, {}, &Fill::before_clip)) {
     const Segment* cut = load(fill);

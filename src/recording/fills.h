@@ -15,6 +15,8 @@ class Fills {
   // What was kept from the time of a pruned beginning goes with it.
   void drop_pruned(EditList& list, const Borders& borders);
   void choose(const EditList& list, const ClipRange& range, const Borders& borders);
+  // Whether kept input is lost that the event may have begun with.
+  [[nodiscard]] bool may_have_opened(const Event& event, const EditList& list, const Borders& borders) const;
   // Those before that one of the chosen clips. It fails only if `visit` does.
   Result<> play(std::size_t clip, const SegmentVisitor& visit);
 

@@ -467,6 +467,57 @@ TEST_F(Kept, AFileThatHasLostItsEndIsNotTakenForPublished) {
   EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("is damaged")));
 }
 
+TEST_F(Kept, APartnerLearnsOfWhatWasLostBeforeItGotItsCopy) {
+  for (const bool is_gone : {true, false}) {
+    for (const Path& each : {folder, scratch / "partner"}) std::filesystem::remove_all(each);
+    last = 0;
+    start(false);
+    store(0, 100);
+    read(show, 125, 200);
+    sweep();
+    store(250, 300);
+    const Path file = files().at(0);
+    is_gone ? void(std::filesystem::remove(file))
+            : std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
+    start(false);
+    std::filesystem::copy(folder, scratch / "partner");
+    Courier ours{folder, disk}, theirs{scratch / "partner", disk};
+    while (const auto piece = ours.handle(theirs.ask(), keeper->settle(true)))
+      std::ignore = theirs.handle(*piece, {});
+    const Path own = std::exchange(folder, scratch / "partner");
+    EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input"))) << is_gone;
+    folder = own;
+  }
+}
+
+TEST_F(Kept, NoTimeCountsFromAnOpeningThatIsLost) {
+  for (const int from : {0, 100}) {
+    start(true);
+    read(show, from, from + 50);
+    sweep();
+  }
+  store(200, 600);
+  const std::vector<Path> both = files();
+  std::filesystem::remove(both.at(1));
+  EXPECT_TRUE(exports(show.frames(250, 600), {.from = "0:11"}));
+  std::filesystem::remove(both.at(0));
+  EXPECT_FALSE(Recording::open(folder, {.from = "0:11"}));
+}
+
+TEST_F(Kept, WhatGivesWayLeavesAHoleThatTheExportNames) {
+  start(true, {.keep_bytes = 1});
+  store(0, 100);
+  for (int from = 125; from < 500; from += 75) {
+    read(show, from, from + 75);
+    sweep();
+    std::ignore = keeper->settle(true);  // So that the next file begins.
+  }
+  store(525, 600);
+  ASSERT_EQ(files().size(), 2);
+  EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("is missing")));
+  EXPECT_THAT(holes({.from = "0:23"}), IsEmpty());
+}
+
 TEST_F(Kept, DamageFailsTheExport) {
   start(true);
   read(show, 0, 50);

@@ -38,10 +38,13 @@ Bytes piece_of(const std::string& name, ByteView file, std::size_t offset) {
 Bytes Courier::ask() const {
   std::map<std::uint64_t, std::uint32_t> held;
   for (const auto& [name, bytes] : partial_) held[digest_of(name)] = bytes.size();
-  const Result<std::vector<Path>> files = list_kept(data_);
+  const Result<std::set<Path>> files = list_owed(data_);
   if (!files || files->size() > kMostEntries || disk_.free_bytes(data_).value_or(kLeastRoom) < kLeastRoom)
     return {};
-  for (const Path& file : *files) held[digest_of(file.filename().string())] = kWhole;
+  for (const Path& file : *files) {
+    const Path there = ::access(file.c_str(), F_OK) == 0 ? file : held_beside(file);
+    held[digest_of(there.filename().string())] = kWhole;
+  }
   Bytes message(1 + kEntryBytes * held.size());
   Writer out{message};
   out.u8('A');
@@ -70,6 +73,10 @@ std::optional<Bytes> Courier::answer(Reader& in, std::span<const Path> settled) 
       const std::string name = file.filename().string();
       const std::uint32_t offset = theirs[digest_of(name)];
       if (offset == kWhole) continue;
+      // Or the partner would take what is left of it for all.
+      const std::string mark = held_beside(name);
+      if (offset == 0 && theirs[digest_of(mark)] != kWhole && falls_short(file))
+        return piece_of(mark, read_file(held_beside(file), kPieceBytes).value_or(Bytes{}), 0);
       const Bytes bytes = read_file(file, kChunkBytes).value_or(Bytes{});
       if (offset < bytes.size()) return piece_of(name, bytes, offset);
     }
@@ -82,14 +89,16 @@ void Courier::take(Reader& in) {
   const std::string name{letters.begin(), letters.end()};
   const std::size_t size = in.u32();
   const std::size_t offset = in.u32();
-  const bool plain = name.ends_with(".chunk") && name.find_first_of("/\0", 0, 2) == std::string::npos;
+  const bool plain = (name.ends_with(".chunk") || name.ends_with(".held")) &&
+                     name.find_first_of("/\0", 0, 2) == std::string::npos;
   if (!in.ok() || !plain || size > kChunkBytes || ::access((kept_in(data_) / name).c_str(), F_OK) == 0)
     return;
   Bytes& bytes = partial_[name];
   if (offset != bytes.size()) return;
   std::ranges::copy(in.bytes(in.remaining()), std::back_inserter(bytes));
   if (bytes.size() < size) return;
-  if (store(name, bytes)) note_copy(received_.emplace_back(kept_in(data_) / name));
+  if (store(name, bytes))
+    note_copy(received_.emplace_back((kept_in(data_) / name).replace_extension(".chunk")));
   partial_.erase(name);
 }
 

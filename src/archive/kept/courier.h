@@ -12,6 +12,8 @@ namespace mixcast {
 //
 //   'A' | for each file that the asker has: a digest of its name (8) | the bytes that it has, or all ones (4)
 //   'P' | size of the name (1) | name | size of the file (4) | offset (4) | a piece of the file
+//
+// A .held file goes first if its chunk is lost or damaged. An asker lists one only while it lacks that chunk.
 class Courier {
  public:
   Courier(const Path& data, Disk& disk) : data_(data), disk_(disk) {}

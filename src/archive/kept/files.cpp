@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <set>
-
 #include "archive/disk.h"
 
 namespace mixcast {
@@ -19,8 +17,6 @@ constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
 
 bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
 
-Path held_beside(Path file) { return file.replace_extension(".held"); }
-
 // All is there twice, so that damage shows.
 std::optional<Held> read_held(const Path& file) {
   const Bytes bytes = read_file(held_beside(file), 2 * kHeldBytes).value_or(Bytes{});
@@ -34,24 +30,10 @@ std::optional<Held> read_held(const Path& file) {
   return held;
 }
 
-// Those that are there, and those that should be.
-Result<std::set<Path>> list_owed(const Path& data) {
-  std::set<Path> files;
-  if (!is_there(kept_in(data))) return files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry{kept_in(data), error}, end; entry != end;
-       entry.increment(error)) {
-    if (Path path = entry->path(); path.extension() == ".chunk" || path.extension() == ".held")
-      files.insert(path.replace_extension(".chunk"));
-  }
-  if (error) return fail("cannot read {}: {}", kept_in(data).string(), error.message());
-  return files;
-}
-
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
   if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
   if (!chunk && held && is_there(held_beside(file)))
-    return KeptLoss{file, *held, fmt::format("{} is missing", file.string())};
+    return KeptLoss{file, *held, fmt::format("{} is missing, or was removed to make room", file.string())};
   if (!chunk) return std::nullopt;
   const std::vector<Segment>& cuts = chunk->segments;
   if (chunk->damage.empty() && !(held && (cuts.empty() || cuts.back().id < held->last.id)))
@@ -93,6 +75,34 @@ void note_copy(const Path& file) {
 
 void remove_kept(const Path& file) {
   if (::unlink(held_beside(file).c_str()) == 0 || errno == ENOENT) ::unlink(file.c_str());
+}
+
+void give_up_kept(const Path& file, const Path& earlier) {
+  const std::optional<Held> before = earlier == file ? std::nullopt : read_held(earlier);
+  const std::optional<Held> held = read_held(file);
+  if (!before || !held) return void(::unlink(file.c_str()));
+  note_held(earlier, {before->first, held->last});
+  remove_kept(file);
+}
+
+Path held_beside(Path file) { return file.replace_extension(".held"); }
+
+Result<std::set<Path>> list_owed(const Path& data) {
+  std::set<Path> files;
+  if (!is_there(kept_in(data))) return files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{kept_in(data), error}, end; entry != end;
+       entry.increment(error)) {
+    if (Path path = entry->path(); path.extension() == ".chunk" || path.extension() == ".held")
+      files.insert(path.replace_extension(".chunk"));
+  }
+  if (error) return fail("cannot read {}: {}", kept_in(data).string(), error.message());
+  return files;
+}
+
+bool falls_short(const Path& file) {
+  const std::optional<Held> held = read_held(file);
+  return held && loss_in(file, held, read_chunk(file, held->last.id));
 }
 
 Result<std::vector<Path>> list_kept(const Path& data) {

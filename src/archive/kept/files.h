@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "archive/archive_chunk.h"
 
@@ -41,6 +42,14 @@ void note_held(const Path& file, const Held& held);
 // For a file that has come whole from a partner.
 void note_copy(const Path& file);
 void remove_kept(const Path& file);
+// To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.
+void give_up_kept(const Path& file, const Path& earlier);
+
+Path held_beside(Path file);
+// The files that are there, and those that should be.
+Result<std::set<Path>> list_owed(const Path& data);
+// Whether it lacks something that its .held file names.
+bool falls_short(const Path& file);
 
 // The longest time between those two in which nothing was kept.
 [[nodiscard]] Duration longest_lull(const Path& data, EventTime from, EventTime to);

@@ -91,7 +91,7 @@ std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const
 }
 
 std::vector<Path> Keeper::settle(bool over) {
-  std::vector<Path> settled;
+  std::vector<Path> settled{damaged_.begin(), damaged_.end()};
   const auto add = [&](Stretch& stretch, Duration wait) {
     for (File& file : stretch.files) {
       if (!over && !stretch.backlog.is_passed(file.frames.last) &&
@@ -187,18 +187,20 @@ bool Keeper::make_room(std::size_t bytes) {
   const std::uint64_t needed = bytes + (config_.alone || retention.oldest_gives_way ? 0 : kLeastRoom);
   const auto has_room = [&] { return disk_.free_bytes(config_.data).value_or(needed) >= needed; };
   std::uint64_t kept = 0;
-  std::deque<File>* oldest = live_.files.empty() ? nullptr : &live_.files;
+  Stretch* oldest = live_.files.empty() ? nullptr : &live_;
   for (const File& file : live_.files) kept += file.bytes;
   for (Stretch& stretch : std::views::reverse(found_)) {
     for (const File& file : stretch.files) kept += file.bytes;
-    if (!stretch.files.empty()) oldest = &stretch.files;
+    if (!stretch.files.empty()) oldest = &stretch;
   }
   const bool gives_way =
       retention.oldest_gives_way && !has_room() && !retention.give_way(config_.data, bytes);
   if (oldest != nullptr &&
-      (gives_way || kept - oldest->front().bytes > retention.keep_bytes.value_or(UINT64_MAX))) {
-    remove_kept(oldest->front().path);
-    oldest->pop_front();
+      (gives_way || kept - oldest->files.front().bytes > retention.keep_bytes.value_or(UINT64_MAX))) {
+    // A partner may send each file back, so there each keeps a mark of its own.
+    if (oldest->given_up.empty() || !config_.alone) oldest->given_up = oldest->files.front().path;
+    give_up_kept(oldest->files.front().path, oldest->given_up);
+    oldest->files.pop_front();
   }
   const bool enough = has_room();
   errno = ENOSPC;

@@ -75,6 +75,7 @@ class Keeper {
   struct Stretch {
     Backlog backlog;
     std::deque<File> files;
+    Path given_up;  // The first of those that have made room.
   };
 
   void adopt(const Path& file, std::span<const Segment> cuts, bool continues);
