@@ -1,0 +1,129 @@
+// Kept input that is lost or damaged.
+
+#include "tests/recording/kept.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+TEST_F(Kept, AFileThatIsLostCutShortOrRottenFailsItsOwnEventAndNoOther) {
+  const std::array<std::function<void(const Path&)>, 4> faults{
+      [](const Path& file) { std::filesystem::remove(file); },
+      [](const Path& file) { std::filesystem::resize_file(file, 0); },
+      [](const Path& file) { flip_bit(file, std::filesystem::file_size(file) - 100); },
+      [](const Path& file) { flip_bit(file, 5000); }};
+  // Kept input is the second event's opening, its middle and its tail.
+  for (const bool alone : {true, false}) {
+    std::filesystem::remove_all(folder);
+    last = 0;
+    start(alone);
+    store(0, 50);
+    end_at(50);
+    for (const int from : {100, 200, 300}) {
+      start(alone);
+      read(show, from, from + 40);
+      sweep();
+      if (from < 300) store(from + 50, from + 75);
+    }
+    end_at(350);
+    store(400, 500);
+    end_at(500);
+    ASSERT_EQ(files().size(), 3);
+    EXPECT_THAT(holes({}), IsEmpty());
+    for (const Path& file : files()) {
+      const Bytes whole = contents(file);
+      for (const auto& fault : faults) {
+        fault(file);
+        start(alone);
+        sweep();
+        for (const std::string event : {"", "1", "2", "3"})
+          EXPECT_EQ(holes({.event = event}).empty(), event == "1" || event == "3")
+              << alone << file << &fault - faults.data() << " in event " << event;
+        put(file, whole);
+      }
+    }
+  }
+}
+
+TEST_F(Kept, AFileThatHasLostItsEndIsNotTakenForPublished) {
+  start(true);
+  read(show, 0, 50);
+  sweep();
+  const auto size = std::filesystem::file_size(files().at(0));
+  read(show, 50, 100);
+  sweep();
+  std::filesystem::resize_file(files().at(0), size);
+  start(true);
+  store(0, 50);
+  sweep();
+  EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("is damaged")));
+}
+
+TEST_F(Kept, APartnerLearnsOfWhatWasLostBeforeItGotItsCopy) {
+  for (const bool is_gone : {true, false}) {
+    for (const Path& each : {folder, scratch / "partner"}) std::filesystem::remove_all(each);
+    last = 0;
+    start(false);
+    store(0, 100);
+    read(show, 125, 200);
+    sweep();
+    store(250, 300);
+    const Path file = files().at(0);
+    is_gone ? void(std::filesystem::remove(file))
+            : std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
+    start(false);
+    std::filesystem::copy(folder, scratch / "partner");
+    Courier ours{folder, disk}, theirs{scratch / "partner", disk};
+    while (const auto piece = ours.handle(theirs.ask(), keeper->settle(true)))
+      std::ignore = theirs.handle(*piece, {});
+    const Path own = std::exchange(folder, scratch / "partner");
+    EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input"))) << is_gone;
+    folder = own;
+  }
+}
+
+TEST_F(Kept, NoTimeCountsFromAnOpeningThatIsLost) {
+  for (const int from : {0, 100}) {
+    start(true);
+    read(show, from, from + 50);
+    sweep();
+  }
+  store(200, 600);
+  const std::vector<Path> both = files();
+  std::filesystem::remove(both.at(1));
+  EXPECT_TRUE(exports(show.frames(250, 600), {.from = "0:11"}));
+  std::filesystem::remove(both.at(0));
+  EXPECT_FALSE(Recording::open(folder, {.from = "0:11"}));
+}
+
+TEST_F(Kept, WhatGivesWayLeavesAHoleThatTheExportNames) {
+  start(true, {.keep_bytes = 1});
+  store(0, 100);
+  for (int from = 125; from < 500; from += 75) {
+    read(show, from, from + 75);
+    sweep();
+    std::ignore = keeper->settle(true);  // So that the next file begins.
+  }
+  store(525, 600);
+  ASSERT_EQ(files().size(), 2);
+  EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("is missing")));
+  EXPECT_THAT(holes({.from = "0:23"}), IsEmpty());
+}
+
+TEST_F(Kept, DamageFailsTheExport) {
+  start(true);
+  read(show, 0, 50);
+  sweep();
+  read(show, 50, 100);
+  sweep();
+  Bytes bytes = contents(files().at(0));
+  bytes[5000] ^= 1;
+  put(files().at(0), bytes);
+  Recording recording = Recording::open(folder).value();
+  EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+  EXPECT_THAT(recording.holes(), ::testing::Contains(::testing::HasSubstr("is damaged")));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
