@@ -6,7 +6,7 @@
 
 **Fix.** The `.held` file of a lost or damaged chunk is copied first. A time into an event whose opening may be lost is refused. What gives way leaves its `.held` file.
 
-**Test.** `Kept.APartnerLearnsOfWhatWasLostBeforeItGotItsCopy`, `Kept.NoTimeCountsFromAnOpeningThatIsLost` and `Kept.WhatGivesWayLeavesAHoleThatTheExportNames`.
+**Test.** `Kept.APartnerLearnsOfWhatWasLostBeforeItGotItsCopy`, `Kept.NoTimeCountsFromAnOpeningThatIsLost`, `Kept.AnEventAnswersForALostOpeningThatEndsBetweenKeyframes` and `Kept.WhatGivesWayLeavesAHoleThatTheExportNames`.
 
 **Found by** an independent tester.
 

@@ -28,11 +28,11 @@ bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& r
                const Borders& borders) {
   const std::size_t first = clips_before(lost.first, clips);
   const std::size_t last = clips_before(lost.last, clips);
-  if (last < range.begin.clip || first > range.end.clip) return false;
+  if (last < std::min(range.asked.edge, range.begin.clip) || first > range.end.clip) return false;
   const bool clock_was_behind = first > 0 && lost.last.born < clips[first - 1].born - kMostSkew;
   if (range.begin.clip == range.end.clip || clock_was_behind) return true;
-  if (last == range.begin.clip && range.begin.clip + range.begin.fill > 0)
-    return !ended_between(borders, lost.last.born, clips[last].born);
+  if (last <= range.begin.clip && range.begin.clip + range.begin.fill > 0)
+    return !ended_between(borders, lost.last.born, clips[range.begin.clip].born);
   const bool is_beyond =
       first == range.end.clip && range.asked.numbers.last != SegmentRange{}.last && !range.later;
   return !is_beyond || !ended_between(borders, clips[first - 1].born, lost.first.born);

@@ -97,6 +97,15 @@ TEST_F(Kept, NoTimeCountsFromAnOpeningThatIsLost) {
   EXPECT_FALSE(Recording::open(folder, {.from = "0:11"}));
 }
 
+TEST_F(Kept, AnEventAnswersForALostOpeningThatEndsBetweenKeyframes) {
+  start(true);
+  read(show, 0, 60);
+  sweep();
+  std::filesystem::remove(files().at(0));
+  store(60, 200);
+  EXPECT_THAT(holes({.event = "last"}), ::testing::Contains(::testing::HasSubstr("is missing")));
+}
+
 TEST_F(Kept, WhatGivesWayLeavesAHoleThatTheExportNames) {
   start(true, {.keep_bytes = 1});
   store(0, 100);
