@@ -12,10 +12,16 @@ const Frame& frame_at(const SourceStream& source, std::size_t offset) {
   return *std::prev(std::ranges::upper_bound(source.frames, offset, {}, &Frame::offset));
 }
 
+// When the source writes that byte.
+Duration due_at(const SourceStream& source, std::size_t offset) {
+  const Frame& frame = frame_at(source, offset);
+  return frame.due + frame.writing * std::int64_t(offset - frame.offset) / std::int64_t(frame.size);
+}
+
 void place(Publication& segment, std::size_t offset, const SourceStream& source) {
   const Frame& first = frame_at(source, offset);
-  segment.born = first.due;
-  segment.filled = frame_at(source, offset + segment.size - 1).due;
+  segment.born = due_at(source, offset);
+  segment.filled = due_at(source, offset + segment.size - 1);
   segment.offset = offset;
   segment.keyframe = first.keyframe && first.offset == offset;
   segment.fingerprint = fingerprint_of(ByteView{source.bytes}.subspan(offset, segment.size));
@@ -44,7 +50,8 @@ void OriginLog::publish_into(Publications& publications, const SourceStream& sou
                         .size = line.size,
                         .is_input = offset.has_value()};
     if (offset) place(segment, *offset, source);
-    segment.written_late = std::ranges::binary_search(late_frames_, segment.born);
+    segment.written_late =
+        std::ranges::binary_search(late_frames_, offset ? frame_at(source, *offset).due : segment.born);
     expected = offset.value_or(expected) + line.size;
     publications.add(segment);
   }
