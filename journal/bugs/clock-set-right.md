@@ -11,3 +11,5 @@
 **Found by.** An outside review.
 
 **Cost.** Not measured.
+
+The test has been seen to fail with the fix taken out.

@@ -11,3 +11,5 @@
 **Found by.** An outside review.
 
 **Cost.** Not measured.
+
+The story has been seen to fail with the programs of 4699904.

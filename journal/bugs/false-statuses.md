@@ -13,3 +13,5 @@ keeps its tracker after the end. Sound of no known kind is a warning.
 **Found by.** An outside review.
 
 **Cost.** While `broadcast` stays up after the end, `watch` and relays exit instead of waiting for its next event.
+
+All four stories have been seen to fail with the programs of 4699904.

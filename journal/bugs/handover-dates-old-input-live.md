@@ -14,3 +14,5 @@ than its birth, and each viewer skips what would be too old for it. To skip for 
 
 **Cost.** In that case viewers skip the backlog, and up to a keyframe interval. The birth's top byte on the wire has a meaning, and a copy is a byte longer.
 The page and `watch` leave half a second to their players, so they skip from a true age of 5.3 s on, where `view` does from 5.8 s.
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.

@@ -13,3 +13,5 @@ An event begins with the keyframes of the kept input before it. If their births 
 **Found by.** An independent tester.
 
 **Cost.** Not measured.
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.

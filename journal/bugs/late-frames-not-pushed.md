@@ -10,4 +10,4 @@
 
 **Found by.** An outside review.
 
-**Cost.** Not measured, nor was the gain with real viewers.
+**Cost.** Not measured. With ten real viewers on loopback and that stall, each lacked 15 frames, against 27 at 4699904 (one run each). Twelve come too late for that delay.

@@ -17,3 +17,5 @@ showed to let a whole run in (`TwoTerms.NorIsOneFromBefore*`). A viewer that has
 
 **Cost.** A viewer remembers 1,024 pictures, not 512: 24 kB. An origin that restarts its file within 8 s of that file's beginning is not
 played until it has new frames.
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.

@@ -22,3 +22,5 @@ no frame are still ordered by timestamps that may have different starts. That is
 
 **Cost.** Two muxers that pack one encoder's sound differently count as two encoders, unless their timestamps agree and their inputs are
 within 2 s.
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.

@@ -15,3 +15,5 @@ it show `export` its place. With nothing published, a successor begins with its 
 
 **Cost.** As there. What stays unpublished is copied to the partners, at up to 4 Mbit/s, by two more messages on the links for copies
 (`Kept.WhatTheArchiveHasGonePast*`).
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.

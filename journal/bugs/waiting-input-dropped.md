@@ -18,3 +18,5 @@ standby that had missed it (`Kept.WhatCameAfterTheEnd*`). A tester found all thr
 
 **Cost.** A thread that digests the stream twice. Nothing is written while all goes well, but a standby whose input is over 0.4 s ahead, or
 another encoder's, writes the stream twice. Neither was measured. A standby may stay for a minute after its input has ended.
+
+The unit tests named here have been seen to fail with their parts of the fix taken out.
