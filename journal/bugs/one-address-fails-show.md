@@ -6,9 +6,9 @@ room asked for 600 Mbit/s of relays.
 **Cause.** The shares and the need counted every member.
 
 **Fix.** Each site has one vote on the shares, split among its viewers. At most 8 of a site count as shed, or toward the need, as toward the
-supply.
+supply. A tester got round that with 40 WebSockets, each a site of its own. A guest now counts for the site that it calls from.
 
-**Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad`.
+**Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad` and `Attack.NorCanItByManyWebSockets`.
 
 **Found by.** An outside review.
 

@@ -15,7 +15,8 @@ constexpr double kAdmittedWithMesh = 0.6;
 constexpr double kKeptWithMesh = 0.7;
 constexpr Rate kAssumedStream = Rate::kbps(2500);  // Before the first video.
 constexpr Rate kLeastStream = Rate::kbps(500);     // For a still picture, which may begin to move.
-// The tracker takes each guest for a site of its own. So all that wait get only what it allows one site.
+// The tracker's rates take each guest for a site of its own. So all that wait get only what it allows one
+// site.
 constexpr double kStrangersPerSecond = 100;
 constexpr Duration kWaitWhenFull = 3s;
 
@@ -40,6 +41,7 @@ void OriginTunnels::handle_request(Instant now, const Datagram& datagram, const 
   const Address& guest = datagram.from;
   if (request.leaving) return release(now, guest);
   if (!may_link(guest) && !strangers_.take(now, caller_of(guest))) return;
+  if (on_request) on_request(guest, caller_of(guest));
   if (may_link(guest) || has_place(now, guest)) return host_.handle_datagram(now, datagram);
   send_reply(guest, {.token = request.token,
                      .sent_us = request.sent_us,

@@ -24,6 +24,9 @@ class OriginTunnels final : public Tunnels {
   void set_stream_rate(Rate stream);
   [[nodiscard]] bool is_full() const { return !admits(admitted_.size() + 1); }
 
+  // Before each request of a guest goes to the tracker.
+  std::function<void(const Address& guest, const Address& caller)> on_request;
+
  private:
   void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) override;
   void handle_reply(Instant now, const Address& guest, tracking::Reply reply) override;

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/guest.h"
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -217,6 +219,29 @@ TEST(Attack, OneAddressCannotMakeAGoodShowLookBad) {
   }
 }
 
+TEST(Attack, NorCanItByManyWebSockets) {
+  World world(1);
+  world.start_event();
+  world.add_audience(12);
+  Tracker& tracker = *world.tracker(0).tracker;
+  const Instant now = world.clock_of(world.tracker(0));
+  for (std::uint16_t number = 1; number <= 40; ++number) {
+    tracker.note_caller(guest_address(number), Address::v4(666, number));
+    Request request{.token = number, .presence = {.waiting = true, .shed = true}};
+    for (int round = 0; round < 2; ++round) {
+      Bytes bytes = encoded(world, request);
+      tracker.handle_datagram(now, {guest_address(number), bytes, now});
+      std::array<std::uint8_t, kMaxDatagram> buffer;
+      const std::size_t size = tracker.poll_transmit(now, buffer).value().size;
+      request.cookie =
+          std::get<Reply>(decode(world.key().channel, ByteView{buffer}.first(size)).value()).cookie;
+    }
+  }
+  EXPECT_EQ(tracker.audience().viewers, 12 + 40);
+  EXPECT_NEAR(tracker.audience().served_share(), 12.0 / 13, 0.001);
+  EXPECT_LE(tracker.audience().shed, 8);
+}
+
 TEST(Attack, RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin) {
   constexpr Rate kUplink = Rate::kbps(10'000);
   for (const int sites : {1, 16}) {
@@ -292,6 +317,17 @@ TEST(Attack, ViewersJoinInAForgedFloodOfEightTenthsOfTheLine) {
     }
     EXPECT_LE(drawn, kUplink.bytes_in(1s) / 5);
   }
+}
+
+TEST(Attack, ForgedKnocksDoNotMakeAGuardedViewerPassForOpen) {
+  World world(1);
+  world.start_event();
+  Host& viewer = *world.add_audience(1, {.nat = NatKind::kPortRestricted})[0];
+  ASSERT_EQ(viewer.viewer->reach(), Reach::kGuarded);
+  for (const PeerId caller : {PeerId{1}, PeerId{2}})
+    world.inject({world.tracker(0).contact.address, viewer.contact.address, encoded(world, Knock{caller})});
+  world.run_for(100ms);
+  known_issue([&] { EXPECT_EQ(viewer.viewer->reach(), Reach::kGuarded); });
 }
 
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
