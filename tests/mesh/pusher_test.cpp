@@ -5,6 +5,7 @@
 #include "mesh/supply/origin_policy.h"
 #include "mesh/supply/viewer_policy.h"
 #include "tests/mesh/stranger.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -102,6 +103,33 @@ TEST(Pusher, AnOriginSeedsNoMoreThanTwoCopiesInATurn) {
   for (int i = 0; i < 20; ++i)
     host.pusher.handle_repair(now, host.asker, {.segment = kLive, .count = 4, .slack = 1s});
   EXPECT_THAT(host.drain(now).size(), testing::AllOf(testing::Ge(blocks), testing::Le(2 * blocks)));
+}
+
+TEST(Pusher, AStrangerThatAlwaysAsksFirstDoesNotGetEveryTurnAtASeed) {
+  Sender host{true};
+  const Neighbor& second = meet_stranger(kNow, host.neighbors);
+  int served = 0;
+  for (Instant now = kNow + 700ms; now < kNow + 3s; now += 100ms) {
+    host.pusher.tick(now);
+    host.pusher.handle_repair(now, host.asker, {.segment = kOld, .count = 1, .slack = 1s});
+    std::ignore = host.drain(now);
+    host.pusher.release(now - 60ms, host.verify(kLive + (now - kNow) / 100ms, 9000));
+    host.pusher.handle_repair(now, second, {.segment = kOld, .count = 1, .slack = 1s});
+    served += static_cast<int>(std::ranges::count(host.drain(now), kOld));
+  }
+  known_issue([&] { EXPECT_GT(served, 0); });
+}
+
+TEST(Pusher, OrdersForSegmentsThatDoNotExistLeaveAFastServerRoomForOthers) {
+  Sender host;
+  host.supplier.tick(kNow, Rate::kbps(1'000'000), {});
+  const Neighbor& stranger = meet_stranger(kNow, host.neighbors);
+  for (SegmentId id = 100; id < 400; ++id)
+    host.pusher.handle_repair(kNow, stranger, {.segment = id, .count = 1, .slack = 1s});
+
+  host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 3, .slack = 1s});
+
+  known_issue([&] { EXPECT_THAT(host.drain(kNow + 20ms), ElementsAre(kOld, kOld, kOld)); });
 }
 
 TEST(Pusher, APacedReceiverKeepsNobodyElseFromRepairs) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -23,10 +24,10 @@ class Tickets : public testing::Test {
   void receive(Host& host) {
     world.call(host, [&](Instant) { host.viewer->set_presence({.receiving = true}); });
   }
-  tracking::Reply exchange(const Host& host, const tracking::Request& request) {
+  tracking::Reply exchange(const Host& host, const tracking::Request& request, int tracker = 0) {
     Bytes bytes(kMaxDatagram);
     bytes.resize(encode(world.key().channel, request, bytes));
-    world.inject({host.contact.address, world.tracker(0).contact.address, bytes});
+    world.inject({host.contact.address, world.tracker(tracker).contact.address, bytes});
     world.run_for(100ms);
     return std::get<tracking::Reply>(tracking::decode(world.key().channel, host.inbox.back().bytes).value());
   }
@@ -163,6 +164,22 @@ TEST_F(Tickets, NorDoesItIfEachAddressLeavesWithItsPass) {
     exchange(host, {.cookie = request.cookie, .leaving = true});
   }
   EXPECT_EQ(passes, 5);
+}
+
+TEST_F(Tickets, OneTicketDoesNotLetInAViewerAtEachTracker) {
+  const std::string ticket = ticket_of("ada");
+  world.run_for(1s);
+  int passes = 0;
+  for (const int tracker : {0, 1}) {
+    Host& host = world.add_host();
+    tracking::Request request{.id = static_cast<PeerId>(7 + tracker), .wants_pass = true};
+    request.cookie = exchange(host, request, tracker).cookie;
+    request.ticket = ticket::seal(real_crypto(), Key{1}, origin.origin->ticket_keys()->envelopes,
+                                  request.cookie.mac, bytes_of(ticket));
+    passes += exchange(host, request, tracker).pass ? 1 : 0;
+  }
+  ASSERT_GT(passes, 0);
+  known_issue([&] { EXPECT_EQ(passes, 1); });
 }
 
 TEST_F(Tickets, AViewerThatLeavesIsNotToldThatItsTicketIsInUse) {
