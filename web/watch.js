@@ -10,4 +10,6 @@ screen.showWay("native");
 byId("other-players").hidden = false;
 show({ address: new URL("live.ts", location).href });
 fetch("title").then(async (response) => screen.describe({ title: decodeURIComponent(await response.text()) }));
-poll("status.json", 100, (status) => screen.update(status ?? { state: screen.state === "ended" ? "ended" : "offline" }));
+// After the end the program exits.
+let last = {};
+poll("status.json", 100, (status) => screen.update((last = status ?? { state: last.state === "ended" ? "ended" : "offline" })));

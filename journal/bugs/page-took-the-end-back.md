@@ -4,9 +4,9 @@
 
 **Cause.** [An earlier fix](page-false-words.md) has the page join again for the next event. That viewer got the ended event's last segments, and `event.json` called the tunnel open for 7 s more, which passed for a new event.
 
-**Fix.** `event.json` says "closed" once the end is stored, and the page waits 6 s before it joins again. The curtain falls when the picture has stopped.
+**Fix.** `event.json` says "closed" once the end is stored, and the page waits 6 s before it joins again. The curtain falls when the picture has stopped. That made the page of `watch` say "Offline" if the program exited first, so it now remembers the end.
 
-**Test.** In `product.true_picture`, "the page shows the last pictures...".
+**Test.** In `product.true_picture`, "the page shows the last pictures..." and "the page of `watch` says...".
 
 **Found by.** An independent tester.
 

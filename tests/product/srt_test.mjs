@@ -172,6 +172,15 @@ for (const asks of [true, false]) {
     }));
 }
 
+test("the very last packet is sent again, though nothing behind it shows its loss", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    let count = 0;
+    const proxy = await interpose(show, (bytes) => (bytes[0] < 0x80 && ++count === 20 ? [] : [bytes]));
+    await publish(show, proxy, packets("true", 20));
+    await assertOutput(ingest, 1, packets("true", 20));
+  }));
+
 test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
   Show.of(async (show) => {
     const ingest = await listen(show);

@@ -112,6 +112,16 @@ story("the page shows the last pictures, and never takes the end back", async (s
   assert.deepEqual(await page.evaluate(() => [...window.states].filter((state) => state !== "ended")), []);
 });
 
+story("the page of `watch` says that the event has ended, though its last pictures outlast the program", async (show) => {
+  await broadcast(show);
+  const page = await openPage(show, (await show.watch()).url);
+  await moves(page);
+  await chooseFewerGlitches(page);
+  await until("it has its reserve", async () => (await pictureAge(page)) > 1500);
+  await show.endEvent();
+  await says(page, "#badge", /Ended/);
+});
+
 story("a page that was opened after the rehearsal plays the final", async (show) => {
   show.atEventEnd = [];
   const rehearsal = await broadcast(show);
