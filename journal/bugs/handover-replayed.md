@@ -8,6 +8,7 @@
 same.
 
 **Test.** `HandoverRequest.CannotBeReplayedLaterOrToAnotherProcess`.
+It was seen to fail with the check of the stamp taken out.
 
 **Found by.** An outside review.
 

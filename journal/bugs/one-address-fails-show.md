@@ -9,6 +9,7 @@ room asked for 600 Mbit/s of relays.
 supply. A tester got round that with 40 WebSockets, each a site of its own. A guest now counts for the site that it calls from.
 
 **Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad` and `Attack.NorCanItByManyWebSockets`.
+Both were seen to fail with the cap on a site, and the guest's site, taken out.
 
 **Found by.** An outside review.
 

@@ -9,6 +9,7 @@ for none.
 and pass can still be copied: docs/tickets.md.
 
 **Test.** `Tickets.OneIdMayMoveButDoesNotLetManyAddressesIn`, `Tickets.NorDoesItIfEachAddressLeavesWithItsPass` and `Tickets.AViewerThatLeavesIsNotToldThatItsTicketIsInUse`.
+The first two were seen to fail without their fixes.
 
 **Found by.** An outside review.
 

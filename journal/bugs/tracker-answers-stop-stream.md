@@ -14,6 +14,7 @@ for each site, and none failed in one run (`GatewayTest.ASiteThatHasUsedItsShare
 
 **Test.** `Attack.RequestsDrawOnlyTheirShareOfAnOriginsUplinkAndOthersStillJoin`,
 `GatewayTest.WhatCallersDrawFitsInTheBudgetAndTheNodeIsNotHeldToIt`, and the `requests` attack of `make siege`.
+The first was seen to fail with the budget taken out.
 
 **Found by.** An outside review.
 
