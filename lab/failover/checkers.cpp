@@ -1,6 +1,9 @@
 #include "lab/failover/checkers.h"
 
+#include <ranges>
+
 #include "archive/chain.h"
+#include "archive/kept/backlog.h"
 #include "lab/failover/server.h"
 #include "lab/stand_in_crypto.h"
 
@@ -16,13 +19,35 @@ EditList edit(const Disk& disk) {
   return editor.finish();
 }
 
-Bytes stream_of(const Disk& disk, const EditList& list) {
+Bytes stream_of(const Disk& disk, const EditList& list, std::span<const std::vector<Segment>> stretches = {}) {
   Bytes stream;
-  for (const Clip& clip : list.clips) {
-    const ByteView media = ByteView{disk.segments.at(clip.segment).media}.subspan(clip.offset, clip.size);
-    stream.insert(stream.end(), media.begin(), media.end());
+  const auto add = [&](const Segment& segment, const Clip& clip) {
+    std::ranges::copy(ByteView{segment.media}.subspan(clip.offset, clip.size), std::back_inserter(stream));
+  };
+  for (std::size_t at = 0; at <= list.clips.size(); ++at) {
+    for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))
+      add(stretches[fill.stretch - 1][fill.clip.segment - 1], fill.clip);
+    if (at < list.clips.size()) add(disk.segments.at(list.clips[at].segment), list.clips[at]);
   }
   return stream;
+}
+
+// What a keeper leaves of one process's input: the frames that are not stored, with their context.
+std::vector<std::vector<Segment>> kept_of(std::span<const Reading> life, const std::set<int>& stored, const Footage& footage) {
+  boost::icl::interval_set<std::int64_t> places;
+  for (std::int64_t at = 0; at < std::ssize(life); ++at) {
+    if (!stored.contains(life[at].frame))
+      places.add(standby::from_to(std::max<std::int64_t>(at - Backlog::kContext, 0), std::min(at + Backlog::kContext, std::ssize(life) - 1)));
+  }
+  std::vector<std::vector<Segment>> stretches;
+  for (const auto& interval : places) {
+    std::vector<Segment>& cuts = stretches.emplace_back();
+    for (const auto [frame, born] : life.subspan(first(interval), cardinality(interval))) {
+      Cut cut = footage.cut(frame, born);
+      cuts.push_back({std::ssize(cuts) + 1, wall_clock_at(born), cut.keyframe, cut.size, std::move(cut.media)});
+    }
+  }
+  return stretches;
 }
 
 // Empty if it is proved whole.
@@ -40,7 +65,7 @@ std::string doubts_of(const Disk& disk, const EditList& list, bool beginning_too
 
 const char* name_of(Promise promise) {
   constexpr std::array kNames{"nothing lost",  "number once", "term once", "moment once",   "export whole",
-                              "only fit acts", "recovers",    "two disks", "export proved", "no false alarm"};
+                              "only fit acts", "recovers",    "two disks", "export proved", "no false alarm", "input recorded"};
   return kNames[static_cast<std::size_t>(promise)];
 }
 
@@ -170,11 +195,43 @@ void Checkers::check_proof(Host host, const Disk& disk) {
 void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
   const EditList list = edit(disk);
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
-  const bool has_every_frame = !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
+  const bool has_every_frame = !footage_.steps_back() && !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
   const std::string doubts = doubts_of(disk, list, !swapped_);
   if (destroyed_.empty() && (!swapped_ || has_every_frame) && !doubts.empty())
     violate(Promise::kNoFalseAlarm,
             fmt::format("server {}'s export lacks nothing, and fails for{}", host, doubts));
+}
+
+void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
+  Editor editor;
+  std::set<int> stored;
+  for (const auto& [id, segment] : disk.segments) {
+    editor.add(segment);
+    std::ranges::copy(footage_.frames_in(segment.media), std::inserter(stored, stored.end()));
+  }
+  std::set<int> owed;
+  std::vector<std::vector<Segment>> stretches;
+  for (const Disk* each : all) {
+    for (const std::vector<Reading>& life : std::views::values(each->input)) {
+      std::ranges::move(kept_of(life, stored, footage_), std::back_inserter(stretches));
+      bool decodes = false;
+      for (int before = -1; const auto [frame, born] : life) {
+        decodes = footage_.cut(frame, born).keyframe || (decodes && frame == before + 1);
+        if (decodes) owed.insert(frame);
+        before = frame;
+      }
+    }
+  }
+  for (const std::vector<Segment>& cuts : stretches) editor.add_kept(cuts, false);
+
+  const EditList list = editor.finish();
+  if (!doubts_of(disk, list).empty()) return;
+  const std::vector<int> frames = footage_.frames_in(stream_of(disk, list, stretches));
+  if (const auto back = std::ranges::adjacent_find(frames, std::greater_equal{}); back != frames.end())
+    return violate(Promise::kMomentOnce, fmt::format("kept input puts frame {} after {}", back[1], back[0]));
+  for (const int frame : frames) owed.erase(frame);
+  if (!owed.empty())
+    violate(Promise::kInputRecorded, fmt::format("the export lacks {} frames that were read, from {}", owed.size(), *owed.begin()));
 }
 
 void Checkers::check_holds_all(Host host, const Disk& disk) {

@@ -17,7 +17,8 @@ enum class Promise {
   kRecovers,
   kTwoDisks,
   kExportProved,
-  kNoFalseAlarm
+  kNoFalseAlarm,
+  kInputRecorded
 };
 
 const char* name_of(Promise promise);
@@ -53,8 +54,10 @@ class Checkers {
   void check_proof(Host host, const Disk& disk);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
-  // Then too. Where a disk was swapped, an export may fail for any gap in the stream, and for its beginning.
+  // Then too. Where a disk was swapped, an export may fail for any gap in the stream or its timestamps, and for its beginning.
   void check_no_false_alarm(Host host, const Disk& disk);
+  // Then too. With all servers' kept input, an export that succeeds has once each frame that could be decoded.
+  void check_input(const Disk& disk, std::span<const Disk* const> all);
   void violate(Promise promise, const std::string& how);
 
   [[nodiscard]] const std::map<Promise, std::string>& violations() const { return violations_; }

@@ -28,6 +28,7 @@ Setup draw_setup(Random& random, Sabotage sabotage, bool harsh) {
   for (Duration& lag : setup.input_lag) lag = one_of<Duration>(random, {0ms, 0ms, 80ms, 300ms, 2s});
   for (Duration& lag : setup.input_lag) lag = harsh ? one_of<Duration>(random, {lag, lag, 4s, 7s}) : lag;
   if (harsh && setup.seed % 4 == 0) setup.stock_time = 4s;
+  if (harsh && setup.seed % 5 == 0) setup.step_back = setup.seed % 2 == 0 ? 2s : 20s;
   return setup;
 }
 

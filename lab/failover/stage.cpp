@@ -15,7 +15,7 @@ const Address kViewer{address_of(kAudience).ip, 1};
 
 Stage::Stage(const Setup& setup)
     : setup(setup),
-      footage(setup.length, setup.keyframe_interval),
+      footage(setup.length, setup.keyframe_interval, setup.step_back),
       checkers(footage, agenda, setup.sabotage == Sabotage::kViewerTakesAll),
       random_(setup.seed),
       machines_(setup.servers),
@@ -50,6 +50,7 @@ void Stage::kill(Host host) {
   machines_[host].disk.vouched_until = kLongAgo;
   ++pasts_[host].life;
   pasts_[host].disk_work.clear();
+  pasts_[host].unkept.clear();
   streams_.close_all(host);
 }
 
@@ -100,6 +101,7 @@ void Stage::step() {
       action(machines_[host]);
     }
     if (machines_[host].server && machines_[host].frozen == 0) turn(host);
+    keep_input(host);
     watch(host);
   }
   check_exports();
@@ -113,7 +115,16 @@ void Stage::encode(Host host) {
   Cut cut = footage.cut(past.next_frame++, due, setup.two_encoders && host == 1);
   if (!machines_[host].server || machines_[host].unfed > 0 || (past.awaits_keyframe && !cut.keyframe)) return;
   past.awaits_keyframe = false;
+  past.unkept.push_back({past.next_frame - 1, due});
   machines_[host].server->inbox.cuts.push_back(std::move(cut));
+}
+
+void Stage::keep_input(Host host) {
+  Machine& machine = machines_[host];
+  Past& past = pasts_[host];
+  if (machine.frozen + machine.hung + machine.full > 0) return;
+  for (; !past.unkept.empty() && agenda.now() - past.unkept.front().born >= 1s; past.unkept.pop_front())
+    machine.disk.input[past.started].push_back(past.unkept.front());
 }
 
 void Stage::turn(Host host) {

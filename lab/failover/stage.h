@@ -55,6 +55,7 @@ class Stage {
     Instant started;
     bool awaits_keyframe = false;
     int next_frame = 0;
+    std::deque<Reading> unkept;
     Term term = 0;
     bool mark_may_be_late = false;  // Its disk has hung, and it has not vouched since.
     std::deque<std::function<void(Machine&)>> disk_work;
@@ -67,6 +68,7 @@ class Stage {
 
   void step();
   void encode(Host host);
+  void keep_input(Host host);
   void turn(Host host);
   void watch(Host host);
   void watch_order(Host host);

@@ -102,6 +102,9 @@ void Stage::conclude() {
 
   encoding_ = false;
   run_for(2 * kNotice);
+  std::vector<const Disk*> disks;
+  for (const Machine& machine : machines_) disks.push_back(&machine.disk);
+  if (setup.harsh) checkers.check_input(machines_.front().disk, disks);
   for (Host host = 0; host < setup.servers; ++host) {
     checkers.check_holds_all(host, machines_[host].disk);
     checkers.check_export(host, machines_[host].disk, true);

@@ -45,6 +45,7 @@ struct Setup {
   Duration length = 2min;  // Of the encoder's stream.
   Duration keyframe_interval = 1s;
   bool two_encoders = false;  // The second server has one of its own.
+  Duration step_back{};  // See Footage.
   Sabotage sabotage = Sabotage::kNone;
   bool harsh = false;  // See run_schedule().
 
@@ -56,8 +57,15 @@ struct Setup {
   }
 };
 
+// A frame of input, and when a server read it.
+struct Reading {
+  int frame = 0;
+  Instant born;
+};
+
 struct Disk {
   std::map<SegmentId, Segment> segments;
+  std::map<Instant, std::vector<Reading>> input;  // By the process's start. Published or not.
   Notes notes;
   Instant vouched_until = kLongAgo;
   bool incomplete = false;

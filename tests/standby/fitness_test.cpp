@@ -117,8 +117,23 @@ TEST(Fitness, AStandbyWithoutInputDeposesNobodyWhenTheLinkBetweenThemFails) {
   EXPECT_EQ(show.checkers.terms().size(), 1);
 }
 
-// With its default timeouts, etcd needs up to 2 s to replace a leader that died with the acting origin, and a
-// call that was sent to the dead one hangs for half a second more.
+TEST(Fitness, ATakeoverThatHasWaitedForEtcdWaitsForNoKeyframe) {
+  for (Duration phase = 0ms; phase < 1s; phase += 200ms) {
+    Show show;
+    show.open();
+    show.run_for(phase);
+    show.kill(kA);
+    show.etcd.down = 1;
+    show.agenda.after(2s, [&] { show.etcd.down = 0; });
+    show.run_for(100ms);
+    const std::size_t played = show.checkers.played().size();
+    show.run_for(2900ms);
+    EXPECT_GT(show.checkers.played().size(), played) << to_ms(phase);
+  }
+}
+
+// With its default timeouts, etcd needs 2 s to replace a leader that died with the acting origin, and 4 s after a
+// split vote. Until then no leave can be had, and there is one disk.
 TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   Show show;
   show.open();
