@@ -10,7 +10,7 @@ by the birth time of a file, which a backup that is put back does not keep. Whil
 A successor whose input is late, or has stopped, does not vouch for its end while an origin with leave may go on.
 
 **No fix is possible** where the same state can come from a harmless past, whose export must succeed: a snapshot of a file system is the disk of a crash at that moment; an empty disk
-that meets a wiped etcd, and nobody else, is a first start; and an origin that is cut off and ordered on looks like a dead one. Each has a `KnownIssue` test.
+that meets a wiped etcd, and hears nobody else in time, is a first start; and an origin that is cut off and ordered on looks like a dead one. Each has a `KnownIssue` test.
 
 **Test.** `Terms.*`, `Proof.AGapIsAHoleWhileATermIsOpen`, `HarshFaults.BreakNoPromise`. The simulator now also objects to an export that fails though nothing is lost.
 

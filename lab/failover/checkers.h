@@ -32,7 +32,7 @@ class Checkers {
   void note_term(Host host, Term term, const Disk& disk);
   // It may do so from one disk if etcd has recorded that, or the organizer has ordered it on.
   void note_published(Host host, const Segment& segment, bool has_leave, bool ordered);
-  // A server with an empty disk has been elected by an etcd without a record, and is in touch with no
+  // A server with an empty disk has been elected by an etcd without a record, before any tracker has told it of a term, and is in touch with no
   // partner.
   void note_blind_start() { blind_start_ = agenda_.now(); }
   // It has reached the audience, where a viewer's own filter judges it.

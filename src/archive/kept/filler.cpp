@@ -22,8 +22,8 @@ struct Place {
 
 class Filler {
  public:
-  Filler(const std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after)
-      : reel_(reel), kept_(kept), after_(after) {
+  Filler(const std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after, bool remuxed)
+      : reel_(reel), kept_(kept), after_(after), remuxed_(remuxed) {
     for (const Shot* shot : kept) std::ranges::copy(shot->parts, std::back_inserter(parts_));
     if (after_ != 0) find_clock_error();
     for (const Part& part : reel) {
@@ -150,6 +150,8 @@ class Filler {
     if (after_ != 0 ? !has_turn : next > 0 && next == reel_.size() && may_be_only_late())
       return end_of(parts_.back());
     return first_that([&](const Part& part) {
+      if (const auto step = next > 0 ? ticks_after(reel_[next - 1], part) : std::nullopt)
+        return part.clip.keyframe && *step > 0;
       return part.clip.keyframe && (after_ != 0 || next == 0 ||
                                     part.clip.born - skew_at(next) > reel_[next - 1].clip.born + kUsualSkew);
     });
@@ -159,9 +161,25 @@ class Filler {
     if (next < reel_.size() && places_[next]) return places_[next]->begin;
     if (next < reel_.size() && follows_kept(reel_[next])) return end_of(parts_.back());
     return first_that([&](const Part& part) {
+      if (const auto step = next < reel_.size() ? ticks_after(reel_[next], part) : std::nullopt)
+        return *step >= 0;
       return after_ == 0 && next < reel_.size() && part.frame && part.position == part.frame->begin &&
              part.clip.born - (next > 0 ? skew_at(next - 1) : 0s) > reel_[next].clip.born - kUsualSkew;
     });
+  }
+
+  // One server's input may be seconds behind another's, so timestamps that both got alike say more than births.
+  [[nodiscard]] std::optional<std::int64_t> ticks_after(const Part& published, const Part& kept) const {
+    if (after_ != 0 || remuxed_ || !published.frame || !kept.frame) return std::nullopt;
+    // Another picture for the same time is another encoder's.
+    const auto spans = [&](const Shot* shot) {
+      return !shot->take.empty() && ticks_between(shot->take.front().dts, published.frame->dts) >= 0 &&
+             ticks_between(published.frame->dts, shot->take.back().dts) >= 0;
+    };
+    if (std::ranges::any_of(kept_, spans)) return std::nullopt;
+    const std::int64_t step = ticks_between(published.frame->dts, kept.frame->dts);
+    const Duration skew = kept.frame->born - published.frame->born - step * 1000 / kTsTicksPerSecond * 1ms;
+    return std::chrono::abs(skew) <= kMostSkew ? std::optional{step} : std::nullopt;
   }
 
   // Of another encoder's input that outlasts the reel.
@@ -229,6 +247,7 @@ class Filler {
   const std::vector<Part>& reel_;
   std::span<const Shot* const> kept_;
   SegmentId after_;
+  bool remuxed_;
   std::vector<Part> parts_;  // Of all the kept shots.
   Duration clock_error_{};
   std::optional<std::size_t> turn_;
@@ -241,9 +260,9 @@ class Filler {
 
 }  // namespace
 
-std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after) {
+std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after, bool remuxed) {
   if (kept.empty()) return {};
-  Filler filler{reel, kept, after};
+  Filler filler{reel, kept, after, remuxed};
   reel = filler.merge();
   return filler.guesses();
 }
