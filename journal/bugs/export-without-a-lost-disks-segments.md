@@ -9,6 +9,8 @@ and the export succeeded across the gap. `failover --harsh` objected to 41 of 30
 by the birth time of a file, which a backup that is put back does not keep. While a term is open, every gap in the stream is a hole, up to the moment at which its server was back.
 A successor whose input is late, or has stopped, does not vouch for its end while an origin with leave may go on.
 
+A tester then found that a term which was left open just at an end failed the next event (`Proof.AnOpenTermIsADoubtOnlyInItsOwnEvent`).
+
 **No fix is possible** where the same state can come from a harmless past, whose export must succeed: a snapshot of a file system is the disk of a crash at that moment; an empty disk
 that meets a wiped etcd, and hears nobody else in time, is a first start; and an origin that is cut off and ordered on looks like a dead one. Each has a `KnownIssue` test.
 

@@ -19,7 +19,8 @@ EditList edit(const Disk& disk) {
   return editor.finish();
 }
 
-Bytes stream_of(const Disk& disk, const EditList& list, std::span<const std::vector<Segment>> stretches = {}) {
+Bytes stream_of(const Disk& disk, const EditList& list,
+                std::span<const std::vector<Segment>> stretches = {}) {
   Bytes stream;
   const auto add = [&](const Segment& segment, const Clip& clip) {
     std::ranges::copy(ByteView{segment.media}.subspan(clip.offset, clip.size), std::back_inserter(stream));
@@ -33,18 +34,21 @@ Bytes stream_of(const Disk& disk, const EditList& list, std::span<const std::vec
 }
 
 // What a keeper leaves of one process's input: the frames that are not stored, with their context.
-std::vector<std::vector<Segment>> kept_of(std::span<const Reading> life, const std::set<int>& stored, const Footage& footage) {
+std::vector<std::vector<Segment>> kept_of(std::span<const Reading> life, const std::set<int>& stored,
+                                          const Footage& footage) {
   boost::icl::interval_set<std::int64_t> places;
   for (std::int64_t at = 0; at < std::ssize(life); ++at) {
     if (!stored.contains(life[at].frame))
-      places.add(standby::from_to(std::max<std::int64_t>(at - Backlog::kContext, 0), std::min(at + Backlog::kContext, std::ssize(life) - 1)));
+      places.add(standby::from_to(std::max<std::int64_t>(at - Backlog::kContext, 0),
+                                  std::min(at + Backlog::kContext, std::ssize(life) - 1)));
   }
   std::vector<std::vector<Segment>> stretches;
   for (const auto& interval : places) {
     std::vector<Segment>& cuts = stretches.emplace_back();
     for (const auto [frame, born] : life.subspan(first(interval), cardinality(interval))) {
       Cut cut = footage.cut(frame, born);
-      cuts.push_back({std::ssize(cuts) + 1, wall_clock_at(born), cut.keyframe, cut.size, std::move(cut.media)});
+      cuts.push_back(
+          {std::ssize(cuts) + 1, wall_clock_at(born), cut.keyframe, cut.size, std::move(cut.media)});
     }
   }
   return stretches;
@@ -64,8 +68,9 @@ std::string doubts_of(const Disk& disk, const EditList& list, bool beginning_too
 }  // namespace
 
 const char* name_of(Promise promise) {
-  constexpr std::array kNames{"nothing lost",  "number once", "term once", "moment once",   "export whole",
-                              "only fit acts", "recovers",    "two disks", "export proved", "no false alarm", "input recorded"};
+  constexpr std::array kNames{"nothing lost",  "number once",    "term once",     "moment once",
+                              "export whole",  "only fit acts",  "recovers",      "two disks",
+                              "export proved", "no false alarm", "input recorded"};
   return kNames[static_cast<std::size_t>(promise)];
 }
 
@@ -195,7 +200,8 @@ void Checkers::check_proof(Host host, const Disk& disk) {
 void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
   const EditList list = edit(disk);
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
-  const bool has_every_frame = !footage_.steps_back() && !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
+  const bool has_every_frame =
+      !footage_.steps_back() && !frames.empty() && frames.back() - frames.front() + 1 == std::ssize(frames);
   const std::string doubts = doubts_of(disk, list, !swapped_);
   if (destroyed_.empty() && (!swapped_ || has_every_frame) && !doubts.empty())
     violate(Promise::kNoFalseAlarm,
@@ -231,7 +237,8 @@ void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
     return violate(Promise::kMomentOnce, fmt::format("kept input puts frame {} after {}", back[1], back[0]));
   for (const int frame : frames) owed.erase(frame);
   if (!owed.empty())
-    violate(Promise::kInputRecorded, fmt::format("the export lacks {} frames that were read, from {}", owed.size(), *owed.begin()));
+    violate(Promise::kInputRecorded,
+            fmt::format("the export lacks {} frames that were read, from {}", owed.size(), *owed.begin()));
 }
 
 void Checkers::check_holds_all(Host host, const Disk& disk) {

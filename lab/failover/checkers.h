@@ -32,8 +32,8 @@ class Checkers {
   void note_term(Host host, Term term, const Disk& disk);
   // It may do so from one disk if etcd has recorded that, or the organizer has ordered it on.
   void note_published(Host host, const Segment& segment, bool has_leave, bool ordered);
-  // A server with an empty disk has been elected by an etcd without a record, before any tracker has told it of a term, and is in touch with no
-  // partner.
+  // A server with an empty disk has been elected by an etcd without a record, before any tracker has told it
+  // of a term, and is in touch with no partner.
   void note_blind_start() { blind_start_ = agenda_.now(); }
   // It has reached the audience, where a viewer's own filter judges it.
   void note_pushed(const Segment& segment);
@@ -54,9 +54,11 @@ class Checkers {
   void check_proof(Host host, const Disk& disk);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
-  // Then too. Where a disk was swapped, an export may fail for any gap in the stream or its timestamps, and for its beginning.
+  // Then too. Where a disk was swapped, an export may fail for any gap in the stream or its timestamps, and
+  // for its beginning.
   void check_no_false_alarm(Host host, const Disk& disk);
-  // Then too. With all servers' kept input, an export that succeeds has once each frame that could be decoded.
+  // Then too. With all servers' kept input, an export that succeeds has once each frame that could be
+  // decoded.
   void check_input(const Disk& disk, std::span<const Disk* const> all);
   void violate(Promise promise, const std::string& how);
 

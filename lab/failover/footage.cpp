@@ -12,7 +12,8 @@ constexpr Duration kStepBackAt = 20s;
 
 }  // namespace
 
-Footage::Footage(Duration length, Duration keyframe_interval, Duration step_back) : step_back_(static_cast<int>(step_back / kFrameTime)) {
+Footage::Footage(Duration length, Duration keyframe_interval, Duration step_back)
+    : step_back_(static_cast<int>(step_back / kFrameTime)) {
   for (std::size_t offset = 0; size() * kFrameTime < length; offset += frames_.back().size) {
     const bool keyframe = size() % (keyframe_interval / kFrameTime) == 0;
     frames_.push_back({size() * kFrameTime, offset, kPictureBytes + (keyframe ? kTableBytes : 0), keyframe});
@@ -44,7 +45,8 @@ Cut Footage::cut(int frame, Instant born, bool other_encoder) const {
 bool Footage::begins_with(ByteView media, int frame) const {
   if (frame >= size()) return false;
   const ByteView found = media.first(std::min(media.size(), frames_[frame].size));
-  return std::ranges::equal(found, bytes_of(frame, false)) || std::ranges::equal(found, bytes_of(frame, true));
+  return std::ranges::equal(found, bytes_of(frame, false)) ||
+         std::ranges::equal(found, bytes_of(frame, true));
 }
 
 ByteView Footage::bytes_of(int frame, bool other_encoder) const {

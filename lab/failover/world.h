@@ -45,7 +45,7 @@ struct Setup {
   Duration length = 2min;  // Of the encoder's stream.
   Duration keyframe_interval = 1s;
   bool two_encoders = false;  // The second server has one of its own.
-  Duration step_back{};  // See Footage.
+  Duration step_back{};       // See Footage.
   Sabotage sabotage = Sabotage::kNone;
   bool harsh = false;  // See run_schedule().
 

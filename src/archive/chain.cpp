@@ -23,9 +23,9 @@ std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
 // has been seen since.
 void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
   const std::size_t from = clip_after(list.clips, open.number);
-  const auto end = notes.ends.upper_bound(open.number);
+  const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
-  if (from == list.clips.size() && notes.last_end() < std::max<SegmentId>(open.number, 1))
+  if (from == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))
     holes.push_back({from, open.number + 1, open.term});
   for (const std::size_t at : list.gaps) {
     if (at < from || at == list.clips.size()) continue;
@@ -110,7 +110,7 @@ bool Chain::was_published_alone(SegmentId id) const {
 bool Chain::is_closed(const Note& open, const Notes& notes) const {
   const auto is_here = [&](SegmentId id) { return id <= notes.floor || contains(held_, id); };
   const auto last = notes.find(NoteKind::kClosed, open.term);
-  return last && is_here(*last) && is_here(open.number);
+  return last && is_here(*last) && (is_here(open.number) || notes.ends.contains(open.number - 1));
 }
 
 bool Chain::end_is_in_doubt(const Evidence& evidence) const {

@@ -221,7 +221,8 @@ EditList Editor::finish() const {
   std::deque<Shots> kept;
   for (const Run& stretch : stretches_) {
     kept.emplace_back().add_run(0, 0, Joint::kUnsaid, stretch.segments, stretch.index);
-    std::ranges::copy(fill_in(parts, kept.back().keep_as(kept.size()), stretch.previous, stretch.index.is_remuxed() || !same_starts),
+    std::ranges::copy(fill_in(parts, kept.back().keep_as(kept.size()), stretch.previous,
+                              stretch.index.is_remuxed() || !same_starts),
                       std::back_inserter(list.guesses));
   }
 

@@ -17,8 +17,9 @@ enum class NoteKind {
   kBreak,    // Nothing came for so long after this segment that the next begins another event.
   kFloor,    // All up to this number was pruned on request.
   // These are about a term too, and named NUMBER-TERM.KIND. standby/term_notes.h explains them.
-  kBegan,   // This disk has stood for it. The number is the disk's.
-  kOpen,    // It was replaced when this segment was the highest known, and may have gone on.
+  kBegan,  // This disk has stood for it. The number is the disk's.
+  kOpen,   // It was replaced when this segment was the highest known, and may have gone on. After an end: one
+           // more.
   kClosed,  // It has published nothing beyond this segment.
   kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
   kTime,  // Of no term: an event was ended at this millisecond. That places kept input, which has no numbers.

@@ -95,6 +95,12 @@ void Member::advance(Instant now, const Health& health) {
   partners_.set_state(told);
 }
 
+// A term that follows an end can have published only in the next event.
+void Member::note_open(Term term) {
+  const SegmentId known = highest_published();
+  copier_.note_term({NoteKind::kOpen, known + (copier_.shelf().notes().ends.contains(known) ? 1 : 0), term});
+}
+
 void Member::note_terms(std::optional<EventTime> clock) {
   if (election_.may_stand()) copier_.note_term(term_notes_.began(election_.next_term()));
   if (copier_.has_unstored_notes()) return;

@@ -354,6 +354,15 @@ TEST_F(Proof, AGapIsAHoleWhileATermIsOpen) {
   EXPECT_THAT(holes(), ::testing::IsEmpty());
 }
 
+TEST_F(Proof, AnOpenTermIsADoubtOnlyInItsOwnEvent) {
+  record_two_events();
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));
+  EXPECT_THAT(holes(), ::testing::IsEmpty());
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49) + 1, 4));
+  EXPECT_THAT(holes({.event = "1"}), ::testing::IsEmpty());
+  EXPECT_THAT(holes({.event = "2"}), ::testing::SizeIs(1));
+}
+
 TEST_F(Proof, ACopyOfAFolderIsAnotherDisk) {
   store(run(0, 50, 0));
   ASSERT_TRUE(VouchFile::open(data));

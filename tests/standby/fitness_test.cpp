@@ -132,8 +132,8 @@ TEST(Fitness, ATakeoverThatHasWaitedForEtcdWaitsForNoKeyframe) {
   }
 }
 
-// With its default timeouts, etcd needs 2 s to replace a leader that died with the acting origin, and 4 s after a
-// split vote. Until then no leave can be had, and there is one disk.
+// With its default timeouts, etcd needs 2 s to replace a leader that died with the acting origin, and 4 s
+// after a split vote. Until then no leave can be had, and there is one disk.
 TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   Show show;
   show.open();

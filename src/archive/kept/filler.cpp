@@ -168,7 +168,8 @@ class Filler {
     });
   }
 
-  // One server's input may be seconds behind another's, so timestamps that both got alike say more than births.
+  // One server's input may be seconds behind another's, so timestamps that both got alike say more than
+  // births.
   [[nodiscard]] std::optional<std::int64_t> ticks_after(const Part& published, const Part& kept) const {
     if (after_ != 0 || remuxed_ || !published.frame || !kept.frame) return std::nullopt;
     // Another picture for the same time is another encoder's.
@@ -260,7 +261,8 @@ class Filler {
 
 }  // namespace
 
-std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after, bool remuxed) {
+std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after,
+                           bool remuxed) {
   if (kept.empty()) return {};
   Filler filler{reel, kept, after, remuxed};
   reel = filler.merge();
