@@ -8,6 +8,8 @@ published the tail again, as a second event. And an End that was pressed on a cu
 **Fix.** The end of the input takes the same way as End: it is stored only once etcd has taken it in the origin's own term, or every partner has heard of it. The record names its event's first term,
 and a wish from before that term is void.
 
-**Test.** `End.OfItsInputEndsNothing...`, `End.OfTheInputIsNotRepeated...`, `End.ThatWasPressedOnACutOffStandby...`.
+At first that stopped a paused standby whose own input went on, as a tester found. The record now tells the two kinds of end apart, and such a standby goes on, as the next event.
+
+**Test.** `End.OfOneServersInputDoesNotStop...`, `End.OfItsInputEndsNothing...`, `End.OfTheInputIsNotRepeated...`, `End.ThatWasPressedOnACutOffStandby...`.
 
 **Found by** an independent tester. **Cost.** A round trip at the end. An origin without partner and etcd waits a minute at the end of its input, and exits 1, unless it is ordered on.

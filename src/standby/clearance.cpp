@@ -65,7 +65,8 @@ void Clearance::advance(Instant now, const State& own, const Record& record,
     due_ = recent_.front().second;
   for (std::size_t i = 0; Leave & leave : leaves_) {
     // A write that gives up an earlier leave may still be on its way, but not once the revision has changed.
-    if (leave.asked && record.term == own.term && (record.without & leave.server) != 0)
+    if (leave.asked && record.term == own.term && (record.without & leave.server) != 0 &&
+        record.alone_from == alone_from_)
       leave.granted = leave.granted || record.revision != leave.asked_at;
     // We wait for the partner again from this moment, and etcd hears of it afterward.
     leave.kept_up_since =

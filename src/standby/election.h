@@ -36,8 +36,9 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
-  Term replaced = 0;    // The highest earlier term that is known.
-  bool fenced = false;  // etcd said that its holder had no leave.
+  Term replaced = 0;       // The highest earlier term that is known.
+  bool fenced = false;     // etcd said that its holder had no leave.
+  bool accounted = false;  // etcd said that its event has ended.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -149,6 +150,7 @@ class Election {
   bool saw_event_run_ = false;  // In the record. Otherwise an end there is an earlier event's.
   bool end_is_in_etcd_ = false;
   bool missed_end_ = false;
+  Instant doubting_since_ = kNever;
   std::optional<Term> wished_in_;  // The highest term when it came to want the end.
   bool is_outlived_ = false;
   bool end_is_safe_ = false;
@@ -163,6 +165,7 @@ class Election {
   // Of our latest candidacy and term.
   Term replaced_ = 0;
   bool fenced_ = false;
+  bool accounted_ = false;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

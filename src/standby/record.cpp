@@ -22,7 +22,7 @@ std::string to_text(const Record& record) {
       "first_term {}",
       record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
       record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
-      record.ended, record.without, record.first_term);
+      int{record.ended} + int{record.by_input}, record.without, record.first_term);
 }
 
 // Earlier versions wrote fewer fields.
@@ -53,7 +53,8 @@ Result<Record> parse_record(std::string_view text) {
                 static_cast<SegmentId>(alone_from),
                 ended != 0,
                 without,
-                first_term};
+                first_term,
+                ended == 2};
 }
 
 }  // namespace mixcast::standby

@@ -48,9 +48,10 @@ struct Record {
   std::int64_t revision = 0;  // Zero if there is none. In a proposal: that of the record which it replaces.
   // Unless it is zero, the holder publishes from this number on without waiting for a second disk.
   SegmentId alone_from = 0;
-  bool ended = false;   // Any member may add that.
-  Servers without = 0;  // The holder waits for all others' disks.
-  Term first_term = 0;  // Of this event.
+  bool ended = false;     // Any member may add that.
+  Servers without = 0;    // The holder waits for all others' disks.
+  Term first_term = 0;    // Of this event.
+  bool by_input = false;  // It has ended with the holder's input, and not by the organizer.
 
   bool operator==(const Record&) const = default;
 };

@@ -3,10 +3,13 @@
 namespace mixcast::standby {
 namespace {
 
-// Of that term or an earlier one.
-SegmentId highest_held(const Shelf& shelf, Term term) {
-  const Numbers held = shelf.held() & from_to(0, number_at(shelf.stored().born, term) + kTermSpan / 2);
-  return held.empty() ? 0 : last(held);
+// Of that term or an earlier one, even if it has been lost since.
+SegmentId highest_stored(const Shelf& shelf, Term term) {
+  const SegmentId bound = number_at(shelf.stored().born, term) + kTermSpan / 2;
+  SegmentId highest = 0;
+  for (const auto& run : shelf.held()) highest = first(run) <= bound ? std::min(last(run), bound) : highest;
+  for (const SegmentId id : shelf.notes().reached) highest = id <= bound ? std::max(highest, id) : highest;
+  return highest;
 }
 
 }  // namespace
@@ -28,7 +31,7 @@ std::vector<Note> TermNotes::due(const State& own, std::span<const Partner> part
   for (const Note& note : notes.of_terms) {
     if (note.term >= own.highest_term || (note.term == own.term && own.role != Role::kStandby)) continue;
     if (note == began(note.term) && !notes.find(NoteKind::kClosed, note.term))
-      due.push_back({NoteKind::kClosed, highest_held(shelf, note.term), note.term});
+      due.push_back({NoteKind::kClosed, highest_stored(shelf, note.term), note.term});
     const bool is_lost = rank_.owns(note.term) && !notes.of_terms.contains(began(note.term));
     if (note.kind == NoteKind::kOpen && is_lost && clock)
       add({NoteKind::kOver, clock->time_since_epoch() / 1ms, note.term});

@@ -178,5 +178,18 @@ TEST(End, AnOriginThatWasPausedMeanwhileStoresNothingFromAfterIt) {
   EXPECT_LE(show.machine(kA).disk.segments.size(), stored + 1);
 }
 
+TEST(End, OfOneServersInputDoesNotStopAPausedStandbyWhoseInputGoesOn) {
+  Show show;
+  show.open();
+  show.machine(kB).frozen = 1;
+  close_input(show, kA);
+  ASSERT_TRUE(tend_end(show, kA, 5s));
+  show.kill(kA);
+  show.machine(kB).frozen = 0;
+  show.run_for(8s);
+  EXPECT_TRUE(show.acts(kB) && !at(show, kB).ends_elsewhere(show.agenda.now()));
+  EXPECT_TRUE(show.holds_every_frame(kB));
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

@@ -50,6 +50,45 @@ TEST(Terms, WhatALoneOriginPublishedWhileEtcdWasDownIsMissedWhenItsDiskIsEmptyOr
   }
 }
 
+TEST(Terms, ADiskThatKnowsOfItsLostTailDoesNotCloseItsTerm) {
+  Show show;
+  const Disk before = publish_unseen(show);
+  Disk& disk = show.machine(kA).disk;
+  disk.notes.add(NoteKind::kReached, disk.segments.rbegin()->first);
+  disk.segments = before.segments;
+  show.start(kB);
+  show.run_for(6s);
+  show.start(kA);
+  show.run_for(10s);
+  EXPECT_TRUE(has_holes(show.machine(kB).disk));
+}
+
+TEST(Terms, OneStaysOpenThoughItsSuccessorDiedAsItWon) {
+  Show show;
+  publish_unseen(show);
+  show.swap_disk(kA, {});
+  show.start(kB);
+  while (show.etcd.record.term == 1) show.run_for(kStep);
+  show.kill(kB);
+  start_both(show);
+  EXPECT_TRUE(has_holes(show.machine(kB).disk));
+}
+
+TEST(Terms, AnEndedTryWithoutInputLeavesNoDoubtInNewFolders) {
+  Show show;
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  start_both(show);
+  for (const Host host : {kA, kB}) show.machine(host).server->partnership().member().wish_end();
+  show.run_for(1s);
+  for (const Host host : {kA, kB}) {
+    show.kill(host);
+    show.swap_disk(host, {});
+    show.machine(host).unfed = 0;
+  }
+  start_both(show);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+}
+
 TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
   Show show;
   publish_unseen(show);
@@ -115,6 +154,20 @@ TEST(KnownIssue, ASnapshotOfAFileSystemHidesWhatWasPublishedUnseenAfterIt) {
   start_both(show);
   ASSERT_GT(show.checkers.destroyed(), 0);
   known_issue([&] { EXPECT_TRUE(has_holes(show.machine(kB).disk)); });
+}
+
+// Nothing tells it from an origin that published while etcd was down.
+TEST(KnownIssue, ATryWithOneServerAndNoInputLeavesADoubtInNewFolders) {
+  Show show;
+  show.machine(kA).unfed = 1;
+  show.start(kA);
+  show.run_for(5s);
+  show.kill(kA);
+  show.swap_disk(kA, {});
+  show.machine(kA).unfed = 0;
+  start_both(show);
+  ASSERT_FALSE(show.machine(kB).disk.segments.empty());
+  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
 }
 
 // Nothing tells it from a first start.
