@@ -8,9 +8,18 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | 4699904 | 31 | 23 | 0 | 20, with lost data and exports that wrongly succeeded |
 | 60dbe49 | 52 | 2 | 0 | a keyframe without its tables ([since mended](bugs/keyframe-parted-from-its-tables.md)); two archives that differ |
 | d49a8c0 | 54 | 0 | 0 | none |
+| c45dcfe | 53 | 1 | 0 | two archives that differ. Five stories had been starved of CPU, and held when they were run again |
+| 574c607 | 51 | 2 | 1 | the export of a whole archive fails |
 
-The archives differed in a story that kills the origin 0.33 s before the end, and never starts it again. The checker still takes it for acting. The survivor's
-export is whole, and the dead one's rightly fails. We think that the checker is wrong there, but nobody independent has confirmed it. It depends on timing, and nothing was changed for it.
+**Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
+
+- *Two archives that differ.* That story kills the origin 0.33 s before the end, and never starts it again. The checker still takes it for acting, and wants it to hold what was published after its death.
+  The survivor's export is whole, and the dead one's rightly fails.
+- *A whole archive fails.* In one story a lone origin loses its disk in mid-event, and in the other a rival publishes part of the event. A viewer or a tracker proves the missing numbers,
+  so [the contract](../docs/contract.md) demands that the export fail. The checker takes a lost beginning for a pruned one. `OriginRestart.WithAnEmptyDisk*` demand the failure.
+
+The run at 574c607 was first judged by a checker into which eight lines had slipped by our mistake. The row is from the same records, judged again without them.
+At c45dcfe the checker's random faults held on 19 of 20 fresh seeds. The other broke a promise about `/healthz`; we suspect that the checker took a restarted standby for the acting origin, but have not shown it.
 
 A second reader found two of the checker's excuses too wide. It excuses all input before the first published segment, and an acting origin's 200 whenever its partner says 503.
 
