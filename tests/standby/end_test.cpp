@@ -191,5 +191,14 @@ TEST(End, OfOneServersInputDoesNotStopAPausedStandbyWhoseInputGoesOn) {
   EXPECT_TRUE(show.holds_every_frame(kB));
 }
 
+TEST(End, IsPublishedByTheStandbyIfTheOriginsDiskHangsJustBefore) {
+  Show show;
+  show.open();
+  show.machine(kA).hung = 1;
+  show.run_for(200ms);
+  for (const Host host : {kA, kB}) close_input(show, host);
+  EXPECT_TRUE(tend_end(show, kB, 5s));
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover
