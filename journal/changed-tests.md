@@ -39,8 +39,41 @@ The review was by reading; nothing was run. No test of 4699904 was dropped witho
 
 By reading, each of the 13 tests marked as a known issue fails for the reason that it names.
 
+## From 60dbe49 to 346ec54
+
+Again by someone who wrote none of the changes, and by reading. No seed was changed, and no plain test became a known issue.
+
+| Test or checker | Change | Was the old one wrong? | As strict? |
+| --- | --- | --- | --- |
+| Four `OriginRestart` stories with an empty disk | The archive's commands must exit 1 | Yes: they demanded 0 though a witness proved earlier numbers | Stricter; a new folder after an end must still give 0 |
+| `Hostile.PoisonThatCannotBeTraced...` | The old limit of 15 s in two of five shuffles; in each, no poison 1 s after a viewer's own alarm | Yes: it passed by luck | Stricter for each viewer, laxer on the 15 s |
+| `Start.WaitingForTheLongestDelay...` | No retry once a joiner holds a picture, and a median of 1,500 ms until then | Yes: it compared two chaotic runs | Yes, but earlier retries are not counted |
+| `Failover.NorDoesItForAViewer...`, a known issue | A backlog must tell its true age, and none is played over 6 s old | Yes: it demanded that a handover loses frames for all | Yes |
+| `KnownIssue.AHandoverCanHappenLong...` | At once or never, and without a pause | Yes: it forbade a prompt handover too | Yes |
+| `Hearsay.NumbersDoNotFallWhenAllClocks...` | Now plain; its viewer has a receipt | No: the protocol changed | Yes |
+| Seven other known issues | Now plain, with the same faults | No | Yes, or stricter |
+| `HarshFaults`, a known issue | Now plain, on 300 seeds, not 25 | No | No: see below |
+| Failover checkers | The real filter for repeats; "no false alarm" and "input recorded" are new; an order and a hung disk excuse less | Too lenient | Stricter |
+| `Harmed.*`, `Restart.AStrangersWord...`, `LastResort.ALiar...` | Each lost stretch must be named; a liar gains 2 s, not 10 minutes | Too lenient | Stricter |
+| `BadInput.CheckRefuses...` | 16 trackers pass, and 17 do not | Yes: the guide needs more than 8 | Yes |
+| `Kept.ALongStretchInsideAnEvent...`, new since 60dbe49 | The same gaps 40 minutes later, and an end without its time | Its commit does not say | Yes |
+| `lab/run` | At a constant rate a segment is born with its own first byte | No: that source is new | Yes; other sources are judged as before |
+| `simulate-all` | A known scenario may break only timing, and gets 32 shuffles to do so | It could hide a wrong byte | Stricter on what breaks; a mended scenario that still breaks now and then stays "known" |
+| `product.source_to_screen` | Runs alone | No | The same limits, on a quieter machine |
+| `.ci/run` | Compiles while it simulates | No | The same steps |
+| `GoldenBytes`, the Noise vector, `tidy` | Version 4 has receipts; `watch` may include `media` | No | Yes; the vector was not made again |
+| `product.ingest`, `standby_health`, `truth`, `Cutting`, `FeedTest`, `Proof`, `Queueing`, fixtures | Moved or extended | No | Yes |
+
+Each test that the README's known issues name exists, and by reading each that is marked fails for the reason that it names. Only `KnownIssue.ACrowdOnSlowLines...` was run: 4,287 ms.
+
+The outside check demands exit 0 of a lone origin's export even where a viewer or a tracker proves numbers that it lacks. There the check is wrong, and exit 1 is right.
+Where no witness is left, exit 0 is right. A proposed change to the check demanded a failure there too, and was rejected.
+
 ## Objections
 
-The review objected to two wide excuses in the failover checker, to known scenarios that could hide a wrong byte, and to strict checks that CI did not run.
-Those were met afterwards, and the Noise vector was made anew for version 4; nobody has reviewed these later changes. One objection stands:
-the failover simulator does not compare the input with the recording.
+Those to the first range are met: the failover simulator now compares the input with the export.
+Met in the second: the story of poison had lost its deadline, a blind start was excused though a tracker had named a term, and the test for two encoders left out the successor's wait. These stand:
+
+- `HarshFaults` passes partly because it asks less. It excuses two losses, and each old disk that it draws can be told from the original. All three cases are known issues with tests, and are not mended.
+- The story of poison may miss its 15 s in three runs of five, though it is said to miss them in one of ten.
+- The known issue of a standby without `--tickets` has no test, and nor have the two that were seen only once.
