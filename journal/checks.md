@@ -10,6 +10,7 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | d49a8c0 | 54 | 0 | 0 | none |
 | c45dcfe | 53 | 1 | 0 | two archives that differ. Five stories had been starved of CPU, and held when they were run again |
 | 574c607 | 51 | 2 | 1 | the export of a whole archive fails |
+| 346ec54 | 52 | 2 | 0 | the same |
 
 **Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
 
@@ -28,3 +29,6 @@ A second reader found two of the checker's excuses too wide. It excuses all inpu
 Each bug that the outside review found has a script. At d49a8c0 we ran the 81 for the origin, the standby, the mesh and security, once each: 78 hold, and three show
 known issues (the gang, twice, and seed 2618). Nine needed the new protocol version, and one of those also had to fetch its 400 cookies over 4 s and not at once.
 Those for the page held when their fixes were made. The sweeps for promise 3 were not run again.
+
+At 346ec54 we ran the 66 for the origin, the standby, security and the admitted bugs: 63 hold. Two show known issues (the gang; seeds 2618 and 4324). In the third, a viewer with a ticket
+plays 70 of 142 segments after the origin and its tracker restart, and the script wants over half. That is the same without its stranger, and at c45dcfe, where the stranger's jump of the clock hid it.

@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [`archive prune` and `export` took another archive than the server's](commands-use-another-folder.md)
 - [A partner's good copy replaced damage only at the next start](damage-waited-for-a-start.md)
 - [The data folder's name was never synced](data-folder-never-synced.md)
+- [An origin whose disk hung just before the input ended was never replaced](disk-hung-at-the-end.md)
 - [`doctor` blamed a firewall for a stopped broadcast](doctor-blames-firewall.md)
 - [`doctor` ignored the link's ticket](doctor-ignores-ticket.md)
 - [A pause or a stop just at the end](edges-of-the-end.md)

@@ -4,7 +4,7 @@ import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 
-import { Show, until } from "./harness.mjs";
+import { knownIssue, Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
 test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
@@ -130,4 +130,15 @@ test("an End that SIGTERM follows at once is stored", () =>
     await show.endEvent();
     await origin.stop("SIGTERM");
     assert.ok(readdirSync(resolve(show.folder, show.data)).some((name) => name.endsWith(".end")));
+  }));
+
+test("a server that would drop the event's tickets is not ready to take over", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await show.makeClip("clip.ts", 90);
+    await pair.start(0, "--tickets");
+    await pair.start(1);
+    pair.feed(pair.hosts);
+    await knownIssue(() => assert.rejects(pair.settled()));
   }));
