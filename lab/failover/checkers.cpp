@@ -23,7 +23,8 @@ Bytes stream_of(const Disk& disk, const EditList& list,
                 std::span<const std::vector<Segment>> stretches = {}) {
   Bytes stream;
   const auto add = [&](const Segment& segment, const Clip& clip) {
-    std::ranges::copy(ByteView{segment.media}.subspan(clip.offset, clip.size), std::back_inserter(stream));
+    const ByteView media = ByteView{segment.media}.subspan(clip.offset, clip.size);
+    stream.insert(stream.end(), media.begin(), media.end());
   };
   for (std::size_t at = 0; at <= list.clips.size(); ++at) {
     for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))

@@ -108,8 +108,9 @@ Seed Server::next_seed() {
 }
 
 std::unique_ptr<SharedPort> Server::share_port(Instant now, Host host) {
-  const TrackerConfig config{
+  TrackerConfig config{
       .channel = event_key().channel, .wall_clock = wall_clock_at(now), .public_address = address_of(host)};
+  config.max_viewers = kTrackerSeats;
   return std::make_unique<SharedPort>(*origin_, Tracker{now, stand_in_crypto(), config, next_seed()},
                                       address_of(host), config_.event.trackers);
 }

@@ -24,6 +24,7 @@ inline constexpr Host kHosts = 5;
 inline constexpr Duration kStep = 5ms;
 inline constexpr Duration kFrameTime = 40ms;
 inline constexpr Instant kStart{1h};
+inline constexpr int kTrackerSeats = 1000;  // Tables for a real audience take long to set up.
 
 inline Address address_of(Host host) { return Address::v4(0x1e000001 + (host << 16), 7700); }
 inline Host host_at(const Address& address) { return static_cast<Host>(address.v4_ip() >> 16 & 0xff); }
