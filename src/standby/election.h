@@ -45,7 +45,8 @@ struct Takeover {
 //
 // etcd says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
 // wrong guess costs a takeover, never two winners. Only a member that the holder or the organizer has named
-// takes its term first, and writes it then. The acting member publishes what its partners have
+// takes its term first, and writes it then. The holder decides a handover: it names a successor, which accepts,
+// and then gives that one its term. So a successor that wakes from a pause has nothing left to decide. The acting member publishes what its partners have
 // confirmed, or else with etcd's leave (Clearance). It stops when it hears of a later term.
 //
 //   standby -> elected -> acting -> deposed -> standby
@@ -117,6 +118,7 @@ class Election {
   void await_predecessor(const View& view);
   [[nodiscard]] bool lacks_what_others_confirmed(const View& view) const;
   void act(const View& view);
+  void hand_over(const View& view);
   void secure_end(const View& view);
   void propose(const View& view, Term term, SegmentId alone_from, Servers without);
   [[nodiscard]] bool asked(Instant now, Request request) const {
@@ -169,6 +171,7 @@ class Election {
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.
+  Term accepted_ = 0;  // Ours as soon as the holder says that it has begun.
   Term first_term_ = 0;
   Instant elected_at_;
   Instant named_successor_ = kLongAgo;

@@ -32,6 +32,7 @@ void write_state(Writer& out, const State& state) {
   out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
   out.u32(state.acting_term);
   out.u8(state.is_wanted ? 1 : 0);
+  out.u32(state.accepts);
 }
 
 State read_state(Reader& in) {
@@ -59,7 +60,8 @@ State read_state(Reader& in) {
   state.viewer_silence = in.u16() * 1ms;
   state.acting_term = in.u32();
   state.is_wanted = in.u8() != 0;
-  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || state.highest_term >= kLastTerm ||
+  state.accepts = in.u32();
+  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || std::max(state.highest_term, state.accepts) >= kLastTerm ||
       state.servers == 0)
     in.reject();
   return state;

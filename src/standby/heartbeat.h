@@ -66,6 +66,7 @@ struct State {
   Duration viewer_silence{};  // Since a neighbor, or a caller of its own tracker, last answered it.
   bool is_wanted = false;     // It acts, without a tracker of its own, and the trackers count viewers.
   Term acting_term = 0;       // Its own if it acts, or else that of a partner which it hears acting.
+  Term accepts = 0;           // It has been named as successor, and asks the holder for this term.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

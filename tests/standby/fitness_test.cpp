@@ -187,5 +187,26 @@ TEST(Fitness, AHandoverHappensAtOnceOrNeverThoughEtcdFreezes) {
   show.heal_and_check();
 }
 
+TEST(Fitness, AStandbyThatFailsAtAnyMomentOfAHandoverDoesNotTakeOverWhenItIsBack) {
+  for (Duration moment{}; moment < 120ms; moment += kStep) {
+    Show show;
+    show.open();
+    show.ask(kA, Request::kHandOver);
+    show.run_for(moment);
+    // Its last heartbeat is lost, and then it is paused.
+    show.cut(kB, {kA, kEtcd, kAudience});
+    show.run_for(2 * kStep);
+    show.machine(kB).frozen = 1;
+    EXPECT_LT(show.pause_in(8s), 3s) << moment.count();
+    ASSERT_TRUE(show.acts(kA));
+    const Term term = show.status(kA).term;
+    show.paths = {};
+    show.machine(kB).frozen = 0;
+    show.run_for(5s);
+    EXPECT_TRUE(show.acts(kA) && show.status(kA).term == term) << moment.count();
+    EXPECT_THAT(show.checkers.violations(), ::testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

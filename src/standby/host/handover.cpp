@@ -29,6 +29,11 @@ std::optional<State> ask(UdpSocket& socket, const Key& key, const Address& addre
   return std::nullopt;
 }
 
+bool is_under_way(const State& state, const State& before) {
+  return state.successor != MemberId{} || (state.wants_office && state.ready()) ||
+         state.highest_term > std::max(before.highest_term, state.acting_term);
+}
+
 }  // namespace
 
 Result<Term> request_handover(const EventKey& key, const Address& address, Request request) {
@@ -36,14 +41,15 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
   if (!socket) return fail("{}", socket.error());
   Heartbeat question{.stamp = Reader{fresh_seed()}.u64()};
   std::optional<State> before;  // The first answer to which the request can refer.
-  bool answered = false;
-  bool taken_up = false;  // A standby may have taken the term, and fallen silent.
+  std::optional<State> latest;
+  Instant answered = kLongAgo;
   Duration aftermath = kAftermath;
   for (const Instant deadline = host_now() + kPatience; host_now() < deadline + aftermath;) {
     question.request = before && host_now() < deadline ? request : Request::kNone;
     const auto state = ask(*socket, partner_key(key, "heartbeats"), address, question);
     if (!state) continue;
-    answered = true;
+    latest = state;
+    answered = host_now();
     if (state->role == Role::kElected || (before && state->highest_term > before->highest_term))
       aftermath = kLongestAftermath;
     const bool on_air = state->role == Role::kActing && !state->withholds;
@@ -53,7 +59,6 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
       if (on_air) return state->term;
       before = state;
     } else {
-      taken_up = taken_up || state->successor != MemberId{} || (state->wants_office && state->ready());
       // A later term is not enough: it may be old news to that server, and its winner may decline it.
       // Or the same server has it, after a restart.
       if (before && state->acting_term > before->acting_term &&
@@ -63,14 +68,13 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
     }
     if (before) question.state.highest_term = before->highest_term;
   }
-  if (!answered) return fail("no origin with this key and a partner answers at {}", address.to_string());
+  if (!latest) return fail("no origin with this key and a partner answers at {}", address.to_string());
+  if (before && (host_now() - answered > kAftermath || is_under_way(*latest, *before)))
+    return fail(
+        "a server has failed in the middle of it, and the standby may still have got the term; see in the "
+        "control room which server is on air before you stop either");
   if (request == Request::kForce)
     return fail("it needs etcd and a tracker even so; the control room says more");
-  if (taken_up)
-    return fail(
-        "the standby has not taken over, but may still if it has only been paused or cut off; see in the "
-        "control room which "
-        "server is on air before you stop either");
   return fail("no standby is ready to take over; the control room says why");
 }
 
