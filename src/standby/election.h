@@ -29,6 +29,7 @@ struct Fitness {
   bool has_finished =
       false;  // All its input is published, no more comes, and no partner is known to have any.
   Term noted_term = kLastTerm;  // It stands for no higher one, until its disk has taken a note of that.
+  std::uint64_t gate = 0;  // As in State.
 };
 
 struct Takeover {
@@ -103,6 +104,7 @@ class Election {
   void enter_term(Instant now, Term term);
   [[nodiscard]] Flaw find_flaw(const View& view) const;
   [[nodiscard]] bool is_fit(const Fitness& fitness) const;
+  [[nodiscard]] bool drops_tickets(const View& view) const;
   void stand_by(const View& view);
   void claim(const View& view, Term term);
   void win(Instant now, Term term);

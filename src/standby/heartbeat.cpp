@@ -33,6 +33,7 @@ void write_state(Writer& out, const State& state) {
   out.u32(state.acting_term);
   out.u8(state.is_wanted ? 1 : 0);
   out.u32(state.accepts);
+  out.u64(state.gate);
 }
 
 State read_state(Reader& in) {
@@ -61,7 +62,8 @@ State read_state(Reader& in) {
   state.acting_term = in.u32();
   state.is_wanted = in.u8() != 0;
   state.accepts = in.u32();
-  if (state.role > Role::kEnded || state.flaw > Flaw::kLostViewers || std::max(state.highest_term, state.accepts) >= kLastTerm ||
+  state.gate = in.u64();
+  if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets || std::max(state.highest_term, state.accepts) >= kLastTerm ||
       state.servers == 0)
     in.reject();
   return state;

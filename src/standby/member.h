@@ -36,7 +36,9 @@ struct Health {
   bool has_viewers_elsewhere = false;
   std::optional<EventTime> clock;
   bool has_finished = false;
-  bool may_trail = false;  // As in State.
+  // As in State.
+  bool may_trail = false;
+  std::uint64_t gate = 0;
 };
 
 // One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects

@@ -52,6 +52,7 @@ struct Record {
   Servers without = 0;    // The holder waits for all others' disks.
   Term first_term = 0;    // Of this event.
   bool by_input = false;  // It has ended with the holder's input, and not by the organizer.
+  bool has_tickets = false;
 
   bool operator==(const Record&) const = default;
 };

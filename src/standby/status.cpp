@@ -33,6 +33,10 @@ std::string explain(const std::string& who, Flaw flaw) {
       return who + " cannot tell whether its recording is old, since etcd has no record of it";
     case Flaw::kLostViewers:
       return who + " has lost its viewers";
+    case Flaw::kDropsTickets:
+      return who + " would open the event to all; give every server the same --tickets or --ticket-key";
+    case Flaw::kOtherTickets:
+      return who + " would lock the audience out; give every server the same --tickets or --ticket-key";
     case Flaw::kNone:
       break;
   }
@@ -41,7 +45,7 @@ std::string explain(const std::string& who, Flaw flaw) {
 
 bool is_unfit(const State& state) {
   return state.role == Role::kStandby &&
-         (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind || state.flaw == Flaw::kUnknownPast);
+         (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind || state.flaw == Flaw::kUnknownPast || state.flaw == Flaw::kDropsTickets);
 }
 
 std::optional<std::string> why_no_failover(Instant now, const State& own, std::span<const Partner> partners,
@@ -92,8 +96,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   if (is_unfit(own) && others_unfit && !status.partner_acts) {
     status.no_fit_server = fmt::format(
         "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
-        "`mixcast handover --force`, which marks its archive as incomplete.",
-        explain("this one", own.flaw));
+        "`mixcast handover --force`{}.",
+        explain("this one", own.flaw), own.flaw == Flaw::kDropsTickets ? "" : ", which marks its archive as incomplete");
   } else if (election.gives_way() && !status.partner_acts) {
     status.no_fit_server =
         "No fit server is left, so nothing is being published: only this one's partner has some of the "

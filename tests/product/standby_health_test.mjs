@@ -4,7 +4,7 @@ import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 
-import { knownIssue, Show, until } from "./harness.mjs";
+import { Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
 test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
@@ -137,8 +137,12 @@ test("a server that would drop the event's tickets is not ready to take over", (
     const pair = new Pair(show);
     pair.startEtcd();
     await show.makeClip("clip.ts", 90);
-    await pair.start(0, "--tickets");
-    await pair.start(1);
+    const acting = await pair.start(0, "--tickets");
+    await until("it acts", async () => (await acting.room()).standby?.acting);
+    const standby = await pair.start(1);
     pair.feed(pair.hosts);
-    await knownIssue(() => assert.rejects(pair.settled()));
+    for (const server of pair.servers) await until("it says why", async () => (await server.room()).standby?.no_failover?.includes("--tickets"));
+    await acting.stop("SIGKILL");
+    await standby.says(/No fit server.*would open the event to all/);
+    assert.equal((await standby.room()).standby.acting, false);
   }));

@@ -247,6 +247,43 @@ TEST_F(Electing, AStandbyThatIsStillCatchingUpDoesNotStand) {
   EXPECT_EQ(record.term, 1);
 }
 
+TEST_F(Electing, AStandbyWithoutTicketsOpensTheEventOnlyByOrder) {
+  a.fitness.gate = 7;
+  run_for(1s);
+  EXPECT_EQ(b.election.state().flaw, Flaw::kDropsTickets);
+  a.running = false;
+  run_for(10s);
+  EXPECT_FALSE(b.acts());
+  b = Server{now, MemberId{33}, key, 2};  // Only etcd can tell it now.
+  record = parse_record(to_text(record)).value();
+  run_for(10s);
+  EXPECT_FALSE(b.acts());
+  b.election.ask(Request::kForce, now + 3s);
+  run_for(1s);
+  EXPECT_TRUE(b.acts());
+}
+
+TEST_F(Electing, AnEventOpensIfAllItsServersStartAgainWithoutTickets) {
+  a.fitness.gate = b.fitness.gate = 7;
+  run_for(1s);
+  ASSERT_TRUE(b.election.state().ready());
+  a = Server{now, MemberId{33}, key, 1};
+  b = Server{now, MemberId{44}, key, 2};
+  run_for(5s);
+  EXPECT_TRUE(a.acts() || b.acts());
+}
+
+TEST_F(Electing, AStandbyWithOtherTicketsGetsNoHandoverButFillsAVacancy) {
+  b.fitness.gate = 7;
+  a.election.ask(Request::kHandOver, now + 3s);
+  run_for(3s);
+  EXPECT_EQ(b.election.state().flaw, Flaw::kOtherTickets);
+  EXPECT_TRUE(a.acts());
+  a.running = false;
+  run_for(1s);
+  EXPECT_TRUE(b.acts());
+}
+
 TEST_F(Electing, AReplayedOrForgedAnswerIsNoSignOfLife) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   while (a.partners.poll_transmit(now, buffer)) continue;
