@@ -4,7 +4,7 @@
 
 **Cause.** The origin numbered its backlog before it had heard that it was replaced. A lone origin saw the End only at its next second.
 
-**Fix.** After a pause an origin waits for etcd's or a partner's answer, 0.5 s at most. A stop gives an End 0.7 s to finish. An origin that was cut off, and not paused, still stores what follows the end, and the export has it.
+**Fix.** After a pause an origin waits for etcd's or a partner's answer, 0.5 s at most. A stop gives an End 0.7 s to finish. [One that was cut off](export-ran-past-the-end.md) cannot know, and its export leaves the rest out.
 
 **Test.** `End.AnOriginThatWasPausedMeanwhile...`, and `product.standby_health`: "an End that SIGTERM follows at once is stored".
 

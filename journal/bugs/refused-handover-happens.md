@@ -7,7 +7,7 @@ An organizer who then stopped the "standby" stopped the show.
 
 **Fix.** No write can be called back, so a handover no longer rests on one. A standby that the origin names, or that is ordered on, takes its term at once, and tells etcd afterward.
 That is safe, since terms have one owner each, and nothing is published without the partners' receipts or a write to etcd. The command also exited 0 if the same server came back in a later term, and now
-demands another owner. What is left is a standby that is paused or cut off just as it takes the term: no message can settle that, and the command says so.
+demands another owner. A standby that was paused just then [could still take over late](paused-standby-took-over-late.md).
 
 **Test.** `Fitness.AHandoverHappensAtOnceOrNeverThoughEtcdFreezes`, `HandoverRequest.*`.
 

@@ -21,8 +21,10 @@ Stage::Stage(const Setup& setup)
       machines_(setup.servers),
       pasts_(setup.servers),
       streams_(agenda, paths, setup.latency),
-      tracker_(kStart, stand_in_crypto(),
-               {.channel = event_key().channel, .wall_clock = wall_clock_at(kStart), .max_viewers = kTrackerSeats}, {}),
+      tracker_(
+          kStart, stand_in_crypto(),
+          {.channel = event_key().channel, .wall_clock = wall_clock_at(kStart), .max_viewers = kTrackerSeats},
+          {}),
       viewer_(kStart, stand_in_crypto(), event_key().channel, setup.trackers(), PeerId{1}, {}) {}
 
 void Stage::run_for(Duration span) {

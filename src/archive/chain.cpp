@@ -42,7 +42,8 @@ void Chain::add(const Segment& segment) {
   const bool goes_on =
       segment.id == last_ + 1 && segment.joint == Joint::kUnsaid && segment.known.number == 0;
   if (!goes_on || held_.empty())
-    links_.push_back({segment.id, segment.previous, segment.joint, segment.known});
+    links_.push_back({segment.id, segment.previous, segment.joint, segment.known, segment.born});
+  links_.back().last = segment.id;
   for (Doubt& doubt : doubts_) follow(doubt, segment);
   if (const Witness& known = segment.known;
       known.number > segment.previous && known.number < segment.id && !contains(held_, known.number)) {
@@ -117,16 +118,31 @@ bool Chain::end_is_in_doubt(const Evidence& evidence) const {
   using Company = Evidence::Company;
   const bool has_partners =
       evidence.company == Company::kPartners || (evidence.company == Company::kUnsaid && elected_);
-  return has_partners && !evidence.vouched && (held_.empty() || evidence.notes.inside_event(last_));
+  return has_partners && !evidence.vouched &&
+         (held_.empty() ||
+          (evidence.notes.inside_event(last_) && !borders(evidence.notes).ends.contains(last_)));
 }
 
-std::set<SegmentId> Chain::ends(const Notes& notes) const {
-  std::set<SegmentId> ends = notes.ends;
+// A run belongs to the event in which it began, also if a partner that lacked the rest of it has ended that.
+Borders Chain::borders(const Notes& notes) const {
+  Borders borders{notes.ends, notes.breaks, notes.times_of_ends()};
+  std::set<SegmentId>& ends = borders.ends;
   for (const Link& link : links_) {
     const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;
     if (follows_end && link.previous != 0) ends.insert(link.previous);
   }
-  return ends;
+  for (const Link& link : links_) {
+    const auto time = borders.times.lower_bound(link.born);
+    const auto end = ends.lower_bound(link.id);
+    if (time == borders.times.end() || end == ends.end() || term_of(link.id, link.born) == 0) continue;
+    const SegmentId named = *end;
+    if (named == link.last) continue;
+    borders.overruns.push_back({{named < link.last ? named + 1 : link.id, link.last}, named, *time});
+    if (named > link.last) continue;
+    ends.erase(end, ends.lower_bound(link.last));
+    ends.insert(link.last);
+  }
+  return borders;
 }
 
 std::set<SegmentId> Chain::unwitnessed_restarts(const Notes& notes) const {

@@ -2,7 +2,7 @@
 
 #include <boost/icl/interval_set.hpp>
 
-#include "archive/edit_list.h"
+#include "archive/events.h"
 #include "archive/evidence.h"
 
 namespace mixcast {
@@ -28,8 +28,7 @@ class Chain {
   [[nodiscard]] bool was_published_alone(SegmentId id) const;
   // Whether a partner may have published more.
   [[nodiscard]] bool end_is_in_doubt(const Evidence& evidence) const;
-  // The last numbers of events.
-  [[nodiscard]] std::set<SegmentId> ends(const Notes& notes) const;
+  [[nodiscard]] Borders borders(const Notes& notes) const;
   // The first segments of runs that followed a crash, when only the disk could say how far the run before had
   // come.
   [[nodiscard]] std::set<SegmentId> unwitnessed_restarts(const Notes& notes) const;
@@ -41,6 +40,8 @@ class Chain {
     SegmentId previous = 0;
     Joint joint = Joint::kUnsaid;
     Witness known;
+    EventTime born;
+    SegmentId last = 0;  // Of those that simply follow it.
   };
   // A term began when a segment was known to have been published that we lack. That costs no moment if the
   // term goes on exactly from one that we have, and without a break until well after the other's birth.

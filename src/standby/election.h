@@ -29,7 +29,7 @@ struct Fitness {
   bool has_finished =
       false;  // All its input is published, no more comes, and no partner is known to have any.
   Term noted_term = kLastTerm;  // It stands for no higher one, until its disk has taken a note of that.
-  std::uint64_t gate = 0;  // As in State.
+  std::uint64_t gate = 0;       // As in State.
 };
 
 struct Takeover {
@@ -46,9 +46,10 @@ struct Takeover {
 //
 // etcd says who has won: the one whose compare-and-swap succeeds. Heartbeats only say when to try. So a
 // wrong guess costs a takeover, never two winners. Only a member that the holder or the organizer has named
-// takes its term first, and writes it then. The holder decides a handover: it names a successor, which accepts,
-// and then gives that one its term. So a successor that wakes from a pause has nothing left to decide. The acting member publishes what its partners have
-// confirmed, or else with etcd's leave (Clearance). It stops when it hears of a later term.
+// takes its term first, and writes it then. The holder decides a handover: it names a successor, which
+// accepts, and then gives that one its term. So a successor that wakes from a pause has nothing left to
+// decide. The acting member publishes what its partners have confirmed, or else with etcd's leave
+// (Clearance). It stops when it hears of a later term.
 //
 //   standby -> elected -> acting -> deposed -> standby
 class Election {
@@ -173,7 +174,7 @@ class Election {
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.
-  Term accepted_ = 0;  // Ours as soon as the holder says that it has begun.
+  Term accepted_ = 0;       // Ours as soon as the holder says that it has begun.
   Term first_term_ = 0;
   Instant elected_at_;
   Instant named_successor_ = kLongAgo;

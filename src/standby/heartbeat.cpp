@@ -63,8 +63,8 @@ State read_state(Reader& in) {
   state.is_wanted = in.u8() != 0;
   state.accepts = in.u32();
   state.gate = in.u64();
-  if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets || std::max(state.highest_term, state.accepts) >= kLastTerm ||
-      state.servers == 0)
+  if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
+      std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();
   return state;
 }

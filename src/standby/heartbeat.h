@@ -24,9 +24,9 @@ enum class Flaw : std::uint8_t {
   kNoClock,     // No tracker has told it the event's.
   kOutOfReach,  // Neither a viewer nor a tracker on another host has answered it lately.
   kNoInput,
-  kNoCopies,     // The acting origin's segments do not reach its disk as they are published.
-  kUnknownPast,  // Its disk ends inside an event, and neither etcd nor a partner says how far that has come.
-  kLostViewers,  // It acts, and all its neighbors have fallen silent.
+  kNoCopies,      // The acting origin's segments do not reach its disk as they are published.
+  kUnknownPast,   // Its disk ends inside an event, and neither etcd nor a partner says how far that has come.
+  kLostViewers,   // It acts, and all its neighbors have fallen silent.
   kDropsTickets,  // The event needs tickets, and it would ask for none.
   kOtherTickets,  // It would ask for tickets that the acting origin does not.
 };
@@ -69,7 +69,7 @@ struct State {
   bool is_wanted = false;     // It acts, without a tracker of its own, and the trackers count viewers.
   Term acting_term = 0;       // Its own if it acts, or else that of a partner which it hears acting.
   Term accepts = 0;           // It has been named as successor, and asks the holder for this term.
-  std::uint64_t gate = 0;  // Stands for the tickets that it would ask of viewers. Zero for none.
+  std::uint64_t gate = 0;     // Stands for the tickets that it would ask of viewers. Zero for none.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

@@ -78,7 +78,8 @@ void Member::advance(Instant now, const Health& health) {
                      .lost_viewers = health.lost_viewers,
                      .has_viewers_elsewhere = health.has_viewers_elsewhere,
                      .has_finished = health.has_finished,
-                     .noted_term = is_noted ? next_term : 0, .gate = health.gate});
+                     .noted_term = is_noted ? next_term : 0,
+                     .gate = health.gate});
   const auto wishes_end = [&](const Partner& each) {
     const bool ends_with_input =
         each.state.is_ending && each.state.term == state().highest_term && !state().has_input;

@@ -56,7 +56,8 @@ Result<Record> parse_record(std::string_view text) {
                 ended != 0,
                 without,
                 first_term,
-                ended == 2, tickets != 0};
+                ended == 2,
+                tickets != 0};
 }
 
 }  // namespace mixcast::standby

@@ -45,7 +45,8 @@ std::string explain(const std::string& who, Flaw flaw) {
 
 bool is_unfit(const State& state) {
   return state.role == Role::kStandby &&
-         (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind || state.flaw == Flaw::kUnknownPast || state.flaw == Flaw::kDropsTickets);
+         (state.flaw == Flaw::kNoRoom || state.flaw == Flaw::kBehind || state.flaw == Flaw::kUnknownPast ||
+          state.flaw == Flaw::kDropsTickets);
 }
 
 std::optional<std::string> why_no_failover(Instant now, const State& own, std::span<const Partner> partners,
@@ -97,7 +98,8 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
     status.no_fit_server = fmt::format(
         "No fit server is left, so nothing is being published: {}. Start its partner, or order it on with "
         "`mixcast handover --force`{}.",
-        explain("this one", own.flaw), own.flaw == Flaw::kDropsTickets ? "" : ", which marks its archive as incomplete");
+        explain("this one", own.flaw),
+        own.flaw == Flaw::kDropsTickets ? "" : ", which marks its archive as incomplete");
   } else if (election.gives_way() && !status.partner_acts) {
     status.no_fit_server =
         "No fit server is left, so nothing is being published: only this one's partner has some of the "

@@ -44,7 +44,7 @@ TEST(Notes, TheNextEventsFirstSegmentTellsOfAnEndToo) {
   show.run_for(10s);
   Chain chain;
   for (const auto& [id, segment] : show.machine(kB).disk.segments) chain.add(segment);
-  EXPECT_THAT(chain.ends({}), ElementsAre(last));
+  EXPECT_THAT(chain.borders({}).ends, ElementsAre(last));
 }
 
 TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
