@@ -22,7 +22,7 @@ loaded 32-core VM. Live segments that the worst viewer missed in the 6 s after t
 | With this | 0 | 0 | 0 | 0 |
 
 **What it cannot do.** A source that falls behind gradually, or trickles at its own pace for over 400 ms before it catches up, is taken to be live.
-Its later burst is then pushed as it comes.
+Its later burst is then pushed as it comes. [A backlog on a narrow line](bugs/backlog-on-a-narrow-line.md) gets more patience.
 
 ## With upload to spare, up to 2.5 s is played
 

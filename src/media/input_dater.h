@@ -37,9 +37,16 @@ class InputDater {
   struct Backlog {
     Instant born;  // Of the latest frame.
     std::optional<Duration> least_lag;
+    Duration gaining{};  // For how long it has been seen to gain.
     Duration without_gain{};
+    Duration advance{};  // Of the stream's clock, in that time.
+    Duration setback{};  // The most that it has fallen behind in it.
     bool in_doubt = false;
     std::optional<Duration> source_stall;
+
+    // After a gain, or a further stall.
+    void begin_anew();
+    [[nodiscard]] Duration patience() const;
   };
 
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -126,6 +127,15 @@ TEST_F(Dating, TimestampsFollowAChangeOfFrameRate) {
   EXPECT_LE(most_early, 50ms);
 }
 
+// It looks just like a source whose clock is slow, which would never play again if its timestamps were
+// believed.
+TEST_F(Dating, ASourceThatFallsBehindWithoutAPauseIsOld) {
+  run_for(5s);
+  write_time = 50ms;
+  run_for(60s);
+  known_issue([&] { EXPECT_LT(most_late, 6s); });
+}
+
 TEST(InputDater, AFileIsNeverDatedAheadOfTheClock) {
   Instant now{1h};
   InputDater dater{now};
@@ -164,6 +174,48 @@ TEST(InputDater, AKeyframeThatComesAtAConstantRateIsNoStall) {
 
   EXPECT_TRUE(std::ranges::is_sorted(source.births));
   EXPECT_EQ(source.dater.take_stall(), std::nullopt);
+}
+
+// Two seconds of the stream are 2,000 packets, and a keyframe has half of them. The line carries a quarter
+// more.
+struct NarrowLine : PacedSource, ::testing::Test {
+  void stay_down_for(Duration span) {
+    for (const Instant until = now + span; now < until;) dater.look(now += 50ms, false);
+  }
+  void send_frames(int count) {
+    for (int i = 0; i < count; ++i) {
+      const Instant due = Instant{1h} + 40ms * frames;
+      const std::size_t first = births.size();
+      now = std::max(now, due);
+      write(next_frame(frames % 50 == phase ? 1020 : 20), 800us);
+      EXPECT_FALSE(dater.take_retraction() && now - due > 1500ms) << frames;
+      most_late = std::max(most_late, births[first] - due);
+    }
+  }
+
+  int phase = 0;
+  Duration most_late{};
+};
+
+TEST_F(NarrowLine, ABacklogStaysOldThroughAKeyframe) {
+  phase = 20;
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+TEST_F(NarrowLine, AlsoIfItBeginsWithOne) {
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+TEST_F(NarrowLine, AndThroughASecondOutage) {
+  stay_down_for(6s);
+  send_frames(30);
+  stay_down_for(8s);
+  send_frames(2000);
+  EXPECT_LE(most_late, 1500ms);
 }
 
 // The origin lets no birth fall, so a young rest would make all of the backlog behind it young.
