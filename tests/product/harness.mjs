@@ -2,7 +2,7 @@
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -66,10 +66,18 @@ export class Program {
   }
 }
 
+const folderOf = (network) => join(tmpdir(), `mixcast-product-${network}`);
+
+// A network is taken for as long as its folder exists.
+function takeNetwork() {
+  const network = `127.${randomInt(16, 255)}.${randomInt(255)}`;
+  return mkdirSync(folderOf(network), { recursive: true, mode: 0o700 }) ? network : takeNetwork();
+}
+
 export class Show {
-  folder = mkdtempSync(join(tmpdir(), "mixcast-product-"));
+  #network = takeNetwork();
+  folder = folderOf(this.#network);
   data = join(this.folder, "data");
-  #network = `127.${randomInt(16, 255)}.${randomInt(255)}`;
   #hosts = 1;
   #cleanUps = [];
   origin = `${this.#network}.1`;
