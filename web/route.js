@@ -6,6 +6,8 @@
 const MESH_HEAD_START_MS = 2000; // A tracker answers within six round trips.
 const TUNNEL_LIMIT_MS = 3000; // For a WebSocket to open.
 const NEIGHBOR_LIMIT_MS = 8000; // Alone for this long, we are behind a NAT that no neighbor can pass.
+const NO_VIDEO_LIMIT_MS = 8000; // A relay may be cut off from the mesh. It doubles, since the event may only have paused,
+const NO_VIDEO_MOST_MS = 64_000; // up to this.
 const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
 
 export class Route {
@@ -18,6 +20,8 @@ export class Route {
   #mesh = null;
   #meshUnsupported = false;
   #since = null;
+  #videoAt = null;
+  #videoLimit = NO_VIDEO_LIMIT_MS;
 
   // `owner` has openPeer(relay), and is called back: onMove(route), onStatus(status) and onNoAnswer().
   constructor(relays, owner) {
@@ -50,11 +54,16 @@ export class Route {
     if (peer === this.#mesh && this.relay && connected) this.#move(undefined);
     if (peer !== this.peer) return;
     const now = performance.now();
-    if (this.#since === null || neighbors > 0 || ["live", "ended", "refused"].includes(state)) this.#since = now;
+    const settled = ["live", "ended", "refused"].includes(state);
+    if (this.#since === null || settled) this.#videoAt = now;
+    if (this.#since === null || settled || neighbors > 0) this.#since = now;
+    if (settled) this.#videoLimit = NO_VIDEO_LIMIT_MS;
     this.#meshUnsupported ||= state === "unsupported";
     const limit = connected ? NEIGHBOR_LIMIT_MS : this.relay ? TUNNEL_LIMIT_MS : MESH_HEAD_START_MS;
     const givenUp = state === "unsupported" || now - this.#since > limit;
-    const next = givenUp ? this.#nextWay() : this.relay;
+    const barren = this.relay && now - this.#videoAt > this.#videoLimit;
+    if (barren) this.#videoLimit = Math.min(2 * this.#videoLimit, NO_VIDEO_MOST_MS);
+    const next = givenUp ? this.#nextWay() : barren ? this.#nextWay([]) : this.relay;
     if (givenUp && this.relay && !connected) {
       this.#since = now;
       this.#owner.onNoAnswer();
@@ -73,9 +82,9 @@ export class Route {
   }
 
   // Whoever reaches a tracker can reach the origin too, and needs no tunnel to it.
-  #nextWay() {
+  #nextWay(mesh = this.#meshUnsupported ? [] : [undefined]) {
     const site = this.#siteTunnel && !this.#mesh?.status.connected ? [this.#siteTunnel] : [];
-    const ways = [...new Set([...(this.#meshUnsupported ? [] : [undefined]), ...this.#relays, ...site])];
+    const ways = [...new Set([...mesh, ...this.#relays, ...site])];
     return ways.length ? ways[(ways.indexOf(this.relay) + 1) % ways.length] : this.relay;
   }
 

@@ -11,11 +11,11 @@ import { uptime } from "../../web/time.js";
 
 const SITE = "https://live.example.org/";
 
-function routeAt(context) {
+function routeAt(context, relays = []) {
   let now = 0;
   context.mock.method(performance, "now", () => now);
   const openPeer = () => Object.assign(new EventTarget(), { status: {}, left: false, leave() { this.left = true; } });
-  const route = new Route([], { openPeer, onMove() {}, onStatus() {}, onNoAnswer() {} });
+  const route = new Route(relays, { openPeer, onMove() {}, onStatus() {}, onNoAnswer() {} });
   const report = (peer, atS, status) => {
     [now, peer.status] = [atS * 1000, { state: "joining", ...status }];
     peer.dispatchEvent(new Event("status"));
@@ -39,6 +39,26 @@ test("a fan with UDP does not take that tunnel, however long they wait", (contex
   const { route, mesh, report } = routeAt(context);
   for (const atS of [0, 60]) report(mesh, atS, { connected: true, neighbors: 0 });
   assert.equal(route.peer, mesh);
+});
+
+test("a tunnel without video is left for another, ever less often while none has any", (context) => {
+  const { route, mesh, report } = routeAt(context, ["https://relay.example.org/"]);
+  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
+  const moves = [];
+  for (let atS = 6; atS < 200; ++atS) {
+    const { relay, peer } = route;
+    report(peer, atS, { connected: true, neighbors: 1, state: atS < 20 || (atS > 100 && atS < 150) ? "live" : "retrying" });
+    if (route.relay !== relay) moves.push([atS, route.relay === SITE]);
+  }
+  assert.deepEqual(moves, [[28, true], [46, false], [80, true], [158, false], [176, true]]);
+});
+
+test("the only tunnel is kept through a long pause of the event", (context) => {
+  const { route, mesh, report } = routeAt(context);
+  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
+  const tunnel = route.peer;
+  for (const atS of [6, 600]) report(tunnel, atS, { connected: true, neighbors: 1, state: "retrying" });
+  assert.equal(route.peer, tunnel);
 });
 
 test("a viewer that could not be loaded is tried again", (context) => {
