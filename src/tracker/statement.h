@@ -49,6 +49,9 @@ struct Verdict {
   int lanes = 0;
   bool unheard = false;    // No word is known to be its own, so what it names says nothing against it.
   std::uint16_t port = 0;  // At which the tracker sees it. 0: it does not.
+  // Only to the origin, in a famine (see Ledger): it had the whole stream when that began, or it had not.
+  bool insider = false;
+  bool outsider = false;
 };
 
 struct Verdicts {

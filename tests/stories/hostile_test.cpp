@@ -147,5 +147,17 @@ TEST_P(FirstAtTheOrigin, KeepsNoPlaceThatItHasNotEarned) {
 
 INSTANTIATE_TEST_SUITE_P(Hostile, FirstAtTheOrigin, testing::Values("squatter", "impostor"), name_of);
 
+TEST(Gang, WithAThirdOfTheAddressesItKeepsNobodyOutThoughItCameFirst) {
+  Mesh mesh({.viewers = 120, .duration = 33s, .toml = R"(
+    audience.initial_share = 0
+    audience.class = [{name = 'honest'},
+                      {name = 'gang', share = 0, behavior = 'clique', nat = 'port_restricted', per_address = 1}]
+    event = [{at_s = 0, over_s = 2, action = 'join', share = 0.3333, pick = 'class:gang'},
+             {at_s = 8, over_s = 10, action = 'join', share = 0.6667, pick = 'class:honest'}])",
+             .own_delays = true});
+
+  EXPECT_LT(mesh.figure("start_max_ms"), 15'000);
+}
+
 }  // namespace
 }  // namespace mixcast::lab

@@ -186,6 +186,29 @@ TEST_F(Accounts, AGangThatHoldsAllPlacesIsNotVouchedForWhileViewersStarveAtTheOr
   }
 }
 
+TEST_F(Accounts, AGangWithAThirdOfTheSitesKeepsOnlyItsBestRootWhileOthersStarve) {
+  for (int member = 1000; member < 1080; ++member)
+    statements_[member].sources.fill({id(9), path_tag(id(member < 1050 ? 1 : 2))});
+  const auto verdict_to_origin = [&](int host) {
+    return ledger_.hear_origin(now_, {}, {.dealings = {{id(host)}}}, kPeriod).peers.at(0);
+  };
+  roots();
+  run_for(10s);
+  for (int viewer = 100; viewer < 260; ++viewer) statements_[viewer];
+  run_for(10s);
+  ASSERT_EQ(roots().second & 1 << 4, 1 << 4);
+  EXPECT_FALSE(verdict_to_origin(1000).insider);
+
+  const auto [best, second] = roots(3);
+  EXPECT_EQ(best & 1 << 4, 1 << 4);
+  EXPECT_EQ(second & 1 << 4, 0);
+  EXPECT_TRUE(verdict_to_origin(1000).insider);
+  EXPECT_TRUE(verdict_to_origin(100).outsider);
+
+  run_for(70s);
+  EXPECT_FALSE(verdict_to_origin(1000).insider);
+}
+
 TEST_F(Accounts, OneSiteCannotFillTheLedger) {
   for (int made_up = 10'000; made_up < 20'000; ++made_up)
     state(666, {.sources = {{{id(made_up), 7}}}, .dealings = {{id(-made_up), 1ms}}}, 2 * made_up);

@@ -11,7 +11,12 @@ constexpr int kInquiriesPerPeriod = 8;
 
 // Trackers know nothing of each other, and one may just have restarted.
 Verdict merged(const Verdict& a, const Verdict& b) {
-  return {std::max(a.given, b.given), a.overdrawn || b.overdrawn, a.lanes | b.lanes, a.unheard || b.unheard};
+  return {.given = std::max(a.given, b.given),
+          .overdrawn = a.overdrawn || b.overdrawn,
+          .lanes = a.lanes | b.lanes,
+          .unheard = a.unheard || b.unheard,
+          .insider = a.insider || b.insider,
+          .outsider = a.outsider || b.outsider};
 }
 
 }  // namespace

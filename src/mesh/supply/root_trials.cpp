@@ -13,11 +13,19 @@ constexpr Duration kTrialRest = 2min;
 constexpr wire::Bid kTrialCeiling = 130;
 constexpr std::size_t kMaxTrials = 1 << 16;
 
+// Keys cost nothing, so those who have given nothing share their site's trial.
+std::pair<Address, PeerId> defendant_of(const Contact& host, const Credit& credit) {
+  return {site_of(host.address), credit.given > 0 ? host.id : PeerId{}};
+}
+
 }  // namespace
 
+void RootTrials::renew(const Contact& host, const Credit& credit) {
+  trials_.erase(defendant_of(host, credit));
+}
+
 void RootTrials::review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit) {
-  // Keys cost nothing, so those who have given nothing share their site's trial.
-  const std::pair defendant{site_of(host.address), credit.given > 0 ? host.id : PeerId{}};
+  const auto defendant = defendant_of(host, credit);
   auto trial = trials_.find(defendant);
   // A site's begins with its first link, or it could be saved up. Links are cheap, so they leave room for
   // roots.

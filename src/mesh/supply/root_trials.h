@@ -16,6 +16,7 @@ class RootTrials {
   // Counts `elapsed` against the host's trial, and sets its credit's ceiling. A host that is known to give is
   // on trial only while it is `serving` as a root. `host` has no id until there is a verdict on it.
   void review(Instant now, const Contact& host, bool serving, Duration elapsed, Credit& credit);
+  void renew(const Contact& host, const Credit& credit);
   // Several neighbors of the origin have long gone without a picture.
   void note_starving(Instant now) { starved_ = now; }
   void forget_old(Instant now);
