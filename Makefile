@@ -39,7 +39,7 @@ SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
 OPEN = seed-2618 seed-4324 seed-5718
 simulate: all
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(SAVED)
-	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" $(SAVED) $(wildcard scenarios/own-delays/*.toml)
+	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" scenarios/browser-crowd.toml $(SAVED) $(wildcard scenarios/own-delays/*.toml)
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce)
 	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(patsubst %,scenarios/hard/open/%.toml,$(OPEN))
 	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" $(wildcard scenarios/known/*.toml)

@@ -154,6 +154,36 @@ TEST(Switchboard, SpareConnectionsAreRenewedBeforeANatForgetsThemAndGoWithTheTra
   EXPECT_EQ(tab.unclosed(), 0);
 }
 
+TEST(Switchboard, ANativeNeighborTellsOurAddressUntilACallFailsByItsWord) {
+  const Address neighbor = Address::v4(0x0c000001, 7000);
+  Tab tab{2};
+  tab.board.send(tab.now, neighbor, kDatagram, {});
+  const auto hear_neighbor = [&] { std::ignore = tab.board.handle_message(tab.now, ConnectionId{2}, kDatagram); };
+  hear_neighbor();
+  EXPECT_EQ(tab.made[tab.take_call(browser_at(3), "0.0.0.3 1")].host, neighbor);
+
+  for (int i = 0; i < 10; ++i, hear_neighbor()) tab.run_for(500ms);
+
+  EXPECT_EQ(tab.made[tab.take_call(browser_at(4), "0.0.0.4 1")].host, kTracker);
+}
+
+TEST(Switchboard, TheFirstCallThatWePassOnOverANewChannelIsPaidFor) {
+  Tab introducer{2}, callee{3};
+  const int to_callee = introducer.take_call(callee.name, "0.0.0.3 1");
+  const int to_introducer = callee.take_call(introducer.name, "0.0.0.2 1");
+  const int to_caller = introducer.take_call(browser_at(4), "0.0.0.4 1");
+  introducer.board.handle_open(introducer.now, ConnectionId{to_callee});
+  const std::size_t before = callee.made.size();
+
+  std::ignore = introducer.board.handle_message(
+      introducer.now, ConnectionId{to_caller},
+      rtc::write_signal(Signal::kPassOn, {callee.name, bytes_of("Cuser secret AB 0.0.0.4 1")}));
+  for (const Bytes& message : introducer.made[to_callee].sent)
+    std::ignore = callee.board.handle_message(callee.now, ConnectionId{to_introducer}, message);
+
+  EXPECT_EQ(callee.made.size(), before + 1);
+}
+
 TEST(Switchboard, TwoTrackersShowASymmetricNatBeforeAnyCall) {
   for (const bool symmetric : {false, true}) {
     Tab tab{2, true};
