@@ -129,7 +129,7 @@ TEST(Pusher, OrdersForSegmentsThatDoNotExistLeaveAFastServerRoomForOthers) {
 
   host.pusher.handle_repair(kNow, host.asker, {.segment = kOld, .count = 3, .slack = 1s});
 
-  known_issue([&] { EXPECT_THAT(host.drain(kNow + 20ms), ElementsAre(kOld, kOld, kOld)); });
+  EXPECT_THAT(host.drain(kNow + 20ms), ElementsAre(kOld, kOld, kOld));
 }
 
 TEST(Pusher, APacedReceiverKeepsNobodyElseFromRepairs) {
