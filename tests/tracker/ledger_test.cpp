@@ -209,6 +209,27 @@ TEST_F(Accounts, AGangWithAThirdOfTheSitesKeepsOnlyItsBestRootWhileOthersStarve)
   EXPECT_FALSE(verdict_to_origin(1000).insider);
 }
 
+TEST_F(Accounts, NeitherAnOutageNorACrowdThatIsGettingInMakesInsiders) {
+  const auto serve = [&](int from, int to, std::uint16_t root) {
+    for (int viewer = from; viewer < to; ++viewer) statements_[viewer].sources.fill({id(9), root});
+  };
+  const auto is_famine = [&] {
+    roots(3);
+    return ledger_.hear_origin(now_, {}, {.dealings = {{id(1000)}}}, kPeriod).peers.at(0).insider;
+  };
+  serve(1000, 1080, 0);
+  for (int viewer = 100; viewer < 400; ++viewer) statements_[viewer];
+  roots();
+  run_for(10s);
+  EXPECT_FALSE(is_famine());
+
+  serve(1000, 1080, path_tag(id(1)));
+  run_for(10s);
+  serve(100, 140, path_tag(id(1)));
+  run_for(kPeriod);
+  EXPECT_FALSE(is_famine());
+}
+
 TEST_F(Accounts, OneSiteCannotFillTheLedger) {
   for (int made_up = 10'000; made_up < 20'000; ++made_up)
     state(666, {.sources = {{{id(made_up), 7}}}, .dealings = {{id(-made_up), 1ms}}}, 2 * made_up);
