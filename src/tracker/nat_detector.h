@@ -1,33 +1,32 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <bitset>
 
-#include "base/ids.h"
+#include "base/address.h"
+#include "base/units.h"
 
 namespace mixcast::tracking {
 
 // Finds out whether strangers can reach us. Trackers ask each joiner to knock at a few viewers. A NAT lets a
-// knock through only if we have lately sent to that address: after the joiner's introduction, which we
-// remember, or because a neighbor has restarted there, which is why one knock is not enough.
+// knock through only if we have lately sent to that address, so a knock proves something only from one that
+// we have not. Even then one is not enough: a program that ran at our port before us may have sent there.
 class NatDetector {
  public:
-  void note_introduction(PeerId caller) { introduced_[next_++ % introduced_.size()] = shorten(caller); }
-  void note_knock(PeerId caller) {
-    if (open() || std::ranges::count(introduced_, shorten(caller)) > 0) return;
-    ++strangers_;
-    note_introduction(caller);
-  }
+  void note_sent(Instant now, const Address& to);
+  void note_knock(Instant now, const Address& from);
   // We are on another network.
   void note_move() { strangers_ = 0; }
 
   [[nodiscard]] bool open() const { return strangers_ >= 2; }
 
  private:
-  static std::uint16_t shorten(PeerId id) { return static_cast<std::uint16_t>(id); }
+  static constexpr std::size_t kHashes = 448;
+  [[nodiscard]] static std::size_t hash_of(const Address& address);
 
-  std::array<std::uint16_t, 64> introduced_{};
-  std::uint8_t next_ = 0;
+  // Where we have sent in this period, and in the last. A collision costs only that knock.
+  std::array<std::bitset<kHashes>, 2> known_;
+  Instant period_ends_ = kLongAgo;
   std::uint8_t strangers_ = 0;
 };
 

@@ -158,7 +158,9 @@ TEST(Switchboard, ANativeNeighborTellsOurAddressUntilACallFailsByItsWord) {
   const Address neighbor = Address::v4(0x0c000001, 7000);
   Tab tab{2};
   tab.board.send(tab.now, neighbor, kDatagram, {});
-  const auto hear_neighbor = [&] { std::ignore = tab.board.handle_message(tab.now, ConnectionId{2}, kDatagram); };
+  const auto hear_neighbor = [&] {
+    std::ignore = tab.board.handle_message(tab.now, ConnectionId{2}, kDatagram);
+  };
   hear_neighbor();
   EXPECT_EQ(tab.made[tab.take_call(browser_at(3), "0.0.0.3 1")].host, neighbor);
 

@@ -148,7 +148,9 @@ TEST_P(FirstAtTheOrigin, KeepsNoPlaceThatItHasNotEarned) {
 INSTANTIATE_TEST_SUITE_P(Hostile, FirstAtTheOrigin, testing::Values("squatter", "impostor"), name_of);
 
 TEST(Gang, WithAThirdOfTheAddressesItKeepsNobodyOutThoughItCameFirst) {
-  Mesh mesh({.viewers = 120, .duration = 33s, .toml = R"(
+  Mesh mesh({.viewers = 120,
+             .duration = 33s,
+             .toml = R"(
     audience.initial_share = 0
     audience.class = [{name = 'honest'},
                       {name = 'gang', share = 0, behavior = 'clique', nat = 'port_restricted', per_address = 1}]

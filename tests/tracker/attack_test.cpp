@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "base/guest.h"
-#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -327,7 +326,7 @@ TEST(Attack, ForgedKnocksDoNotMakeAGuardedViewerPassForOpen) {
   for (const PeerId caller : {PeerId{1}, PeerId{2}})
     world.inject({world.tracker(0).contact.address, viewer.contact.address, encoded(world, Knock{caller})});
   world.run_for(100ms);
-  known_issue([&] { EXPECT_EQ(viewer.viewer->reach(), Reach::kGuarded); });
+  EXPECT_EQ(viewer.viewer->reach(), Reach::kGuarded);
 }
 
 TEST(Attack, AnswersThatCannotLeaveDoNotPileUp) {
