@@ -5,7 +5,6 @@
 #include "mesh/supply/origin_policy.h"
 #include "mesh/supply/viewer_policy.h"
 #include "tests/mesh/stranger.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -117,7 +116,7 @@ TEST(Pusher, AStrangerThatAlwaysAsksFirstDoesNotGetEveryTurnAtASeed) {
     host.pusher.handle_repair(now, second, {.segment = kOld, .count = 1, .slack = 1s});
     served += static_cast<int>(std::ranges::count(host.drain(now), kOld));
   }
-  known_issue([&] { EXPECT_GT(served, 0); });
+  EXPECT_GT(served, 0);
 }
 
 TEST(Pusher, OrdersForSegmentsThatDoNotExistLeaveAFastServerRoomForOthers) {

@@ -15,7 +15,8 @@ constexpr int kCopies = 2;         // In a turn, so that its taker can order aga
 
 void Seeder::tick(Instant now, Duration lag) {
   lag_ = lag;
-  std::erase_if(seeds_, [&](const Seed& seed) { return now > seed.until; });
+  ticked_ = now;
+  std::erase_if(seeds_, [&](const Seed& seed) { return now > seed.until + kOldest; });
   seeking_ = false;
   bool spread = true;
   for (const auto& [id, segment] : store_.from(spread_)) {
@@ -23,7 +24,8 @@ void Seeder::tick(Instant now, Duration lag) {
     const bool wanted = now - segment->born() < kOldest && rare(id);
     spread = spread && !wanted;
     if (spread) spread_ = id + 1;
-    seeking_ = wanted && std::ranges::count(seeds_, id, &Seed::segment) == 0;
+    const Seed* seed = last_seed(id);
+    seeking_ = wanted && (seed == nullptr || now > seed->until);
   }
 }
 
@@ -34,15 +36,37 @@ bool Seeder::overdue(Instant now, const HeldSegment& segment) const {
 bool Seeder::take(Instant now, const Neighbor& asker, const HeldSegment& segment, int packets,
                   Duration time) {
   const SegmentId id = segment.header().id;
-  const auto seed = std::ranges::find(seeds_, id, &Seed::segment);
-  const bool fresh = seed == seeds_.end();
+  Seed* seed = last_seed(id);
+  const Turns turns = turns_of(asker, id);
+  const bool fresh = seed == nullptr || ticked_ > seed->until;
+  if (!fresh && seed->taker != asker.id) seed->rival = std::min(seed->rival.value_or(turns), turns);
+  // Not for long, since the rival may have gone.
+  const bool yields = seed != nullptr && seed->rival && *seed->rival < turns && now < seed->until + kTurn;
   const bool its_turn =
-      fresh ? overdue(now, segment) && now - segment.born() < kOldest && rare(id)
+      fresh ? !yields && overdue(now, segment) && now - segment.born() < kOldest && rare(id)
             : seed->taker == asker.id && seed->packets + packets <= kCopies * segment.blocks();
   if (!its_turn || !budget_.take(now, to_seconds(time), kShare)) return false;
-  if (fresh) seeds_.push_back({id, asker.id, now + asker.path.round_trip() + kTurn});
-  (fresh ? seeds_.back() : *seed).packets += packets;
+  if (fresh) {
+    seed = &seeds_.emplace_back(Seed{id, asker.id, site_of(neighbors_.contact(asker).address),
+                                     now + asker.path.round_trip() + kTurn});
+  }
+  seed->packets += packets;
   return true;
+}
+
+Seeder::Seed* Seeder::last_seed(SegmentId id) {
+  const auto found = std::ranges::find(seeds_.rbegin(), seeds_.rend(), id, &Seed::segment);
+  return found == seeds_.rend() ? nullptr : &*found;
+}
+
+Seeder::Turns Seeder::turns_of(const Neighbor& asker, SegmentId id) const {
+  const Address site = site_of(neighbors_.contact(asker).address);
+  Turns turns;
+  for (const Seed& seed : seeds_) {
+    turns.first += seed.segment == id && seed.site == site;
+    turns.second += seed.segment == id && seed.taker == asker.id;
+  }
+  return turns;
 }
 
 bool Seeder::rare(SegmentId id) const {

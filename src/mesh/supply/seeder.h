@@ -11,6 +11,7 @@ namespace mixcast {
 // When roots fail, what was pushed to them reaches nobody, and hundreds ask the origin for it at once. Served
 // in turn, they all get a little of the oldest, and most of the hole stays at the origin for seconds. So each
 // such *rare* segment goes to one asker, whole and at once, and the others are left to get it from there.
+// If that one does not pass it on, the next turn is for whoever has had the fewest.
 class Seeder {
  public:
   Seeder(const Neighborhood& neighbors, const Store& store) : neighbors_(neighbors), store_(store) {}
@@ -26,19 +27,25 @@ class Seeder {
                           Duration time);
 
  private:
+  using Turns = std::pair<std::ptrdiff_t, std::ptrdiff_t>;  // At one segment: of a site, and of one link.
   struct Seed {
     SegmentId segment = 0;
     NeighborId taker;
+    Address site;
     Instant until;  // By then it has said that it holds the segment, or another gets a turn.
     int packets = 0;
+    std::optional<Turns> rival;  // The fewest of any who asked during this turn.
   };
 
   [[nodiscard]] bool rare(SegmentId id) const;
+  [[nodiscard]] Seed* last_seed(SegmentId id);
+  [[nodiscard]] Turns turns_of(const Neighbor& asker, SegmentId id) const;
 
   const Neighborhood& neighbors_;
   const Store& store_;
   std::vector<Seed> seeds_;
   TokenBucket budget_;
+  Instant ticked_;
   Duration lag_{};
   SegmentId spread_ = 0;  // All before this one have been seen at a neighbor.
   bool seeking_ = false;
