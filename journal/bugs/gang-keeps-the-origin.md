@@ -17,7 +17,7 @@ each had a fresh trial and bid 130, while an honest caller's trial ran out as it
 In the first, viewers that had five lanes and repairs "played", so the gang kept the sixth, and after 10 s it won places back. The second, as first written, took an origin's restart
 for a famine, and broke `hard/seed-488`.
 
-**Test.** `Gang.WithAThirdOfTheAddresses...`, `Accounts.AGangWithAThirdOfTheSites...` and `Accounts.NeitherAnOutageNorACrowd...`.
+**Test.** `scenarios/own-delays/gang.toml`, which was expected to fail, `Gang.WithAThirdOfTheAddresses...`, `Accounts.AGangWithAThirdOfTheSites...` and `Accounts.NeitherAnOutageNorACrowd...`.
 
 **Found by.** An independent tester.
 
