@@ -5,3 +5,5 @@ the words for a bad ticket (`tracker_client.cpp` before 8ac6e25), and each would
 The organizer sees these viewers in `mixcast_tracker_other_version_requests_total`. From version 2 on, they are told.
 
 **Test.** `Version.AViewerOfVersion1GetsAnAnswerThatItCanRead`, which is expected to fail.
+
+**Found by.** An outside review.
