@@ -8,6 +8,7 @@ const TUNNEL_LIMIT_MS = 3000; // For a WebSocket to open.
 const NEIGHBOR_LIMIT_MS = 8000; // Alone for this long, we are behind a NAT that no neighbor can pass.
 const NO_VIDEO_LIMIT_MS = 8000; // A relay may be cut off from the mesh. It doubles, since the event may only have paused,
 const NO_VIDEO_MOST_MS = 64_000; // up to this.
+const LEAST_STAY_MS = 500; // During a takeover every server may send us away.
 const RETRY_MS = 1000; // After a viewer has broken, as when its files could not be fetched.
 
 export class Route {
@@ -20,6 +21,7 @@ export class Route {
   #mesh = null;
   #meshUnsupported = false;
   #since = null;
+  #movedAt;
   #videoAt = null;
   #videoLimit = NO_VIDEO_LIMIT_MS;
 
@@ -47,7 +49,7 @@ export class Route {
   }
 
   #handleStatus(peer) {
-    const { state, connected, neighbors } = peer.status;
+    const { state, connected, neighbors, sentAway } = peer.status;
     if (!this.peer) return;
     this.hasConnected ||= Boolean(connected);
     if (state === "broken") return this.#replace(peer);
@@ -63,7 +65,8 @@ export class Route {
     const givenUp = state === "unsupported" || now - this.#since > limit;
     const barren = this.relay && now - this.#videoAt > this.#videoLimit;
     if (barren) this.#videoLimit = Math.min(2 * this.#videoLimit, NO_VIDEO_MOST_MS);
-    const next = givenUp ? this.#nextWay() : barren ? this.#nextWay([]) : this.relay;
+    const leaves = barren || (sentAway && now - this.#movedAt > LEAST_STAY_MS);
+    const next = givenUp ? this.#nextWay() : leaves ? this.#nextWay([]) : this.relay;
     if (givenUp && this.relay && !connected) {
       this.#since = now;
       this.#owner.onNoAnswer();
@@ -94,6 +97,7 @@ export class Route {
     this.peer = relay ? this.#open(relay) : (this.#mesh ??= this.#open());
     this.relay = relay;
     this.#since = null;
+    this.#movedAt = performance.now();
     this.#owner.onMove(this);
   }
 

@@ -59,6 +59,7 @@ void OriginTunnels::handle_reply(Instant now, const Address& guest, tracking::Re
     if (!has_place(now, guest)) return release(now, guest);
     admit(now, guest);
   }
+  if (stands_by && stands_by() && reply.edition != 0 && !has_ended(reply.edition)) send_away(guest);
   if (reply.origin) reply.origin = rtc::tunnel_end();
   if (reply.batch) reply.batch = tracking::Batch{};
   if (reply.batch && may_link(guest)) reply.batch->candidates.push_back({rtc::tunnel_end(), origin_});

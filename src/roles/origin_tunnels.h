@@ -26,6 +26,8 @@ class OriginTunnels final : public Tunnels {
 
   // Before each request of a guest goes to the tracker.
   std::function<void(const Address& guest, const Address& caller)> on_request;
+  // Whether it is a standby, which has no video for guests.
+  std::function<bool()> stands_by;
 
  private:
   void handle_request(Instant now, const Datagram& datagram, const tracking::Request& request) override;

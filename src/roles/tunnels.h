@@ -55,6 +55,8 @@ class Tunnels : public Node {
       : host_(host), mail_(mail), channel_(channel) {}
 
   void send_reply(const Address& guest, const tracking::Reply& reply);
+  // An empty message has the page try another server.
+  void send_away(const Address& guest) { mail_.send(guest, {}); }
   [[nodiscard]] const Address& caller_of(const Address& guest) const { return open_.at(guest); }
 
  private:

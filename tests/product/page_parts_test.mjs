@@ -8,6 +8,7 @@ import { Route } from "../../web/route.js";
 import { SafetyNet } from "../../web/safety_net.js";
 import { Story } from "../../web/story.js";
 import { uptime } from "../../web/time.js";
+import { knownIssue } from "./harness.mjs";
 
 const SITE = "https://live.example.org/";
 
@@ -51,6 +52,26 @@ test("a tunnel without video is left for another, ever less often while none has
     if (route.relay !== relay) moves.push([atS, route.relay === SITE]);
   }
   assert.deepEqual(moves, [[28, true], [46, false], [80, true], [158, false], [176, true]]);
+});
+
+test("a server that sends the page away is left at once for the other, and not for the mesh", (context) => {
+  const { route, mesh, report } = routeAt(context, ["https://partner.example.org/"]);
+  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
+  const ways = [route.relay];
+  for (const atS of [6, 6.1, 7]) {
+    report(route.peer, atS, { connected: true, neighbors: 1, sentAway: true });
+    ways.push(route.relay);
+  }
+  assert.deepEqual(ways, [ways[0], SITE, SITE, ways[0]]);
+});
+
+test("a tunnel whose server falls silent is left within a takeover's 3 s", async (context) => {
+  const { route, mesh, report } = routeAt(context, ["https://partner.example.org/"]);
+  for (const atS of [0, 5]) report(mesh, atS, { connected: false });
+  const tunnel = route.peer;
+  report(tunnel, 6, { connected: true, neighbors: 1, state: "live" });
+  report(tunnel, 9, { connected: true, neighbors: 1, state: "paused" });
+  await knownIssue(async () => assert.notEqual(route.peer, tunnel));
 });
 
 test("the only tunnel is kept through a long pause of the event", (context) => {

@@ -24,7 +24,7 @@ struct Host final : Node {
   }
   std::optional<Transmit> poll_transmit(Instant, ByteSpan buffer) override {
     if (askers.empty()) return std::nullopt;
-    tracking::Reply reply{.proven = true, .refusal = refusal};
+    tracking::Reply reply{.edition = edition, .proven = true, .refusal = refusal};
     if (refusal == Refusal::kTicket) reply.flaw = ticket::Flaw::kForged;
     const Transmit transmit{.to = askers.front(), .size = tracking::encode(kChannel, reply, buffer)};
     askers.pop_front();
@@ -36,6 +36,7 @@ struct Host final : Node {
   bool finished() const override { return false; }
 
   Refusal refusal = Refusal::kNone;
+  Edition edition = 0;
   std::deque<Address> askers;
   std::vector<int> linked;
   std::vector<int> left;
@@ -45,6 +46,7 @@ class OriginTunnelsTest : public testing::Test {
  protected:
   OriginTunnelsTest() {
     mail.send = [this](const Address&, const Bytes& message) {
+      if (message.empty()) return void(++sent_away);
       told = std::get<tracking::Reply>(tracking::decode(kChannel, message).value()).refusal;
     };
     tunnels.set_stream_rate(Rate::kbps(2000));
@@ -75,7 +77,21 @@ class OriginTunnelsTest : public testing::Test {
   OriginTunnels tunnels{host, kChannel, mail, Rate::kbps(13'000)};
   Instant now{1h};
   Refusal told = Refusal::kNone;
+  int sent_away = 0;
 };
+
+TEST_F(OriginTunnelsTest, AStandbySendsItsGuestsAwayWhileAnEventRuns) {
+  const auto sends_away = [&](bool stands_by, const std::optional<SignedBeacon>& beacon) {
+    tunnels.stands_by = [=] { return stands_by; };
+    host.edition = edition_of(beacon);
+    join({1});
+    return std::exchange(sent_away, 0) > 0;
+  };
+  EXPECT_TRUE(sends_away(true, SignedBeacon{{.first_segment = 10}}));
+  EXPECT_FALSE(sends_away(false, SignedBeacon{{.first_segment = 10}}));
+  EXPECT_FALSE(sends_away(true, SignedBeacon{{.first_segment = 10, .end = 20}}));
+  EXPECT_FALSE(sends_away(true, std::nullopt));
+}
 
 TEST_F(OriginTunnelsTest, AThirdOfTheUplinkIsAllThatGuestsGetEvenIfTheyComeAtOnce) {
   join({1, 2, 3, 4});
