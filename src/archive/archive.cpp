@@ -8,6 +8,7 @@
 
 #include "archive/archive_reader.h"
 #include "archive/events.h"
+#include "archive/evidence.h"
 #include "archive/kept/files.h"
 #include "archive/notes.h"
 
@@ -57,9 +58,9 @@ Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& dis
   if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
   return lock_folder(folder).and_then([&](Fd lock) {
     Archive archive{root, folder, std::move(lock), disk, retention};
-    return archive.recover(std::max(witnessed, highest_synced(folder))).map([&] {
-      return std::move(archive);
-    });
+    return (folder == root ? notice_restore(folder, disk) : Result<>{})
+        .and_then([&] { return archive.recover(std::max(witnessed, highest_synced(folder))); })
+        .map([&] { return std::move(archive); });
   });
 }
 

@@ -23,6 +23,10 @@ bool Disk::sync_entry(const Path& path) {
   return folder && fsync(folder.get()) == 0;
 }
 
+void Disk::reserve(const Fd& file, std::size_t bytes) {
+  std::ignore = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(bytes));
+}
+
 std::optional<std::uint64_t> Disk::free_bytes(const Path& folder) {
   std::error_code error;
   const std::uint64_t available = std::filesystem::space(folder, error).available;

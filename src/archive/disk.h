@@ -16,6 +16,8 @@ class Disk {
   [[nodiscard]] virtual bool sync(const Fd& file);
   // Makes the name of a new file or folder durable.
   [[nodiscard]] virtual bool sync_entry(const Path& path);
+  // Allots so many bytes to a file without making it longer. Not every file system can.
+  virtual void reserve(const Fd& file, std::size_t bytes);
   // On the file system that holds `folder`, for a user without privileges.
   [[nodiscard]] virtual std::optional<std::uint64_t> free_bytes(const Path& folder);
 };

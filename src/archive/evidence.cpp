@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include "archive/archive_chunk.h"
-#include "archive/disk.h"
 #include "archive/key_mark.h"
 #include "archive/newest.h"
 
@@ -13,6 +12,22 @@ namespace {
 
 constexpr const char* kLevel = "level";
 constexpr const char* kAlone = "alone";
+
+constexpr std::size_t kSealBytes = 128 << 10;  // More than a file system's block.
+
+struct stat status_of(const Fd& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return status;
+}
+
+bool is_sealed(const Fd& file) { return std::cmp_greater_equal(status_of(file).st_blocks * 512, kSealBytes); }
+
+// Our own writes set both times at once.
+bool was_changed_since_written(const Fd& file) {
+  const struct stat status = status_of(file);
+  return status.st_ctim.tv_sec != status.st_mtim.tv_sec || status.st_ctim.tv_nsec != status.st_mtim.tv_nsec;
+}
 
 bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
 
@@ -60,6 +75,25 @@ SegmentId disk_id(const Path& folder) {
   const std::uint64_t born = status.stx_btime.tv_sec * 1'000'000ULL + status.stx_btime.tv_nsec / 1000;
   const bool has_birth = (status.stx_mask & STATX_BTIME) != 0 && born != 0;
   return static_cast<SegmentId>((has_birth ? born : status.stx_ino) % (1ULL << 48));
+}
+
+Result<> notice_restore(const Path& folder, Disk& disk) {
+  const Newest newest{folder};
+  const Fd file{::open(newest.path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  if (is_sealed(file)) return {};
+  // A backup without a number is from before the first chunk, and so has overwritten none.
+  if (const Path level = folder / kLevel; newest.number() != 0 && is_there(level)) {
+    const Path draft = folder / "draft";
+    const Fd fresh{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+    disk.reserve(fresh, kSealBytes);
+    if (!is_sealed(fresh) && !was_changed_since_written(file)) return ::unlink(draft.c_str()), Result<>{};
+    if (!fresh || ftruncate(fresh.get(), 0) != 0 || ::rename(draft.c_str(), level.c_str()) != 0 ||
+        !disk.sync_entry(level))
+      return fail_errno("cannot write {}", level.string());
+  }
+  disk.reserve(file, kSealBytes);
+  if (is_sealed(file)) std::ignore = Disk{}.sync(file);
+  return {};
 }
 
 Result<> mark_alone(const Path& folder) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/disk.h"
 #include "archive/notes.h"
 
 namespace mixcast {
@@ -25,6 +26,13 @@ class VouchFile {
 // Tells a folder with partners from any copy of it, such as a backup that was put back. A snapshot of the
 // whole file system has the same.
 [[nodiscard]] SegmentId disk_id(const Path& folder);
+
+// Gives a folder another id if a backup has been copied over it. Call it before writing there.
+//
+// Whatever rolls the segments back rewrites `newest` too, or that would show the loss. So this file has a
+// *seal*: room that is allotted to it beyond its end. No copy has that, and writing the file anew frees it,
+// while a move or a change of owner leaves it. Where there can be no seal, any such change counts.
+Result<> notice_restore(const Path& folder, Disk& disk);
 
 // Marks the archive as that of an origin without partners, whose end needs nobody's word.
 Result<> mark_alone(const Path& folder);

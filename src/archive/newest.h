@@ -15,6 +15,7 @@ class Newest {
   void advance(SegmentId synced);
   // 0 if the file is missing or damaged.
   [[nodiscard]] SegmentId number() const { return number_; }
+  [[nodiscard]] const Path& path() const { return path_; }
 
  private:
   Path path_;

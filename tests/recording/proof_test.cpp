@@ -342,7 +342,6 @@ TEST_F(Proof, WhatOnlyEtcdKnowsOfIsAHoleUnlessTheNextTermHasAllItsMoments) {
   }
 }
 
-// That folder was written by the program at commit 4699904: an event, and one that was killed.
 TEST_F(Proof, AGapIsAHoleWhileATermIsOpen) {
   store(run(0, 50, 0));
   store(run(100, 150, number(49)));
@@ -374,6 +373,7 @@ TEST_F(Proof, ACopyOfAFolderIsAnotherDisk) {
   EXPECT_NE(disk_id(scratch / "backup"), id);
 }
 
+// That folder was written by the program at commit 4699904: an event, and one that was killed.
 TEST_F(Proof, AnArchiveFromBeforeNotesAndJointsIsReadAndContinued) {
   fs::copy(Path{MIXCAST_SOURCE_DIR} / "tests/recording/older_archive", data);
   ASSERT_EQ(open().events().size(), 2);
