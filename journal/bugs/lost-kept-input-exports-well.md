@@ -10,4 +10,4 @@
 
 **Found by** an independent tester.
 
-**Cost.** One more small write, without a sync, for each write of kept input (not measured). A backup taken while kept input grows may read as damaged there. The loss of both files at once still goes unnoticed.
+**Cost.** One more small write, without a sync, for each write of kept input (not measured). A backup taken while kept input grows may read as damaged there. [The loss of both files at once](kept-file-lost-with-its-mark.md) was mended later.

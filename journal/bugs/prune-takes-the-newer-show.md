@@ -4,10 +4,10 @@
 
 **Cause.** That server cannot know of the missed term, so the final has lower numbers, and a prune went by numbers.
 
-**Fix.** `archive prune` and `--keep-mb` also keep the newest bytes by birth, and all that is numbered above those. The floor is one number, so the semifinal cannot go first. For the same reason `--oldest-gives-way` on a full disk still goes by numbers.
+**Fix.** `archive prune` and `--keep-mb` also keep the newest bytes by birth, and all that is numbered above those. [A later change](full-disk-took-the-newer-show.md) made all retention go by age.
 
 **Test.** `Proof.APruneKeepsTheLatestShowWhateverItsNumbers`.
 
 **Found by** an independent tester.
 
-**Cost.** One small read for each chunk at a prune (not measured). In that case more is kept than was asked for, until the final is old.
+**Cost.** Not measured.

@@ -244,7 +244,7 @@ void Stage::carry_out(Host host, standby::Write write) {
 
 void Stage::carry_out(Host host, const Note& note) {
   on_disk(host, [=](Machine& machine) {
-    machine.disk.notes.add(note.kind, note.number, note.term);
+    machine.disk.notes.add(note);
     machine.server->inbox.inputs.emplace_back(standby::WasNoted{note});
   });
 }

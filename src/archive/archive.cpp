@@ -42,6 +42,8 @@ bool was_pruned(const Fd& chunk) {
 
 Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention, SegmentId witnessed) {
   return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
+    // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
+    if (retention.keep_bytes) prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
     return read_high_water(folder).map([&](const HighWater& water) {
       archive.high_water_ = water;
       return std::move(archive);
@@ -107,7 +109,7 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
     const int cause = errno;
     if (cause != ENOSPC && cause != EDQUOT) return false;
     if (host_now() < give_way_at) continue;
-    const bool gave_way = ++removed <= kMostGivenWay && retention_.give_way(root_, full_at_);
+    const bool gave_way = ++removed <= kMostGivenWay && retention_.give_way_to_segments(root_, full_at_);
     errno = cause;
     if (!gave_way) return false;
     give_way_at = host_now() + kWaitForRoom;
@@ -156,7 +158,7 @@ Result<> Archive::recover(SegmentId synced) {
   newest_.advance(last_segment_);
   // The next commit overwrites what may be the only sign of a lost end.
   const SegmentId newest = newest_.number();
-  if (newest <= std::max(last_segment_, read_notes(root_).value_or(Notes{}).floor)) return {};
+  if (newest <= last_segment_ || read_notes(root_).value_or(Notes{}).is_pruned(newest)) return {};
   return write_note(root_, NoteKind::kReached, newest);
 }
 

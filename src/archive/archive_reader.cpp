@@ -1,14 +1,12 @@
 #include "archive/archive_reader.h"
 
-#include <boost/icl/interval_set.hpp>
 #include <map>
 
 #include "archive/archive_chunk.h"
+#include "archive/notes.h"
 
 namespace mixcast {
 namespace {
-
-using Numbers = boost::icl::interval_set<SegmentId>;
 
 // A reader that an origin overtakes sees zeros with records behind them. Real damage is there a second time.
 Result<Chunk> read_live_chunk(const ChunkFile& file) {
@@ -26,7 +24,7 @@ Numbers lost_from(const ChunkFile& file, const Chunk& chunk) {
   const bool bad_end = !file.may_be_torn && chunk.tail != Tail::kNone;
   if (chunk.damage.empty() && !bad_end) return {};
   const SegmentId last = chunk.segments.empty() ? file.first - 1 : chunk.segments.back().id;
-  Numbers lost{Numbers::interval_type::closed(file.first, last + bad_end)};
+  Numbers lost{from_to(file.first, last + bad_end)};
   for (const Segment& segment : chunk.segments) lost.erase(segment.id);
   return lost;
 }
@@ -51,8 +49,7 @@ class Merger {
       if (!pruned) unreadable_ = fail("{}", chunk.error());
       return;
     }
-    if (Numbers lost = lost_from(file, *chunk) & Numbers::interval_type::closed(range_.first, range_.last);
-        !lost.empty())
+    if (Numbers lost = lost_from(file, *chunk) & from_to(range_.first, range_.last); !lost.empty())
       damaged_.emplace_back(file.path, std::move(lost));
     if (chunk->tail == Tail::kZeros && !chunk->segments.empty()) zeroed_.add(chunk->segments.back().id + 1);
     for (Segment& segment : chunk->segments) {

@@ -76,7 +76,7 @@ void Chain::follow(Doubt& doubt, const Segment& segment) const {
 std::set<SegmentId> Chain::missing(const Notes& notes) const {
   std::set<SegmentId> named = notes.owed();
   for (const Link& link : std::span{links_}.subspan(begins_archive() ? 1 : 0)) named.insert(link.previous);
-  std::erase_if(named, [&](SegmentId id) { return id <= notes.floor || contains(held_, id); });
+  std::erase_if(named, [&](SegmentId id) { return notes.is_pruned(id) || contains(held_, id); });
   return named;
 }
 
@@ -109,7 +109,7 @@ bool Chain::was_published_alone(SegmentId id) const {
 
 // A disk that lacks what others knew of is an old one.
 bool Chain::is_closed(const Note& open, const Notes& notes) const {
-  const auto is_here = [&](SegmentId id) { return id <= notes.floor || contains(held_, id); };
+  const auto is_here = [&](SegmentId id) { return notes.is_pruned(id) || contains(held_, id); };
   const auto last = notes.find(NoteKind::kClosed, open.term);
   return last && is_here(*last) && (is_here(open.number) || notes.ends.contains(open.number - 1));
 }
@@ -142,6 +142,7 @@ Borders Chain::borders(const Notes& notes) const {
     ends.erase(end, ends.lower_bound(link.last));
     ends.insert(link.last);
   }
+  borders.pruned = notes.pruned;
   return borders;
 }
 

@@ -6,7 +6,7 @@ namespace mixcast {
 
 SegmentId LonePast::on_disk() const {
   const std::set<SegmentId> owed = notes.owed();
-  return std::max({stored, notes.floor, owed.empty() ? 0 : *owed.rbegin()});
+  return std::max({stored, notes.floor(), owed.empty() ? 0 : *owed.rbegin()});
 }
 
 Result<> LonePast::note_loss(const Path& folder) {
@@ -17,7 +17,7 @@ Result<> LonePast::note_loss(const Path& folder) {
   if (number <= ended)
     return on_disk() == 0 || notes.ends.contains(number) ? Result<>{} : note(NoteKind::kEnd);
   // One note shows the loss. A stranger could tell of it number by number.
-  const bool shows = on_disk() > std::max({stored, notes.floor, ended});
+  const bool shows = on_disk() > std::max({stored, notes.floor(), ended});
   return number <= on_disk() || shows ? Result<>{} : note(NoteKind::kReached);
 }
 
@@ -25,7 +25,7 @@ void LonePast::link(Segment& first) const {
   first.known.number = told;
   first.previous = last();
   first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
-                : stored == 0 && notes.floor == 0                          ? Joint::kBeginsArchive
+                : stored == 0 && notes.floor() == 0                        ? Joint::kBeginsArchive
                                                                            : Joint::kRestarts;
 }
 

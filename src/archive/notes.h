@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <optional>
 #include <set>
 
@@ -10,12 +11,19 @@
 // NUMBER.KIND, so it cannot rot or tear, and a full disk seldom refuses it. docs/archive.md has the model.
 namespace mixcast {
 
+// Numbers are consecutive within a run, so this is a few intervals however long the event.
+using Numbers = boost::icl::interval_set<SegmentId>;
+
+inline Numbers::interval_type from_to(SegmentId first, SegmentId last) {
+  return Numbers::interval_type::closed(first, last);
+}
+
 enum class NoteKind {
   kEnd,      // The organizer ended the event, and this is its last segment.
   kStop,     // An origin stopped cleanly after this segment.
   kReached,  // An origin that started learned that this segment had been stored, and did not find it.
   kBreak,    // Nothing came for so long after this segment that the next begins another event.
-  kFloor,    // All up to this number was pruned on request.
+  kFloor,    // All up to this number was pruned on request. If not from 0, it is named NUMBER-FROM.floor.
   // These are about a term too, and named NUMBER-TERM.KIND. standby/term_notes.h explains them.
   kBegan,  // This disk has stood for it. The number is the disk's.
   kOpen,   // It was replaced when this segment was the highest known, and may have gone on. After an end: one
@@ -29,10 +37,11 @@ struct Note {
   NoteKind kind;
   SegmentId number = 0;
   Term term = 0;
+  SegmentId from = 0;  // Of a floor.
 
   bool operator==(const Note&) const = default;
   bool operator<(const Note& other) const {
-    return std::tie(term, kind, number) < std::tie(other.term, other.kind, other.number);
+    return std::tie(term, kind, number, from) < std::tie(other.term, other.kind, other.number, other.from);
   }
 };
 
@@ -41,10 +50,15 @@ struct Notes {
   std::set<SegmentId> stops;
   std::set<SegmentId> reached;
   std::set<SegmentId> breaks;
-  SegmentId floor = 0;
+  // Not simply all below a number: a server that has missed a term may run a later show with lower ones.
+  Numbers pruned;
   std::set<Note> of_terms;
 
-  void add(NoteKind kind, SegmentId number, Term term = 0);
+  void add(const Note& note);
+  void add(NoteKind kind, SegmentId number, Term term = 0) { add({kind, number, term}); }
+  [[nodiscard]] bool is_pruned(SegmentId id) const { return id == 0 || contains(pruned, id); }
+  // The highest number that is pruned.
+  [[nodiscard]] SegmentId floor() const { return pruned.empty() ? 0 : last(pruned); }
   [[nodiscard]] std::set<EventTime> times_of_ends() const;
   // The number in such a note of that term.
   [[nodiscard]] std::optional<SegmentId> find(NoteKind kind, Term term) const;
@@ -57,7 +71,10 @@ struct Notes {
 };
 
 // Durable when it returns. Any thread or process may call it.
-Result<> write_note(const Path& folder, NoteKind kind, SegmentId number, Term term = 0);
+Result<> write_note(const Path& folder, const Note& note);
+inline Result<> write_note(const Path& folder, NoteKind kind, SegmentId number, Term term = 0) {
+  return write_note(folder, {kind, number, term});
+}
 Result<Notes> read_notes(const Path& folder);
 
 }  // namespace mixcast

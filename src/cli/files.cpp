@@ -57,12 +57,11 @@ Result<> print_events(const Path& folder) {
   return Recording::open(folder).and_then([](const Recording& recording) {
     std::string table = "event  began                length     MB";
     for (const Event& event : recording.events()) {
-      table += fmt::format(
-          "\n{:>5}  {}  {:>8} {:6}{}", event.published() ? std::to_string(event.number) : "-",
-          to_local_time(event.began()), to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
-          !event.published() ? "  never published"
-          : event.ended()    ? ""
-                             : "  not ended");
+      table += fmt::format("\n{:>5}  {}  {:>8} {:6}{}", event.name, to_local_time(event.began()),
+                           to_offset(event.last_born - event.began()), event.bytes / 1'000'000,
+                           !event.published() ? "  never published"
+                           : event.ended()    ? ""
+                                              : "  not ended");
     }
     return print_line(table).map([&] { std::ranges::for_each(recording.holes(), warn); });
   });
@@ -103,7 +102,8 @@ Result<> check_is_archive(const Path& folder) {
   return read_evidence(folder).and_then([&](const Evidence& evidence) -> Result<> {
     const Notes& notes = evidence.notes;
     if (!list_archive(folder).value_or(std::vector<ChunkFile>{}).empty() ||
-        !list_kept(folder).value_or(std::vector<Path>{}).empty() || !notes.owed().empty() || notes.floor != 0)
+        !list_kept(folder).value_or(std::vector<Path>{}).empty() || !notes.owed().empty() ||
+        !notes.pruned.empty())
       return {};
     if (evidence.company == Evidence::Company::kUnsaid)
       return fail("there is no archive in {}", folder.string());

@@ -3,6 +3,8 @@
 namespace mixcast {
 namespace {
 
+constexpr const char* kRemoved = "kept input was removed during the export, which may succeed next time";
+
 bool ended_between(const Borders& borders, EventTime from, EventTime to) {
   const auto time = borders.times.lower_bound(from);
   return time != borders.times.end() && *time < to;
@@ -31,6 +33,7 @@ bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& r
   if (last < std::min(range.asked.edge, range.begin.clip) || first > range.end.clip) return false;
   const bool clock_was_behind = first > 0 && lost.last.born < clips[first - 1].born - kMostSkew;
   if (range.begin.clip == range.end.clip || clock_was_behind) return true;
+  if (last <= range.begin.clip && range.is_after_break(lost.last.born)) return false;
   if (last <= range.begin.clip && range.begin.clip + range.begin.fill > 0)
     return !ended_between(borders, lost.last.born, clips[range.begin.clip].born);
   const bool is_beyond =
@@ -64,7 +67,8 @@ void Fills::choose(const EditList& list, const ClipRange& range, const Borders& 
     if (may_touch(loss.held, list.clips, range, borders))
       troubles_.insert("of the kept input, " + loss.words);
   }
-  clips_ = range.end.clip - range.begin.clip;
+  const std::size_t clips = range.end.clip - range.begin.clip;
+  if (range.is_open_ended && clips > 0 && range.end.clip == list.clips.size()) live_edge_ = clips;
   for (Fill fill : std::span{list.fills}.first(range.end.fill).subspan(range.begin.fill)) {
     fill.before_clip -= range.begin.clip;
     chosen_.push_back(fill);
@@ -77,27 +81,31 @@ bool Fills::may_have_opened(const Event& event, const EditList& list, const Bord
     const auto& [first, last] = loss.held;
     if (clips_before(first, list.clips) > clip || clips_before(last, list.clips) < event.edge) return false;
     const bool clock_was_ahead = clip < list.clips.size() && first.born > list.clips[clip].born;
-    return clock_was_ahead ||
-           (first.born < event.began() && !ended_between(borders, last.born, event.began()));
+    return clock_was_ahead || (first.born < event.began() && last.born >= event.began() - kLongestBreak &&
+                               !ended_between(borders, last.born, event.began()));
   });
 }
 
 Result<> Fills::play(std::size_t clip, const SegmentVisitor& visit) {
   for (const Fill& fill : std::ranges::equal_range(chosen_, clip, {}, &Fill::before_clip)) {
-    const Segment* cut = load(fill);
+    const Result<Segment> cut = load(fill);
     // A running server removes what it has published since. That leaves no hole at the very end.
-    if (cut == nullptr && clip < clips_) troubles_.insert("kept input was removed during the export");
-    if (cut == nullptr) break;
-    if (auto visited = visit(cut_out(*cut, fill.clip)); !visited) return visited;
+    const bool is_live = clip == live_edge_ && chosen_.back().clip.born - fill.clip.born <= kMostSkew;
+    if (!cut && is_live && was_removed(loaded_)) break;
+    if (!cut) troubles_.insert(was_removed(loaded_) ? kRemoved : "of the kept input, " + cut.error());
+    if (auto visited = cut ? visit(*cut) : Result<>{}; !visited) return visited;
   }
   return {};
 }
 
-const Segment* Fills::load(const Fill& fill) {
+Result<Segment> Fills::load(const Fill& fill) {
   const Path& file = files_.lower_bound({fill.stretch, fill.clip.segment})->second;
-  if (std::exchange(loaded_, file) != file) cuts_ = read_chunk(file, kAllSynced).value_or(Chunk{}).segments;
-  const auto cut = std::ranges::lower_bound(cuts_, fill.clip.segment, {}, &Segment::id);
-  return cut != cuts_.end() && cut->id == fill.clip.segment ? &*cut : nullptr;
+  if (std::exchange(loaded_, file) != file) chunk_ = read_chunk(file, kAllSynced);
+  if (!chunk_) return fail("{}", chunk_.error());
+  const std::vector<Segment>& cuts = chunk_->segments;
+  const auto cut = std::ranges::lower_bound(cuts, fill.clip.segment, {}, &Segment::id);
+  if (cut == cuts.end() || cut->id != fill.clip.segment) return fail("{} is damaged", file.string());
+  return cut_out(*cut, fill.clip);
 }
 
 }  // namespace mixcast

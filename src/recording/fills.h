@@ -24,15 +24,15 @@ class Fills {
   [[nodiscard]] const std::set<std::string>& troubles() const { return troubles_; }
 
  private:
-  [[nodiscard]] const Segment* load(const Fill& fill);
+  [[nodiscard]] Result<Segment> load(const Fill& fill);
 
   std::map<std::pair<std::size_t, SegmentId>, Path> files_;  // By stretch and last cut.
   std::map<std::size_t, Held::Edge> beginnings_;             // By stretch.
   std::vector<KeptLoss> losses_;
   std::vector<Fill> chosen_;
-  std::size_t clips_ = 0;
+  std::optional<std::size_t> live_edge_;  // The clip before which the fills are the newest input.
   Path loaded_;
-  std::vector<Segment> cuts_;  // Of that file.
+  Result<Chunk> chunk_;  // That file.
   std::set<std::string> troubles_;
 };
 

@@ -41,7 +41,7 @@ void Copier::handle(Instant now, const HangUp& hang_up) {
 void Copier::handle(Instant now, WasRead read) {
   Numbers missing{from_to(read.read.first, read.read.last)};
   for (const Segment& segment : read.segments) missing.subtract(segment.id);
-  shelf_.add_note({NoteKind::kFloor, read.floor});
+  shelf_.add_pruned(read.pruned);
   if (!read.failed) shelf_.withdraw(missing);
   if (const auto lender = lenders_.find(read.read.link); lender != lenders_.end())
     lender->second.handle_read(now, std::move(read));
@@ -162,12 +162,25 @@ std::optional<Note> Copier::missing_note() const {
     if (last != 0 && !shelf_.notes().ends.contains(last)) return Note{NoteKind::kEnd, last};
   }
   if (!unstored_.empty()) return *unstored_.begin();
-  // What every partner has pruned, and we have none of, is pruned here too. A floor never removes anything.
-  SegmentId floor = sources_.empty() ? 0 : INT64_MAX;
-  for (const Source& source : sources_) floor = std::min(floor, source.notes.floor);
-  const SegmentId ours = shelf_.notes().floor;
-  if (floor <= ours || intersects(shelf_.taken(), from_to(ours + 1, floor))) return std::nullopt;
-  return Note{NoteKind::kFloor, floor};
+  for (const Source& source : sources_) {
+    for (const SegmentId last : source.notes.breaks) {
+      if (!shelf_.notes().breaks.contains(last)) return Note{NoteKind::kBreak, last};
+    }
+  }
+  return missing_floor();
+}
+
+// What every partner has pruned is pruned here too, if we have none of it, and nothing lower that they have
+// let go. A floor never removes anything.
+std::optional<Note> Copier::missing_floor() const {
+  if (sources_.empty() || !shelf_.stocked()) return std::nullopt;
+  Numbers theirs = sources_.front().notes.pruned - shelf_.notes().pruned;
+  for (const Source& source : sources_) theirs -= theirs - source.notes.pruned;
+  if (theirs.empty()) return std::nullopt;
+  const Note floor{NoteKind::kFloor, last(*theirs.begin()), 0, first(*theirs.begin())};
+  const Numbers ours = shelf_.taken() - shelf_.notes().pruned - from_to(floor.number + 1, INT64_MAX - 1);
+  const auto has_kept_ours = [&](const Source& each) { return (ours - (each.offered - theirs)).empty(); };
+  return std::ranges::all_of(sources_, has_kept_ours) ? std::optional{floor} : std::nullopt;
 }
 
 void Copier::close(Instant now, LinkId link, std::string why) {

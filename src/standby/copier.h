@@ -72,6 +72,7 @@ class Copier {
   void borrow(Instant now, Source& source, CopyMessage message);
   [[nodiscard]] std::optional<Output> poll_source(Instant now, Source& source);
   [[nodiscard]] std::optional<Note> missing_note() const;
+  [[nodiscard]] std::optional<Note> missing_floor() const;
   void close(Instant now, LinkId link, std::string why);
 
   Shelf shelf_;

@@ -17,8 +17,13 @@ enum Flag : std::uint8_t {
 
 constexpr std::size_t kIntervalBytes = 12;
 constexpr std::size_t kSegmentHeaderBytes = 44;
-constexpr std::size_t kNumberBytes = 6;
-constexpr std::size_t kNoteBytes = 11;
+constexpr std::size_t kNoteBytes = 17;
+
+bool is_shared(const Note& note) {
+  using enum NoteKind;
+  return note.kind == kEnd || note.kind == kBreak || note.kind == kFloor ||
+         (note.kind >= kOpen && note.kind <= kTime);
+}
 
 Numbers read_numbers(Reader& in) {
   Numbers numbers;
@@ -30,14 +35,13 @@ Numbers read_numbers(Reader& in) {
 }
 
 Notes read_shared_notes(Reader& in) {
-  Notes notes{.floor = in.u48()};
+  Notes notes;
   while (in.remaining() > 0) {
-    const Note note{NoteKind{in.u8()}, in.u48(), in.u32()};
-    if ((note.kind != NoteKind::kEnd && note.kind < NoteKind::kOpen) || note.kind > NoteKind::kTime ||
-        note.term >= kLastTerm)
+    const Note note{NoteKind{in.u8()}, in.u48(), in.u32(), in.u48()};
+    if (!is_shared(note) || note.term >= kLastTerm || (note.from != 0 && note.kind != NoteKind::kFloor))
       in.reject();
     if (!in.ok()) break;
-    notes.add(note.kind, note.number, note.term);
+    notes.add(note);
   }
   return notes;
 }
@@ -112,16 +116,17 @@ Bytes encode(const Copy& copy) {
 Bytes encode(const Notes& notes) {
   std::vector<Note> shared;
   for (const SegmentId end : notes.ends) shared.push_back({NoteKind::kEnd, end});
-  std::ranges::copy_if(notes.of_terms, std::back_inserter(shared),
-                       [](const Note& each) { return each.kind != NoteKind::kBegan; });
-  Bytes bytes(1 + kNumberBytes + kNoteBytes * shared.size());
+  for (const SegmentId last : notes.breaks) shared.push_back({NoteKind::kBreak, last});
+  for (const auto& each : notes.pruned) shared.push_back({NoteKind::kFloor, last(each), 0, first(each)});
+  std::ranges::copy_if(notes.of_terms, std::back_inserter(shared), is_shared);
+  Bytes bytes(1 + kNoteBytes * shared.size());
   Writer out{bytes};
   out.u8(kNotes);
-  out.u48(notes.floor);
-  for (const auto& [kind, number, term] : shared) {
+  for (const auto& [kind, number, term, from] : shared) {
     out.u8(static_cast<std::uint8_t>(kind));
     out.u48(number);
     out.u32(term);
+    out.u48(from);
   }
   return bytes;
 }

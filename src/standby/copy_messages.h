@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
 #include <variant>
 
 #include "archive/notes.h"
@@ -8,12 +7,8 @@
 
 namespace mixcast::standby {
 
-// Numbers are consecutive within a run, so this is a few intervals however long the event.
-using Numbers = boost::icl::interval_set<SegmentId>;
-
-inline Numbers::interval_type from_to(SegmentId first, SegmentId last) {
-  return Numbers::interval_type::closed(first, last);
-}
+using mixcast::from_to;
+using mixcast::Numbers;
 
 struct Copy {
   Segment segment;
@@ -27,7 +22,7 @@ struct Dealt {
 };
 
 // What partners say on a link for copies: the numbers that the sender holds, a segment, that one was pushed,
-// or its notes. Of those, only the ends, the floor and what became of terms are sent.
+// or its notes. Of those, only the ends, the breaks, the floors and what became of terms are sent.
 using CopyMessage = std::variant<Numbers, Copy, Dealt, Notes>;
 
 inline constexpr std::size_t kLongestCopyMessage = 1 << 20;

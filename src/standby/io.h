@@ -39,7 +39,7 @@ struct Read {
 struct WasRead {
   Read read;
   std::vector<Segment> segments;
-  SegmentId floor = 0;  // Of the archive, as it is now.
+  Numbers pruned;       // Of the archive, as it is now.
   bool failed = false;  // The disk refused a read, so the others may still be there.
 };
 

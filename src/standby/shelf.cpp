@@ -8,9 +8,7 @@ constexpr std::size_t kMostInWrite = 64;
 
 }  // namespace
 
-Shelf::Shelf(Progress stored, Notes notes) : stored_(stored), notes_(std::move(notes)) {
-  add_note({NoteKind::kFloor, notes_.floor});
-}
+Shelf::Shelf(Progress stored, Notes notes) : stored_(stored), notes_(std::move(notes)) { add_pruned({}); }
 
 void Shelf::take_stock(const Numbers& held) {
   stocked_ = true;
@@ -36,14 +34,18 @@ bool Shelf::add_copy(Instant now, const Segment& segment) {
 // A partner that has them then sends them again.
 void Shelf::withdraw(const Numbers& numbers) {
   for (Numbers* each : {&held_, &taken_, &offered_}) *each -= numbers;
-  add_note({NoteKind::kFloor, notes_.floor});
+  add_pruned({});
 }
 
 void Shelf::add_note(const Note& note) {
-  notes_.add(note.kind, note.number, note.term);
-  if (notes_.floor == 0) return;
-  for (Numbers* each : {&held_, &taken_}) each->add(from_to(0, notes_.floor));
-  offered_.subtract(from_to(0, notes_.floor));
+  notes_.add(note);
+  add_pruned({});
+}
+
+void Shelf::add_pruned(const Numbers& numbers) {
+  notes_.pruned += numbers;
+  for (Numbers* each : {&held_, &taken_}) *each += notes_.pruned;
+  offered_ -= notes_.pruned;
 }
 
 void Shelf::advance(Instant now) {

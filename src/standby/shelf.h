@@ -23,8 +23,10 @@ class Shelf {
   bool add_copy(Instant now, const Segment& segment);
   // They are damaged.
   void withdraw(const Numbers& numbers);
-  // Once it is durable. What lies below a floor counts as held, so that no partner sends it back.
+  // Once it is durable.
   void add_note(const Note& note);
+  // They count as held, so that no partner sends them back.
+  void add_pruned(const Numbers& numbers);
 
   void advance(Instant now);
   [[nodiscard]] std::optional<Write> poll_write();

@@ -122,7 +122,7 @@ TEST_F(Recovery, LittleGivesWayWhereRoomShowsLate) {
     ASSERT_TRUE(commit(std::move(archive), id, id));
     ASSERT_TRUE(id < 200 || archive_bytes(folder) > 1'400'000) << archive_bytes(folder) << " at " << id;
   }
-  EXPECT_EQ(read_notes(folder)->floor, ids().front() - 1);
+  EXPECT_EQ(read_notes(folder)->floor(), ids().front() - 1);
 }
 
 TEST_F(Recovery, AFloorCoversAllOfAChunkThatEnclosesAnother) {
@@ -131,7 +131,7 @@ TEST_F(Recovery, AFloorCoversAllOfAChunkThatEnclosesAnother) {
   ASSERT_TRUE(commit(open(), 6, 6));
   ASSERT_TRUE(prune_archive(folder, 15'000));
   EXPECT_THAT(ids(), ElementsAre(3, 6));
-  EXPECT_EQ(read_notes(folder)->floor, 5);
+  EXPECT_EQ(read_notes(folder)->floor(), 5);
 }
 
 TEST(KeyFile, OfTwoMadeAtOnceOneIsRefused) {

@@ -46,6 +46,83 @@ TEST_F(Kept, AFileThatIsLostCutShortOrRottenFailsItsOwnEventAndNoOther) {
   }
 }
 
+TEST_F(Kept, AFileThatIsLostWithItsMarkOrItsFolderIsMissed) {
+  start(true);
+  store(0, 100);
+  end_at(100);
+  read(show, 125, 200);
+  sweep();
+  store(250, 300);
+  const Path file = files().at(0);
+  for (const Path& lost : {held_beside(file), kept_in(folder)}) {
+    std::filesystem::remove(file);
+    std::filesystem::remove_all(lost);
+    start(true);
+    sweep();
+    EXPECT_THAT(holes({.event = "2"}), ::testing::ElementsAre(::testing::HasSubstr("is missing")));
+    EXPECT_THAT(holes({.event = "1"}), IsEmpty());
+  }
+}
+
+TEST_F(Kept, WhatAnExportEndsWithIsMissedIfItGoesMeanwhile) {
+  start(true);
+  store(0, 100);
+  read(show, 125, 200);
+  sweep();
+  const Path file = files().at(0);
+  const Bytes whole = contents(file);
+  const auto misses = [&](const Excerpt& excerpt, const std::function<void()>& fault) {
+    put(file, whole);
+    Recording recording = Recording::open(folder, excerpt).value();
+    fault();
+    EXPECT_TRUE(recording.play([](const Segment&) { return Result<>{}; }));
+    return !recording.holes().empty();
+  };
+  EXPECT_TRUE(misses({}, [&] { std::filesystem::resize_file(file, 0); }));
+  EXPECT_TRUE(misses({}, [&] { std::filesystem::remove(file); }));
+  EXPECT_TRUE(misses({.to = "0:06"}, [&] { remove_kept(file); }));
+  EXPECT_FALSE(misses({}, [&] { remove_kept(file); })) << "the newest seconds have been published since";
+}
+
+TEST_F(Kept, AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext) {
+  for (const bool is_full : {true, false}) {
+    std::filesystem::remove_all(folder);
+    std::filesystem::create_directory(folder);
+    last = 0;
+    start(true);
+    read(show, 0, 100, -168h);
+    sweep();
+    for (const int from : {200, 300}) store(from, from + 100);
+    ASSERT_TRUE(is_full ? Retention{.oldest_gives_way = true}.give_way(folder, 1)
+                        : prune_archive(folder, 0).has_value());
+    EXPECT_THAT(files(), IsEmpty());
+    EXPECT_TRUE(exports(show.frames(is_full ? 200 : 300, 400), {.event = "last"}));
+    EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+    EXPECT_TRUE(!is_full || Recording::open(folder, {.event = "last", .from = "0:01"}));
+  }
+}
+
+TEST_F(Kept, WhatHasFilledTheDiskGivesWayToTheFirstSegment) {
+  struct FilledDisk : Disk {
+    bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+      return list_kept(data)->size() < 2 ? Disk::write(file, offset, bytes) : (errno = ENOSPC, false);
+    }
+    std::optional<std::uint64_t> free_bytes(const Path&) override { return 0; }
+    Path data;
+  } filled;
+  filled.data = folder;
+  for (const int from : {0, 100}) {
+    start(true);
+    read(show, from, from + 50);
+    sweep();
+  }
+  const Path newer = files().at(1);
+  const std::vector<Segment> segments = numbered(show.cuts(show.starts[200], show.starts[250]), 1, 0);
+  ASSERT_TRUE(Archive::open(folder, filled, {.oldest_gives_way = true})->commit(segments));
+  EXPECT_THAT(files(), ::testing::ElementsAre(newer));
+  EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("to make room")));
+}
+
 TEST_F(Kept, AFileThatHasLostItsEndIsNotTakenForPublished) {
   start(true);
   read(show, 0, 50);

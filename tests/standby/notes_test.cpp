@@ -14,9 +14,9 @@ SegmentId newest_on(const Disk& disk) { return disk.segments.rbegin()->first; }
 // Removes the older half, and returns the floor.
 SegmentId prune(Disk& disk) {
   const auto kept = std::next(disk.segments.begin(), std::ssize(disk.segments) / 2);
-  disk.notes.floor = kept->first - 1;
+  disk.notes.add(NoteKind::kFloor, kept->first - 1);
   disk.segments.erase(disk.segments.begin(), kept);
-  return disk.notes.floor;
+  return disk.notes.floor();
 }
 
 TEST(Notes, AnEndReachesAPartnerThatWasAway) {
@@ -58,7 +58,7 @@ TEST(Notes, APartnerNeitherUndoesAPruneNorFollowsIt) {
   EXPECT_TRUE(show.ready(kA));
   EXPECT_GT(show.machine(kA).disk.segments.begin()->first, floor);
   EXPECT_EQ(show.machine(kB).disk.segments.begin()->first, first);
-  EXPECT_EQ(show.machine(kB).disk.notes.floor, 0);
+  EXPECT_EQ(show.machine(kB).disk.notes.floor(), 0);
 }
 
 TEST(Scrubbing, WhatHasRottedIsCopiedAgainWithoutARestart) {
@@ -102,7 +102,22 @@ TEST(Notes, AnEmptyDiskTakesItsPartnersFloor) {
   show.start(kA);
   show.restart(kB, {});
   show.run_for(10s);
-  EXPECT_EQ(show.machine(kB).disk.notes.floor, floor);
+  EXPECT_EQ(show.machine(kB).disk.notes.floor(), floor);
+}
+
+TEST(Notes, AnEmptyDiskTakesItsPartnersBreaksAndAllItsFloors) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  Notes& notes = show.machine(kA).disk.notes;
+  notes.add(NoteKind::kBreak, 100);
+  notes.add(NoteKind::kFloor, 200);
+  notes.add({NoteKind::kFloor, 2000, 0, 1000});
+  show.start(kA);
+  show.restart(kB, {});
+  show.run_for(10s);
+  EXPECT_EQ(show.machine(kB).disk.notes.breaks, notes.breaks);
+  EXPECT_EQ(show.machine(kB).disk.notes.pruned, notes.pruned);
 }
 
 TEST(Notes, AServerVouchesForItsEndOnlyWhileItWouldHearOfMore) {

@@ -76,7 +76,7 @@ std::optional<Bytes> Courier::answer(Reader& in, std::span<const Path> settled) 
       // Or the partner would take what is left of it for all.
       const std::string mark = held_beside(name);
       if (offset == 0 && theirs[digest_of(mark)] != kWhole && falls_short(file))
-        return piece_of(mark, read_file(held_beside(file), kPieceBytes).value_or(Bytes{}), 0);
+        return piece_of(mark, read_mark(file), 0);
       const Bytes bytes = read_file(file, kChunkBytes).value_or(Bytes{});
       if (offset < bytes.size()) return piece_of(name, bytes, offset);
     }

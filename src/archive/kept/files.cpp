@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <map>
+
 #include "archive/disk.h"
 
 namespace mixcast {
@@ -17,13 +19,14 @@ constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
 
 bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
 
-// All is there twice, so that damage shows.
+std::array<Path, 2> marks_of(const Path& file) {
+  return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
+}
+
 std::optional<Held> read_held(const Path& file) {
-  const Bytes bytes = read_file(held_beside(file), 2 * kHeldBytes).value_or(Bytes{});
+  const Bytes bytes = read_mark(file);
+  if (bytes.empty()) return std::nullopt;
   Reader in{bytes};
-  const ByteView first = in.bytes(kHeldBytes);
-  if (!std::ranges::equal(first, in.bytes(kHeldBytes)) || !in.ok()) return std::nullopt;
-  in = Reader{first};
   Held held;
   for (Held::Edge* edge : {&held.first, &held.last})
     *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
@@ -32,8 +35,9 @@ std::optional<Held> read_held(const Path& file) {
 
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
   if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
-  if (!chunk && held && is_there(held_beside(file)))
-    return KeptLoss{file, *held, fmt::format("{} is missing, or was removed to make room", file.string())};
+  if (!chunk && !was_removed(file))
+    return KeptLoss{file, held.value_or(Held{}),
+                    fmt::format("{} is missing, or was removed to make room", file.string())};
   if (!chunk) return std::nullopt;
   const std::vector<Segment>& cuts = chunk->segments;
   if (chunk->damage.empty() && !(held && (cuts.empty() || cuts.back().id < held->last.id)))
@@ -42,7 +46,40 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
                   fmt::format("{} is damaged", file.string())};
 }
 
+std::optional<Held> edges_of(const Path& file) {
+  const std::vector<Segment> cuts = read_chunk(file).value_or(Chunk{}).segments;
+  if (cuts.empty()) return std::nullopt;
+  return Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())};
+}
+
+std::uint64_t give_up(const Path& data, std::uint64_t bytes, const std::function<bool(const Held&)>& may_go) {
+  std::multimap<EventTime, Path> oldest_first;
+  for (const Path& file : list_kept(data).value_or(std::vector<Path>{})) {
+    auto held = read_held(file);
+    if (!held) held = edges_of(file);
+    if (held && may_go(*held)) oldest_first.emplace(held->first.born, file);
+  }
+  std::uint64_t freed = 0;
+  for (auto each = oldest_first.begin(); each != oldest_first.end() && freed < bytes; ++each) {
+    std::error_code gone;
+    const std::uint64_t size = std::filesystem::file_size(each->second, gone);
+    if (!gone) give_up_kept(each->second, each->second);
+    if (!gone && !is_there(each->second)) freed += size;
+  }
+  return freed;
+}
+
 }  // namespace
+
+// All is there twice, so that damage shows.
+Bytes read_mark(const Path& file) {
+  for (const Path& mark : marks_of(file)) {
+    Bytes bytes = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
+    if (bytes.size() == 2 * kHeldBytes && std::equal(&bytes[0], &bytes[kHeldBytes], &bytes[kHeldBytes]))
+      return bytes;
+  }
+  return {};
+}
 
 Duration longest_lull(const Path& data, EventTime from, EventTime to) {
   std::set<EventTime> births{from, to};
@@ -63,40 +100,64 @@ void note_held(const Path& file, const Held& held) {
     out.u48(edge.previous);
     out.u64(edge.born.time_since_epoch().count());
   }
-  std::ignore =
-      Disk{}.write(Fd{::open(held_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
+  for (const Path& mark : marks_of(file))
+    std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
 }
 
 void note_copy(const Path& file) {
-  const std::vector<Segment> cuts = read_chunk(file).value_or(Chunk{}).segments;
-  if (!cuts.empty() && !read_held(file))
-    note_held(file, {Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())});
+  auto held = read_held(file);
+  if (!held) held = edges_of(file);
+  if (held) note_held(file, *held);
 }
 
+// A twin that came back after a power cut would tell of a loss.
 void remove_kept(const Path& file) {
-  if (::unlink(held_beside(file).c_str()) == 0 || errno == ENOENT) ::unlink(file.c_str());
+  const auto [held, twin] = marks_of(file);
+  const bool twin_is_gone = ::unlink(twin.c_str()) == 0 ? Disk{}.sync_entry(twin) : errno == ENOENT;
+  if (twin_is_gone && (::unlink(held.c_str()) == 0 || errno == ENOENT)) ::unlink(file.c_str());
+}
+
+bool was_removed(const Path& file) {
+  return !is_there(file) && std::ranges::none_of(marks_of(file), is_there);
 }
 
 void give_up_kept(const Path& file, const Path& earlier) {
   const std::optional<Held> before = earlier == file ? std::nullopt : read_held(earlier);
-  const std::optional<Held> held = read_held(file);
-  if (!before || !held) return void(::unlink(file.c_str()));
-  note_held(earlier, {before->first, held->last});
-  remove_kept(file);
+  auto held = read_held(file);
+  if (!held) held = edges_of(file);
+  if (before && held) {
+    note_held(earlier, {before->first, held->last});
+    return remove_kept(file);
+  }
+  ::unlink(file.c_str());
+  if (held) note_held(file, *held);  // A full disk may have refused it so far.
+}
+
+std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes) {
+  return give_up(data, bytes, [](const Held&) { return true; });
+}
+
+std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes) {
+  const EventTime born = birth_in_chunk(chunk.path).value_or(EventTime::min());
+  return give_up(data, bytes,
+                 [&](const Held& held) { return held.last.born < born && held.last.previous < chunk.first; });
 }
 
 Path held_beside(Path file) { return file.replace_extension(".held"); }
 
 Result<std::set<Path>> list_owed(const Path& data) {
   std::set<Path> files;
-  if (!is_there(kept_in(data))) return files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry{kept_in(data), error}, end; entry != end;
-       entry.increment(error)) {
-    if (Path path = entry->path(); path.extension() == ".chunk" || path.extension() == ".held")
-      files.insert(path.replace_extension(".chunk"));
+  for (const Path& folder : {kept_in(data), data}) {
+    if (!is_there(folder)) continue;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end;
+         entry.increment(error)) {
+      const Path extension = entry->path().extension();
+      if (folder == data ? extension == ".owed" : extension == ".chunk" || extension == ".held")
+        files.insert(kept_in(data) / entry->path().filename().replace_extension(".chunk"));
+    }
+    if (error) return fail("cannot read {}: {}", folder.string(), error.message());
   }
-  if (error) return fail("cannot read {}: {}", kept_in(data).string(), error.message());
   return files;
 }
 

@@ -12,7 +12,8 @@
 // when it read the cut, or to 1. With partners that proves nothing about the cut's place, and is 0.
 //
 // Beside each file, one with the extension .held says which cuts have been synced to it. That is written
-// after them and removed before them, so whatever it names and the file lacks has been lost.
+// after them and removed before them, so whatever it names and the file lacks has been lost. In case it is
+// lost too, as with the whole folder, the archive's own folder has a twin of it with the extension .owed.
 namespace mixcast {
 
 inline Path kept_in(const Path& data) { return data / "input"; }
@@ -41,11 +42,18 @@ struct Held {
 void note_held(const Path& file, const Held& held);
 // For a file that has come whole from a partner.
 void note_copy(const Path& file);
+// Once it has been published.
 void remove_kept(const Path& file);
+[[nodiscard]] bool was_removed(const Path& file);
 // To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.
 void give_up_kept(const Path& file, const Path& earlier);
+// Likewise the oldest files, until so many bytes are free. They return how many are.
+std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes);
+std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes);
 
 Path held_beside(Path file);
+// That file's bytes, or its twin's.
+Bytes read_mark(const Path& file);
 // The files that are there, and those that should be.
 Result<std::set<Path>> list_owed(const Path& data);
 // Whether it lacks something that its .held file names.

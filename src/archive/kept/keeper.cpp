@@ -129,7 +129,7 @@ Result<> Keeper::write_due(Duration due) {
   while (!unwritten_.empty()) {
     std::vector<Segment> cuts;
     Frames frames = unwritten_.front().second;
-    for (std::size_t bytes = 0; const auto& [cut, its] : unwritten_) {
+    for (std::size_t bytes = bytes_before(unwritten_.front().first.id); const auto& [cut, its] : unwritten_) {
       const bool is_held = cut.id >= first_held_ && cut.born < EventTime{due};
       const bool follows = cuts.empty() || cut.id == cuts.back().id + 1;
       if (bytes >= kFileBytes || !follows || !(is_held || backlog.needs(its.first, its.last, due))) break;
@@ -148,6 +148,12 @@ Result<> Keeper::write_due(Duration due) {
   return {};
 }
 
+// In the file that this cut would go to.
+std::size_t Keeper::bytes_before(SegmentId cut) const {
+  const File* last = live_.files.empty() ? nullptr : &live_.files.back();
+  return last != nullptr && last->next == cut && last->bytes < kFileBytes ? last->bytes : 0;
+}
+
 Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
   const Path folder = kept_in(config_.data);
   const auto failure = [&] { return fail_errno("cannot keep unpublished input in {}", folder.string()); };
@@ -155,8 +161,7 @@ Result<> Keeper::append(std::span<const Segment> cuts, Frames frames) {
   for (const Segment& cut : cuts) bytes += cut.size;
   if (!make_room(bytes)) return failure();
   std::deque<File>& files = live_.files;
-  const bool is_new =
-      files.empty() || files.back().next != cuts.front().id || files.back().bytes >= kFileBytes;
+  const bool is_new = bytes_before(cuts.front().id) == 0;
   File file = is_new ? File{chunk_path(folder, cuts.front().id, salt_), frames} : files.back();
   if (is_new) file.first = Held::Edge::of(cuts.front());
   if (is_new) ::mkdir(folder.c_str(), 0755);

@@ -81,6 +81,7 @@ class Keeper {
   void adopt(const Path& file, std::span<const Segment> cuts, bool continues);
   void remove_needless();
   Result<> write_due(Duration due);
+  [[nodiscard]] std::size_t bytes_before(SegmentId cut) const;
   Result<> append(std::span<const Segment> cuts, Frames frames);
   [[nodiscard]] bool make_room(std::size_t bytes);
 

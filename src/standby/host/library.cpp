@@ -39,7 +39,7 @@ void Library::carry_out(const Read& read) {
     };
     if (!stop.stop_requested()) outcome.failed = !read_intact(data_, collect, {read.first, read.last});
     if (std::ssize(outcome.segments) <= read.last - read.first)
-      outcome.floor = read_notes(data_).value_or(Notes{}).floor;
+      outcome.pruned = read_notes(data_).value_or(Notes{}).pruned;
     mailbox_.put(std::move(outcome));
   });
 }
@@ -52,7 +52,7 @@ void Library::carry_out(Write write) {
 
 void Library::carry_out(const Note& note) {
   writer_.post([this, note](const std::stop_token&) {
-    mailbox_.put(WasNoted{note, write_note(data_, note.kind, note.number, note.term).or_else(warn)});
+    mailbox_.put(WasNoted{note, write_note(data_, note).or_else(warn)});
   });
 }
 

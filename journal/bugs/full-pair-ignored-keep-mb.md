@@ -1,0 +1,13 @@
+# A pair with full disks never went on with `--keep-mb`
+
+**How it showed.** Both were restarted with that flag, as their error had said. Nothing was pruned, and both said "No fit server" for good.
+
+**Cause.** Only a write pruned, and a server without room is unfit, so it writes nothing.
+
+**Fix.** A start prunes too.
+
+**Test.** `Aging.AStartPrunesWithoutWaitingForAWrite`.
+
+**Found by** an independent tester.
+
+**Cost.** Not measured.

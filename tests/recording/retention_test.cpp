@@ -1,0 +1,118 @@
+// Retention goes by age, though a server that has missed a term numbers its show below an earlier one.
+
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "recording/recording.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+namespace fs = std::filesystem;
+
+class Aging : public ::testing::Test {
+ protected:
+  // Stores 50 frames of a show that was held in that hour, long before this machine's clock.
+  Path store(int from, int hour, Term term, SegmentId previous) {
+    std::vector<Segment> segments = numbered(show.cuts(show.starts[from], show.starts[from + 50]), term);
+    for (last = number_at(kShowBegins - kAgo + hour * 1h, term) + from; Segment & segment : segments) {
+      segment.born += hour * 1h - kAgo;
+      segment.id = ++last;
+      segment.previous = std::exchange(previous, last);
+    }
+    Archive copies = Archive::open_copies(data, disk).value();
+    copies.end_chunk();
+    EXPECT_TRUE(copies.commit(segments));
+    const auto chunks = list_chunks(copies_in(data));
+    return *std::ranges::find(*chunks, segments.front().id, first_in_chunk);
+  }
+  SegmentId end() {
+    EXPECT_TRUE(write_note(data, NoteKind::kEnd, last));
+    return last;
+  }
+  [[nodiscard]] bool give_way() const { return Retention{.oldest_gives_way = true}.give_way(data, 1); }
+  [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
+    return Recording::open(data, excerpt).value();
+  }
+
+  static constexpr Duration kAgo = 3000 * 24h;
+  Footage show = film({}, 500);
+  Scratch scratch;
+  Path data = scratch / "data";
+  Disk disk;
+  SegmentId last = 0;
+};
+
+TEST_F(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
+  const Path trial = store(0, 0, 1, 0);
+  const SegmentId before = end();
+  const std::array semifinal{store(100, 1, 3, before), store(150, 1, 3, last)};
+  const SegmentId highest = end();
+  const Path final = store(250, 2, 1, before);
+  end();
+  const auto expect_to_go = [&](const Path& oldest) {
+    const std::size_t chunks = list_archive(data)->size();
+    ASSERT_TRUE(give_way());
+    EXPECT_FALSE(fs::exists(oldest));
+    EXPECT_EQ(list_archive(data)->size(), chunks - 1);
+    EXPECT_THAT(open().holes(), IsEmpty());
+    EXPECT_TRUE(list_segments(data, [](const Segment&) { return Result<>{}; })->empty());
+  };
+  expect_to_go(trial);
+  expect_to_go(semifinal[0]);
+  EXPECT_FALSE(give_way()) << "the next run's numbers must lie above the semifinal's";
+  store(350, 3, 4, highest);
+  end();
+  expect_to_go(semifinal[1]);
+  EXPECT_EQ(open({.event = "3"}).clips().front().segment, first_in_chunk(final));
+  EXPECT_EQ(open({.event = "4"}).clips().back().segment, last);
+  expect_to_go(final);
+  EXPECT_EQ(open({.event = "4"}).clips().back().segment, last);
+}
+
+TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
+  store(100, 1, 3, 0);
+  store(150, 1, 3, last);
+  const Path final = store(250, 2, 1, 0);
+  end();
+  ASSERT_TRUE(give_way());
+  fs::remove(final);
+  EXPECT_FALSE(open().holes().empty());
+}
+
+TEST_F(Aging, AFloorLeavesOutTheNumbersOfAShowThatIsYetToCome) {
+  store(0, 0, 1, 0);
+  const SegmentId before = end();
+  store(100, 1, 3, before);
+  store(150, 1, 3, last);
+  ASSERT_TRUE(prune_archive(data, 0));
+  const Notes notes = read_notes(data).value();
+  EXPECT_TRUE(notes.is_pruned(before + 1000)) << "a replaced origin may have gone on";
+  EXPECT_FALSE(notes.is_pruned(number_at(kShowBegins - kAgo + 2h, 1)));
+}
+
+TEST_F(Aging, WhatWasLostGoesWithWhatFollowsIt) {
+  store(0, 0, 1, 0);
+  const Path lost = store(100, 1, 3, end());
+  store(200, 2, 5, end());
+  store(250, 2, 5, last);
+  end();
+  ASSERT_TRUE(give_way());
+  fs::remove(lost);
+  EXPECT_FALSE(open().holes().empty());
+  ASSERT_TRUE(give_way());
+  EXPECT_THAT(open().holes(), IsEmpty());
+}
+
+TEST_F(Aging, AStartPrunesWithoutWaitingForAWrite) {
+  store(0, 0, 1, 0);
+  const Path newest = store(50, 0, 1, last);
+  ASSERT_TRUE(Archive::open(data, disk, {.keep_bytes = 1}));
+  EXPECT_THAT(list_chunks(copies_in(data)).value(), ElementsAre(newest));
+}
+
+}  // namespace
+}  // namespace mixcast::testing
