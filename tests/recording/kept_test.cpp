@@ -216,7 +216,9 @@ TEST_F(Kept, ARehearsalDoesNotPassForTheLastEventIfTheShowIsOnlyKept) {
   ASSERT_TRUE(write_note(folder, NoteKind::kEnd, last));
   read(show, 300, 400);
   sweep();
-  EXPECT_THAT(Recording::open(folder, {.event = "last"}).value().holes(),
+  EXPECT_TRUE(exports(show.frames(300, 400), {.event = "last"}));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  EXPECT_THAT(Recording::open(folder, {.event = "last"}).value().remarks(),
               ::testing::Contains(::testing::HasSubstr("never published")));
   EXPECT_THAT(Recording::open(folder, {.event = "1"}).value().holes(), IsEmpty());
   EXPECT_THAT(Recording::open(folder).value().holes(), IsEmpty());
@@ -231,6 +233,35 @@ TEST_F(Kept, AShowThatWasOnlyKeptIsListedAndExportedByItsTime) {
   const std::vector<Event> events = Recording::open(folder).value().events();
   ASSERT_EQ(events.size(), 2);
   EXPECT_TRUE(exports(show.frames(300, 400), {.from = to_local_time(events[1].began())}));
+}
+
+TEST_F(Kept, AShowThatWasOnlyKeptHasANumberThatMovesNoOther) {
+  start(true);
+  store(0, 100);
+  end_at(100);
+  for (const int from : {150, 300}) {
+    start(true);
+    read(show, from, from + 100);
+    sweep();
+    end_at(from + 100);
+  }
+  store(500, 600);
+  EXPECT_TRUE(exports(show.frames(150, 250), {.event = "1.1"}));
+  EXPECT_TRUE(exports(show.frames(300, 400), {.event = "1.2"}));
+  EXPECT_TRUE(exports(show.frames(500, 600), {.event = "2"}));
+  EXPECT_THAT(holes({.event = "1.2"}), IsEmpty());
+}
+
+TEST_F(Kept, WithPartnersAShowThatWasOnlyKeptNeedsAnEnd) {
+  ASSERT_TRUE(VouchFile::open(folder));
+  start(false);
+  store(0, 100);
+  end_at(100);
+  read(show, 300, 400);
+  sweep();
+  EXPECT_TRUE(Recording::open(folder, {.event = "last"}).value().open_end());
+  end_at(400);
+  EXPECT_FALSE(Recording::open(folder, {.event = "last"}).value().open_end());
 }
 
 // As after a restart without a tracker, or on a standby that could not take over.

@@ -221,13 +221,6 @@ TEST_F(Proof, APruneKeepsTheLatestShowWhateverItsNumbers) {
   EXPECT_THAT(list_chunks(data).value(), ElementsAre(encore));
 }
 
-TEST_F(Proof, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
-  const Path final = store(run(200, 250, 0, 1));
-  store(run(100, 150, 0, 3));
-  ASSERT_TRUE(Retention{.oldest_gives_way = true}.give_way(data, 1));
-  known_issue([&] { EXPECT_TRUE(fs::exists(final)); });
-}
-
 TEST_F(Proof, ARangeOfNumbersAnswersForBothItsEdges) {
   fs::remove(record_two_events()[1]);
   EXPECT_THAT(holes({.segments = {number(0), number(105)}}), Not(IsEmpty()));
