@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "archive/events.h"
 #include "archive/gaps.h"
 #include "archive/kept/filler.h"
 #include "base/term.h"
@@ -171,8 +172,11 @@ Duration Editor::Run::lateness(const Run& other) const {
     const auto found = theirs.find(frame.picture);
     if (found == theirs.end() || found->second == nullptr) continue;
     const VideoFrame& twin = *found->second;
-    if (twin.sound == frame.sound && twin.born >= fork->born.time_since_epoch())
-      return frame.born - twin.born;
+    const bool is_beyond = twin.born >= fork->born.time_since_epoch();
+    if (twin.sound != frame.sound || (joint == Joint::kExact && !is_beyond)) continue;
+    const Duration error = frame.born - twin.born;
+    // What goes back before the fork, or comes after a long break, is the same video shown again.
+    return joint == Joint::kExact || (is_beyond && std::chrono::abs(error) < kLongestBreak) ? error : 0s;
   }
   return 0s;
 }

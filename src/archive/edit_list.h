@@ -85,7 +85,7 @@ class Editor {
 
     void add(const Segment& segment);
     // How much later it has dated a frame that `other` has once, beyond the segment that this one
-    // follows.
+    // follows. Zero if that is the same video shown again.
     [[nodiscard]] Duration lateness(const Run& other) const;
   };
 
