@@ -1,5 +1,6 @@
 #include "archive/kept/backlog.h"
 
+#include "archive/events.h"
 #include "media/alignment.h"
 
 namespace mixcast {
@@ -41,12 +42,14 @@ void StoredFrames::forget() {
   }
 }
 
-bool StoredFrames::has(const VideoFrame& frame, Duration born) const {
+bool StoredFrames::has(const VideoFrame& frame, Duration offset, Reading reading) const {
   const auto [begin, end] = by_picture_.equal_range(frame.picture);
   return std::any_of(begin, end, [&](const auto& entry) {
     const VideoFrame& twin = *entry.second;
+    const Duration born = twin.born - offset;
     return twin.sound == frame.sound &&
-           (ticks_between(twin.dts, frame.dts) == 0 || std::chrono::abs(twin.born - born) <= kMostSkew);
+           (std::chrono::abs(born - frame.born) <= kMostSkew ||
+            (ticks_between(twin.dts, frame.dts) == 0 && reading.from <= born && born <= reading.to));
   });
 }
 
@@ -56,14 +59,22 @@ std::int64_t Backlog::add(ByteView media, Duration born, bool keyframe) {
   if (!missing_.empty() && missing_.back().count == frames_) missing_.pop_back();
   frames_ -= std::ssize(index_.frames());
   index_.add(media, born, keyframe);
-  for (const VideoFrame& frame : index_.frames()) missing_.push_back({++frames_, frame});
+  for (const VideoFrame& frame : index_.frames()) {
+    if (readings_.empty() || frame.dts < last_dts_ || frame.born - readings_.back().to > kLongestBreak)
+      readings_.push_back({frame.born});
+    readings_.back().to = frame.born;
+    last_dts_ = frame.dts;
+    missing_.push_back({++frames_, frame, readings_.size() - 1});
+  }
   index_.forget_before(index_.size());
   return frames_;
 }
 
 void Backlog::strike_off(const StoredFrames& stored, Duration offset, Duration settled) {
   std::erase_if(missing_, [&](const Missing& each) {
-    if (!stored.has(each.frame, each.frame.born + offset)) return false;
+    Reading reading = readings_[each.reading];
+    if (is_source_) reading = {each.reading == 0 ? Duration::min() : reading.from, Duration::max()};
+    if (!stored.has(each.frame, offset, reading)) return false;
     same_encoder_.add(around(each.frame.born, kMostSkew));
     last_found_ = std::max(last_found_, each.count);
     return true;

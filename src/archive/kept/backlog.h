@@ -11,6 +11,12 @@
 // Which frames of a server's input are not in its archive. Both classes own no file, clock or thread.
 namespace mixcast {
 
+// The births between which a server read timestamps that never stepped back, and so each of them only once.
+struct Reading {
+  Duration from;
+  Duration to;
+};
+
 // The frames that have reached the archive lately, be they own segments or copies.
 class StoredFrames {
  public:
@@ -20,8 +26,9 @@ class StoredFrames {
   void sort();
   void forget();
 
-  // The same picture and sound, at the same timestamp or about the same time.
-  [[nodiscard]] bool has(const VideoFrame& frame, Duration born) const;
+  // The same picture and sound, at about the same time, or at the same timestamp during that reading. At any
+  // other time it is the same video shown again.
+  [[nodiscard]] bool has(const VideoFrame& frame, Duration offset, Reading reading) const;
   // Whether the recording has no break around that time.
   [[nodiscard]] bool covers(Duration born) const;
 
@@ -43,7 +50,8 @@ class Backlog {
   static constexpr std::int64_t kContext = 32;
 
   // `alone`: there are no partners, and so no second encoder.
-  explicit Backlog(bool alone) : alone_(alone) {}
+  // `is_source`: all that is stored from now on comes from this input, however that is dated.
+  explicit Backlog(bool alone, bool is_source = false) : alone_(alone), is_source_(is_source) {}
 
   // Returns the count of frames so far.
   std::int64_t add(ByteView media, Duration born, bool keyframe);
@@ -60,9 +68,13 @@ class Backlog {
   struct Missing {
     std::int64_t count = 0;
     VideoFrame frame;
+    std::size_t reading = 0;
   };
 
   bool alone_;
+  bool is_source_;
+  std::vector<Reading> readings_;
+  std::int64_t last_dts_ = 0;
   FrameIndex index_;  // Of the last frame, which may still grow.
   std::int64_t frames_ = 0;
   std::int64_t last_found_ = 0;

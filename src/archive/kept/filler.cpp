@@ -66,17 +66,31 @@ class Filler {
   void find_clock_error() {
     const std::span<const Part> run = next_run();
     if (run.empty()) return;
-    for (const VideoFrame* edge : {run.back().frame, run.front().frame}) {
-      std::optional<Duration> least;
-      for (const Part& part : parts_) {
-        if (!edge || !part.frame || ticks_between(part.frame->dts, edge->dts) != 0 ||
-            part.frame->opening != edge->opening)
-          continue;
-        const Duration error = part.frame->born - edge->born;
-        if (!least || std::chrono::abs(error) < std::chrono::abs(*least)) least = error;
-      }
-      if (least) return void(clock_error_ = *least);
+    auto error = lateness_of(run.back());
+    if (!error) error = lateness_of(run.front());
+    if (!error) return;
+    // An origin that has numbers dates what it keeps like what it publishes. So if later frames are as far
+    // apart, the run is another showing of the same video.
+    const EventTime numbered = time_of(run.front().clip.segment, 0) + 1s;
+    const auto later = std::ranges::find_if(run, [&](const Part& part) { return part.clip.born > numbered; });
+    const auto is_as_far = [&](const Part& part) {
+      const auto its = lateness_of(part);
+      return its && std::chrono::abs(*its - *error) < 1s;
+    };
+    if (later == run.end() || !(is_as_far(*later) || is_as_far(run.back()))) clock_error_ = *error;
+  }
+
+  // How much later the kept input has that frame, where it has it most nearly then.
+  [[nodiscard]] std::optional<Duration> lateness_of(const Part& published) const {
+    std::optional<Duration> least;
+    for (const VideoFrame* frame = published.frame; const Part& part : parts_) {
+      if (!frame || !part.frame || ticks_between(part.frame->dts, frame->dts) != 0 ||
+          part.frame->opening != frame->opening)
+        continue;
+      const Duration error = part.frame->born - frame->born;
+      if (!least || std::chrono::abs(error) < std::chrono::abs(*least)) least = error;
     }
+    return least;
   }
 
   // A lone origin's input goes before the next run, or where that reaches it if that is its own beginning.

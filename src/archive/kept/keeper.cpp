@@ -26,7 +26,7 @@ Keeper::Keeper(Config config, Disk& disk)
       disk_(disk),
       salt_(Salt{Reader{fresh_seed()}.u64()}),
       past_{.first = std::numeric_limits<SegmentId>::max()},
-      live_{Backlog{config_.alone}},
+      live_{Backlog{config_.alone, config_.alone}},
       next_cut_(1) {
   const auto losses = read_kept(config_.data, std::bind_front(&Keeper::adopt, this));
   if (!losses) warn(losses.error());
@@ -62,17 +62,18 @@ void Keeper::add_cut(const Cut& cut) {
 }
 
 void Keeper::add_stored(const Segment& segment) {
-  stored_.add(segment);
+  (config_.alone && segment.id <= last_stored_earlier_ ? stored_earlier_ : stored_).add(segment);
   config_.stored.number = std::max(config_.stored.number, segment.id);
   config_.stored.time = std::max(config_.stored.time.value_or(segment.born), segment.born);
 }
 
 Result<> Keeper::sweep(Instant due) {
   const Duration settled = due.time_since_epoch() - 2 * kMostSkew;
-  stored_.sort();
-  for (Stretch& stretch : found_) stretch.backlog.strike_off(stored_, 0s, Duration::max());
+  for (StoredFrames* frames : {&stored_, &stored_earlier_}) frames->sort();
+  for (Stretch& stretch : found_)
+    stretch.backlog.strike_off(config_.alone ? stored_earlier_ : stored_, 0s, Duration::max());
   live_.backlog.strike_off(stored_, offset_, settled);
-  stored_.forget();
+  for (StoredFrames* frames : {&stored_, &stored_earlier_}) frames->forget();
   remove_needless();
   return write_due(due.time_since_epoch());
 }

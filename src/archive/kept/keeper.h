@@ -90,6 +90,9 @@ class Keeper {
   Salt salt_;
   Duration offset_{};
   StoredFrames stored_;
+  // Without partners, only these can hold what earlier processes have kept, and only the others our input.
+  StoredFrames stored_earlier_;
+  SegmentId last_stored_earlier_ = config_.stored.number;
   std::deque<Stretch> found_;
   std::set<Path> damaged_;  // Nobody can tell whether all of such a file has been published.
   Past past_;

@@ -1,0 +1,97 @@
+// The same video is shown twice, as at a rehearsal and then the show. One of the two is only kept.
+
+#include "tests/recording/kept.h"
+
+namespace mixcast::testing {
+namespace {
+
+class Rerun : public Kept, public ::testing::WithParamInterface<bool> {
+ protected:
+  void store_all(Duration lag) { store(show.cuts(0, show.stream.size(), lag)); }
+
+  bool alone = GetParam();
+};
+
+TEST_P(Rerun, AnEarlierEventKeepsItsMiddle) {
+  start(alone);
+  store(0, 100);
+  read(show, 125, 200);
+  sweep();
+  start(alone);
+  store(225, 600);
+  end_at(600);
+  start(alone);
+  store_all(1min);
+  sweep();
+  EXPECT_TRUE(
+      exports(join({show.frames(0, 100), show.frames(125, 200), show.frames(225, 600)}), {.event = "1"}));
+}
+
+// They come from a partner, or are read again for the sake of what an earlier process has kept.
+TEST_P(Rerun, SegmentsOfTheRehearsalDoNotPassForTheShow) {
+  start(alone);
+  store_all(-1min);
+  start(alone);
+  ASSERT_TRUE(
+      read_archive(folder, [&](const Segment& segment) { return keeper->add_stored(segment), Result<>{}; }));
+  read(show, 0, 200);
+  sweep();
+  EXPECT_TRUE(exports(join({show.stream, show.frames(0, 200)})));
+}
+
+TEST_P(Rerun, ASecondShowingIsKeptThoughThisServerHasPublishedTheFirst) {
+  start(alone);
+  read(show, 0, 600);
+  store_all(0s);
+  sweep();
+  read(show, 0, 200, 30s);
+  sweep();
+  EXPECT_TRUE(exports(join({show.stream, show.frames(0, 200)})));
+}
+
+INSTANTIATE_TEST_SUITE_P(AloneOrNot, Rerun, ::testing::Bool());
+
+TEST_F(Kept, ARehearsalStaysThoughTheSameServerPublishesTheShow) {
+  start(false);
+  read(show, 0, 200, -1min);
+  sweep();
+  read(show, 0, 600);
+  store(0, 600);
+  sweep();
+  EXPECT_TRUE(exports(join({show.frames(0, 200), show.stream})));
+}
+
+// The second origin's input may begin just before it has its numbers.
+TEST_F(Kept, WhatALoneOriginKeptIsNotTakenForALaterRunUnderAWrongClock) {
+  for (const auto& [from, to] : {std::pair{0, 200}, {0, 600}, {400, 600}}) {
+    std::filesystem::remove_all(folder);
+    std::filesystem::create_directory(folder);
+    start(true);
+    read(show, from, to, -24h);
+    sweep();
+    const std::vector<Cut> cuts = show.cuts(0, show.stream.size(), -500ms);
+    ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(cuts, 0)));
+    EXPECT_TRUE(exports(join({show.frames(from, to), show.stream}))) << from << ' ' << to;
+  }
+}
+
+// It was killed while it published a backlog, of which the first 10 s were read before a tracker answered.
+TEST_F(Kept, ABacklogUnderAWrongClockIsNotTakenForAnEarlierShowing) {
+  start(true);
+  read(show, 0, 250, -10s - 24h);
+  sweep();
+  ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(show.cuts(0, show.starts[200], -10s), 0)));
+  EXPECT_TRUE(exports(show.frames(0, 250)));
+}
+
+TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {
+  start(false);
+  read(show, 0, 100);
+  read(show, 100, 600, 20s);
+  store(0, 600);
+  sweep();
+  EXPECT_THAT(files(), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace mixcast::testing
