@@ -151,7 +151,8 @@ TEST_F(Assembling, AMadeUpNumberGoesWhenTheStreamOvertakesItsBirth) {
 
   EXPECT_TRUE(completes(kOther, kClaimed, header(11, 1200)));
   EXPECT_EQ(store_.from(0).size(), 1U);
-  EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter));
+  EXPECT_EQ(push(kPolluter, kClaimed, header(501, 1300)).segment, nullptr);
+  EXPECT_NE(push(kHonest, kClaimed, header(12, 1300)).segment, nullptr);
 }
 
 TEST_F(Assembling, TwoTermsAtOnceAreNoPoison) {
