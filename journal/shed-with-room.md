@@ -17,7 +17,7 @@ the rival's numbers lay thousands above the first origin's, with the same births
 for a day, up to 18 of 19 each. Whoever had too few neighbors left saw its lanes sold out, and was shed.
 
 Each run counts its segments from the clock's milliseconds, so two runs stay as far apart as they began. Now only numbers within
-1,000 of each other convict. Others still raise the alarm, and are dropped. Origins that begin within a second of each other are not covered.
+1,000 of each other convict. Others still raise the alarm, and are dropped. Origins that begin within a second of each other were [covered later](bugs/twin-origins-ban-viewers.md).
 
 **Not chosen.** Pardoning everybody at each new run misses the case in which the *first* origin goes. A shorter ban still bans honest hosts.
 

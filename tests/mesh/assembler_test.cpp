@@ -192,6 +192,49 @@ TEST_F(Assembling, NobodyIsConvictedForPassingOnARivalOriginsRun) {
   EXPECT_THAT(assembler_.take_convicted(), IsEmpty());
 }
 
+// Its numbers are 20 ahead of the first origin's, and its frames have another size.
+TEST_F(Assembling, NorForOneThatBeganWithinASecond) {
+  const auto first = [](SegmentId id) { return header(id, 1000 + 33 * id); };
+  const auto second = [&](SegmentId id) {
+    wire::SegmentHeader made = first(id - 20);
+    made.id = id;
+    made.size = 2900;
+    return made;
+  };
+  push(PeerId{11}, kClaimed, second(25));  // Its birth is overtaken.
+  push(PeerId{12}, kClaimed, second(30));  // Its number is proven for another.
+  EXPECT_TRUE(completes(kOther, kSealed, first(30)));
+  push(PeerId{13}, kClaimed, second(30));  // It was already.
+  push(PeerId{14}, kClaimed, second(31));  // It is born too early.
+  push(PeerId{15}, kClaimed, second(55));
+  EXPECT_TRUE(completes(kOther, kSealed, first(40)));
+
+  EXPECT_THAT(assembler_.take_convicted(), IsEmpty());
+}
+
+TEST_F(Assembling, WhoeverContradictsASignedHeaderMustShowSealsForFiveSeconds) {
+  EXPECT_TRUE(completes(kOther, kClaimed, header(10, 1200)));
+  push(kHonest, kClaimed, header(30, 1000));
+
+  assembler_.tick(now_ + 4900ms);
+  EXPECT_EQ(push(kHonest, kClaimed, header(11, 1233)).segment, nullptr);
+  EXPECT_TRUE(completes(kHonest, kSealed, header(11, 1233)));
+  assembler_.tick(now_ + 5s);
+  EXPECT_TRUE(completes(kHonest, kClaimed, header(12, 1266)));
+}
+
+TEST_F(Assembling, ATrueRowUnderAFalseHeaderConvictsBeforeTheTruthIsKnownAndAfter) {
+  Bytes row(shape_of(header(10)).row_bytes());
+  body(header(10)).source().mix(random_, row);
+  const wire::Coded forged{.header = header(10, 1400), .lane = 0, .verified = true, .row = row};
+
+  assembler_.take(now_, forged, {.born = now_, .sender = kPolluter});
+  EXPECT_TRUE(completes(kHonest, kSealed, header(10)));
+  assembler_.take(now_, forged, {.born = now_, .sender = kOther});
+
+  EXPECT_THAT(assembler_.take_convicted(), ElementsAre(kPolluter, kOther));
+}
+
 TEST_F(Assembling, MadeUpNumbersLeaveRoomForTrueOnes) {
   for (SegmentId id = 100; id < 2000; ++id) push(kPolluter, kClaimed, header(id));
 

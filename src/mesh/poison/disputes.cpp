@@ -6,6 +6,9 @@ namespace {
 constexpr std::size_t kMaxDisputes = 64;
 constexpr std::size_t kMaxClaims = 2 * coding::kMaxBlocks;
 constexpr std::size_t kMaxSuspects = 8;
+constexpr std::size_t kMaxDoubts = 64;
+// Long enough for a forger's lanes to go to others. An honest host's sealed rows count all the while.
+constexpr Duration kDoubt = 5s;
 
 }  // namespace
 
@@ -25,21 +28,24 @@ void Disputes::file(SegmentId segment, std::vector<HeldSegment::Claim> claims, b
   }
 }
 
+void Disputes::doubt(Instant now, PeerId peer) {
+  if (std::ranges::count(doubts_, peer, &Doubt::peer) > 0) return;
+  if (doubts_.size() == kMaxDoubts) doubts_.erase(doubts_.begin());
+  doubts_.push_back({peer, now + kDoubt});
+}
+
 bool Disputes::suspects(SegmentId segment, PeerId peer) const {
+  if (std::ranges::count(doubts_, peer, &Doubt::peer) > 0) return true;
   const auto dispute = std::ranges::find(disputes_, segment, &Dispute::segment);
   return dispute != disputes_.end() && std::ranges::count(dispute->suspects, peer) > 0;
 }
 
-std::vector<PeerId> Disputes::settle(const HeldSegment& truth) {
-  std::vector<PeerId> liars;
-  const auto dispute = std::ranges::find(disputes_, truth.header().id, &Dispute::segment);
-  if (dispute == disputes_.end()) return liars;
-  for (const HeldSegment::Claim& claim : dispute->claims) {
-    if (claim.header != truth.header() || !truth.body()->source().explains(claim.row))
-      liars.push_back(claim.sender);
-  }
+std::vector<HeldSegment::Claim> Disputes::close(SegmentId segment) {
+  const auto dispute = std::ranges::find(disputes_, segment, &Dispute::segment);
+  if (dispute == disputes_.end()) return {};
+  std::vector<HeldSegment::Claim> claims = std::move(dispute->claims);
   disputes_.erase(dispute);
-  return liars;
+  return claims;
 }
 
 void Disputes::note_truthful(PeerId peer) {
@@ -48,7 +54,8 @@ void Disputes::note_truthful(PeerId peer) {
   truthful_.push_back(peer);
 }
 
-void Disputes::drop_all_but(const Store& store) {
+void Disputes::expire(Instant now, const Store& store) {
+  std::erase_if(doubts_, [&](const Doubt& each) { return each.until <= now; });
   std::erase_if(disputes_, [&](const Dispute& dispute) { return store.find(dispute.segment) == nullptr; });
 }
 
