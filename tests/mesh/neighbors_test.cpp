@@ -7,7 +7,6 @@
 #include "mesh/neighbors/loss_detector.h"
 #include "mesh/neighbors/receive_clock.h"
 #include "mesh/neighbors/seats.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast {
 namespace {
@@ -134,7 +133,7 @@ TEST(Seats, LesserUsesLeaveSeatsForGreater) {
 
 TEST(Seats, PacketsThatNobodyOrderedTakeNone) {
   Seats seats{kViewerSeats, 64};
-  seats.extend({0}, kStart + 1s);
+  seats.extend(kStart, {0}, kStart + 1s);
   EXPECT_FALSE(seats.held_by(kStart, {0}));
 }
 
@@ -166,11 +165,11 @@ TEST(Seats, LatePacketsOfFormerNeighborsMakeNoMoreThanTwenty) {
   Seats seats{kViewerSeats, 64};
   take_all(seats, kStart, SeatUse::kBrokenLane);
   ASSERT_EQ(take_all(seats, kStart + 2s, SeatUse::kBrokenLane, kViewerSeats), kViewerSeats);
-  for (const std::uint16_t former : {0, 1}) seats.extend({former}, kStart + 3s);
+  for (const std::uint16_t former : {0, 1}) seats.extend(kStart + 2s, {former}, kStart + 3s);
 
   int held = 0;
   for (std::uint16_t link = 0; link < 64; ++link) held += seats.held_by(kStart + 2s, {link});
-  known_issue([&] { EXPECT_LE(held, 20); });
+  EXPECT_LE(held, 20);
 }
 
 }  // namespace

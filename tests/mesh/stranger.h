@@ -29,11 +29,20 @@ class Stranger {
     const Transmit sent = theirs_.finish(now, *theirs_.all().at(0), buffer_, empty);
     if (!lost) deliver(now, sent, there_, ours_);
   }
+  // Whether `ours` takes the packet.
+  bool send_coded(Instant now) {
+    const std::array<std::uint8_t, 100> row{};
+    Writer out = Neighborhood::begin(now, buffer_);
+    wire::write(out, wire::Coded{.header = {.id = 1, .size = 10}, .row = row});
+    return deliver(now, theirs_.finish(now, *theirs_.all().at(0), buffer_, out), there_, ours_);
+  }
 
  private:
-  void deliver(Instant now, const Transmit& sent, const Address& from, Neighborhood& to) {
+  // Whether it held a message that counts.
+  bool deliver(Instant now, const Transmit& sent, const Address& from, Neighborhood& to) {
     wire::Packet packet;
-    std::ignore = to.receive(now, {from, ByteSpan{buffer_}.first(sent.size), now}, packet);
+    return to.receive(now, {from, ByteSpan{buffer_}.first(sent.size), now}, packet) != nullptr &&
+           !packet.messages.empty();
   }
 
   Neighborhood& ours_;

@@ -8,13 +8,15 @@ namespace {
 
 constexpr Instant kLapsed = kLongAgo + 1s;
 
+std::ptrdiff_t taken(Instant now, const std::vector<Instant>& seats) {
+  return std::ranges::count_if(seats, [&](Instant until) { return now < until; });
+}
+
 }  // namespace
 
 bool Seats::available(Instant now, NeighborId neighbor, SeatUse use) const {
   if (held_by(now, neighbor) || seats_ > std::ssize(until_)) return true;
-  const auto taken = [&](Instant until) { return now < until; };
-  return seats_ - std::ranges::count_if(until_, taken) - std::ranges::count_if(vacated_, taken) >
-         static_cast<int>(use);
+  return seats_ - taken(now, until_) - taken(now, vacated_) - taken(now, lapsed_) > static_cast<int>(use);
 }
 
 bool Seats::take(Instant now, NeighborId neighbor, SeatUse use, Duration span) {
@@ -23,8 +25,11 @@ bool Seats::take(Instant now, NeighborId neighbor, SeatUse use, Duration span) {
   return true;
 }
 
-void Seats::extend(NeighborId neighbor, Instant until) {
-  if (until_[neighbor.link] != kLongAgo) until_[neighbor.link] = std::max(until_[neighbor.link], until);
+void Seats::extend(Instant now, NeighborId neighbor, Instant until) {
+  Instant& seat = until_[neighbor.link];
+  if (seat == kLongAgo || until <= seat) return;
+  const bool returns = seat <= now && now < until && seats_ <= std::ssize(until_);
+  if (!returns || taken(now, until_) + taken(now, vacated_) <= seats_) seat = until;
 }
 
 void Seats::vacate(Instant now, NeighborId neighbor) {
@@ -37,13 +42,15 @@ void Seats::note_outage(Instant since, Instant now) {
   const auto delayed = [&](Instant until) {
     return until > since ? std::max(until, std::min(until + (now - since), now + kSeatCooling)) : until;
   };
-  std::erase_if(vacated_, [&](Instant until) { return until <= since; });
-  for (Instant& until : vacated_) until = delayed(until);
+  for (std::vector<Instant>* seats : {&vacated_, &lapsed_}) {
+    std::erase_if(*seats, [&](Instant until) { return until <= since; });
+    for (Instant& until : *seats) until = delayed(until);
+  }
   for (Instant& until : until_) {
     if (until > now) {
       until = delayed(until);
     } else if (until > since) {
-      vacated_.push_back(delayed(std::exchange(until, kLapsed)));
+      lapsed_.push_back(delayed(std::exchange(until, kLapsed)));
     }
   }
 }

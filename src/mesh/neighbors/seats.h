@@ -21,8 +21,8 @@ enum class SeatUse {
 };
 
 // Bounds the number of hosts that a viewer exchanges coded packets with in any second. Nothing is ordered
-// from, granted to or pushed to a neighbor without a seat, and a seat outlasts every packet that may still be
-// on its way.
+// or taken from, granted or pushed to a neighbor without a seat, and a seat outlasts every packet that may
+// still be on its way.
 class Seats {
  public:
   // With more seats than links, as at a server, there is always one free.
@@ -36,9 +36,9 @@ class Seats {
   // The only way to get one.
   [[nodiscard]] bool take(Instant now, NeighborId neighbor, SeatUse use, Duration span);
   // For a neighbor whose packets have come, or may come. It does nothing for one that has never had a seat.
-  // One whose seat has lapsed gets it back even if none is free, since its packets count whatever we do.
+  // One whose seat has lapsed gets it back, or else the one spare, unless that is taken too.
   // That takes a path that holds packets back for longer than tuning::kLongestHiccup, or a hostile host.
-  void extend(NeighborId neighbor, Instant until);
+  void extend(Instant now, NeighborId neighbor, Instant until);
   // The link is gone. Its seat stays taken for as long as it would have.
   void vacate(Instant now, NeighborId neighbor);
   // Our own link carried nothing from `since` until now, so its buffers are about to drain.
@@ -48,6 +48,7 @@ class Seats {
   int seats_;
   std::vector<Instant> until_;  // By link.
   std::vector<Instant> vacated_;
+  std::vector<Instant> lapsed_;  // In an outage.
 };
 
 }  // namespace mixcast
