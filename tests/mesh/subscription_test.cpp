@@ -55,6 +55,14 @@ TEST_F(Vouching, GivesANewRootNoCreditForTheOldOnesPackets) {
   EXPECT_EQ(lane_.root(now_), 8);
 }
 
+TEST_F(Vouching, ASupplierWithOurOwnTagIsNoLoop) {
+  const std::uint16_t ours = path_tag(neighbors_.self());
+  lane_.handle_grant(now_, supplier_, {0, 1, wire::Standing::kGranted, {ours}}, neighbors_);
+  EXPECT_TRUE(lane_.current());
+  lane_.handle_grant(now_, supplier_, {0, 1, wire::Standing::kGranted, {ours, 99}}, neighbors_);
+  EXPECT_FALSE(lane_.current());
+}
+
 TEST_F(Vouching, OnlyTheOriginIsBelievedToBeTheOrigin) {
   const wire::Grant claim{0, 1, wire::Standing::kGranted, {}};
   lane_.handle_grant(now_, supplier_, believed_grant(claim, supplier_.peer, PeerId{5}), neighbors_);

@@ -71,6 +71,21 @@ TEST_F(OriginSupplier, RootsOnTheirWayOutLeaveAFifthOfTheUplinkFree) {
   EXPECT_LE(supplier_.booked(), supplier_.lanes() * 0.8 + 1);
 }
 
+// The last tag is the supplier's own. One viewer in 65,536 shares it.
+TEST_F(OriginSupplier, OffersALaneToAHostWithItsOwnTagButNotToOneUpstream) {
+  const Neighbor& other = meet_stranger(now_, neighbors_);
+  const std::uint16_t tag = path_tag(other.peer);
+  const auto offered = [&](const wire::Path& path) {
+    supplier_.set_feed(0, {.age = 0ms, .path = path});
+    wire::Status status;
+    supplier_.describe(now_, other, status);
+    return status.offer.lanes[0].age.has_value();
+  };
+
+  EXPECT_TRUE(offered({tag}));
+  EXPECT_FALSE(offered({tag, 1}));
+}
+
 TEST(OriginPolicy, ARootsQueueDoesNotCountAsDistance) {
   const Neighborhood neighbors{lab::stand_in_crypto(), {.max_links = 8}, INT_MAX, {}};
   const OriginPolicy policy{neighbors};
