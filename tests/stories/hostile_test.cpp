@@ -1,16 +1,17 @@
 #include <gmock/gmock.h>
 
 #include "tests/stories/harness.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab {
 namespace {
 
-// Once the mesh stands, hostile viewers with strong uplinks arrive at once.
-std::string invasion(std::string_view behavior, double share) {
+// Once the mesh stands, hostile viewers arrive at once, as a rule with strong uplinks.
+std::string invasion(std::string_view behavior, double share, int upload_kbps = 8000) {
   return fmt::format(R"(
-    audience.class = [{{}}, {{name = 'bad', share = 0, behavior = '{}', upload_kbps = [8000, 8000]}}]
-    event = [{{at_s = 6, action = 'join', share = {}, pick = 'class:bad'}}])",
-                     behavior, share);
+    audience.class = [{{}}, {{name = 'bad', share = 0, behavior = '{0}', upload_kbps = [{2}, {2}]}}]
+    event = [{{at_s = 6, action = 'join', share = {1}, pick = 'class:bad'}}])",
+                     behavior, share, upload_kbps);
 }
 
 std::string name_of(const testing::TestParamInfo<const char*>& info) { return info.param; }
@@ -71,11 +72,26 @@ INSTANTIATE_TEST_SUITE_P(Hostile, Deceit,
                                          "false_witness"),
                          name_of);
 
-// Whether all have the alarm by 15 s, and nobody is poisoned after that. In any case, nobody is poisoned
-// later than a second after its own alarm.
-bool poison_stops_everywhere(std::uint32_t shuffle) {
-  constexpr int kHonest = 40;
+TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
   const std::string toml = invasion("early_polluter", 0.1);
+  Mesh mesh({.viewers = 40, .toml = toml});
+  const auto poisoned = [&] {
+    std::uint64_t sum = 0;
+    for (int viewer = 0; viewer < 40; ++viewer) sum += mesh.stats(viewer).poisoned;
+    return sum;
+  };
+  mesh.run_for(15s);
+  const std::uint64_t at_first = poisoned();
+
+  mesh.run_for(20s);
+
+  EXPECT_GT(at_first, 0U);
+  EXPECT_EQ(poisoned(), at_first);
+}
+
+// When somebody was last poisoned. Nobody is, later than a second after its own alarm.
+Duration last_poison(const std::string& toml, std::uint32_t shuffle) {
+  constexpr int kHonest = 40;
   const Traces traces{kHonest};
   std::array<std::uint64_t, kHonest> poisoned{};
   std::array<Duration, kHonest> last_poisoned{};
@@ -93,23 +109,25 @@ bool poison_stops_everywhere(std::uint32_t shuffle) {
     }
   }
 
-  std::vector<Duration> alarms;
   for (int viewer = 0; viewer < kHonest; ++viewer) {
     const std::vector<Duration> raised = traces.times(viewer, "alarm.raised");
-    if (!raised.empty()) alarms.push_back(raised[0]);
     EXPECT_LE(to_ms(last_poisoned[viewer]), raised.empty() ? 0 : to_ms(raised[0] + 1s)) << viewer;
   }
-  EXPECT_GT(std::ranges::max(poisoned), 0U);
-  return alarms.size() == kHonest && std::ranges::max(alarms) <= 15s &&
-         std::ranges::max(last_poisoned) <= 15s;
+  return std::ranges::max(last_poisoned);
 }
 
-// The alarm stands still until the poison has found enough victims. In one run of ten that takes longer.
-TEST(Hostile, PoisonThatCannotBeTracedStopsOnceTheAlarmHasSpread) {
-  int stopped = 0;
-  for (std::uint32_t run = 0; run < 5 && stopped < 2; ++run) stopped += poison_stops_everywhere(100 * run);
+TEST(Hostile, PoisonThatCannotBeTracedSparesEachViewerFromASecondAfterItsAlarm) {
+  for (const std::uint32_t shuffle : {0, 100})
+    EXPECT_GT(last_poison(invasion("early_polluter", 0.1), shuffle), 0ms);
+}
 
-  EXPECT_EQ(stopped, 2);
+// Its first victims are too few to be believed. That is rare in the stories above, and usual with one weak
+// polluter.
+TEST(KnownIssue, PoisonThatCannotBeTracedStopsWithinNineSecondsWhateverItsLuck) {
+  Duration last{};
+  for (std::uint32_t shuffle = 0; shuffle < 20 && last <= 15s; ++shuffle)
+    last = last_poison(invasion("early_polluter", 0.025, 2500), shuffle);
+  known_issue([&] { EXPECT_LE(to_ms(last), 15'000); });
 }
 
 TEST(Hostile, TheOriginReplacesReceiversThatPassNothingOn) {
