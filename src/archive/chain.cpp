@@ -36,6 +36,25 @@ void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std
   }
 }
 
+// One with leave may also have published from where the stream stops until the event was ended.
+void add_tail_of(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
+  const auto end = notes.ends.lower_bound(open.number);
+  if (end == notes.ends.end() || !notes.find(NoteKind::kLeave, open.term)) return;
+  const std::size_t at = clip_after(list.clips, *end);
+  if (at == 0) return;
+  EventTime reached = list.clips[at - 1].born;
+  const std::set<EventTime> times = notes.times_of_ends();
+  const auto ended = times.lower_bound(reached - kMostSkew);
+  if (ended == times.end()) return;
+  for (const Fill& fill : list.fills) {
+    if (fill.before_clip == at && fill.clip.born <= reached + kDatingDoubt)
+      reached = std::max(reached, fill.clip.born);
+  }
+  const auto over = notes.find(NoteKind::kOver, open.term);
+  if (reached + kDatingDoubt < std::min(*ended, over ? EventTime{*over * 1ms} : EventTime::max()))
+    holes.push_back({at, *end, open.term});
+}
+
 }  // namespace
 
 void Chain::add(const Segment& segment) {
@@ -73,6 +92,15 @@ void Chain::follow(Doubt& doubt, const Segment& segment) const {
   if (!goes_on || doubt.broken || segment.born > doubt.lacking.born + kMostSkew) doubt.frames.reset();
 }
 
+Numbers Chain::excused(const Numbers& pruned) const {
+  Numbers excused = pruned;
+  for (const auto& each : pruned) {
+    if (intersects(held_, each))
+      excused -= from_to(std::max(first(*held_.lower_bound(each)), first(each)), last(each));
+  }
+  return excused;
+}
+
 std::set<SegmentId> Chain::missing(const Notes& notes) const {
   std::set<SegmentId> named = notes.owed();
   for (const Link& link : std::span{links_}.subspan(begins_archive() ? 1 : 0)) named.insert(link.previous);
@@ -97,7 +125,9 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
     add(std::ranges::find_if(list.clips, is_beyond) - list.clips.begin(), doubt.lacking.number);
   }
   for (const Note& note : notes.of_terms) {
-    if (note.kind == NoteKind::kOpen && !is_closed(note, notes)) add_gaps_in(note, list, notes, holes);
+    if (note.kind != NoteKind::kOpen || is_closed(note, notes)) continue;
+    add_gaps_in(note, list, notes, holes);
+    add_tail_of(note, list, notes, holes);
   }
   return holes;
 }

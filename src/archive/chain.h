@@ -15,6 +15,9 @@ class Chain {
   // Every stored segment, in the order of their numbers.
   void add(const Segment& segment);
 
+  // Those of the pruned numbers that may be missing. Where some are here all the same, as in a backup that
+  // is added to now and then, the recording begins with them, and what follows them is owed.
+  [[nodiscard]] Numbers excused(const Numbers& pruned) const;
   // The highest number of each stretch that is known to be missing, even if another version has its moments.
   [[nodiscard]] std::set<SegmentId> missing(const Notes& notes) const;
   // All that an export lacks: the list's own holes, and those at its beginning, its end, or where only a

@@ -7,8 +7,8 @@
 namespace mixcast {
 namespace {
 
-constexpr std::array kExtensions{".end",   ".stop", ".reached", ".break", ".floor",
-                                 ".began", ".open", ".closed",  ".over",  ".time"};
+constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
+                                 ".open", ".closed", ".over",    ".time",  ".leave"};
 
 Path path_of(const Path& folder, const Note& note) {
   const SegmentId second = note.kind == NoteKind::kFloor ? note.from : note.term;

@@ -3,6 +3,7 @@
 namespace mixcast {
 namespace {
 
+constexpr std::size_t kMostNamed = 3;
 constexpr const char* kRemoved = "kept input was removed during the export, which may succeed next time";
 
 bool ended_between(const Borders& borders, EventTime from, EventTime to) {
@@ -63,10 +64,12 @@ void Fills::drop_pruned(EditList& list, const Borders& borders) {
 }
 
 void Fills::choose(const EditList& list, const ClipRange& range, const Borders& borders) {
+  std::size_t lost = 0;
   for (const KeptLoss& loss : losses_) {
-    if (may_touch(loss.held, list.clips, range, borders))
+    if (may_touch(loss.held, list.clips, range, borders) && ++lost <= kMostNamed)
       troubles_.insert("of the kept input, " + loss.words);
   }
+  if (lost > kMostNamed) troubles_.insert(fmt::format("{} files of kept input are lost in all", lost));
   const std::size_t clips = range.end.clip - range.begin.clip;
   if (range.is_open_ended && clips > 0 && range.end.clip == list.clips.size()) live_edge_ = clips;
   for (Fill fill : std::span{list.fills}.first(range.end.fill).subspan(range.begin.fill)) {

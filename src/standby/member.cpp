@@ -97,16 +97,18 @@ void Member::advance(Instant now, const Health& health) {
 }
 
 // A term that follows an end can have published only in the next event.
-void Member::note_open(Term term) {
+void Member::note_open(Term term, bool fenced) {
   const SegmentId known = highest_published();
   const Shelf& shelf = copier_.shelf();
   const SegmentId after = known + (shelf.notes().ends.contains(known) ? 1 : 0);
   copier_.note_term({NoteKind::kOpen, after, term});
+  if (!fenced) copier_.note_term({NoteKind::kLeave, after, term});
   // That term's winner may have died before it could note the one before.
   const Term earlier = term_of(shelf.stored().number, shelf.stored().born);
   if (earlier != 0 && earlier < term && shelf.inside_event() &&
-      !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier))
-    copier_.note_term({NoteKind::kOpen, after, earlier});
+      !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
+    for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});
+  }
 }
 
 void Member::note_terms(std::optional<EventTime> clock) {

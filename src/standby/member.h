@@ -55,7 +55,7 @@ class Member {
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   void note_break() { completeness_.note_hole(); }
   // For a term that we have replaced, and whose holder has not said where it stopped.
-  void note_open(Term term);
+  void note_open(Term term, bool fenced);
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }

@@ -346,6 +346,23 @@ TEST_F(Proof, AGapIsAHoleWhileATermIsOpen) {
   EXPECT_THAT(holes(), ::testing::IsEmpty());
 }
 
+TEST_F(Proof, ATermWithLeaveMayHavePublishedFromWhereTheStreamStopsUntilTheEnd) {
+  for (const Duration idle : {100ms, 20'000ms}) {
+    fs::remove_all(data);
+    store(run(0, 50, 0));
+    store(run(50, 100, number(49)));
+    end_at(number(99));
+    const EventTime ended = kShowBegins + 100 * kFrameTime + idle;
+    ASSERT_TRUE(write_note(data, NoteKind::kTime, ended.time_since_epoch() / 1ms));
+    ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));
+    EXPECT_THAT(holes(), IsEmpty());
+    ASSERT_TRUE(write_note(data, NoteKind::kLeave, number(49), 3));
+    for (const std::string event : {"", "1", "last"}) EXPECT_EQ(holes({.event = event}).empty(), idle < 1s);
+    ASSERT_TRUE(write_note(data, NoteKind::kClosed, number(49), 3));
+    EXPECT_THAT(holes(), IsEmpty());
+  }
+}
+
 TEST_F(Proof, AnOpenTermIsADoubtOnlyInItsOwnEvent) {
   record_two_events();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));

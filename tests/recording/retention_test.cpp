@@ -107,6 +107,33 @@ TEST_F(Aging, WhatWasLostGoesWithWhatFollowsIt) {
   EXPECT_THAT(open().holes(), IsEmpty());
 }
 
+TEST_F(Aging, AFloorExcusesNoHoleBehindWhatIsPutBack) {
+  const Path first = store(0, 0, 1, 0);
+  fs::copy(first, scratch / "backup");
+  store(50, 0, 1, last);
+  store(200, 0, 1, end());
+  store(250, 0, 1, last);
+  end();
+  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_THAT(open().holes(), IsEmpty());
+  fs::copy(scratch / "backup", first);
+  for (const std::string event : {"", "1"}) EXPECT_FALSE(open({.event = event}).holes().empty()) << event;
+  EXPECT_FALSE(list_segments(data, [](const Segment&) { return Result<>{}; })->empty());
+}
+
+TEST_F(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
+  const Segment tenth = read_chunk(store(0, 0, 1, 0))->segments.at(10);
+  store(50, 0, 1, last);
+  {
+    Archive copies = Archive::open_copies(data, disk).value();
+    copies.end_chunk();
+    ASSERT_TRUE(copies.commit({&tenth, 1}));
+  }
+  ASSERT_TRUE(give_way());
+  EXPECT_EQ(open().clips().size(), 50);
+  EXPECT_THAT(open().holes(), IsEmpty());
+}
+
 TEST_F(Aging, AStartPrunesWithoutWaitingForAWrite) {
   store(0, 0, 1, 0);
   const Path newest = store(50, 0, 1, last);

@@ -50,6 +50,17 @@ TEST(Terms, WhatALoneOriginPublishedWhileEtcdWasDownIsMissedWhenItsDiskIsEmptyOr
   }
 }
 
+TEST(Terms, ASuccessorNotesWhetherItsPredecessorHadLeave) {
+  for (const bool had_leave : {true, false}) {
+    Show show;
+    had_leave ? void(publish_unseen(show)) : show.open();
+    had_leave ? show.start(kB) : show.kill(kA);
+    show.run_for(10s);
+    ASSERT_TRUE(show.machine(kB).disk.notes.find(NoteKind::kOpen, 1));
+    EXPECT_EQ(show.machine(kB).disk.notes.find(NoteKind::kLeave, 1).has_value(), had_leave);
+  }
+}
+
 TEST(Terms, ADiskThatKnowsOfItsLostTailDoesNotCloseItsTerm) {
   Show show;
   const Disk before = publish_unseen(show);

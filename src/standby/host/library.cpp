@@ -87,7 +87,13 @@ Result<> Library::store(std::span<const Segment> copies) {
     copies_.emplace(std::move(*opened));
     last_copy_ = 0;
   }
-  if (copies.front().id != std::exchange(last_copy_, copies.back().id) + 1) copies_->end_chunk();
+  if (copies.front().id != last_copy_ + 1) {
+    // The shelf learns of a floor only later, and an export would begin with these.
+    const Numbers pruned = read_notes(data_).value_or(Notes{}).pruned;
+    if (contains(pruned, from_to(copies.front().id, copies.back().id))) return {};
+    copies_->end_chunk();
+  }
+  last_copy_ = copies.back().id;
   Result<> committed = copies_->commit(copies);
   committed ? void(std::ranges::for_each(copies, on_copied_)) : copies_.reset();
   return committed;
