@@ -130,7 +130,7 @@ TEST_F(Recovery, AFloorCoversAllOfAChunkThatEnclosesAnother) {
   ASSERT_TRUE(commit(Archive::open_copies(folder, disk).value(), 3, 3));
   ASSERT_TRUE(commit(open(), 6, 6));
   ASSERT_TRUE(prune_archive(folder, 15'000));
-  EXPECT_THAT(ids(), ElementsAre(3, 6));
+  EXPECT_THAT(ids(), ElementsAre(6));
   EXPECT_EQ(read_notes(folder)->floor(), 5);
 }
 
