@@ -11,6 +11,7 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | c45dcfe | 53 | 1 | 0 | two archives that differ. Five stories had been starved of CPU, and held when they were run again |
 | 574c607 | 51 | 2 | 1 | the export of a whole archive fails |
 | 346ec54 | 52 | 2 | 0 | the same |
+| eb6230e | 52 | 2 | 0 | the same |
 
 **Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
 
@@ -22,6 +23,8 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 The run at 574c607 was first judged by a checker into which eight lines had slipped by our mistake. The row is from the same records, judged again without them.
 At c45dcfe the checker's random faults held on 19 of 20 fresh seeds. The other broke a promise about `/healthz`; we suspect that the checker took a restarted standby for the acting origin, but have not shown it.
 
+At eb6230e they held on 21 of 22 fresh seeds, two of those only in a second run, after the first was starved of CPU. The other asked a viewer for frames that were due after it had been stopped.
+
 A second reader found two of the checker's excuses too wide. It excuses all input before the first published segment, and an acting origin's 200 whenever its partner says 503.
 
 ## The reproductions
@@ -32,3 +35,8 @@ Those for the page held when their fixes were made. The sweeps for promise 3 wer
 
 At 346ec54 we ran the 66 for the origin, the standby, security and the admitted bugs: 63 hold. Two show known issues (the gang; seeds 2618 and 4324). In the third, a viewer with a ticket
 plays 70 of 142 segments after the origin and its tracker restart, and the script wants over half. That is the same without its stranger, and at c45dcfe, where the stranger's jump of the clock hid it.
+
+## Promise 2 with slow clocks
+
+120 real viewers at `--delay-ms 5500`, through a restart of the origin and the tracker on lines that hiccup, ten seeds at 56328db: every promise held, and the oldest segment played was 5,828 ms old.
+We had first run those seeds at 88fb9a2 on three busy cores, where 21 to 70% of the video was on time. There four runs broke promise 2, by up to 74 ms, and six broke promise 4.
