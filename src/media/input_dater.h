@@ -34,19 +34,28 @@ class InputDater {
   [[nodiscard]] std::optional<Duration> take_stall() { return std::exchange(stall_, std::nullopt); }
 
  private:
+  struct Pace {
+    double packets = 0;
+    Duration time{};
+  };
   struct Backlog {
     Instant born;  // Of the latest frame.
     std::optional<Duration> least_lag;
-    Duration gaining{};  // For how long it has been seen to gain.
+    std::optional<Duration> least_since_stall;  // A further one.
+    Duration gaining{};                         // For how long it has been seen to gain.
     Duration without_gain{};
-    Duration advance{};  // Of the stream's clock, in that time.
-    Duration setback{};  // The most that it has fallen behind in it.
+    Duration before_stall{};  // The part of that which making up for the stall does not undo.
+    Duration behind{};        // How much it has fallen behind since it last gained,
+    Duration setback{};       // and the most.
+    Pace pace;                // Since then, too.
     bool in_doubt = false;
     std::optional<Duration> source_stall;
 
-    // After a gain, or a further stall.
-    void begin_anew();
-    [[nodiscard]] Duration patience() const;
+    void note_stall();
+    void note_wait(Duration wait);
+    // Whether it has gained, or made up for a stall.
+    bool note_frame(Duration step, Duration lag);
+    [[nodiscard]] Duration patience(const Pace& usual) const;
   };
 
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);
@@ -62,6 +71,7 @@ class InputDater {
   Instant last_frame_read_ = kLongAgo;
   Instant last_video_read_ = kLongAgo;
   Duration usual_gap_ = 500ms;  // Between writes. Some sources write many frames at a time.
+  Pace usual_pace_;
   std::optional<Backlog> backlog_;
   bool retracted_ = false;
   std::optional<Duration> stall_;

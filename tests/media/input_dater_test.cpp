@@ -210,12 +210,50 @@ TEST_F(NarrowLine, AlsoIfItBeginsWithOne) {
   EXPECT_LE(most_late, 1500ms);
 }
 
+TEST_F(NarrowLine, AndWhileTheLineFlaps) {
+  phase = 20;
+  stay_down_for(6s);
+  for (int i = 0; i < 10; ++i) {
+    send_frames(25);
+    stay_down_for(1500ms);
+  }
+  send_frames(3000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
 TEST_F(NarrowLine, AndThroughASecondOutage) {
   stay_down_for(6s);
   send_frames(30);
   stay_down_for(8s);
   send_frames(2000);
   EXPECT_LE(most_late, 1500ms);
+}
+
+TEST(InputDater, ASourceAtAConstantRateThatHasLostTimeForGoodIsSoonLiveAgain) {
+  PacedSource source;
+  const auto send_frames = [&](int count) {
+    for (int i = 0; i < count; ++i) source.write(source.next_frame(source.frames % 50 == 0 ? 1020 : 20), 1ms);
+  };
+  send_frames(1000);
+  for (const Instant until = source.now + 4s; source.now < until;)
+    source.dater.look(source.now += 50ms, false);
+  send_frames(2);
+
+  EXPECT_EQ(source.births.back(), source.now - 1ms);
+}
+
+TEST(InputDater, AnUnevenSourceThatHasLostTimeForGoodIsSoonLiveAgain) {
+  for (const auto& [period, silence] : {std::pair{600ms, 250ms}, {300ms, 280ms}, {1000ms, 950ms}}) {
+    PacedSource source;
+    const Instant resumed = source.now + 4s;
+    for (Duration at = 0s; at < 8s; at += 40ms) {
+      const Instant written = resumed + std::max<Duration>(at, at - at % period + silence);
+      while (source.now + 50ms < written) source.dater.look(source.now += 50ms, false);
+      source.now = std::max(source.now, written);
+      source.write(source.next_frame(4), 1ms);
+    }
+    EXPECT_LT(source.now - source.births.back(), 1s) << period.count();
+  }
 }
 
 // The origin lets no birth fall, so a young rest would make all of the backlog behind it young.
