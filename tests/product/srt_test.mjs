@@ -178,7 +178,7 @@ test("what an encoder's FEC has rebuilt keeps its place", () =>
     const ingest = await listen(show);
     let count = 0;
     const proxy = await interpose(show, (bytes) => (bytes[0] < 0x80 && ++count % 37 === 9 ? [] : [bytes]));
-    const url = `srt://${proxy.address}:${proxy.port}?passphrase=${KEY}&packetfilter=fec,cols:5`;
+    const url = `srt://${proxy.address}:${proxy.port}?passphrase=${KEY}&packetfilter=fec,cols:5,arq:always`;
     const encoder = show.run("srt-live-transmit", ["-chunk:188", "file://con", url]);
     await encoder.says(/target connected/);
     const sent = packets("true", 200);
@@ -188,6 +188,14 @@ test("what an encoder's FEC has rebuilt keeps its place", () =>
     }
     await until("the last has come", () => ingest.out.includes(sent.at(-1)));
     assert.deepEqual(ingest.out.match(/.{188}/g), sent);
+  }));
+
+test("FEC that does not ask again for all that is lost is refused, with the reason", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    show.run("srt-live-transmit", ["file://con", `srt://${show.origin}:${PORT}?passphrase=${KEY}&packetfilter=fec,cols:5`]);
+    await ingest.says(/FEC.*arq:always/);
+    assert.doesNotMatch(ingest.err, /is publishing/);
   }));
 
 test("an encoder does not swamp its line with what nobody has asked for again", () =>
