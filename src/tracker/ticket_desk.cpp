@@ -129,13 +129,19 @@ TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Add
   const bool taken = now < seat.held_until && seat.address != from;
   if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
     return tl::unexpected{Flaw::kInUse};
-  // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end.
-  const bool moves = seat.holder == request.id && site_of({seat.address.ip}) != site_of({from.ip});
-  if (moves && !take_handover(now, seat.handovers)) return tl::unexpected{Flaw::kInUse};
+  // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end. Going
+  // back is free: a page falls back to the WebSocket and returns, and a phone to its carrier.
+  const Address left = site_of({seat.address.ip});
+  const Address site = site_of({from.ip});
+  const bool moves = seat.holder == request.id && left != site;
+  if (moves && site != seat.former_site && !take_handover(now, seat.handovers))
+    return tl::unexpected{Flaw::kInUse};
+  const Address former_site = moves ? left : seat.holder == request.id ? seat.former_site : Address{};
   vacate(found);
   release(from);
   seat = {.holder = request.id,
           .address = from,
+          .former_site = former_site,
           .expires = now + (valid->expires - wall_clock),
           .ticket = crypto_.hash(*text, {}),
           .handovers = seat.handovers};

@@ -46,6 +46,7 @@ class TicketDesk {
   struct Seat {
     PeerId holder{};
     Address address;
+    Address former_site;
     Instant held_until = kLongAgo;
     Instant expires = kLongAgo;  // Until the holder has shown its ticket here.
     Instant signed_at = kLongAgo;

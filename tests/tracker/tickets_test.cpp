@@ -166,6 +166,21 @@ TEST_F(Tickets, NorDoesItIfEachAddressLeavesWithItsPass) {
   EXPECT_EQ(passes, 5);
 }
 
+// As a page does that falls back to the WebSocket whenever UDP fails.
+TEST_F(Tickets, ItsHolderMayGoBackAndForthBetweenTwoAddresses) {
+  const std::string ticket = ticket_of("ada");
+  world.run_for(1s);
+  const std::array hosts{&world.add_host(), &world.add_host()};
+  for (int i = 0; i < 20; ++i) {
+    const Host& host = *hosts[i % 2];
+    tracking::Request request{.id = PeerId{7}};
+    request.cookie = exchange(host, request).cookie;
+    request.ticket = ticket::seal(real_crypto(), Key{1}, origin.origin->ticket_keys()->envelopes,
+                                  request.cookie.mac, bytes_of(ticket));
+    ASSERT_EQ(exchange(host, request).refusal, tracking::Refusal::kNone) << i;
+  }
+}
+
 TEST_F(Tickets, OneTicketDoesNotLetInAViewerAtEachTracker) {
   const std::string ticket = ticket_of("ada");
   world.run_for(1s);
