@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { PlayoutClock } from "../../web/player/clock.js";
-import { Demuxer, TablesFirst, UnsupportedStream } from "../../web/player/demuxer.js";
+import { Demuxer, stampsIn, TablesFirst, UnsupportedStream } from "../../web/player/demuxer.js";
 import { stretch } from "../../web/player/stretch.js";
 
 function encode(options) {
@@ -34,6 +34,22 @@ test("the demuxer finds what FFmpeg does, to the last picture, in chunks of any 
     assert.deepEqual(sounds, probe(bytes, "a").map(({ pts, size }) => [pts, Number(size)]));
     assert.match(frames("picture")[0].codec, /^avc1\.6400/);
     assert.deepEqual([...frames("sound")[0].config.description], [0x11, 0x88]); // AAC-LC, 48 kHz, mono.
+  }
+});
+
+test("whatever is wrong with a stream's headers, the demuxer gives frames with times, or says that it is unsupported", () => {
+  const whole = encode("-b:v 100k").subarray(0, 188 * 120);
+  let state = 1;
+  const below = (limit) => Math.floor(((state = (state * 48271) % 0x7fffffff) / 0x7fffffff) * limit);
+  for (let run = 0; run < (process.env.FUZZ_RUNS ?? 2000); ++run) {
+    const bytes = Uint8Array.from(whole);
+    for (let left = below(200); left > 0; --left) bytes[188 * below(120) + below(32)] = [0, 1, 0xff, below(256)][below(4)];
+    try {
+      const frames = demux(new TablesFirst().push(bytes), 1 + below(5000));
+      for (const { pts } of [...frames("picture"), ...frames("sound"), ...stampsIn(bytes)]) assert.ok(Number.isFinite(pts), `run ${run}`);
+    } catch (error) {
+      if (!(error instanceof UnsupportedStream)) throw error;
+    }
   }
 });
 

@@ -46,7 +46,7 @@ function* aacFrames(data, pts) {
   for (let at = 0; at + 7 <= data.length && u16(data, at) >> 4 === 0xfff; ) {
     const length = ((data[at + 3] & 3) << 11) | (u16(data, at + 4) >> 5);
     const [profile, rate, channels] = [(data[at + 2] >> 6) + 1, (data[at + 2] >> 2) & 15, (u16(data, at + 2) >> 6) & 7];
-    if (length < 7 || at + length > data.length) return;
+    if (length < 7 || at + length > data.length || rate >= AAC_RATES.length) return;
     const config = {
       codec: `mp4a.40.${profile}`,
       sampleRate: AAC_RATES[rate],
