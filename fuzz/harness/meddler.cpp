@@ -30,6 +30,7 @@ void replace_plaintext(Bytes& bytes, const Bytes& plaintext) {
 
 std::vector<Packet> Meddler::meddle(Packet packet) {
   follow_habits(packet);
+  if (!replaying_.empty()) replay(packet.bytes);
   if (is_done() || packet.bytes.empty() || spared_-- > 0) return {std::move(packet)};
   std::vector<Packet> packets = act(std::move(packet));
   spared_ = next_gap();
@@ -64,6 +65,9 @@ std::vector<Packet> Meddler::act(Packet packet) {
     case Act::kMove:
       packet.from.port = script_.ConsumeIntegral<std::uint8_t>();
       break;
+    case Act::kReplay:
+      choose_replay();
+      break;
   }
   return {std::move(packet)};
 }
@@ -97,6 +101,22 @@ void Meddler::transplant(Bytes& bytes) {
   if (plaintext.empty()) return;
   const Bytes earlier = std::exchange(donor_, Bytes(plaintext.begin(), plaintext.end()));
   replace_plaintext(bytes, earlier);
+}
+
+// The last are the most harmful: they end an event.
+void Meddler::choose_replay() {
+  const std::size_t reach = script_.ConsumeBool() ? old_.size() : std::min<std::size_t>(old_.size(), 16);
+  const auto rest = old_.last(script_.ConsumeIntegralInRange<std::size_t>(0, reach));
+  replaying_ = rest.first(script_.ConsumeIntegralInRange<std::size_t>(0, rest.size()));
+}
+
+// A neighbor says inside its link what was said in another. Anything else is sent again as it was.
+void Meddler::replay(Bytes& bytes) {
+  Bytes old = replaying_.front().bytes;
+  const ByteSpan said = plaintext_of(old);
+  if (said.empty() != plaintext_of(bytes).empty()) return;
+  said.empty() ? void(bytes = old) : replace_plaintext(bytes, Bytes(said.begin(), said.end()));
+  replaying_ = replaying_.subspan(1);
 }
 
 void Meddler::persist(const Packet& packet) {

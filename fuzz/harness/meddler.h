@@ -20,7 +20,9 @@ struct Packet {
 // it is an authenticated neighbor that has turned hostile.
 class Meddler {
  public:
-  explicit Meddler(ByteView script) : script_(script.data(), script.size()), spared_(next_gap()) {}
+  // `old` is the traffic of an earlier event with the same key, for the script to play again.
+  explicit Meddler(ByteView script, std::span<const Packet> old = {})
+      : script_(script.data(), script.size()), old_(old), spared_(next_gap()) {}
 
   // What travels instead of that packet.
   [[nodiscard]] std::vector<Packet> meddle(Packet packet);
@@ -37,7 +39,8 @@ class Meddler {
     kRepeat,
     kHold,
     kMove,
-    kMaxValue = kMove
+    kReplay,
+    kMaxValue = kReplay
   };
 
   // A lie that one host keeps telling, in every message of one kind.
@@ -53,13 +56,17 @@ class Meddler {
   void persist(const Packet& packet);
   void follow_habits(Packet& packet) const;
   void transplant(Bytes& bytes);
+  void choose_replay();
+  void replay(Bytes& bytes);
   void nudge(Bytes& bytes);
   void rewrite(Bytes& bytes);
   std::size_t pick_offset(const Bytes& bytes);
   int next_gap();
 
   FuzzedDataProvider script_;
-  int spared_;  // How many more packets pass untouched.
+  std::span<const Packet> old_;
+  std::span<const Packet> replaying_;  // These take the place of the next.
+  int spared_;                         // How many more packets pass untouched.
   std::optional<Packet> held_;
   Bytes donor_;  // An earlier plaintext.
   std::vector<Habit> habits_;

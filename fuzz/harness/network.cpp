@@ -39,6 +39,7 @@ void Network::drain(int index) {
   for (int count = 0; const auto transmit = nodes_[index]->poll_transmit(now_, buffer); ++count) {
     MIXCAST_CHECK(transmit->size <= kMaxDatagram && count < kMostStepsAtOneInstant);
     Packet sent{address(index), transmit->to, Bytes(buffer.begin(), buffer.begin() + transmit->size)};
+    if (wiretap) wiretap(sent);
     for (Packet& packet : meddler_.meddle(std::move(sent)))
       in_flight_.emplace_back(now_ + kOneWay, std::move(packet));
   }

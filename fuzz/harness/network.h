@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "base/node.h"
 #include "fuzz/harness/meddler.h"
@@ -13,7 +14,7 @@ class Network {
  public:
   static constexpr Instant kStart{1h};
 
-  explicit Network(ByteView script) : meddler_(script) {}
+  explicit Network(ByteView script, std::span<const Packet> old = {}) : meddler_(script, old) {}
 
   // Where the n-th node to be added listens.
   static Address address(int index) { return Address::v4(0xc0000201 + index, 7000); }
@@ -23,6 +24,8 @@ class Network {
   void run_for(Duration span);
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] bool script_is_done() { return meddler_.is_done(); }
+
+  std::function<void(const Packet&)> wiretap;
 
  private:
   void deliver(Packet& packet);

@@ -42,11 +42,6 @@ std::int64_t number_at(const Json& answer, const std::string& path) {
   return std::strtoll(text_at(answer, path).c_str(), nullptr, 10);
 }
 
-Etcd::Entry entry_at(const Json& answer, const std::string& path) {
-  return {from_base64(text_at(answer, path + "/kvs/0/value")),
-          number_at(answer, path + "/kvs/0/mod_revision")};
-}
-
 // One call, as put to several members.
 struct Race {
   std::mutex mutex;
@@ -84,13 +79,7 @@ class Etcd::Member {
  private:
   Result<Json> post(const std::string& method, const Json& request) {
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    return client_.post("/v3/" + method, body, token_, config_.patience)
-        .and_then([](const http::Client::Answer& answer) -> Result<Json> {
-          Json json = Json::parse(answer.body, nullptr, false);
-          if (answer.status == 200 && json.is_object()) return json;
-          const std::string message = json.is_object() ? text_at(json, "/message") : "";
-          return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
-        });
+    return client_.post("/v3/" + method, body, token_, config_.patience).and_then(read_answer);
   }
 
   Result<> log_in() {
@@ -129,9 +118,19 @@ Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& 
   const Json transaction{{"compare", Json::array({unchanged})},
                          {"success", Json::array({put, read})},
                          {"failure", Json::array({read, read})}};
-  return call("kv/txn", transaction).map([](const Json& answer) {
-    return entry_at(answer, "/responses/1/response_range");
-  });
+  return call("kv/txn", transaction).map(entry_in);
+}
+
+Result<Json> Etcd::read_answer(const http::Client::Answer& answer) {
+  Json json = Json::parse(answer.body, nullptr, false);
+  if (answer.status == 200 && json.is_object()) return json;
+  const std::string message = json.is_object() ? text_at(json, "/message") : "";
+  return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
+}
+
+Etcd::Entry Etcd::entry_in(const Json& answer) {
+  const std::string path = "/responses/1/response_range/kvs/0/";
+  return {from_base64(text_at(answer, path + "value")), number_at(answer, path + "mod_revision")};
 }
 
 Result<Json> Etcd::call(const std::string& method, const Json& request) {

@@ -35,6 +35,10 @@ class Etcd {
   // afterward.
   Result<Entry> compare_and_swap(const std::string& key, const Entry& next);
 
+  // The two steps of reading a member's answer to that.
+  static Result<nlohmann::json> read_answer(const http::Client::Answer& answer);
+  static Entry entry_in(const nlohmann::json& answer);
+
  private:
   using Json = nlohmann::json;
   class Member;

@@ -1,0 +1,56 @@
+// What a partner says about kept input, and whatever files and notes a data folder may hold. Nothing crashes,
+// and nothing is written beside the folder for kept input.
+#include <fuzzer/FuzzedDataProvider.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "archive/kept/courier.h"
+#include "archive/notes.h"
+#include "crypto/crypto.h"
+
+using namespace mixcast;
+namespace fs = std::filesystem;
+
+namespace {
+
+std::string some_text(FuzzedDataProvider& input) {
+  return input.ConsumeBytesAsString(input.ConsumeIntegral<std::uint8_t>());
+}
+
+// A file with true records, which the fuzzer could not make, and then perhaps something else.
+void write_file(FuzzedDataProvider& input, const Path& folder) {
+  const int number = input.ConsumeIntegralInRange(1, 3);
+  const Path path = folder / fmt::format("{:015}-{:016x}-3.chunk", number, 7);
+  const std::array cuts{Segment{.id = input.ConsumeIntegral<std::uint8_t>(), .media = Bytes(188)}};
+  const Bytes records = input.ConsumeBool() ? encode_commit(cuts, Salt{7}, 0) : Bytes{};
+  std::ofstream{path} << std::string{records.begin(), records.end()} << some_text(input);
+  const std::string held = some_text(input);
+  if (!held.empty()) std::ofstream{Path{path}.replace_extension(".held")} << held << held;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const Path root = fs::temp_directory_path() / fmt::format("mixcast-kept-fuzzer-{}", getpid());
+  fs::create_directories(kept_in(root));
+  FuzzedDataProvider input{data, size};
+  Disk disk;
+  Courier courier{root, disk};
+  while (input.remaining_bytes() > 0) {
+    if (input.ConsumeBool()) write_file(input, kept_in(root));
+    const std::string message = some_text(input);
+    if (Courier::is_ours(bytes_of(message)))
+      std::ignore = courier.handle(bytes_of(message), list_kept(root).value_or(std::vector<Path>{}));
+    std::string note = some_text(input);
+    std::erase(note, '/');
+    std::ofstream{kept_in(root) / note, std::ios::app};
+  }
+  std::ignore = courier.ask();
+  std::ignore =
+      read_kept(root, [](const Path&, std::span<const Segment> cuts, bool) { MIXCAST_CHECK(!cuts.empty()); });
+  std::ignore = read_notes(kept_in(root)).value().owed();
+  MIXCAST_CHECK(std::distance(fs::directory_iterator{root}, {}) == 1);
+  fs::remove_all(root);
+  return 0;
+}
