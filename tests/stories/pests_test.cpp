@@ -1,0 +1,135 @@
+// Strangers with the event's link that watch nothing, and only hold links in order to do harm.
+#include <atomic>
+#include <map>
+
+#include "link/links.h"
+#include "tests/stories/harness.h"
+#include "tracker/tracker_client.h"
+#include "wire/codec.h"
+
+namespace mixcast::lab {
+namespace {
+
+enum class Trick {
+  kSiege,      // Makes the origin talk, by orders that it must refuse.
+  kDeadlines,  // Orders every segment from all, as a repair that is due now.
+  kSeats,      // Orders just enough repairs from all to keep a seat.
+};
+
+// Links to the origin, and to each viewer that the trackers name.
+class Pest final : public Process, Node {
+ public:
+  Pest(const World& world, Instant now, const Seed& seed, Trick trick, std::atomic<int>& answers)
+      : links_(world.crypto, {world.key.channel, 64}, seed),
+        trackers_(now, world.crypto, world.key.channel, world.trackers, links_.self(), seed),
+        trick_(trick),
+        answers_(answers),
+        next_turn_(now) {}
+
+  Node& node() override { return *this; }
+
+ private:
+  struct Victim {
+    PeerId id{};
+    SegmentId newest = 0;
+    Instant heard;
+  };
+
+  void handle_datagram(Instant now, const Datagram& datagram) override {
+    if (is_tracker_datagram(datagram.bytes)) return trackers_.handle_datagram(now, datagram);
+    const auto message = links_.handle_datagram(now, datagram);
+    while (const auto opened = links_.poll_opened()) victims_[opened->link] = {opened->peer.id, 0, now};
+    wire::Packet packet;
+    if (!message || !victims_.contains(message->link) || !wire::parse(message->plaintext, packet)) return;
+    victims_[message->link].heard = now;
+    for (const wire::Message& each : packet.messages) {
+      const auto* status = std::get_if<wire::Status>(&each);
+      if (status != nullptr) victims_[message->link].newest = status->holdings.newest;
+      if (std::holds_alternative<wire::Goodbye>(each)) victims_[message->link].heard = kLongAgo;
+      answers_ += trick_ == Trick::kSiege ? status != nullptr : std::holds_alternative<wire::Coded>(each);
+    }
+  }
+
+  void handle_wakeup(Instant now) override {
+    links_.handle_wakeup(now);
+    trackers_.handle_wakeup(now);
+    if (now < next_turn_) return;
+    next_turn_ = now + (trick_ == Trick::kSeats ? 300ms : 33ms);
+    ++turn_;
+    if (const auto origin = trackers_.origin()) links_.dial(now, *origin);
+    if (trick_ != Trick::kSiege) trackers_.want_candidates(now);
+    while (const auto news = trackers_.poll_news()) {
+      const auto* found = trick_ != Trick::kSiege ? std::get_if<Candidates>(&*news) : nullptr;
+      for (const Contact& host : found ? found->contacts : std::vector<Contact>{}) links_.dial(now, host);
+    }
+    std::erase_if(victims_, [&](const auto& entry) {
+      if (now - entry.second.heard > 2s) links_.close(entry.first);
+      return now - entry.second.heard > 2s;
+    });
+    for (const auto& [link, victim] : victims_) due_.push_back(link);
+  }
+
+  std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
+    if (const auto transmit = trackers_.poll_transmit(now, buffer)) return transmit;
+    if (due_.empty()) return links_.poll_transmit(now, buffer);
+    const LinkId link = due_.back();
+    due_.pop_back();
+    Writer out{buffer.subspan(kLinkHeaderBytes)};
+    out.u16(wire::stamp_of(now));
+    wire::Status status{.offer = {.plays = true}};
+    if (trick_ == Trick::kSiege) status.orders.push_back({.serial = turn_});
+    wire::write(out, status);
+    const bool due_now = trick_ == Trick::kDeadlines;
+    if (const SegmentId newest = victims_[link].newest; newest != 0 && trick_ != Trick::kSiege)
+      wire::write(out, wire::RepairOrder{newest, std::uint8_t(due_now ? 8 : 1), due_now ? 0ms : 500ms});
+    return links_.seal(link, buffer, out.size());
+  }
+
+  void handle_stop(Instant) override {}
+  Instant next_wakeup() const override {
+    return std::min({next_turn_, links_.next_wakeup(), trackers_.next_wakeup()});
+  }
+  bool finished() const override { return false; }
+
+  Links links_;
+  TrackerClient trackers_;
+  Trick trick_;
+  std::atomic<int>& answers_;
+  Instant next_turn_;
+  std::uint8_t turn_ = 0;
+  std::map<LinkId, Victim> victims_;
+  std::vector<LinkId> due_;
+};
+
+// So many pests come to 30 viewers, eight at a site. Then six viewers crash, and ten more join.
+testing::AssertionResult keeps_promises_beside(int pests, Trick trick) {
+  const std::string toml = fmt::format(R"(
+    audience.class = [{{name = 'early'}}, {{name = 'late', share = 0}},
+                      {{name = 'bad', share = 0, behavior = 'liar', nat = 'port_restricted', per_address = 8, upload_kbps = [1e5, 1e5], download_kbps = [1e6, 1e6]}}]
+    event = [{{at_s = 5, action = 'join', share = {}, pick = 'class:bad'}},
+             {{at_s = 10, over_s = 4, action = 'crash', share = 0.2, pick = 'class:early'}},
+             {{at_s = 10, over_s = 4, action = 'join', share = 0.3333, pick = 'class:late'}}])",
+                                       pests / 30.0);
+  std::atomic<int> answers = 0;
+  const auto launch = [&](World& world, HostId host, const Tick& now, const Seed& seed) {
+    if (world.hosts[host].behavior != Behavior::kLiar) return launch_mixcast(world, host, now, seed);
+    return std::unique_ptr<Process>{std::make_unique<Pest>(world, now.local, seed, trick, answers)};
+  };
+  Mesh mesh({.duration = 50s, .toml = toml, .own_delays = true, .launcher = launch});
+  const testing::AssertionResult kept = mesh.kept_promises();
+  EXPECT_GT(answers, 10'000) << "The attack did not take place.";
+  return kept;
+}
+
+TEST(Pests, AFeignedSiegeOfTheOriginBreaksNoPromise) {
+  EXPECT_TRUE(keeps_promises_beside(24, Trick::kSiege));
+}
+
+TEST(Pests, FalseDeadlinesBreakNoPromise) { EXPECT_TRUE(keeps_promises_beside(3, Trick::kDeadlines)); }
+
+TEST(Pests, ThreeSitesThatFillTheSeatsBreakNoPromise) {
+  EXPECT_TRUE(keeps_promises_beside(24, Trick::kSeats));
+}
+
+}  // namespace
+}  // namespace mixcast::lab
