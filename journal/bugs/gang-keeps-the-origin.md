@@ -17,6 +17,17 @@ each had a fresh trial and bid 130, while an honest caller's trial ran out as it
 In the first, viewers that had five lanes and repairs "played", so the gang kept the sixth, and after 10 s it won places back. The second, as first written, took an origin's restart
 for a famine, and broke `hard/seed-488`.
 
+On fresh seeds, 11 to 20 or 11 to 14, the runs that broke promise 3:
+
+| The gang | Before | After | With a named relay of 20 or 100 Mbit/s |
+| --- | --- | --- | --- |
+| 20 first, then 40 honest | 9 of 10, for 146 viewers | 2 of 10, for 4 | |
+| 20 or 30 after the honest, 60 in all | 0 of 8 | 0 of 8 | |
+| 32 first, then 8 honest | 4 of 4, for 30 | 4 of 4, for 11 | 0 of 8 |
+| 32 after 8 honest | 4 of 4, for 32 | 4 of 4, for 32 | 0 of 8 |
+
+What is left is the same in both cases: the honest are too few for a famine. To the origin they look like liars who only claim to starve, and any lower bar hands its places to those.
+
 **Test.** `scenarios/own-delays/gang.toml`, which was expected to fail, `Gang.WithAThirdOfTheAddresses...`, `Accounts.AGangWithAThirdOfTheSites...` and `Accounts.NeitherAnOutageNorACrowd...`.
 
 **Found by.** An independent tester.

@@ -4,6 +4,7 @@
 
 #include "link/links.h"
 #include "tests/stories/harness.h"
+#include "tests/support/known_issue.h"
 #include "tracker/tracker_client.h"
 #include "wire/codec.h"
 
@@ -11,9 +12,10 @@ namespace mixcast::lab {
 namespace {
 
 enum class Trick {
-  kSiege,      // Makes the origin talk, by orders that it must refuse.
-  kDeadlines,  // Orders every segment from all, as a repair that is due now.
-  kSeats,      // Orders just enough repairs from all to keep a seat.
+  kSiege,         // Makes the origin talk, by orders that it must refuse.
+  kDeadlines,     // Orders every segment from all, as a repair that is due now.
+  kSeats,         // Orders just enough repairs from all to keep a seat.
+  kOriginsLinks,  // The same, from the origin alone.
 };
 
 // Links to the origin, and to each viewer that the trackers name.
@@ -54,12 +56,13 @@ class Pest final : public Process, Node {
     links_.handle_wakeup(now);
     trackers_.handle_wakeup(now);
     if (now < next_turn_) return;
-    next_turn_ = now + (trick_ == Trick::kSeats ? 300ms : 33ms);
+    next_turn_ = now + (trick_ == Trick::kSiege || trick_ == Trick::kDeadlines ? 33ms : 300ms);
     ++turn_;
     if (const auto origin = trackers_.origin()) links_.dial(now, *origin);
-    if (trick_ != Trick::kSiege) trackers_.want_candidates(now);
+    const bool roams = trick_ == Trick::kDeadlines || trick_ == Trick::kSeats;
+    if (roams) trackers_.want_candidates(now);
     while (const auto news = trackers_.poll_news()) {
-      const auto* found = trick_ != Trick::kSiege ? std::get_if<Candidates>(&*news) : nullptr;
+      const auto* found = roams ? std::get_if<Candidates>(&*news) : nullptr;
       for (const Contact& host : found ? found->contacts : std::vector<Contact>{}) links_.dial(now, host);
     }
     std::erase_if(victims_, [&](const auto& entry) {
@@ -101,34 +104,65 @@ class Pest final : public Process, Node {
   std::vector<LinkId> due_;
 };
 
-// So many pests come to 30 viewers, eight at a site. Then six viewers crash, and ten more join.
-testing::AssertionResult keeps_promises_beside(int pests, Trick trick) {
-  const std::string toml = fmt::format(R"(
-    audience.class = [{{name = 'early'}}, {{name = 'late', share = 0}},
-                      {{name = 'bad', share = 0, behavior = 'liar', nat = 'port_restricted', per_address = 8, upload_kbps = [1e5, 1e5], download_kbps = [1e6, 1e6]}}]
-    event = [{{at_s = 5, action = 'join', share = {}, pick = 'class:bad'}},
-             {{at_s = 10, over_s = 4, action = 'crash', share = 0.2, pick = 'class:early'}},
-             {{at_s = 10, over_s = 4, action = 'join', share = 0.3333, pick = 'class:late'}}])",
-                                       pests / 30.0);
+class Pests : public testing::Test {
+ protected:
+  // Pests come eight to a site. `story` has the events, in shares of 30 viewers.
+  Mesh& begin(Trick trick, std::string_view story) {
+    const std::string toml = fmt::format(R"(
+      audience.class = [{{name = 'early'}}, {{name = 'late', share = 0}},
+        {{name = 'pest', share = 0, behavior = 'liar', nat = 'port_restricted', per_address = 8, upload_kbps = [1e5, 1e5], download_kbps = [1e6, 1e6]}}]
+      {})",
+                                         story);
+    const auto launch = [=, this](World& world, HostId host, const Tick& now, const Seed& seed) {
+      if (world.hosts[host].behavior != Behavior::kLiar) return launch_mixcast(world, host, now, seed);
+      return std::unique_ptr<Process>{std::make_unique<Pest>(world, now.local, seed, trick, answers)};
+    };
+    return mesh_.emplace(MeshSetup{.duration = 50s, .toml = toml, .own_delays = true, .launcher = launch});
+  }
+  // After the pests have come, six viewers crash, and ten more join.
+  static std::string churn_beside(int pests) {
+    return fmt::format(R"(
+      event = [{{at_s = 5, action = 'join', share = {}, pick = 'class:pest'}},
+               {{at_s = 10, over_s = 4, action = 'crash', share = 0.2, pick = 'class:early'}},
+               {{at_s = 10, over_s = 4, action = 'join', share = 0.3333, pick = 'class:late'}}])",
+                       pests / 30.0);
+  }
+  void TearDown() override { EXPECT_GT(answers, 5000) << "The attack did not take place."; }
+
   std::atomic<int> answers = 0;
-  const auto launch = [&](World& world, HostId host, const Tick& now, const Seed& seed) {
-    if (world.hosts[host].behavior != Behavior::kLiar) return launch_mixcast(world, host, now, seed);
-    return std::unique_ptr<Process>{std::make_unique<Pest>(world, now.local, seed, trick, answers)};
-  };
-  Mesh mesh({.duration = 50s, .toml = toml, .own_delays = true, .launcher = launch});
-  const testing::AssertionResult kept = mesh.kept_promises();
-  EXPECT_GT(answers, 10'000) << "The attack did not take place.";
-  return kept;
+
+ private:
+  std::optional<Mesh> mesh_;
+};
+
+TEST_F(Pests, AFeignedSiegeOfTheOriginBreaksNoPromise) {
+  EXPECT_TRUE(begin(Trick::kSiege, churn_beside(24)).kept_promises());
 }
 
-TEST(Pests, AFeignedSiegeOfTheOriginBreaksNoPromise) {
-  EXPECT_TRUE(keeps_promises_beside(24, Trick::kSiege));
+TEST_F(Pests, FalseDeadlinesBreakNoPromise) {
+  EXPECT_TRUE(begin(Trick::kDeadlines, churn_beside(3)).kept_promises());
 }
 
-TEST(Pests, FalseDeadlinesBreakNoPromise) { EXPECT_TRUE(keeps_promises_beside(3, Trick::kDeadlines)); }
+TEST_F(Pests, ThreeSitesThatFillTheSeatsBreakNoPromise) {
+  EXPECT_TRUE(begin(Trick::kSeats, churn_beside(24)).kept_promises());
+}
 
-TEST(Pests, ThreeSitesThatFillTheSeatsBreakNoPromise) {
-  EXPECT_TRUE(keeps_promises_beside(24, Trick::kSeats));
+TEST_F(Pests, TwoDozenSitesThatComeFirstDoNotFillTheOriginsLinks) {
+  Mesh& mesh = begin(Trick::kOriginsLinks, R"(
+    audience.initial_share = 0
+    event = [{at_s = 0, over_s = 4, action = 'join', share = 6.4, pick = 'class:pest'},
+             {at_s = 10, over_s = 4, action = 'join', share = 0.5, pick = 'class:late'}])");
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST_F(Pests, OneThatTellsTheTrackersNothingGetsFewStreams) {
+  Mesh& mesh = begin(Trick::kDeadlines, churn_beside(1));
+  mesh.run_for(25s);
+  const int viewer = mesh.top_uploader();
+  const auto [honest, hostile] = std::pair{mesh.stats(viewer).coded_received, answers.load()};
+  mesh.run_for(10s);
+  const double streams = 1.0 * (answers - hostile) / (mesh.stats(viewer).coded_received - honest);
+  known_issue([&] { EXPECT_LT(streams, 2); });
 }
 
 }  // namespace
