@@ -26,7 +26,7 @@ On fresh seeds, 11 to 20 or 11 to 14, the runs that broke promise 3:
 | 32 first, then 8 honest | 4 of 4, for 30 | 4 of 4, for 11 | 0 of 8 |
 | 32 after 8 honest | 4 of 4, for 32 | 4 of 4, for 32 | 0 of 8 |
 
-What is left is the same in both cases: the honest are too few for a famine. To the origin they look like liars who only claim to starve, and any lower bar hands its places to those.
+What is left is the same in both cases: the honest are too few for a famine. To the origin they look like liars who only claim to starve, and a lower bar would hand its places to those.
 
 **Test.** `scenarios/own-delays/gang.toml`, which was expected to fail, `Gang.WithAThirdOfTheAddresses...`, `Accounts.AGangWithAThirdOfTheSites...` and `Accounts.NeitherAnOutageNorACrowd...`.
 
