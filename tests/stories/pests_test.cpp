@@ -162,7 +162,7 @@ TEST_F(Pests, OneThatTellsTheTrackersNothingGetsFewStreams) {
   const auto [honest, hostile] = std::pair{mesh.stats(viewer).coded_received, answers.load()};
   mesh.run_for(10s);
   const double streams = 1.0 * (answers - hostile) / (mesh.stats(viewer).coded_received - honest);
-  known_issue([&] { EXPECT_LT(streams, 2); });
+  known_issue([&] { EXPECT_LT(streams, 1.5) << "That is what the ledger allows."; });
 }
 
 }  // namespace
