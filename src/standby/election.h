@@ -22,6 +22,7 @@ struct Fitness {
   bool inside_event = false;  // Its disk ends there.
   bool disk_hangs = false;
   bool wants_end = false;
+  bool end_is_ordered = false;
   Instant reached_viewers = kLongAgo;  // As `reached_audience`, but trackers do not count.
   bool lost_viewers = false;
   // It has no tracker of its own for viewers to call, but the trackers count some.

@@ -31,7 +31,7 @@ void write_state(Writer& out, const State& state) {
   out.u48(state.receipt.taken);
   out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
   out.u32(state.acting_term);
-  out.u8(state.is_wanted ? 1 : 0);
+  out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2);
   out.u32(state.accepts);
   out.u64(state.gate);
 }
@@ -60,7 +60,10 @@ State read_state(Reader& in) {
   state.receipt = {in.u32(), in.u48(), in.u48(), in.u48(), (flags & 8) != 0};
   state.viewer_silence = in.u16() * 1ms;
   state.acting_term = in.u32();
-  state.is_wanted = in.u8() != 0;
+  const int more_flags = in.u8();
+  state.is_wanted = (more_flags & 1) != 0;
+  state.expects_input = (more_flags & 2) != 0;
+  state.end_is_ordered = (more_flags & 4) != 0;
   state.accepts = in.u32();
   state.gate = in.u64();
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||

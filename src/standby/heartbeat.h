@@ -57,13 +57,15 @@ struct State {
   Duration input_silence{};
   Duration input_span{};  // How far back its reserve reaches without a break.
   bool has_input = false;
-  bool incomplete = false;    // Its archive is marked so.
-  bool wants_end = false;     // The organizer has ended the event, here or at a partner.
-  bool is_ending = false;     // It acts, and ends the event with its input, unless it has been replaced.
-  bool wants_office = false;  // The organizer has asked for a handover here.
-  bool withholds = false;     // It acts, but has neither a partner's receipt nor leave to do without.
-  bool may_trail = false;     // It acts, but a replaced origin may have published beyond its newest segment.
-  MemberId successor{};       // It asks this one to take over.
+  bool expects_input = false;   // Its input is open, and has at most had a hiccup.
+  bool incomplete = false;      // Its archive is marked so.
+  bool wants_end = false;       // The event is over for this member.
+  bool end_is_ordered = false;  // By the organizer, here or at a partner, and not by the end of an input.
+  bool is_ending = false;       // It acts, and ends the event with its input, unless it has been replaced.
+  bool wants_office = false;    // The organizer has asked for a handover here.
+  bool withholds = false;       // It acts, but has neither a partner's receipt nor leave to do without.
+  bool may_trail = false;  // It acts, but a replaced origin may have published beyond its newest segment.
+  MemberId successor{};    // It asks this one to take over.
   Receipt receipt;
   Duration viewer_silence{};  // Since a neighbor, or a caller of its own tracker, last answered it.
   bool is_wanted = false;     // It acts, without a tracker of its own, and the trackers count viewers.

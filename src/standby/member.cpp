@@ -74,18 +74,14 @@ void Member::advance(Instant now, const Health& health) {
                      .inside_event = copier_.shelf().inside_event(),
                      .disk_hangs = health.disk_hangs,
                      .wants_end = wants_end_,
+                     .end_is_ordered = end_is_ordered_,
                      .reached_viewers = health.reached_viewers,
                      .lost_viewers = health.lost_viewers,
                      .has_viewers_elsewhere = health.has_viewers_elsewhere,
                      .has_finished = health.has_finished,
                      .noted_term = is_noted ? next_term : 0,
                      .gate = health.gate});
-  const auto wishes_end = [&](const Partner& each) {
-    const bool ends_with_input =
-        each.state.is_ending && each.state.term == state().highest_term && !state().has_input;
-    return each.heard_before_end && (each.state.wants_end || ends_with_input);
-  };
-  if (election_.end_is_in_etcd() || find_alive(now, partners_.all(), wishes_end) != nullptr) wish_end();
+  hear_of_end(now);
   note_terms(health.clock);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
   State told = state();
@@ -93,7 +89,24 @@ void Member::advance(Instant now, const Health& health) {
   told.incomplete = completeness_.incomplete();
   told.may_trail = may_trail_ = health.may_trail && state().acts();
   told.wants_end = wants_end_;
+  told.end_is_ordered = end_is_ordered_;
   partners_.set_state(told);
+}
+
+// Only the organizer closes an input that may go on.
+void Member::hear_of_end(Instant now) {
+  if (election_.end_is_in_etcd() && !wants_end_) {
+    wants_end_ = true;
+    end_is_ordered_ = !registrar_.record().by_input;
+  }
+  for (const Partner& each : partners_.all()) {
+    if (!each.alive(now) || !each.heard_before_end) continue;
+    if (each.state.end_is_ordered) wish_end();
+    const bool is_current =
+        (each.state.is_ending ? each.state.term : each.state.highest_term) == state().highest_term;
+    if ((each.state.wants_end || each.state.is_ending) && is_current && !state().expects_input)
+      wants_end_ = true;
+  }
 }
 
 // A term that follows an end can have published only in the next event.
@@ -143,13 +156,15 @@ const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
 
 const Partner* Member::ender(Instant now, bool any) const {
   return find_alive(now, partners_.all(), [&](const Partner& each) {
-    return (any || each.heard_before_end) && each.state.role == Role::kEnded;
+    return (any || each.heard_before_end) && each.state.role == Role::kEnded &&
+           (each.state.end_is_ordered || !state().expects_input);
   });
 }
 
 bool Member::partner_has_input(Instant since) const {
-  return std::ranges::any_of(
-      partners_.all(), [&](const Partner& each) { return each.answered >= since && each.state.has_input; });
+  return std::ranges::any_of(partners_.all(), [&](const Partner& each) {
+    return each.answered >= since && each.state.expects_input;
+  });
 }
 
 Instant Member::last_heard_owner(Instant now, Term term) const {

@@ -57,11 +57,13 @@ class Member {
   // For a term that we have replaced, and whose holder has not said where it stopped.
   void note_open(Term term, bool fenced);
   // Tells the partners, and etcd, that the organizer has ended the event.
-  void wish_end() { wants_end_ = true; }
+  void wish_end() { wants_end_ = end_is_ordered_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }
+  [[nodiscard]] bool end_is_ordered() const { return end_is_ordered_; }
   // A partner that has ended the event since this member started, or with `any` before that too. Or null.
+  // One whose input has ended does not count while ours may go on.
   [[nodiscard]] const Partner* ender(Instant now, bool any = false) const;
-  // Whether a partner that has answered since then had input.
+  // Whether a partner that has answered since then may get more input.
   [[nodiscard]] bool partner_has_input(Instant since) const;
 
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
@@ -86,6 +88,7 @@ class Member {
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
+  void hear_of_end(Instant now);
   void note_terms(std::optional<EventTime> clock);
   [[nodiscard]] bool has_the_newest(Instant now) const;
   [[nodiscard]] bool gets_copies(Instant now) const;
@@ -103,6 +106,7 @@ class Member {
   bool marked_incomplete_;
   int marks_under_way_ = 0;
   bool wants_end_ = false;
+  bool end_is_ordered_ = false;
   bool may_trail_ = false;
 };
 

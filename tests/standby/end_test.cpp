@@ -191,6 +191,45 @@ TEST(End, OfOneServersInputDoesNotStopAPausedStandbyWhoseInputGoesOn) {
   EXPECT_TRUE(show.holds_every_frame(kB));
 }
 
+// As run_origin does, which stays for its viewers after the end.
+bool closes_its_input(Show& show, Host host, Duration span) {
+  for (Duration time{}; time < span && !at(show, host).ends_elsewhere(show.agenda.now()); time += kStep)
+    show.run_for(kStep);
+  return at(show, host).ends_elsewhere(show.agenda.now());
+}
+
+TEST(End, OfOneServersInputDoesNotCloseThatOfAStandbyWhichWasAwayAndFindsItStillThere) {
+  for (const Duration pause : {0s, 15s}) {
+    Show show;
+    show.open();
+    show.cut(kB, {kA, kEtcd, kAudience});
+    show.machine(kB).frozen = pause > 0s ? 1 : 0;
+    close_input(show, kA);
+    ASSERT_TRUE(tend_end(show, kA, 5s));
+    show.run_for(pause);
+    show.paths = {};
+    show.machine(kB).frozen = 0;
+    EXPECT_FALSE(closes_its_input(show, kB, 8s));
+    show.kill(kA);
+    EXPECT_FALSE(closes_its_input(show, kB, 8s));
+    EXPECT_TRUE(show.acts(kB) && show.holds_every_frame(kB));
+  }
+}
+
+TEST(End, OfOneServersInputWaitsOutAHiccupOfItsPartners) {
+  for (const bool comes_back : {false, true}) {
+    Show show;
+    show.open();
+    show.machine(kB).unfed = 1;
+    close_input(show, kA);
+    EXPECT_FALSE(tend_end(show, kA, 5s) || at(show, kB).ends_elsewhere(show.agenda.now()));
+    show.machine(kB).unfed = comes_back ? 0 : 1;
+    EXPECT_NE(tend_end(show, kA, 8s), comes_back);
+    EXPECT_NE(closes_its_input(show, kB, 1s), comes_back);
+    EXPECT_EQ(show.acts(kB), comes_back);
+  }
+}
+
 TEST(End, IsPublishedByTheStandbyIfTheOriginsDiskHangsJustBefore) {
   Show show;
   show.open();
