@@ -40,7 +40,7 @@ struct Takeover {
   Instant predecessor_heard;
   Term replaced = 0;       // The highest earlier term that is known.
   bool fenced = false;     // etcd said that its holder had no leave.
-  bool accounted = false;  // etcd said that its event has ended.
+  bool accounted = false;  // etcd said that its holder has ended the event.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.

@@ -53,6 +53,7 @@ struct Record {
   Term first_term = 0;    // Of this event.
   bool by_input = false;  // It has ended with the holder's input, and not by the organizer.
   bool has_tickets = false;
+  bool end_is_unseen = false;  // By the holder, who may thus go on.
 
   bool operator==(const Record&) const = default;
 };

@@ -230,6 +230,27 @@ TEST(End, OfOneServersInputWaitsOutAHiccupOfItsPartners) {
   }
 }
 
+TEST(End, ThatOnlyAStandbyHasWrittenDoesNotAccountForTheOriginsTerm) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  press_end(show, kB);
+  ASSERT_TRUE(tend_end(show, kB, 5s));
+  show.run_for(1s);
+  EXPECT_TRUE(show.machine(kB).disk.notes.find(NoteKind::kOpen, 1));
+}
+
+TEST(End, IsWrittenByTheOriginTooIfItsStandbyWasFirst) {
+  Show show{{.latency = 40ms}};
+  show.open();
+  press_end(show, kB);
+  while (!at(show, kA).ends_elsewhere(show.agenda.now())) show.run_for(kStep);
+  close_input(show, kA);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  show.run_for(1s);
+  EXPECT_TRUE(show.etcd.record.ended && !show.etcd.record.end_is_unseen);
+}
+
 TEST(End, IsPublishedByTheStandbyIfTheOriginsDiskHangsJustBefore) {
   Show show;
   show.open();
