@@ -125,6 +125,24 @@ TEST_F(Kept, AGapMayHoldAStepBackInTheTimestamps) {
   EXPECT_TRUE(exports(show.frames(0, 200)));
 }
 
+TEST_F(Kept, InputWithAGapOfItsOwnRepeatsNothingOfTheRunThatSpansIt) {
+  start(false);
+  store(0, 100);
+  store(150, 300);
+  read(show, 0, 160, 200ms);
+  read(show, 200, 300, 100ms);
+  sweep();
+  EXPECT_TRUE(exports(show.frames(0, 300)));
+}
+
+TEST_F(Kept, AnOpeningThatCameLateIsNotTakenForAnotherEncoders) {
+  start(false);
+  store(150, 300);
+  read(show, 25, 110, 2s);
+  sweep();
+  EXPECT_TRUE(exports(join({show.frames(25, 110), show.frames(150, 300)})));
+}
+
 TEST_F(Kept, WhatTwoProcessesHaveKeptComesOnce) {
   start(false);
   store(0, 100);

@@ -47,6 +47,7 @@ class Filler {
   struct Fit {
     Take take;
     std::int64_t offset = 0;
+    Duration skew;
   };
 
   // The first run of numbers after the segment that a lone origin's input names.
@@ -105,19 +106,26 @@ class Filler {
     return !part.shot->kept && part.clip.segment > after_;
   }
 
-  [[nodiscard]] std::optional<Fit> fit(const Shot& shot) const {
-    std::optional<Fit> best;
-    for (Duration least = Duration::max(); const Shot* each : kept_) {
+  // In order. A gap in the kept input begins another take, so a shot may lie on several.
+  [[nodiscard]] std::vector<Fit> fit(const Shot& shot) const {
+    std::vector<Fit> fits;
+    for (const Shot* each : kept_) {
       if (shot.timeline.empty() || each->take.empty()) continue;
       std::vector<VideoFrame> ours;
       std::ranges::copy(near(each->take, shot.timeline, clock_error_), std::back_inserter(ours));
       for (VideoFrame& frame : ours) frame.born -= clock_error_;
       const auto alignment = align(near(shot.timeline, each->take, -clock_error_), ours);
-      if (!alignment || !alignment->confirmed || alignment->skew >= least) continue;
-      best = {each->take, alignment->offset};
-      least = alignment->skew;
+      if (alignment && alignment->confirmed) fits.push_back({each->take, alignment->offset, alignment->skew});
     }
-    return best;
+    if (fits.empty()) return fits;
+    // Of a loop's rounds, only the nearest.
+    const Fit best = std::ranges::min(fits, {}, &Fit::skew);
+    std::erase_if(fits, [&](const Fit& each) {
+      const bool overlaps =
+          each.take.front().dts <= best.take.back().dts && best.take.front().dts <= each.take.back().dts;
+      return each.take.data() != best.take.data() && (overlaps || each.offset != best.offset);
+    });
+    return fits;
   }
 
   // What `take` may share with `other`, if its births are later by `error`.
@@ -128,9 +136,12 @@ class Filler {
 
   std::optional<Place> locate(const Part& part) {
     if (!fits_.contains(part.shot)) fits_[part.shot] = fit(*part.shot);
-    const std::optional<Fit>& fit = fits_[part.shot];
-    if (!fit || part.frame == nullptr) return std::nullopt;
+    const std::vector<Fit>& fits = fits_[part.shot];
+    if (fits.empty() || part.frame == nullptr) return std::nullopt;
     const VideoFrame& frame = *part.frame;
+    const auto fit = std::find_if(fits.begin(), fits.end() - 1, [&](const Fit& each) {
+      return find_frame(each.take, frame.dts + each.offset).index < each.take.size();
+    });
     const auto [index, found] = find_frame(fit->take, frame.dts + fit->offset);
     if (!found) {
       const std::int64_t at = index < fit->take.size() ? fit->take[index].begin : fit->take.back().end;
@@ -207,6 +218,7 @@ class Filler {
   [[nodiscard]] bool may_be_only_early(std::size_t next) const {
     if (after_ != 0 || next == reel_.size() || places_[next] || follows_kept(reel_[next])) return false;
     const Part& first = reel_[next];
+    if (ticks_after(first, parts_.back()).value_or(0) < 0) return false;
     const bool begins_event = next == 0 || first.shot->joint == Joint::kFollowsEnd ||
                               first.clip.born - reel_[next - 1].clip.born > kLongestBreak;
     return begins_event && ran_at(first.clip.born) && first.clip.born - parts_.front().clip.born <= kMostSkew;
@@ -266,7 +278,7 @@ class Filler {
   std::vector<Part> parts_;  // Of all the kept shots.
   Duration clock_error_{};
   std::optional<std::size_t> turn_;
-  std::map<const Shot*, std::optional<Fit>> fits_;
+  std::map<const Shot*, std::vector<Fit>> fits_;
   std::vector<std::optional<Place>> places_;  // One for each part of the reel.
   Positions present_;
   std::vector<Part> merged_;
