@@ -78,6 +78,7 @@ class Reserve {
   [[nodiscard]] std::vector<Take> takes_until(const Segment& last, Duration offset, FrameIndex& index) const;
   [[nodiscard]] std::optional<std::int64_t> end_of_twin(Take theirs) const;
   [[nodiscard]] std::int64_t reach_by_timestamps(std::span<const Take> theirs) const;
+  [[nodiscard]] Duration lateness_against(std::span<const Take> theirs) const;
   [[nodiscard]] Reach reach_of(const Segment& last, Duration offset) const;
   [[nodiscard]] std::int64_t first_born_after(Instant time) const;
   void split_at(std::int64_t position);

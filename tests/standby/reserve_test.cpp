@@ -48,6 +48,20 @@ TEST_F(Splicing, GoesOnWithTheVeryNextPacketEvenInsideAFrame) {
   }
 }
 
+TEST_F(Splicing, ALateInputWaitsForWhatFollowedAGapAndAStepBack) {
+  show = film({.first_stamp = 60s});
+  const Footage again = film({});
+  const SegmentId before = publish(show, 0, 60);
+  for (const Segment& segment : numbered(again.cuts(again.starts[125], again.starts[130]), 2, before))
+    reserve.note_published(segment);
+  read(show, 0, 110, 4s);
+  EXPECT_EQ(splice(), Splice::kNotYet);
+  read(show, 110, 125, 4s);
+  read(again, 125, 150, 4s);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(again.frames(130, 150)));
+}
+
 // As over RTMP.
 TEST_F(Splicing, FindsTheSamePicturesInAnotherWrapping) {
   Footage remuxed = film({.first_stamp = 3001ms});
