@@ -41,6 +41,7 @@ struct Takeover {
   Term replaced = 0;       // The highest earlier term that is known.
   bool fenced = false;     // etcd said that its holder had no leave.
   bool accounted = false;  // etcd said that its holder has ended the event.
+  Term first_term = 0;     // etcd said that earlier terms were other events'.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -172,6 +173,7 @@ class Election {
   Term replaced_ = 0;
   bool fenced_ = false;
   bool accounted_ = false;
+  Term known_first_term_ = 0;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

@@ -55,6 +55,7 @@ void Member::advance(Instant now, const Health& health) {
     election_.ask(request, now + kRequestLife);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover);
   const Duration span = health.cover.to - health.cover.from;
+  const Progress stored = copier_.shelf().stored();
   const Term next_term = election_.next_term();
   const bool is_noted = copier_.shelf().notes().of_terms.contains(term_notes_.began(next_term)) ||
                         (copier_.has_unstored_notes() && !copier_.awaits_note(now));
@@ -68,9 +69,9 @@ void Member::advance(Instant now, const Health& health) {
                      .input_ended = health.input_ended,
                      .is_spent = health.is_spent,
                      .input_span = span,
-                     .input_is_seamless = span > 0s && health.cover.from <= copier_.shelf().stored().born,
-                     .highest_term = health.highest_term,
-                     .stored = copier_.shelf().stored(),
+                     .input_is_seamless = span > 0s && health.cover.from <= stored.born,
+                     .highest_term = std::max(health.highest_term, term_of(stored.number, stored.born)),
+                     .stored = stored,
                      .inside_event = copier_.shelf().inside_event(),
                      .disk_hangs = health.disk_hangs,
                      .wants_end = wants_end_,
@@ -89,7 +90,7 @@ void Member::advance(Instant now, const Health& health) {
   told.incomplete = completeness_.incomplete();
   told.may_trail = may_trail_ = health.may_trail && state().acts();
   told.wants_end = wants_end_;
-  told.end_is_ordered = end_is_ordered_;
+  told.end_is_ordered = end_is_ordered_ || (told.role == Role::kEnded && !health.input_ended);
   partners_.set_state(told);
 }
 
@@ -122,6 +123,13 @@ void Member::note_open(Term term, bool fenced) {
       !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
     for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});
   }
+}
+
+// No disk can close the term against that, not even a snapshot of the one that stood for it.
+void Member::note_witnessed(SegmentId number, Term term) {
+  const Shelf& shelf = copier_.shelf();
+  if (number > shelf.notes().last_end() && !contains(shelf.taken(), number))
+    copier_.note_term({NoteKind::kOpen, number, term});
 }
 
 void Member::note_terms(std::optional<EventTime> clock) {
@@ -181,6 +189,10 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
 bool Member::has_heard_since(Instant time) const {
   return registrar_.asked() >= time ||
          std::ranges::any_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
+}
+
+bool Member::has_heard_all_since(Instant time) const {
+  return std::ranges::all_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
 }
 
 // One that has never heard us waits for the record to lapse. Others wait only for our silence.

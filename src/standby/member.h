@@ -56,6 +56,8 @@ class Member {
   void note_break() { completeness_.note_hole(); }
   // For a term that we have replaced, and whose holder has not said where it stopped.
   void note_open(Term term, bool fenced);
+  // For a segment that trackers or viewers show to have been published, in `term` or before.
+  void note_witnessed(SegmentId number, Term term);
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = end_is_ordered_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }
@@ -71,6 +73,7 @@ class Member {
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
   // From etcd or a partner, to a question that was put since then.
   [[nodiscard]] bool has_heard_since(Instant time) const;
+  [[nodiscard]] bool has_heard_all_since(Instant time) const;
   // Whether a partner may have been elected without our knowing.
   [[nodiscard]] bool may_be_replaced(Instant now) const;
   [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }

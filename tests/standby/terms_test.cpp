@@ -18,18 +18,20 @@ bool has_holes(const Disk& disk) {
 }
 
 // A publishes for 5 s while B and etcd are down. Returns A's disk from just before.
-Disk publish_unseen(Show& show) {
+Disk publish_unseen(Show& show, bool has_audience = true) {
   show.open();
   show.machine(kA).unfed = show.machine(kB).unfed = 1;
   show.run_for(1s);
   show.kill(kB);
   show.run_for(1s);
   show.etcd.down = 1;
+  if (!has_audience) show.cut(kA, {kAudience});
   Disk before = show.machine(kA).disk;
   show.machine(kA).unfed = show.machine(kB).unfed = 0;
   show.run_for(5s);
   show.kill(kA);
   show.etcd.down = 0;
+  show.paths = {};
   return before;
 }
 
@@ -159,7 +161,7 @@ TEST(Terms, AStandbyThatHoldsOnlyATermsBacklogDeposesNobodyWhenItStarts) {
 // Nothing tells it from the disk of an origin that was killed at that moment.
 TEST(KnownIssue, ASnapshotOfAFileSystemHidesWhatWasPublishedUnseenAfterIt) {
   Show show;
-  const Disk before = publish_unseen(show);
+  const Disk before = publish_unseen(show, false);
   show.swap_disk(kA, before);
   show.machine(kA).disk.id = before.id;
   start_both(show);
@@ -181,8 +183,7 @@ TEST(KnownIssue, ATryWithOneServerAndNoInputLeavesADoubtInNewFolders) {
   known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
 }
 
-// Nothing tells it from a first start.
-TEST(KnownIssue, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseTakesItsStartForTheEvents) {
+TEST(Terms, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseDoesNotVouch) {
   Show show;
   show.open();
   show.kill(kB);
@@ -192,12 +193,10 @@ TEST(KnownIssue, AnEmptyDiskThatMeetsAWipedEtcdAndNobodyElseTakesItsStartForTheE
   show.run_for(15s);
   const Disk& disk = show.machine(kA).disk;
   ASSERT_TRUE(show.acts(kA));
-  known_issue(
-      [&] { EXPECT_TRUE(disk.incomplete || has_holes(disk) || disk.vouched_until < show.agenda.now()); });
+  EXPECT_TRUE(disk.incomplete || has_holes(disk) || disk.vouched_until < show.agenda.now());
 }
 
-// Nothing tells it from an origin that has been killed.
-TEST(KnownIssue, ASuccessorCannotKnowThatTheOriginWhichItReplacedWasOrderedOn) {
+TEST(Terms, ASuccessorWithLaterInputDoesNotVouchSinceTheOriginMayHaveBeenOrderedOn) {
   Show show{{.input_lag = {0s, 4s}}};
   show.open();
   show.cut(kA, {kB, kEtcd, kAudience});
@@ -205,7 +204,46 @@ TEST(KnownIssue, ASuccessorCannotKnowThatTheOriginWhichItReplacedWasOrderedOn) {
   show.ask(kA, standby::Request::kForce);
   show.run_for(10s);
   ASSERT_TRUE(show.acts(kB) && show.status(kA).one_disk);
-  known_issue([&] { EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now()); });
+  EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now());
+}
+
+TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
+  for (const bool own_trackers : {false, true}) {
+    Show show{{.own_trackers = own_trackers}};
+    show.open();
+    for (const Host host : {kA, kB}) {
+      show.kill(host);
+      show.swap_disk(host, {});
+    }
+    show.restore_etcd({});
+    start_both(show);
+    for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
+  }
+}
+
+TEST(Terms, ATrackerOrAViewerShowsWhatASnapshotLacks) {
+  for (const bool own_trackers : {false, true}) {
+    Show show{{.own_trackers = own_trackers}};
+    const Disk before = publish_unseen(show);
+    show.swap_disk(kA, before);
+    show.machine(kA).disk.id = before.id;
+    start_both(show);
+    for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
+  }
+}
+
+TEST(Terms, OneIsAboveThoseOfAllCopies) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.ask(kA, standby::Request::kHandOver);
+  show.run_for(2s);
+  show.cut(kA, {kB, kAudience}, Paths::kUdp);
+  show.etcd.down = 1;
+  show.restart(kA, {});
+  show.run_for(5s);
+  ASSERT_FALSE(show.machine(kA).disk.segments.empty());
+  EXPECT_GE(show.status(kA).term,
+            term_of(show.machine(kA).disk.segments.rbegin()->first, wall_clock_at(show.agenda.now())));
 }
 
 }  // namespace
