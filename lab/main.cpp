@@ -146,6 +146,9 @@ CLI::App& add_failover(CLI::App& app, failover::CampaignOptions& options) {
   // quotes keep their faults. Turn it on after any change to the standby
   // (journal/bugs/lenient-failover-checker.md).
   command.add_flag("--harsh", options.harsh, "Also disks that hang, and inputs that are up to 7 s late");
+  // Finds losses that no server can see. Off, since some of those cannot be mended, and so break a promise.
+  // Turn it on after a change to the account of terms (journal/bugs/lenient-failover-checker.md).
+  command.add_flag("--snapshots", options.snapshots, "An old disk is a snapshot of the whole file system");
   return command;
 }
 

@@ -90,7 +90,6 @@ void Checkers::note_published(Host host, const Segment& segment, bool has_leave,
       published_.emplace(segment.id, Published{segment.media, footage_.frames_in(segment.media)});
   if (!is_new) return violate(Promise::kNumberOnce, fmt::format("server {} used {} again", host, segment.id));
   entry->second.at = agenda_.now();
-  entry->second.by_order = ordered && !has_leave;
   relate(entry->second);
   if (!has_leave && !ordered && std::ranges::count(stored_[segment.id], true) < 2)
     violate(Promise::kTwoDisks, fmt::format("server {} published {} from one disk", host, segment.id));
@@ -110,15 +109,15 @@ bool Checkers::was_told(Host host, const Published& published) const {
   return published.relations[host].told;
 }
 
-void Checkers::note_pushed(const Segment& segment) {
-  if (segment.id <= last_played_) return;
+Receipt Checkers::note_pushed(const Segment& segment) {
+  if (segment.id <= last_played_) return {};
   const Channel channel{stand_in_crypto(), event_key().channel};
   const wire::SegmentHeader header{.id = segment.id,
                                    .size = static_cast<std::uint16_t>(segment.media.size()),
                                    .keyframe = segment.keyframe};
   HeldSegment held{channel, header, agenda_.now()};
   held.set_body(Body::sign(channel, event_key(), header, segment, *segment.dealing));
-  if (!viewer_takes_all_ && repeat_filter_.repeats(held)) return;
+  if (!viewer_takes_all_ && repeat_filter_.repeats(held)) return {};
   repeat_filter_.note_played(held);
   const std::vector<int> frames = footage_.frames_in(segment.media);
   if (!played_.empty() && frames.front() <= played_.back())
@@ -126,6 +125,7 @@ void Checkers::note_pushed(const Segment& segment) {
             fmt::format("a viewer played frame {} after {}", frames.front(), played_.back()));
   played_.insert(played_.end(), frames.begin(), frames.end());
   last_played_ = segment.id;
+  return held.body()->receipt(stand_in_crypto());
 }
 
 void Checkers::note_stored(Host host, const Segment& segment) {
@@ -185,10 +185,7 @@ void Checkers::check_proof(Host host, const Disk& disk) {
   if (!doubts_of(disk, list).empty()) return;
   const std::vector<int> frames = footage_.frames_in(stream_of(disk, list));
   for (const auto& [id, published] : published_) {
-    if (published.at < blind_start_ && (destroyed_.contains(id) || !was_told(host, published))) continue;
     for (const int frame : published.frames) {
-      if (published.by_order && (frames.empty() || frame > frames.back()) && !was_told(host, published))
-        continue;
       if (agenda_.now() - published.at > kProofLag && !std::ranges::binary_search(frames, frame))
         return violate(
             Promise::kExportProved,

@@ -32,11 +32,9 @@ class Checkers {
   void note_term(Host host, Term term, const Disk& disk);
   // It may do so from one disk if etcd has recorded that, or the organizer has ordered it on.
   void note_published(Host host, const Segment& segment, bool has_leave, bool ordered);
-  // A server with an empty disk has been elected by an etcd without a record, before any tracker has told it
-  // of a term, and is in touch with no partner.
-  void note_blind_start() { blind_start_ = agenda_.now(); }
-  // It has reached the audience, where a viewer's own filter judges it.
-  void note_pushed(const Segment& segment);
+  // It has reached the audience, where a viewer's own filter judges it. Returns what that viewer can show of
+  // it.
+  Receipt note_pushed(const Segment& segment);
   // It has been in touch with `other` for long enough to know what was on that one's disk at `time`.
   void note_told(Host host, Host other, Instant time) { told_[host][other] = time; }
   void note_stored(Host host, const Segment& segment);
@@ -48,9 +46,7 @@ class Checkers {
   // or a hole or, with `needs_word`, if its server does not vouch for it.
   void check_export(Host host, const Disk& disk, bool whole_past, bool needs_word = false);
   // An export that succeeds by the archive's own proof has every frame that was published a while ago,
-  // whatever its server has been told, and whatever disks are gone. Two things leave no trace, and so are not
-  // owed: what came before a blind start, and what a replaced origin publishes by order beyond its
-  // successor's end.
+  // whatever its server has been told, and whatever disks are gone.
   void check_proof(Host host, const Disk& disk);
   // Once all faults are over.
   void check_holds_all(Host host, const Disk& disk);
@@ -81,7 +77,6 @@ class Checkers {
     std::vector<int> frames;
     std::array<Relation, kMostServers> relations;
     Instant at;
-    bool by_order = false;
   };
 
   void relate(Published& published) const;
@@ -97,7 +92,6 @@ class Checkers {
   std::array<std::set<SegmentId>, kMostServers> holds_;
   std::set<SegmentId> destroyed_;
   bool swapped_ = false;
-  Instant blind_start_ = kLongAgo;
   std::array<std::array<Instant, kMostServers>, kMostServers> told_{};
   std::array<int, kMostServers> furthest_{};
   std::vector<int> played_;

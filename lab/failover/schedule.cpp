@@ -15,7 +15,7 @@ T one_of(Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.below(choices.size())];
 }
 
-Setup draw_setup(Random& random, Sabotage sabotage, bool harsh) {
+Setup draw_setup(Random& random, Sabotage sabotage, bool harsh, bool snapshots) {
   Setup setup{.seed = random.next(),
               .servers = random.chance(0.2) ? 3 : 2,
               .own_trackers = random.chance(0.5),
@@ -24,7 +24,8 @@ Setup draw_setup(Random& random, Sabotage sabotage, bool harsh) {
               .disk_time = one_of<Duration>(random, {5ms, 5ms, 50ms}),
               .copy_rate = Rate::kbps(one_of(random, {600, 2000})),
               .sabotage = sabotage,
-              .harsh = harsh};
+              .harsh = harsh,
+              .snapshots = snapshots};
   for (Duration& lag : setup.input_lag) lag = one_of<Duration>(random, {0ms, 0ms, 80ms, 300ms, 2s});
   for (Duration& lag : setup.input_lag) lag = harsh ? one_of<Duration>(random, {lag, lag, 4s, 7s}) : lag;
   if (harsh && setup.seed % 4 == 0) setup.stock_time = 4s;
@@ -92,6 +93,7 @@ class Nemesis {
     say(fmt::format("server {} is killed, and gets {} disk", host_, disk));
     stage_.kill(host_);
     if (disk != "its") stage_.swap_disk(host_, disk == "an old" ? backups_[host_] : Disk{});
+    if (disk == "an old" && stage_.setup.snapshots) stage_.machine(host_).disk.id = backups_[host_].id;
     stage_.agenda.after(span_, [&stage = stage_, host = host_] { stage.start(host); });
   }
 
@@ -147,9 +149,9 @@ class Nemesis {
 
 }  // namespace
 
-std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage, bool harsh) {
+std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage, bool harsh, bool snapshots) {
   Random random{seed};
-  auto stage = std::make_unique<Stage>(draw_setup(random, sabotage, harsh));
+  auto stage = std::make_unique<Stage>(draw_setup(random, sabotage, harsh, snapshots));
   const Setup& setup = stage->setup;
   stage->log(fmt::format(
       "{} servers, own trackers: {}, even if unfit: {}, latency {} ms, inputs {}, {} and {} ms late",
@@ -177,7 +179,8 @@ int run_campaign(const CampaignOptions& options) {
   std::size_t terms = 0, published = 0, destroyed = 0;
   const auto work = [&] {
     for (int index = next++; index < options.count; index = next++) {
-      const auto stage = run_schedule(options.seed + index, Sabotage::kNone, options.harsh);
+      const auto stage =
+          run_schedule(options.seed + index, Sabotage::kNone, options.harsh, options.snapshots);
       const std::lock_guard lock{mutex};
       for (const std::string& line : stage->diary()) {
         if (options.count == 1) fmt::print("{}\n", line);

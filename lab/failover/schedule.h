@@ -5,15 +5,17 @@
 namespace mixcast::lab::failover {
 
 // Draws a setup and 40 s of overlapping faults from the seed, runs them, and concludes. `harsh` adds
-// disks that hang, and inputs that are up to 7 s late, and Checkers::check_proof().
+// disks that hang, and inputs that are up to 7 s late, and Checkers::check_proof(). With `snapshots`, an old
+// disk is one of the whole file system, which no server can tell from its own.
 [[nodiscard]] std::unique_ptr<Stage> run_schedule(std::uint64_t seed, Sabotage sabotage = Sabotage::kNone,
-                                                  bool harsh = false);
+                                                  bool harsh = false, bool snapshots = false);
 
 struct CampaignOptions {
   std::uint64_t seed = 1;  // Of the first; the others count up from it.
   int count = 100;
   int jobs = 1;
   bool harsh = false;
+  bool snapshots = false;
 };
 
 // Prints each violation and a summary, and of a single schedule its diary too. Returns the exit code.

@@ -117,6 +117,7 @@ std::unique_ptr<SharedPort> Server::share_port(Instant now, Host host) {
 
 void Server::publish(Instant now, Outbox& outbox) {
   while (auto segment = partnership_.poll_cleared()) {
+    origin_->tell_trackers(segment->id);
     segment->dealing = origin_->publish(now, *segment);
     if (segment->dealing) partnership_.note_pushed(segment->id, *segment->dealing);
     outbox.published.push_back(std::move(*segment));

@@ -38,6 +38,9 @@ class Server {
 
   Inbox inbox;
   [[nodiscard]] Partnership& partnership() { return partnership_; }
+  [[nodiscard]] std::optional<SegmentId> first_segment() const {
+    return origin_->announcer().first_segment();
+  }
   [[nodiscard]] const standby::State& state() { return partnership_.member().state(); }
 
  private:

@@ -62,7 +62,7 @@ void Stage::swap_disk(Host host, Disk disk) {
     if (&each != &machines_[host]) others.push_back(&each.disk);
   }
   checkers.note_swap(host, machines_[host].disk, disk, others);
-  disk.id = machines_[host].disk.id + 1;
+  disk.id = ++disks_made_;
   machines_[host].disk = std::move(disk);
 }
 
@@ -146,7 +146,10 @@ void Stage::turn(Host host) {
     // A root orders from a new origin only once a tracker has named it.
     const bool unknown = !viewer_.beacon() || is_new_term(viewer_.beacon()->first_segment, segment.id);
     if (!segment.dealing || unknown || !paths.udp(host, kAudience) || machines_[host].unreached > 0) continue;
-    checkers.note_pushed(segment);
+    const Receipt receipt = checkers.note_pushed(segment);
+    // Our viewer stands for all, of which the first to get a run's segments have heard of that run.
+    if (receipt.number != 0 && viewer_.beacon()->first_segment == server.first_segment())
+      viewer_.keep_receipt(receipt);
     if (on_push) on_push(host, segment);
     viewer_fed_ = agenda.now();
   }

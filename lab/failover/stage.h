@@ -96,6 +96,7 @@ class Stage {
   Tracker tracker_;
   TrackerClient viewer_;  // A root. It tells trackers what it remembers, and asks them when it is not fed.
   Instant viewer_fed_ = kStart;
+  SegmentId disks_made_ = 0;
   bool etcd_forgot_ = false;
   bool encoding_ = true;
   std::vector<std::string> diary_;

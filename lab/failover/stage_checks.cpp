@@ -39,11 +39,6 @@ void Stage::watch(Host host) {
   if (!acts(host) || past.term == machine.server->state().term) return;
   past.term = machine.server->state().term;
   checkers.note_term(host, past.term, machine.disk);
-  const auto is_in_touch = [&](Instant since) { return since < agenda.now() - standby::kSilence; };
-  const bool knows_no_term = past.term <= static_cast<Term>(setup.servers);
-  if (knows_no_term && machine.disk.segments.empty() && (etcd.knew_nothing || etcd.record.term == 0) &&
-      std::ranges::none_of(std::span{past.in_touch_since}.first(setup.servers), is_in_touch))
-    checkers.note_blind_start();
   if (!setup.even_if_unfit && agenda.now() - past.ordered > kOrderLife) check_fit(host);
 }
 

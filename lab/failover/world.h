@@ -48,7 +48,9 @@ struct Setup {
   bool two_encoders = false;  // The second server has one of its own.
   Duration step_back{};       // See Footage.
   Sabotage sabotage = Sabotage::kNone;
-  bool harsh = false;  // See run_schedule().
+  // See run_schedule().
+  bool harsh = false;
+  bool snapshots = false;
 
   [[nodiscard]] std::vector<Address> trackers() const {
     if (!own_trackers) return {address_of(kAudience)};
@@ -102,7 +104,6 @@ class Paths {
 // One key of etcd, with compare-and-swap.
 struct Etcd {
   standby::Record record;
-  bool knew_nothing = false;  // When the term in the record was first written.
   int down = 0;
   int electing = 0;  // It answers nobody, but what it has been asked to write may still be written later.
   std::vector<standby::EtcdCall> unanswered;  // While it was down.
@@ -110,7 +111,6 @@ struct Etcd {
 
   standby::Record serve(const standby::EtcdCall& call) {
     if (call.swap.revision == record.revision) {
-      if (record.term == 0 || call.swap.term != record.term) knew_nothing = record.term == 0;
       record = call.swap;
       ++record.revision;
       alone_from[record.term] = record.alone_from;
