@@ -39,6 +39,9 @@ struct Progress {
   bool operator==(const Progress&) const = default;
 };
 
+// How far the holder has come with an end that is in the record.
+enum class Ending { kSeen, kUnseen, kStored };
+
 // All that etcd holds of an event. It changes only by compare-and-swap. The holder renews it while it acts.
 struct Record {
   Term term = 0;
@@ -53,7 +56,7 @@ struct Record {
   Term first_term = 0;    // Of this event.
   bool by_input = false;  // It has ended with the holder's input, and not by the organizer.
   bool has_tickets = false;
-  bool end_is_unseen = false;  // By the holder, who may thus go on.
+  Ending ending = Ending::kSeen;
 
   bool operator==(const Record&) const = default;
 };

@@ -66,6 +66,19 @@ TEST_F(Overrunning, WhatCameBeforeTheEndIsInTheEventThoughThePartnerLackedIt) {
   expect_export("2", show.frames(300, 400));
 }
 
+TEST_F(Overrunning, AServerThatMissedTheEndAndPublishedTheRestAgainBeganNoEvent) {
+  store(0, 60, 1);
+  store(60, 200, 2, number(59, 1), Joint::kExact);
+  end(number(199, 2), 200);
+  store(60, 205, 3, number(59, 1), Joint::kExact);
+  end(number(204, 3), 206);
+  expect_export("last", show.frames(0, 205));
+  store(300, 400, 4, number(199, 2), Joint::kFollowsEnd);
+  end(number(399, 4), 400);
+  expect_export("1", show.frames(0, 205));
+  expect_export("2", show.frames(300, 400));
+}
+
 TEST_F(Overrunning, TheNextEventMayBeginMeanwhile) {
   store(0, 450, 1);
   store(60, 110, 2, number(59, 1), Joint::kExact);

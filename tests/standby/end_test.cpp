@@ -248,7 +248,24 @@ TEST(End, IsWrittenByTheOriginTooIfItsStandbyWasFirst) {
   close_input(show, kA);
   ASSERT_TRUE(tend_end(show, kA, 1s));
   show.run_for(1s);
-  EXPECT_TRUE(show.etcd.record.ended && !show.etcd.record.end_is_unseen);
+  EXPECT_TRUE(show.etcd.record.ended && show.etcd.record.ending == standby::Ending::kStored);
+}
+
+TEST(End, ThatTheOriginHasStoredIsNotRepeatedByAStandbyWhichReachesOnlyEtcd) {
+  Show show;
+  show.open();
+  show.cut(kA, {kB});
+  show.run_for(5s);
+  for (const Host host : {kA, kB}) press_end(show, host);
+  ASSERT_TRUE(tend_end(show, kB, 1s));
+  EXPECT_FALSE(tend_end(show, kA, 10s));
+  EXPECT_EQ(show.checkers.terms().size(), 2);
+  ASSERT_TRUE(at(show, kA).dismissal());
+  show.paths = {};
+  show.run_for(300ms);
+  EXPECT_FALSE(at(show, kA).dismissal()) << "it stays for the copies";
+  show.run_for(5s);
+  EXPECT_TRUE(at(show, kA).dismissal());
 }
 
 TEST(End, IsPublishedByTheStandbyIfTheOriginsDiskHangsJustBefore) {
