@@ -14,8 +14,7 @@ A tester then found that a term which was left open just at an end failed the ne
 The same tester got past it with a disk that had lost its tail, and with a winner that died before it noted anything, and drew a false alarm from a try without input. Those are mended, the last only if the try was ended: to excuse any record without a segment let real losses through in 2 of 300 harsh schedules.
 [A backup that is copied over the folder](backup-copied-over-a-folder.md) got past it too.
 
-**No fix is possible** where the same state can come from a harmless past, whose export must succeed: a snapshot of a file system is the disk of a crash at that moment; an empty disk
-that meets a wiped etcd, and hears nobody else in time, is a first start; and an origin that is cut off and ordered on looks like a dead one. Each has a `KnownIssue` test.
+[The checker's journal](lenient-failover-checker.md) has what was mended later, and the losses that leave no trace.
 
 **Test.** `Terms.*`, `Proof.AGapIsAHoleWhileATermIsOpen`, `HarshFaults.BreakNoPromise`. The simulator now also objects to an export that fails though nothing is lost.
 

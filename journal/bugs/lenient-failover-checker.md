@@ -9,9 +9,18 @@ input over 2 s late.
 and inputs up to 7 s late, and judges exports by the archive's own proof, with no excuse (`Checkers::check_proof`).
 
 **What it found** (simulated, `--harsh --seed 5000 --count 300`): 47 schedules, nearly all for [exports without what a lost disk had published](export-without-a-lost-disks-segments.md).
-That is mended, and CI runs those 300. Two losses of which no trace is left are not owed: what came before a start with an empty disk, a wiped etcd and no partner, and what a replaced origin
-publishes by order beyond its successor's end. A start counts as blind if the server takes its very first term, even if a viewer would have told it more a moment later.
-A third loss is not drawn: an old disk is a folder that was put back, and never a snapshot of a file system. The viewer is no longer a model, but the real filter for repeats.
+That is mended, and CI runs those 300. The viewer is no longer a model, but the real filter for repeats.
+
+For a while the checker then excused two losses, and drew no snapshots. The excuses are gone, and [those losses are mended](exports-that-asked-no-witness.md) as far as anything can show them.
+**No fix is possible** where all that the servers, etcd, the trackers and the viewers hold is also what a harmless past leaves, whose ended event must export:
+
+- A snapshot of a file system is the disk of a crash at that moment. So what was published after it is gone unseen, if it reached no partner, no etcd, and no tracker or viewer that is still there
+  (`KnownIssue.ASnapshotOfAFileSystem...`, and about one schedule in 300 of `--harsh --snapshots`).
+- With an empty disk, a wiped etcd, no such witness, and a partner that has lost its disk too or stays away until End, the event is one that began then.
+- An origin that is cut off from everybody and ordered on is, to its successor, one that was killed. That shows once it is back, which End does not wait for.
+
+An origin that no viewer reaches does not feed the simulator's viewer. That is no excuse: only hand-written stories set `unreached`, never a random schedule, and they demand a takeover
+by the pause that the viewer then has.
 
 Two excuses were too wide, as a review of the tests found. An order to go on excused one disk until the process ended; it now does so only in that term, and
 until a partner has been back for 2 s. A disk that had hung was never judged again; now only an export that fails for want of its server's word need not be whole, until the
