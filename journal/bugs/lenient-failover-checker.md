@@ -19,8 +19,8 @@ For a while the checker then excused two losses, and drew no snapshots. The excu
 - With an empty disk, a wiped etcd, no such witness, and a partner that has lost its disk too or stays away until End, the event is one that began then.
 - An origin that is cut off from everybody and ordered on is, to its successor, one that was killed. That shows once it is back, which End does not wait for.
 
-An origin that no viewer reaches does not feed the simulator's viewer. That is no excuse: only hand-written stories set `unreached`, never a random schedule, and they demand a takeover
-by the pause that the viewer then has.
+An origin that no viewer reaches does not feed the simulator's viewer. That asks more, not less: only two hand-written stories set `unreached`, never a random schedule, and one of them limits
+the viewer's pause, which frames from that origin would hide.
 
 Two excuses were too wide, as a review of the tests found. An order to go on excused one disk until the process ended; it now does so only in that term, and
 until a partner has been back for 2 s. A disk that had hung was never judged again; now only an export that fails for want of its server's word need not be whole, until the

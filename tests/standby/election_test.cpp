@@ -239,6 +239,18 @@ TEST_F(Electing, AHandoverGoesOnFromTheLastNumberAtEitherServersWish) {
   EXPECT_EQ(record.term, 3);
 }
 
+TEST_F(Electing, ASuccessorThatNoViewerHasCalledGetsTimeToBeFound) {
+  const auto run_with_viewers_at_a = [&](Duration span) {
+    for (const Instant until = now + span; now < until; run_for(10ms)) a.fitness.reached_viewers = now;
+  };
+  run_with_viewers_at_a(10s);
+  a.election.ask(Request::kHandOver, now + 1s);
+  run_with_viewers_at_a(4s);
+  EXPECT_EQ(record.term, 2);
+  run_with_viewers_at_a(3s);
+  EXPECT_EQ(record.term, 3);
+}
+
 TEST_F(Electing, AStandbyThatIsStillCatchingUpDoesNotStand) {
   b.fitness.caught_up = false;
   a.has_input = false;

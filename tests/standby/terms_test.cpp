@@ -207,6 +207,44 @@ TEST(Terms, ASuccessorWithLaterInputDoesNotVouchSinceTheOriginMayHaveBeenOrdered
   EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now());
 }
 
+// Ends the event there, as run_origin does. Returns whether its export then fails.
+bool doubts_after_end(Show& show, Host host) {
+  Partnership& server = show.machine(host).server->partnership();
+  server.member().wish_end();
+  server.end_input();
+  show.machine(host).unfed = 1;
+  show.run_for(1s);
+  server.end_event(show.agenda.now());
+  server.member().copier().note_end(server.member().state().stored.number);
+  show.run_for(1s);
+  return show.machine(host).disk.incomplete || has_holes(show.machine(host).disk);
+}
+
+// Nothing tells it from an event whose standby never came.
+TEST(KnownIssue, AnEventThatABlindServerEndsAloneIsWholeFromItsStart) {
+  Show show;
+  show.open();
+  show.kill(kB);
+  show.restore_etcd({});
+  show.cut(kA, {kAudience});
+  show.restart(kA, {});
+  show.run_for(15s);
+  ASSERT_TRUE(show.acts(kA));
+  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kA)); });
+}
+
+// Nothing tells it from an origin that has been killed.
+TEST(KnownIssue, AnEndDoesNotWaitForAReplacedOriginThatWasOrderedOn) {
+  Show show{{.input_lag = {0s, 4s}}};
+  show.open();
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.run_for(2s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(10s);
+  ASSERT_TRUE(show.acts(kB) && show.status(kA).one_disk);
+  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kB)); });
+}
+
 TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
   for (const bool own_trackers : {false, true}) {
     Show show{{.own_trackers = own_trackers}};
