@@ -56,6 +56,27 @@ TEST_F(ThreeEvents, ATimeRangeIsWidenedToKeyframes) {
   EXPECT_EQ(read({"", to_local_time(EventTime{195s}), to_local_time(EventTime{405s})}), "190 to 409");
 }
 
+// The clocks change at two on the first day of 1970.
+TEST_F(ThreeEvents, ALocalTimeThatCameTwiceOrNeverIsRefused) {
+  const auto read_in = [&](const char* zone, const Excerpt& excerpt) {
+    const char* before = std::getenv("TZ");
+    const std::optional<std::string> old = before != nullptr ? std::optional{before} : std::nullopt;
+    setenv("TZ", zone, 1);
+    tzset();
+    std::string outcome = read(excerpt);
+    old ? setenv("TZ", old->c_str(), 1) : unsetenv("TZ");
+    tzset();
+    return outcome;
+  };
+  const char* autumn = "WIN0SUM,300/0,0/2";
+  EXPECT_EQ(read_in(autumn, {"", "1970-01-01 02:30:25"}), "9020 to 9099");
+  EXPECT_THAT(read_in(autumn, {"", "1970-01-01 01:03"}),
+              HasSubstr("'1970-01-01 00:03:00' for the first or '1970-01-01 01:03:00' for the second"));
+  const char* spring = "WIN0SUM,0/2,300/0";
+  EXPECT_EQ(read_in(spring, {"", "1970-01-01 00:07:05", "1970-01-01 03:30:15"}), "420 to 9019");
+  EXPECT_THAT(read_in(spring, {"", "1970-01-01 02:30:20"}), HasSubstr("never showed"));
+}
+
 TEST_F(ThreeEvents, ARangeThatMakesNoSenseIsRefused) {
   EXPECT_THAT(read({"", "0:15"}), HasSubstr("which event"));
   EXPECT_THAT(read({"1", "5:00"}), HasSubstr("nothing was recorded"));
