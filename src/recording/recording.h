@@ -31,6 +31,8 @@ class Recording {
   [[nodiscard]] const std::set<EventTime>& input_gaps() const { return input_gaps_; }
   // Of the whole archive.
   [[nodiscard]] const std::vector<Event>& events() const { return events_; }
+  // Whether segments may be missing before that clip of the whole archive.
+  [[nodiscard]] bool has_hole_before(std::size_t clip) const { return after_holes_.contains(clip); }
   // As in the edit list.
   [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
 
@@ -47,6 +49,7 @@ class Recording {
   std::vector<Clip> clips_;
   Fills fills_;
   std::set<std::string> holes_;
+  std::set<std::size_t> after_holes_;
   std::optional<std::string> open_end_;
   std::vector<std::string> remarks_;
   std::set<EventTime> input_gaps_;

@@ -9,6 +9,7 @@
 #include "archive/key_file.h"
 #include "archive/key_mark.h"
 #include "archive/lone_past.h"
+#include "crypto/hex.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
 #include "tests/support/known_issue.h"
@@ -147,6 +148,22 @@ TEST_F(Proof, APruneMovesNoNumberOnAStandbyNorInAnOlderFolder) {
   }
 }
 
+TEST_F(Proof, APruneTakesNoHoleForABreak) {
+  std::array parts{run(0, 50, 0), run(50, 100, number(49)), run(100, 150, number(99)),
+                   run(200, 250, number(149))};
+  for (Duration later = 0s; std::vector<Segment> & part : parts) {
+    for (Segment& segment : part) segment.born += later;
+    later += 20min;
+  }
+  store(parts[0]);
+  store(parts[2]);
+  ASSERT_TRUE(prune_recording(data, UINT64_MAX));
+  ASSERT_TRUE(Archive::open_copies(data, disk)->commit(parts[1]));
+  end_at(number(149));
+  store(parts[3]);
+  EXPECT_EQ(open().events().back().number, 2);
+}
+
 TEST_F(Proof, AnEventsFirstSegmentStandsInForALostNote) {
   store(run(0, 50, 0));
   end_at(number(49));
@@ -281,6 +298,24 @@ TEST_F(Proof, AViewerThatSleptThroughAnEndDoesNotFailTheNextEventInANewFolder) {
   ASSERT_THAT(holes({.event = "last"}), IsEmpty());
   past.told = number(30);
   ASSERT_TRUE(past.note_loss(data));
+  known_issue([&] { EXPECT_THAT(holes({.event = "last"}), IsEmpty()); });
+}
+
+// Such a mark does not say whether its event was ended.
+TEST_F(Proof, AMarkFromBeforeTheUpgradeDoesNotFailTheNextEventInANewFolder) {
+  const ChannelId channel = create_key_file(scratch / "key").value().channel;
+  const std::string line = fmt::format("{} {:020} {:015} {:010}\n", to_hex(channel),
+                                       kShowBegins.time_since_epoch().count(), number(49), 0);
+  put(scratch / "key.used", Bytes{line.begin(), line.end()});
+  const KeyMark mark{scratch / "key", channel};
+  LonePast past{.marked = mark.found().number, .marked_at = mark.found().time, .ended = mark.ended()};
+  ASSERT_EQ(past.marked, number(49));
+  std::vector<Segment> next = run(100, 150, 0);
+  fs::create_directory(data);
+  ASSERT_TRUE(past.note_loss(data));
+  past.link(next[0]);
+  ASSERT_TRUE(past.note_break(data, next[0]));
+  store(next);
   known_issue([&] { EXPECT_THAT(holes({.event = "last"}), IsEmpty()); });
 }
 
