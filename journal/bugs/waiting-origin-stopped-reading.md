@@ -9,7 +9,7 @@ keeper holds on to those whatever the archive has, since an encoder may send the
 retention applies as before. If the disk takes nothing, the origin stops reading at 48 MB.
 A tester then found that input which the disk lost meanwhile left no trace in an excerpt. It now leaves a hole in the chain.
 
-**Test.** `LongWait.*`, `Queueing.*`.
+**Test.** `LongWait.*`, `Ingesting.ThreeMinutes*`, `Queueing.*`.
 
 **Found by.** An outside review.
 

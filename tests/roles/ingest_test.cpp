@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "archive/kept/cut_queue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -48,6 +49,37 @@ TEST_F(Ingesting, BeyondItsBoundTheSourceHasToWait) {
   while (const auto cut = ingest.poll_cut()) written -= cut->size;
   EXPECT_LE(written, large.size());
   EXPECT_GE(ingest.interest().fd, 0);
+}
+
+// The source's clock stands still only while the disk works.
+TEST_F(Ingesting, ThreeMinutesOfLiveInputAreReadWhileTheOriginWaits) {
+  Scratch scratch;
+  KeeperThread keeper{{scratch / ""}};
+  CutQueue queue{keeper};
+  now = host_now() - 1h;
+  Ingest waiting{now, source.reading.get(), std::bind_front(&KeeperThread::add_cut, &keeper)};
+  const auto turn = [&, limit = host_now() + 2min](bool waits) {
+    std::this_thread::sleep_for(1ms);
+    queue.advance(now, waits);
+    return host_now() < limit;
+  };
+  Bytes input;
+  for (const Instant began = now; now - began < 3min;) {
+    const Bytes tenth = input.empty() ? keyframe(3) : frame(166);  // 2.5 Mbit/s.
+    input.insert(input.end(), tenth.begin(), tenth.end());
+    ASSERT_GE(waiting.interest().fd, 0);
+    ASSERT_EQ(::write(source.writing.get(), tenth.data(), tenth.size()), std::ssize(tenth));
+    ASSERT_TRUE(waiting.advance(now, true) && waiting.advance(now += 100ms, false));
+    for (queue.advance(now, true); waiting.has_cut(); queue.add(*waiting.poll_cut())) {
+      while (!queue.has_room()) ASSERT_TRUE(turn(true));
+    }
+  }
+  Bytes published;
+  while (!queue.empty() && turn(false)) {
+    while (const auto cut = queue.poll())
+      published.insert(published.end(), cut->media.begin(), cut->media.end());
+  }
+  EXPECT_TRUE(published == input);
 }
 
 TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
