@@ -24,9 +24,11 @@ StreamClock::Step StreamClock::advance(std::optional<std::int64_t> dts, Duration
   // A source that dropped frames says so by a step as long as its silence.
   const bool continuous = stamped > -kMaxFrameTime && stamped <= elapsed + kMaxFrameTime;
   const bool usable = continuous && stamped > 0s;
+  // Timestamps that run at all show a new encoder, even if a long burst has put them ahead of our clock.
+  const bool running = trusts_timestamps() || 2 * stamped_ > elapsed_;
   return {.length = usable && trusts_timestamps() ? stamped : elapsed_ / std::max(frames_, 1),
           .stamped = usable ? stamped : 0s,
-          .restarted = !continuous && trusts_timestamps()};
+          .restarted = !continuous && running};
 }
 
 void StreamClock::compare(const Step& step, Duration elapsed) {

@@ -268,6 +268,21 @@ TEST(InputDater, TheRestOfAFrameThatAStallHeldUpIsAsOldAsItsBeginning) {
   EXPECT_EQ(source.births.back(), begun);
 }
 
+// Each begins with what piled up while it started, so its timestamps run ahead of the clock.
+TEST(InputDater, TheNextEncoderIsLiveThoughTheLastBeganWithALongBurst) {
+  Instant now{1h};
+  InputDater dater{now};
+  for (int encoder = 0; encoder < 2; ++encoder) {
+    for (int i = 0; i < 100; ++i) {
+      dater.look(now += i < 50 ? 1ms : 40ms, true);
+      const Bytes bytes = join({tables(), frame(1, false, 1s + i * 40ms)});
+      for (ByteView rest = bytes; !rest.empty(); rest = rest.subspan(kTsPacketBytes))
+        ASSERT_EQ(dater.date(now, TsPacket{rest.first(kTsPacketBytes)}), now) << encoder << ' ' << i;
+    }
+    for (int i = 0; i < 60; ++i) dater.look(now += 50ms, false);
+  }
+}
+
 TEST(InputDater, ASourceThatBeginsAfterASlowStartIsLive) {
   Instant now{1h};
   InputDater dater{now - 8s};
