@@ -1,13 +1,13 @@
-# Times hid a lost event, or a lost part of the next
+# `--event last` with times gave the event before a lost one
 
-**How it showed.** With the final's file lost, `--event last --from 0:01 --to 0:03` gave the rehearsal's frames, and succeeded. So did local times that reached over an end into a lost part.
+**How it showed.** With the final's file lost, `--event last --from 0:01 --to 0:03` gave the rehearsal's frames, and succeeded.
 
 **Cause.** A range answered only for the numbers of the events that it had found.
 
-**Fix.** `last` always answers for all that follows its event. Times without `--event` answer for everything up to the neighboring clips.
+**Fix.** `last` always answers for all that follows its event.
 
-**Test.** `Proof.TheLastEventIsNotTheOneBeforeALostOne` and `Proof.TimesThatReachOverAnEnd*`.
+**Test.** `Proof.TheLastEventIsNotTheOneBeforeALostOne`.
 
-**Found by.** An independent tester.
+**Found by** an independent tester.
 
 **Cost.** `--event last --to` now fails on a stopped standby, which cannot know that its last event is the last. A number still works.

@@ -1,13 +1,13 @@
-# An export succeeded with a hole
+# An export succeeded with the hole of a server's lost disk
 
-**How it showed.** After a lost disk, a folder put back from a backup, or one read error at the partner, 5 to 17 s were missing without a word.
+**How it showed.** Published seconds were missing without a word.
 
-**Cause.** An exact splice did not record what etcd knew. Only the key's mark could expose an old disk, and it is usually in the same folder. A failed read passed for a prune.
+**Cause.** An exact splice did not record what etcd knew.
 
-**Fix.** A run's first segment names the highest number that etcd, a partner or a tracker knows of. The origin tells the trackers that number. A read that the disk refuses is tried again. A lone origin's hole fails on stdout too.
+**Fix.** A run's first segment names the highest number that etcd, a partner or a tracker knows of.
 
-**Test.** `Proof.WhatOnlyEtcdKnowsOf*`, `OriginRestart.WithAnOldDisk*`, `Notes.WhatTheDiskRefusedToReadIsLentLater` and `Harmed`.
+**Test.** `Proof.WhatOnlyEtcdKnowsOf*` and `Harmed`.
 
-**Found by** an independent tester and an outside review.
+**Found by** an independent tester.
 
-**Cost.** Protocol version 4, with six more bytes in a claim and in a status, and a new format of chunks and copies.
+**Cost.** A new format of chunks and copies.

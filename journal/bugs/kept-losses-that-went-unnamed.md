@@ -1,13 +1,13 @@
-# Three losses of kept input still went unnamed
+# A partner's copy of damaged kept input passed for whole
 
-**How it showed.** A partner's export succeeded with the hole of a file that was damaged before it was copied. `--from` counted past a lost opening. And `--keep-mb` on a waiting origin cut a hole in the middle of an export that succeeded.
+**How it showed.** A partner's export succeeded with the hole of a file that was damaged before it was copied.
 
-**Cause.** The partner made its `.held` file from what it got. Only the chosen range was held against the losses. Retention removed the `.held` file too.
+**Cause.** The partner made its `.held` file from what it got.
 
-**Fix.** The `.held` file of a lost or damaged chunk is copied first. A time into an event whose opening may be lost is refused. What gives way leaves its `.held` file.
+**Fix.** The `.held` file of a lost or damaged chunk is copied first.
 
-**Test.** `Kept.APartnerLearnsOfWhatWasLostBeforeItGotItsCopy`, `Kept.NoTimeCountsFromAnOpeningThatIsLost`, `Kept.AnEventAnswersForALostOpeningThatEndsBetweenKeyframes` and `Kept.WhatGivesWayLeavesAHoleThatTheExportNames`.
+**Test.** `Kept.APartnerLearnsOfWhatWasLostBeforeItGotItsCopy`.
 
 **Found by** an independent tester.
 
-**Cost.** Such an export needs `--accept-holes` until the prune has passed the hole, also where a partner's own input covers it. Partners now send `.held` files.
+**Cost.** Partners now send `.held` files. Such an export fails also where a partner's own input covers the hole.
