@@ -133,6 +133,10 @@ void Member::note_witnessed(SegmentId number, Term term) {
 }
 
 void Member::note_terms(std::optional<EventTime> clock) {
+  // Or what an empty disk lacks of the last event would count against the next.
+  if (const Record& record = registrar_.record();
+      record.ending == Ending::kStored && copier_.shelf().stored().number == 0)
+    copier_.note_end(record.published.number);
   if (election_.may_stand()) copier_.note_term(term_notes_.began(election_.next_term()));
   if (copier_.has_unstored_notes()) return;
   for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))

@@ -102,6 +102,28 @@ TEST(Terms, AnEndedTryWithoutInputLeavesNoDoubtInNewFolders) {
   EXPECT_FALSE(has_holes(show.machine(kB).disk));
 }
 
+TEST(Terms, AnEndedRehearsalIsAnotherEventInNewFoldersToo) {
+  for (const bool ended : {true, false}) {
+    Show show;
+    show.open();
+    Partnership& ender = show.machine(kA).server->partnership();
+    show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    if (ended) ender.member().wish_end();
+    show.run_for(2s);
+    if (ended) ender.end_event(show.agenda.now());
+    show.run_for(1s);
+    const SegmentId last = show.machine(kA).disk.segments.rbegin()->first;
+    for (const Host host : {kA, kB}) {
+      show.kill(host);
+      show.swap_disk(host, {});
+      show.machine(host).unfed = 0;
+    }
+    start_both(show);
+    for (const Host host : {kA, kB})
+      EXPECT_EQ(show.machine(host).disk.notes.ends, ended ? std::set{last} : std::set<SegmentId>{});
+  }
+}
+
 TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
   Show show;
   publish_unseen(show);
