@@ -1,6 +1,7 @@
 // The same video is shown twice, as at a rehearsal and then the show. One of the two is only kept.
 
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -49,6 +50,19 @@ TEST_P(Rerun, ASecondShowingIsKeptThoughThisServerHasPublishedTheFirst) {
   EXPECT_TRUE(exports(join({show.stream, show.frames(0, 200)})));
 }
 
+TEST_P(Rerun, OneRoundOfAShortLoopDoesNotPassForAnother) {
+  start(alone);
+  store(0, 125);
+  start(alone);
+  read(show, 0, 100, 5s);
+  sweep();
+  store(show.cuts(show.starts[100], show.starts[125], 5s));
+  store(show.cuts(0, show.starts[125], 10s));
+  sweep();
+  const Bytes round = show.frames(0, 125);
+  known_issue([&] { EXPECT_TRUE(exports(join({round, round, round}))); });
+}
+
 INSTANTIATE_TEST_SUITE_P(AloneOrNot, Rerun, ::testing::Bool());
 
 TEST_F(Kept, ARehearsalStaysThoughTheSameServerPublishesTheShow) {
@@ -63,25 +77,29 @@ TEST_F(Kept, ARehearsalStaysThoughTheSameServerPublishesTheShow) {
 
 // The second origin's input may begin just before it has its numbers.
 TEST_F(Kept, WhatALoneOriginKeptIsNotTakenForALaterRunUnderAWrongClock) {
-  for (const auto& [from, to] : {std::pair{0, 200}, {0, 600}, {400, 600}}) {
+  for (const auto& [from, to, shown] :
+       {std::tuple{0, 200, 600}, {0, 600, 600}, {400, 600, 600}, {0, 600, 25}, {0, 25, 25}}) {
     std::filesystem::remove_all(folder);
     std::filesystem::create_directory(folder);
     start(true);
     read(show, from, to, -24h);
     sweep();
-    const std::vector<Cut> cuts = show.cuts(0, show.stream.size(), -500ms);
+    const std::vector<Cut> cuts = show.cuts(0, show.starts[shown], -500ms);
     ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(cuts, 0)));
-    EXPECT_TRUE(exports(join({show.frames(from, to), show.stream}))) << from << ' ' << to;
+    EXPECT_TRUE(exports(join({show.frames(from, to), show.frames(0, shown)})))
+        << from << ' ' << to << ' ' << shown;
   }
 }
 
-// It was killed while it published a backlog, of which the first 10 s were read before a tracker answered.
+// It was killed while it published a backlog, which began 12 s before a tracker answered. Its numbers begin 2
+// s before that.
 TEST_F(Kept, ABacklogUnderAWrongClockIsNotTakenForAnEarlierShowing) {
   start(true);
-  read(show, 0, 250, -10s - 24h);
+  read(show, 0, 290, -10s - 24h);
+  read(show, 290, 400, -10s);
   sweep();
   ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(show.cuts(0, show.starts[200], -10s), 0)));
-  EXPECT_TRUE(exports(show.frames(0, 250)));
+  EXPECT_TRUE(exports(show.frames(0, 400)));
 }
 
 TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {

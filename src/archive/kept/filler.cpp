@@ -9,6 +9,9 @@
 namespace mixcast {
 namespace {
 
+// A run's first number may be that of a time so long before it was given (tracker/run_start.cpp).
+constexpr Duration kMostBackdating = 2s;
+
 using Positions = boost::icl::interval_set<std::int64_t>;
 
 std::int64_t end_of(const Part& part) { return part.position + static_cast<std::int64_t>(part.clip.size); }
@@ -67,18 +70,23 @@ class Filler {
   void find_clock_error() {
     const std::span<const Part> run = next_run();
     if (run.empty()) return;
-    auto error = lateness_of(run.back());
-    if (!error) error = lateness_of(run.front());
+    const auto at_end = lateness_of(run.back());
+    const auto error = at_end ? at_end : lateness_of(run.front());
     if (!error) return;
-    // An origin that has numbers dates what it keeps like what it publishes. So if later frames are as far
-    // apart, the run is another showing of the same video.
-    const EventTime numbered = time_of(run.front().clip.segment, 0) + 1s;
-    const auto later = std::ranges::find_if(run, [&](const Part& part) { return part.clip.born > numbered; });
-    const auto is_as_far = [&](const Part& part) {
-      const auto its = lateness_of(part);
-      return its && std::chrono::abs(*its - *error) < 1s;
+    // An origin that has numbers dates what it keeps like what it publishes, and removes what it has
+    // published. So the run is another showing of the same video if the error would go on after that, or if
+    // it has all of this input.
+    const EventTime numbered = time_of(run.front().clip.segment, 0) + kMostBackdating;
+    const auto errs_later = [&](const Part& part) {
+      const Duration since = part.clip.born - *error - numbered;
+      return since > 0s && since < -*error / 2;  // What was dated rightly seems later still.
     };
-    if (later == run.end() || !(is_as_far(*later) || is_as_far(run.back()))) clock_error_ = *error;
+    const VideoFrame* last = parts_.back().frame;
+    const bool has_all = at_end && last && ticks_between(last->dts, run.back().frame->dts) == 0 &&
+                         last->born - run.back().frame->born == *error && *error < -kLongestBreak;
+    if (has_all || (at_end && run.back().clip.born > numbered) || std::ranges::any_of(parts_, errs_later))
+      return;
+    clock_error_ = *error;
   }
 
   // How much later the kept input has that frame, where it has it most nearly then.
