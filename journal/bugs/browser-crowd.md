@@ -14,6 +14,8 @@ by that one's word. An introducer pays for a first call with padding, so the bou
 | **STUN from neighbors** | 0 | 415 kB/s, and over the line for 6 s |
 | The same, with 2 s before a second tracker is tried (left out: a dead tracker would cost that too) | 0 | 320 kB/s |
 
+Two fresh seeds, 301 and 302, also kept every promise in those 36 s. Their last viewers played after 12.8 and 14.4 s. Larger crowds, and `browsers.toml` whole, were not run.
+
 Refusing joiners at the least line's pace was not built: a tracker is not told its uplink, and a wide one would be held to some 50 joins a second.
 
 **Test.** `scenarios/browser-crowd.toml`, which was expected to fail; `Load.WhatNoJoinerWaitsFor...`, `Switchboard.ANativeNeighborTellsOurAddress...` and `Switchboard.TheFirstCall...`.

@@ -32,5 +32,5 @@ What is left is the same in both cases: the honest are too few for a famine. To 
 
 **Found by.** An independent tester.
 
-**Cost.** Two flags in a verdict. A lasting shortage of upload looks like a famine, so the origin changes its weaker roots once (not measured). With over 70% of the addresses a gang
-still holds out: `scenarios/known/gang.toml`.
+**Cost.** Two flags in a verdict. A lasting shortage of upload looks like a famine, so the origin changes its weaker roots once (not measured). What is left is expected to fail:
+`scenarios/known/gang.toml` and `gang-third.toml`.
