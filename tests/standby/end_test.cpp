@@ -166,7 +166,7 @@ TEST(End, AnOriginThatWasPausedMeanwhileStoresNothingFromAfterIt) {
   Show show;
   show.open();
   show.machine(kA).frozen = 1;
-  show.cut(kA, {kB});
+  show.cut(kA, {kB, kAudience});
   show.run_for(2s);
   press_end(show, kB);
   ASSERT_TRUE(tend_end(show, kB, 1s));

@@ -97,5 +97,11 @@ TEST_P(HarshFaults, BreakNoPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Failover, HarshFaults, ::testing::Range(0, 12));
 
+TEST(Failover, HarshFaultsWithSnapshotsBreakNoPromise) {
+  for (int seed = 6000; seed < 6025; ++seed)
+    EXPECT_THAT(run_schedule(seed, Sabotage::kNone, true, true)->checkers.violations(), IsEmpty())
+        << "mixcast-lab failover --harsh --snapshots --count 1 --seed " << seed;
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover
