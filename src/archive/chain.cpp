@@ -19,10 +19,18 @@ std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
   return std::ranges::find_if(clips, [&](const Clip& clip) { return clip.segment > id; }) - clips.begin();
 }
 
+// Whether its run began before our first clip, though that has a lower term: a server that knew nothing took
+// it.
+bool precedes_all(SegmentId id, std::span<const Clip> clips) {
+  if (clips.empty() || !is_new_term(clips.front().segment, id)) return false;
+  const EventTime born = clips.front().born;
+  return time_of(id, term_of(id, born)) + kMostSkew < born;
+}
+
 // An open term may have published whatever the stream lacks from there to the event's end, unless its server
 // has been seen since.
 void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
-  const std::size_t from = clip_after(list.clips, open.number);
+  const std::size_t from = precedes_all(open.number, list.clips) ? 0 : clip_after(list.clips, open.number);
   const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
   if (from == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))

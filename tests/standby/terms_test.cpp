@@ -44,7 +44,7 @@ void start_both(Show& show) {
 TEST(Terms, WhatALoneOriginPublishedWhileEtcdWasDownIsMissedWhenItsDiskIsEmptyOrABackup) {
   for (const bool backup : {false, true}) {
     Show show;
-    const Disk before = publish_unseen(show);
+    const Disk before = publish_unseen(show, false);
     show.swap_disk(kA, backup ? before : Disk{});
     start_both(show);
     ASSERT_GT(show.checkers.destroyed(), 0);
@@ -65,7 +65,7 @@ TEST(Terms, ASuccessorNotesWhetherItsPredecessorHadLeave) {
 
 TEST(Terms, ADiskThatKnowsOfItsLostTailDoesNotCloseItsTerm) {
   Show show;
-  const Disk before = publish_unseen(show);
+  const Disk before = publish_unseen(show, false);
   Disk& disk = show.machine(kA).disk;
   disk.notes.add(NoteKind::kReached, disk.segments.rbegin()->first);
   disk.segments = before.segments;
@@ -78,7 +78,7 @@ TEST(Terms, ADiskThatKnowsOfItsLostTailDoesNotCloseItsTerm) {
 
 TEST(Terms, OneStaysOpenThoughItsSuccessorDiedAsItWon) {
   Show show;
-  publish_unseen(show);
+  publish_unseen(show, false);
   show.swap_disk(kA, {});
   show.start(kB);
   while (show.etcd.record.term == 1) show.run_for(kStep);
@@ -279,6 +279,56 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
     start_both(show);
     for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
   }
+}
+
+TEST(Terms, ALostBeginningIsMissedThoughABlindServerWentOnInALowerTerm) {
+  Show show{{.own_trackers = true}};
+  show.start(kB);
+  show.run_for(10s);
+  show.kill(kB);
+  show.swap_disk(kB, {});
+  show.restore_etcd({});
+  show.cut(kA, {kAudience});
+  show.start(kA);
+  show.run_for(5s);
+  ASSERT_EQ(show.status(kA).term, 1);
+  show.paths = {};
+  show.run_for(10s);
+  show.start(kB);
+  show.run_for(10s);
+  EXPECT_TRUE(has_holes(show.machine(kA).disk));
+}
+
+TEST(Terms, ASuccessorDoesNotVouchWhileItStoresInputThatHasLongStopped) {
+  Show show;
+  show.open();
+  show.cut(kB, {kA, kEtcd, kAudience});
+  show.run_for(2s);
+  show.machine(kB).unfed = 1;
+  show.run_for(5s);
+  show.kill(kA);
+  show.paths = {};
+  for (Duration time{}; time < 6s; time += kStep) {
+    show.run_for(kStep);
+    ASSERT_LT(show.machine(kB).disk.vouched_until, show.agenda.now());
+  }
+  EXPECT_TRUE(show.acts(kB));
+}
+
+// Nothing tells it from a server that has lost a disk with an earlier run of its term.
+TEST(KnownIssue, AServerThatMissedAllOfATermAndFindsEtcdWipedLeavesADoubtForGood) {
+  Show show;
+  show.start(kB);
+  show.run_for(5s);
+  show.kill(kB);
+  show.restore_etcd({});
+  show.run_for(3s);
+  show.start(kA);
+  show.run_for(10s);
+  show.start(kB);
+  show.run_for(10s);
+  ASSERT_EQ(show.checkers.destroyed(), 0);
+  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kA).disk)); });
 }
 
 TEST(Terms, ATrackerOrAViewerShowsWhatASnapshotLacks) {
