@@ -97,6 +97,10 @@ TEST_P(HarshFaults, BreakNoPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Failover, HarshFaults, ::testing::Range(0, 12));
 
+TEST(Failover, ASuccessorDoesNotPublishAgainWhatCameBeforeABreakInItsInput) {
+  EXPECT_THAT(run_schedule(36000904)->checkers.violations(), IsEmpty());
+}
+
 TEST(Failover, HarshFaultsWithSnapshotsBreakNoPromise) {
   for (int seed = 6000; seed < 6025; ++seed)
     EXPECT_THAT(run_schedule(seed, Sabotage::kNone, true, true)->checkers.violations(), IsEmpty())

@@ -48,6 +48,16 @@ TEST_F(Splicing, GoesOnWithTheVeryNextPacketEvenInsideAFrame) {
   }
 }
 
+TEST_F(Splicing, DoesNotStepBackToWhereTheirsHasAGap) {
+  read(show, 0, 100);
+  std::vector<Cut> cuts = show.cuts(0, show.starts[77]);
+  cuts.erase(cuts.begin() + 60, cuts.begin() + 75);
+  for (const Segment& segment : numbered(cuts, 1)) reserve.note_published(segment);
+  ASSERT_EQ(splice(), Splice::kExact);
+  reserve.step_back(200ms);
+  EXPECT_TRUE(goes_on_with(show.frames(77, 100)));
+}
+
 TEST_F(Splicing, ALateInputWaitsForWhatFollowedAGapAndAStepBack) {
   show = film({.first_stamp = 60s});
   const Footage again = film({});

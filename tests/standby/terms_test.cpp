@@ -304,6 +304,7 @@ TEST(Terms, ASuccessorDoesNotVouchWhileItStoresInputThatHasLongStopped) {
   show.open();
   show.cut(kB, {kA, kEtcd, kAudience});
   show.run_for(2s);
+  show.cut(kA, {kEtcd});
   show.machine(kB).unfed = 1;
   show.run_for(5s);
   show.kill(kA);
