@@ -8,4 +8,6 @@
 
 **Test.** `End.AnOriginThatWasPausedMeanwhile...`, and `product.standby_health`: "an End that SIGTERM follows at once is stored".
 
+The first passed without the fix, since a tracker told the origin in time. It now cuts that off too, and fails without it.
+
 **Found by** independent testers. **Cost.** A round trip after a pause.

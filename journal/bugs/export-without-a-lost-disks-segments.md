@@ -18,5 +18,7 @@ The same tester got past it with a disk that had lost its tail, and with a winne
 
 **Test.** `Terms.*`, `Proof.AGapIsAHoleWhileATermIsOpen`, `HarshFaults.BreakNoPromise`. The simulator now also objects to an export that fails though nothing is lost.
 
+Each rule was later taken out alone, and a test failed. Three of those tests had to hide the origin from its audience first, since viewers now give the loss away too.
+
 **Found by** an outside review. **Cost.** One sync before a takeover, which overlaps the wait for the origin's silence, and about four empty files for each term. If a disk is lost at a takeover,
 a frame that the encoder skips before that server is back fails the export for good.

@@ -2,6 +2,7 @@
 
 #include "lab/failover/schedule.h"
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -99,6 +100,25 @@ INSTANTIATE_TEST_SUITE_P(Failover, HarshFaults, ::testing::Range(0, 12));
 
 TEST(Failover, ASuccessorDoesNotPublishAgainWhatCameBeforeABreakInItsInput) {
   EXPECT_THAT(run_schedule(36000904)->checkers.violations(), IsEmpty());
+}
+
+// Of several, so that a change which only reshuffles the schedules does not pass for a fix.
+bool any_breaks(std::initializer_list<std::uint64_t> seeds, Promise promise) {
+  return std::ranges::any_of(seeds, [&](std::uint64_t seed) {
+    return run_schedule(seed, Sabotage::kNone, true)->checkers.violations().contains(promise);
+  });
+}
+
+TEST(KnownIssue, TimestampsThatBeginAgainMisleadASuccessorWhoseInputIsLate) {
+  known_issue([] {
+    EXPECT_FALSE(any_breaks({32000053, 32000789, 32001173, 35000136}, Promise::kMomentOnce));
+  });
+}
+
+TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
+  known_issue([] {
+    EXPECT_FALSE(any_breaks({35000482, 35001168, 35001264, 35001711, 35001826}, Promise::kExportProved));
+  });
 }
 
 TEST(Failover, HarshFaultsWithSnapshotsBreakNoPromise) {
