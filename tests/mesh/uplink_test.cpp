@@ -138,6 +138,21 @@ TEST_F(Estimate, YieldsToAShortQueueOnlyIfItOverflows) {
   });
 }
 
+// As BBR's does.
+TEST_F(Estimate, YieldsToAShortQueueThatComesAndGoes) {
+  on_every_seed(4'000, [&](Line& line) {
+    line.run_for(5s);
+    line.loss = 0.15;
+    for (int i = 0; i < 10; ++i) {
+      line.others_queue = 14ms;
+      line.run_for(100ms);
+      line.others_queue = 0ms;
+      line.run_for(300ms);
+    }
+    EXPECT_LT(note("estimate / rate", ratio(line)), 0.5);
+  });
+}
+
 // Most of an audience on such lines once kept to a fifth of its upload for good.
 TEST_F(Estimate, DoesNotTakeJitterAndARadiosLossForAnotherProgram) {
   double sum = 0;

@@ -20,6 +20,8 @@ constexpr double kForgetting = 0.97;
 // Above our own bursts.
 constexpr Duration kQueue = 25ms;
 constexpr Duration kShortQueue = 4ms;
+// A short buffer loses this much of ours only if it is fought over.
+constexpr double kContested = 0.05;
 // A line that delivers less than this share of what we send is overloaded.
 constexpr double kKeptUp = 0.9;
 
@@ -89,7 +91,10 @@ void RateEstimator::replace(Rate rate) {
 std::optional<Instant> RateEstimator::note_reading(Instant now, const QueueGauge::Reading& reading,
                                                    const QueueGauge& gauge, const SendHistory& history) {
   if (rate_ == Rate{} || reading.queue < threshold(gauge)) {
-    note_no_queue(reading.sent);
+    // A short buffer's queue comes and goes between two readings, while its overflow goes on.
+    const bool overflows = rate_ > Rate{} && state_ != State::kYielding && gauge.loss() > kContested &&
+                           reading.loss > 0 && threshold(gauge) < kQueue;
+    if (!overflows) note_no_queue(reading.sent);
     return std::nullopt;
   }
   queued_at_ = reading.sent;
@@ -155,8 +160,10 @@ Duration RateEstimator::threshold(const QueueGauge& gauge) const {
   const bool overflowing = gauge.overflowing() && gauge.jitter() < kQueue / 3;
   if (!overflowing && !(state_ == State::kYielding && short_buffer_)) return usual;
   // On a slow line, a short buffer holds so few datagrams that our own bursts fill it.
-  const Duration least = kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram) + gauge.jitter();
-  return least < kQueue * 3 / 4 ? least : usual;
+  const Duration least = kShortQueue + std::max(best_, rate_).time_for(kMaxDatagram);
+  if (least + gauge.jitter() >= kQueue * 3 / 4) return usual;
+  // In a fight, the jitter is that queue's own.
+  return gauge.loss() > kContested ? least : least + gauge.jitter();
 }
 
 void RateEstimator::note_no_queue(Instant time) {
