@@ -213,14 +213,14 @@ test("an encoder does not swamp its line with what nobody has asked for again", 
     assert.equal(repeats, 0);
   }));
 
-test("the very last packet is sent again, or its loss is named", () =>
+test("the very last packet is sent again, though nothing behind it shows its loss", () =>
   Show.of(async (show) => {
     const ingest = await listen(show);
     const proxy = await interpose(show, (bytes) => (bytes[0] < 0x80 && bytes.readUInt16BE(6) === 20 && !(bytes[4] & 0x04) ? [] : [bytes]));
     await publish(show, proxy, packets("true", 20));
+    await knownIssue(() => assertOutput(ingest, 1, packets("true", 20)));
     await ingest.says(/lost SRT .* what it had not yet delivered/);
     await assertOutput(ingest, 1, packets("true", 19));
-    await knownIssue(async () => assert.deepEqual(ingest.out.match(/.{188}/g), packets("true", 20)));
   }));
 
 test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
