@@ -4,7 +4,7 @@
 
 **Cause.** It yielded only after several readings in a row had shown the queue. In a buffer of 20 ms that queue comes and goes, and its swings also raised the threshold.
 
-**Fix.** While over 5% is lost in a short buffer, a low reading with loss does not end the episode, and jitter is not added to the threshold. Then none of 48 runs gave it under 0.65.
+**Fix.** While over 5% is lost in a short buffer, a low reading with loss does not end the episode, and jitter is not added to the threshold. Then none of 32 runs gave it under 0.69.
 
 **Test.** `Estimate.YieldsToAShortQueueThatComesAndGoes`, and that system test, which is unchanged.
 
