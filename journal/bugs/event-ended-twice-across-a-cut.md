@@ -5,9 +5,9 @@
 
 **Cause.** etcd's record did not say whether the holder had seen the end, or stored it. And every stored end was a border between events.
 
-**Fix.** The record says both, and nobody stands after a stored end unless its input goes on. In an export, an end is no border if a later term went on from before it, with input from before it.
+**Fix.** The record says both, and nobody stands after a stored end unless its input goes on. In an export, an end is no border if a later term went on from before it, with input from before it, or exactly from its last segment.
 A standby that is about to give up on the copies stays if its partner comes back.
 
-**Test.** `End.ThatTheOriginHasStored...`, `End.ThatOnlyAStandbyHasWritten...`, `Overrunning.AServerThatMissedTheEnd...`.
+**Test.** `End.ThatTheOriginHasStored...`, `End.ThatOnlyAStandbyHasWritten...`, `Overrunning.AServerThatMissedTheEnd...`, `Overrunning.AStandbyThatWentOn...`.
 
 **Found by** an independent tester. **Cost.** One more write to etcd at the end.

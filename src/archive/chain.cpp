@@ -169,17 +169,18 @@ Borders Chain::borders(const Notes& notes) const {
     const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;
     if (follows_end && link.previous != 0) ends.insert(link.previous);
   }
-  // An origin that missed an end, and went on from before it, has not begun another event.
+  // An origin that missed an end, and went on with input from before it, has not begun another event.
   for (const Link& link : links_) {
-    const auto end = ends.upper_bound(link.previous);
-    if (link.previous == 0 || ends.contains(link.previous) || end == ends.end() || *end >= link.id ||
-        *end < links_.front().id)
-      continue;
+    const bool exact = link.joint == Joint::kExact;
+    const auto end = ends.lower_bound(link.previous);
+    if (!exact && link.joint != Joint::kLoose && link.joint != Joint::kByClock) continue;
+    if (link.previous == 0 || end == ends.end() || *end >= link.id || *end < links_.front().id) continue;
+    const bool forks = link.previous < *end;
     const auto time =
         borders.times.lower_bound(std::prev(std::ranges::upper_bound(links_, *end, {}, &Link::id))->born);
-    if (time == borders.times.end() || link.born > *time + (link.joint == Joint::kExact ? kMostSkew : 0s))
+    if (!(exact || forks) || time == borders.times.end() ||
+        link.born > *time + (exact && forks ? kMostSkew : 0s))
       continue;
-    if (link.joint != Joint::kExact && link.joint != Joint::kLoose && link.joint != Joint::kByClock) continue;
     borders.times.erase(time);
     ends.erase(end);
   }

@@ -79,6 +79,14 @@ TEST_F(Overrunning, AServerThatMissedTheEndAndPublishedTheRestAgainBeganNoEvent)
   expect_export("2", show.frames(300, 400));
 }
 
+TEST_F(Overrunning, AStandbyThatWentOnWithTheVeryNextFrameBeganNoEvent) {
+  store(0, 60, 1);
+  end(number(59, 1), 150);
+  store(60, 300, 2, number(59, 1), Joint::kExact);
+  end(number(299, 2), 300);
+  expect_export("last", show.frames(0, 300));
+}
+
 TEST_F(Overrunning, TheNextEventMayBeginMeanwhile) {
   store(0, 450, 1);
   store(60, 110, 2, number(59, 1), Joint::kExact);

@@ -1,6 +1,7 @@
 // When an event is over for all its servers, and when it is not.
 
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -266,6 +267,15 @@ TEST(End, ThatTheOriginHasStoredIsNotRepeatedByAStandbyWhichReachesOnlyEtcd) {
   EXPECT_FALSE(at(show, kA).dismissal()) << "it stays for the copies";
   show.run_for(5s);
   EXPECT_TRUE(at(show, kA).dismissal());
+}
+
+TEST(KnownIssue, ViewersAreSentHomeThoughAStandbyThatCannotTakeOverHasInput) {
+  Show show;
+  show.open();
+  show.cut(kB, {kEtcd});
+  show.run_for(3s);
+  close_input(show, kA);
+  known_issue([&] { EXPECT_FALSE(tend_end(show, kA, 40s)); });
 }
 
 TEST(End, IsPublishedByTheStandbyIfTheOriginsDiskHangsJustBefore) {
