@@ -77,3 +77,34 @@ Met in the second: the story of poison had lost its deadline, a blind start was 
 - `HarshFaults` passes partly because it asks less. It excuses two losses, and each old disk that it draws can be told from the original. All three cases are known issues with tests, and are not mended.
 - The story of poison may miss its 15 s in three runs of five, though it is said to miss them in one of ten.
 - The known issue of a standby without `--tickets` has no test, and nor have the two that were seen only once.
+
+## From 346ec54 to cf4173d
+
+By a reviewer who wrote none of it, and by reading. Only the glutton's test was run: 3.2 streams. No plain test had its seed changed or a limit widened.
+
+| Test or checker | Change | Was the old one wrong, or its bug mended? | As strict? |
+| --- | --- | --- | --- |
+| `Assembling.AMadeUpNumber...` | The sender is not believed for 5 s, and is not banned | Wrong: honest hosts send that packet while two origins overlap | No: see below |
+| `Hostile.PoisonThatCannotBeTraced...` | Word for word what it first was. The check of each viewer stays | Too lenient. Its rare failure is now a known issue | Stricter |
+| `Pests.OneThatTellsTheTrackersNothing...`, a known issue | 1.5 streams, not 2 | That is the ledger's own allowance | Stricter; it fails either |
+| `product.srt` | The last packet is a known issue again, and the lossy line spares it | Neither: the fix was undone, since it did more harm | No, but the known issue holds that case |
+| Failover checkers | Both excuses are gone. The viewer keeps receipts, as real ones do. 25 more schedules draw snapshots | Too lenient | Stricter, on the same seeds |
+| The failover simulator, before 346ec54 | An origin that no viewer reaches feeds none | Wrong: its frames hid the pause | Stricter; no random schedule uses it |
+| Three known issues of `Terms` | Their cases are plain, and narrower ones are expected to fail | Mended in part | Yes |
+| Three `Terms.*`, `End.AnOriginThatWasPaused...` | The audience is cut off too | They passed without their fixes | Stricter |
+| `Kept.ARehearsalDoesNotPass...`, `Recovery.AFloorCovers...` | The kept show byte for byte; no copy under the floor | They demanded a failure, and a stray copy | Yes |
+| `Proof.AFullDiskKeeps...`, a known issue | Now plain, in `Aging`, and checks each removal | Mended; but where only the highest numbers could go, nothing does | Stricter |
+| `Kept.ABacklogUnderAWrongClock...`, new since 346ec54 | Its input goes on after the clock is set right | Changed with the rule that it tests | Not shown: see below |
+| Forged knocks, two of `Pusher`, a standby without `--tickets` | Now plain, with the same faults. The last also kills the origin | Mended | Yes, or stricter |
+| `Seats.LatePackets...` | Now plain | Seats are capped, but not arrivals | No: see below |
+| Scenarios: the gang, the crowd of browsers, a restart without trackers | Now plain, unchanged. Two gangs are expected to fail | The restart is mended. The README has what is left of the others | Yes, on one shuffle each |
+| Product tests | Four cores and a network each; `product.relay` runs alone | No; a starved host is the likely cause, but is not proved | The same limits, on a quieter machine |
+| `test-in-clean-root` | Checks the settings as root, and that others cannot read them | Wrong: it needed readable secrets | Stricter |
+
+Of the three objections above, the story of poison and the standby without `--tickets` are met, and `HarshFaults` excuses nothing. These stand:
+
+- No story has the forger that is no longer banned, which makes up both headers and rows. What it costs is not measured.
+- The contract's `neighbors_max` counts arrivals, and can still pass 20. The README has that under "Not yet", though it is a known issue, and it has no test.
+- No test has the first form of `Kept.ABacklogUnderAWrongClock...`, in which all kept input was read under the wrong clock.
+- Some plain tests hold on their own seeds, but not on all: the gang broke on 2 fresh seeds of 10, poison on 5 shuffles of 240, and harsh schedules on about one in 250.
+  They replay exactly, so they do not fail by chance. But any change to the mesh or the standby can turn them red.
