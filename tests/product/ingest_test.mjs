@@ -15,17 +15,34 @@ const VIEWERS = 12;
 const UPLOAD_KBPS = 1750;
 const MESH = ["--upload-kbps", UPLOAD_KBPS, "--delay-ms", 2500];
 
-// Resolves once all have joined, to a function that gives what each decodes until the event's end.
-async function gatherAudience(show) {
-  const viewers = await show.audience(VIEWERS, "--max-upload", UPLOAD_KBPS);
+const jsonLines = (text) => text.trim().split("\n").map((line) => JSON.parse(line));
+const recordsOf = (show, count) => Array.from({ length: count }, (_, n) => join(show.folder, `${n}.events`));
+
+// Resolves once all have joined, to a function that gives what each decodes until the event's end. By then none
+// may have banned anybody.
+async function gatherAudience(show, count = VIEWERS, flags = ["--max-upload", UPLOAD_KBPS]) {
+  const records = recordsOf(show, count);
+  const viewers = await Promise.all(records.map((path) => show.watch("--events", path, ...flags)));
   const decoded = viewers.map(({ url }) => show.decode(`${url}live.ts`));
   return async () => {
     assert.deepEqual(await Promise.all(viewers.map(({ exited }) => exited)), viewers.map(() => 0));
+    for (const path of records) assert.doesNotMatch(readFileSync(path, "utf8"), /"banned":[1-9]/);
     return Promise.all(decoded);
   };
 }
 
-// `got` must be `sent`, except that it may begin late, since viewers join as the stream starts. The first
+// Of the segments from each viewer's first on.
+async function assertNinetyNinePercent(show, count) {
+  const list = show.mixcast("archive", "list", "--data", show.data);
+  assert.equal(await list.exited, 0, list.err);
+  for (const path of recordsOf(show, count)) {
+    const played = jsonLines(readFileSync(path, "utf8")).filter(({ event }) => event === "played");
+    const due = jsonLines(list.out).filter(({ segment }) => segment >= played[0].segment);
+    assert.ok(played.length >= 0.99 * due.length, `played ${played.length} of ${due.length} segments`);
+  }
+}
+
+// `got` must be `sent`, frame for frame, except that it may begin late, since viewers join as the stream starts. The first
 // piece of sound after each start overlaps whatever was decoded before it.
 function assertPlayed(got, sent, leastFrames) {
   assert.ok(got.video.length >= leastFrames, `only ${got.video.length} frames`);
@@ -33,6 +50,13 @@ function assertPlayed(got, sent, leastFrames) {
   const sound = sent.flatMap(({ audio }) => [null, ...audio.slice(1)]).slice(-got.audio.length);
   assert.ok(got.audio.length >= leastFrames, `only ${got.audio.length} pieces of sound`);
   assert.deepEqual(got.audio.filter((_, i) => i > 0 && sound[i]), sound.filter((sum, i) => i > 0 && sum));
+}
+
+async function assertExported(show, sent) {
+  assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
+  const got = await show.decode("all.mp4");
+  assertPlayed(got, sent, sent.flatMap(({ video }) => video).length);
+  assert.equal(got.audio.length, sent.flatMap(({ audio }) => audio).length);
 }
 
 test("RTMP, SRT and UDP in turn under one link, with intruders refused", () =>
@@ -72,9 +96,7 @@ test("RTMP, SRT and UDP in turn under one link, with intruders refused", () =>
     assert.equal(await origin.exited, 0);
     assert.doesNotMatch(origin.err, /crashed/);
     for (const got of await finish()) assertPlayed(got, [long, short, short], 60 + 2 * 90);
-
-    assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
-    assert.deepEqual((await show.decode("all.mp4")).video, [...long.video, ...short.video, ...short.video]);
+    await assertExported(show, [long, short, short]);
   }));
 
 test("stdin", () =>
@@ -86,6 +108,7 @@ test("stdin", () =>
     origin.child.stdin.end();
     const sent = await show.decode("clip.ts");
     for (const got of await finish()) assertPlayed(got, [sent], 60);
+    await assertExported(show, [sent]);
   }));
 
 test("a file, at its own pace", () =>
@@ -98,6 +121,7 @@ test("a file, at its own pace", () =>
     assert.ok(Date.now() - started > 9000);
     const sent = await show.decode("clip.mkv");
     for (const got of await finish()) assertPlayed(got, [sent], 60);
+    await assertExported(show, [sent]);
   }));
 
 test("a file does not begin again when mixcast-ingest dies", () =>
@@ -120,16 +144,16 @@ async function trickle(bytes, seconds, write) {
   }
 }
 
-test("each kind of input at a constant rate, and nobody is banned", () =>
+const CONSTANT_RATE = "-b:v 400k -maxrate 400k -bufsize 200k -muxrate 700k";
+
+test("RTMP, SRT and UDP at a constant rate", () =>
   Show.of(async (show) => {
-    await show.makeClip("clip.ts", 4, 30, "-b:v 400k -maxrate 400k -bufsize 200k -muxrate 700k");
+    await show.makeClip("clip.ts", 4, 30, CONSTANT_RATE);
     const [sent, bytes] = [await show.decode("clip.ts"), readFileSync(join(show.folder, "clip.ts"))];
     const inputs = ["rtmp", "srt", "udp"].flatMap((kind, i) => ["--input", `${kind}://${show.origin}:${1935 + i}`]);
     const origin = await show.broadcast("--upload-kbps", 2500, "--delay-ms", 2500, ...inputs);
     const [key, srt, udp] = await Promise.all(["OBS stream key", "SRT address", "UDP address"].map((label) => origin.printed(label)));
-    const records = Array.from({ length: 10 }, (_, n) => join(show.folder, `${n}.events`));
-    const viewers = await Promise.all(records.map((path) => show.watch("--events", path)));
-    const decoded = viewers.map(({ url }) => show.decode(`${url}live.ts`));
+    const finish = await gatherAudience(show, 10, []);
 
     for (const [kind, url] of [["UDP", udp], ["SRT", srt]]) {
       const sender = show.ffmpeg(`-f data -raw_packet_size 1316 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`);
@@ -150,11 +174,26 @@ test("each kind of input at a constant rate, and nobody is banned", () =>
     await show.endEvent();
 
     assert.equal(await origin.exited, 0);
-    for (const got of await Promise.all(decoded)) assertPlayed(got, [sent, sent, sent], 2 * 120);
-    for (const path of records) assert.doesNotMatch(readFileSync(path, "utf8"), /"banned":[1-9]/);
-    assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
-    assertPlayed(await show.decode("all.mp4"), [sent, sent, sent], 3 * 120);
+    for (const got of await finish()) assertPlayed(got, [sent, sent, sent], 2 * 120);
+    await assertExported(show, [sent, sent, sent]);
   }));
+
+// The delay is the longest that `watch` keeps, and the upload is ample, which gives a busy machine the most slack.
+for (const [input, seconds] of [["-", 4], ["clip.ts", 10]]) {
+  test(`${input === "-" ? "stdin" : "a file"} at a constant rate`, () =>
+    Show.of(async (show) => {
+      await show.makeClip("clip.ts", seconds, 30, CONSTANT_RATE);
+      const origin = await show.broadcast("--upload-kbps", 50000, "--delay-ms", 5000, "--input", input);
+      const finish = await gatherAudience(show, 10, []);
+      if (input === "-") await trickle(readFileSync(join(show.folder, "clip.ts")), seconds, (piece) => origin.child.stdin.write(piece));
+      origin.child.stdin.end();
+      assert.equal(await origin.exited, 0);
+      const sent = await show.decode("clip.ts");
+      for (const got of await finish()) assertPlayed(got, [sent], 30);
+      await assertNinetyNinePercent(show, 10);
+      await assertExported(show, [sent]);
+    }));
+}
 
 test("an export names video that was lost on its way to the origin", () =>
   Show.of(async (show) => {
