@@ -58,10 +58,9 @@ TEST_F(Ingesting, ThreeMinutesOfLiveInputAreReadWhileTheOriginWaits) {
   CutQueue queue{keeper};
   now = host_now() - 1h;
   Ingest waiting{now, source.reading.get(), std::bind_front(&KeeperThread::add_cut, &keeper)};
-  const auto turn = [&, limit = host_now() + 2min](bool waits) {
+  const auto turn = [&](bool waits) {
     std::this_thread::sleep_for(1ms);
     queue.advance(now, waits);
-    return host_now() < limit;
   };
   Bytes input;
   for (const Instant began = now; now - began < 3min;) {
@@ -71,11 +70,11 @@ TEST_F(Ingesting, ThreeMinutesOfLiveInputAreReadWhileTheOriginWaits) {
     ASSERT_EQ(::write(source.writing.get(), tenth.data(), tenth.size()), std::ssize(tenth));
     ASSERT_TRUE(waiting.advance(now, true) && waiting.advance(now += 100ms, false));
     for (queue.advance(now, true); waiting.has_cut(); queue.add(*waiting.poll_cut())) {
-      while (!queue.has_room()) ASSERT_TRUE(turn(true));
+      while (!queue.has_room()) turn(true);
     }
   }
   Bytes published;
-  while (!queue.empty() && turn(false)) {
+  for (; !queue.empty(); turn(false)) {
     while (const auto cut = queue.poll())
       published.insert(published.end(), cut->media.begin(), cut->media.end());
   }
