@@ -13,6 +13,6 @@ code of its day, and names the commit. Begin with [lanes](lanes.md), [breaks](br
 | Attacks | [poison](poison.md), [liars](liars.md), [takers](takers.md), [lies to the ledger](ledger.md), [hearsay](hearsay.md), [tickets](tickets.md), [admission](admission.md), [strangers](strangers.md) |
 | The origin | [ingest](ingest.md), [cutting](cutting.md), [stalled encoders](stalled-encoders.md), [archive](archive.md), [one archive](one-archive.md), [whole exports that fail](false-failures.md), [numbering](numbering.md), [a standby origin](standby-origin.md), [fit servers](fit-servers.md), [rarer takeovers](last-takeovers.md), [the badge](verdict.md) |
 | Plumbing | [links](links.md), [wire](wire.md), [event loop](event-loop.md), [CPU](cpu.md) |
-| The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [tuning](tuning.md) |
+| The lab | [checking](checking.md), [simulator](simulator.md), [real homes](true-lab.md), [sweep](sweep.md), [the last five](last-five.md), [unseen seeds](unseen-seeds.md), [fresh seeds at the end](smooth-figures.md), [tuning](tuning.md) |
 | Bugs | [each bug that was mended](bugs/README.md), [the check of the promises](checks.md), [tests that were changed](changed-tests.md) |
 | Results | [baseline](baseline.md), [measurements](measurements.md), [real machines](real-machines.md), [audit](audit.md), [second audit](audit-2.md) |

@@ -15,4 +15,6 @@
 ## One that was none
 
 After its origin and its only tracker restarted together, a real viewer skipped the first 72 segments. That story's encoder sends the same file again from its start, and the
-viewer had shown those very bytes: [no moment plays twice](moment-plays-twice.md). With another file after the restart it skips none.
+viewer had shown those very bytes: [no moment plays twice](moment-plays-twice.md). With another file after the restart it plays 141 of 142.
+The one left is the first keyframe: pictures are known by their first 512 bytes, and x264 begins its first with some 700 bytes of its settings. That is a known issue.
+More bytes were not tried, since two origins may cut a picture in different places, and a picture that is not recognized plays twice.

@@ -71,6 +71,26 @@ TEST_F(TwoTerms, NorDoesItWithTimestampsFromAnotherStart) {
   EXPECT_EQ(goes_on_with(), 100);
 }
 
+// x264 begins its first picture with some 700 bytes of its own settings.
+TEST_F(TwoTerms, APictureThatOnlyBeginsLikeOneThatWasShownIsPlayed) {
+  const auto picture = [](std::uint8_t last_byte) {
+    Bytes media = frames(100, 101);
+    for (int packet = 2; packet <= 5; ++packet) {
+      media.insert(media.end(), {0x47, 0x01, 0, 0x10});
+      media.resize(packet * kTsPacketBytes);
+    }
+    media.back() = last_byte;
+    return media;
+  };
+  screen.deliver_as(100, 100 * kFrame, 200ms, picture(1));
+  screen.deliver_as(kTermSpan + 100, 100 * kFrame + 2s, 200ms, picture(2));
+  take_over(101, 2s);
+
+  const SegmentId first = goes_on_with();
+  ASSERT_TRUE(screen.ages.contains(100));
+  known_issue([&] { EXPECT_EQ(first, 100); });
+}
+
 TEST_F(TwoTerms, NorDoesItAfterASegmentOfManyFrames) {
   screen.deliver_as(100, 100 * kFrame, 200ms, frames(100, 106));
   take_over(103, 0ms);
