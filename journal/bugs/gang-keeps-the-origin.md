@@ -30,6 +30,8 @@ What is left is the same in both cases: the honest are too few for a famine. To 
 
 **Test.** `scenarios/own-delays/gang.toml`, which was expected to fail, `Gang.WithAThirdOfTheAddresses...`, `Accounts.AGangWithAThirdOfTheSites...` and `Accounts.NeitherAnOutageNorACrowd...`.
 
+The 12 large stuffing tests with 300 viewers still pass. The 12 with 1,000 were not run.
+
 **Found by.** An independent tester.
 
 **Cost.** Two flags in a verdict. A lasting shortage of upload looks like a famine, so the origin changes its weaker roots once (not measured). What is left is expected to fail:
