@@ -40,3 +40,19 @@ plays 70 of 142 segments after the origin and its tracker restart, and the scrip
 
 120 real viewers at `--delay-ms 5500`, through a restart of the origin and the tracker on lines that hiccup, ten seeds at 56328db: every promise held, and the oldest segment played was 5,828 ms old.
 We had first run those seeds at 88fb9a2 on three busy cores, where 21 to 70% of the video was on time. There four runs broke promise 2, by up to 74 ms, and six broke promise 4.
+
+## Fresh schedules of the failover simulator
+
+We meant to run 20,000, and ran 8,800, and 4,700 harsh ones. Each row has later code than the one above, with what that one showed mended as far as it was. No checker has an excuse, but in the first row.
+
+| First seed | Schedules | Broke | How |
+| --- | --- | --- | --- |
+| 32000000, harsh | 2,000 | 16 | 4 exports without what lost disks had, 5 with kept input twice or missing, 4 out of order after timestamps began again, 2 terms too low, 1 false alarm |
+| 34000000 | 5,000 | 2 | 1 false alarm; 1 segment from one disk just after etcd was wiped (34001835, not traced, and without a test) |
+| 35000000, harsh | 2,000 | 11 | 8 exports that lacked something published (5 still do), 1 that lacked kept input, 1 repeat at a viewer, 1 false alarm |
+| 36000000 | 2,000 | 1 | [frames published again across a gap](bugs/published-again-across-a-gap.md) |
+| 37000000 | 1,000 | 1 | a false alarm |
+| 38000000, harsh | 700 | 4 | 3 false alarms, 1 repeat at a viewer |
+| 39000000 | 800 | 0 | |
+
+Of 300 harsh ones with `--snapshots`, from seed 6000, three broke: a false alarm, an export without what a lost disk had, and one without a second of kept input at a step back in the timestamps (6275).
