@@ -6,7 +6,7 @@
 
 **Fix.** A floor counts only below the lowest of its numbers that is there. So that no stray segment is, the copy of a rotten record goes with its chunk, and a late copy of what is pruned is not stored.
 
-**Test.** `Aging.AFloorExcusesNoHoleBehindWhatIsPutBack` and `Aging.TheCopyOfARottenRecordGoesWithItsChunk`.
+**Test.** `Aging.AFloorExcusesNoHoleBehindWhatIsPutBack` and `Aging.TheCopyOfARottenRecordGoesWithItsChunk`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

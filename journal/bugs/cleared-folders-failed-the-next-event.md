@@ -6,7 +6,7 @@
 
 **Fix.** If etcd says that the holder has stored the end, a server with an empty disk writes the same note. That excuses nothing: an export without `--event` still names the rehearsal as missing. [Without an end](../false-failures.md) no rule is safe.
 
-**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo`.
+**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

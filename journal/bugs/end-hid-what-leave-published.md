@@ -6,7 +6,7 @@
 
 **Fix.** The successor notes that the term may have had leave. Until that is closed, over a second between the last frame and the time of the end is a hole.
 
-**Test.** `Proof.ATermWithLeaveMayHavePublishedFromWhereTheStreamStopsUntilTheEnd` and `Terms.ASuccessorNotesWhetherItsPredecessorHadLeave`.
+**Test.** `Proof.ATermWithLeaveMayHavePublishedFromWhereTheStreamStopsUntilTheEnd` and `Terms.ASuccessorNotesWhetherItsPredecessorHadLeave`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Where numbers jump, a floor covers only those that the earlier term could have used by the next chunk's birth, and whatever that chunk names. The next floor begins beyond the jump.
 
-**Test.** `Aging.AFloorLeavesOutTheNumbersOfAShowThatIsYetToCome` and `Aging.WhatWasLostGoesWithWhatFollowsIt`.
+**Test.** `Aging.AFloorLeavesOutTheNumbersOfAShowThatIsYetToCome` and `Aging.WhatWasLostGoesWithWhatFollowsIt`. The first was seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A floor is a range, and there may be several. Where numbers jump, a higher chunk goes first if all of it is older than the lowest. The chunk with the highest numbers stays, since the next run must begin above it. This replaces the special rule of `--keep-mb`.
 
-**Test.** `Aging.AFullDiskKeepsTheLatestShowWhateverItsNumbers` and `Aging.AShowThatIsKeptWhileAHigherOneGoesIsStillOwed`.
+**Test.** `Aging.AFullDiskKeepsTheLatestShowWhateverItsNumbers` and `Aging.AShowThatIsKeptWhileAHigherOneGoesIsStillOwed`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

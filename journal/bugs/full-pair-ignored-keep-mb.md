@@ -6,7 +6,7 @@
 
 **Fix.** A start prunes too.
 
-**Test.** `Aging.AStartPrunesWithoutWaitingForAWrite`.
+**Test.** `Aging.AStartPrunesWithoutWaitingForAWrite`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

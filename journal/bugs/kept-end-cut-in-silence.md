@@ -6,7 +6,7 @@
 
 **Fix.** Only the last 8 s of an export without `--to` are excused, and only if the file is gone with its marks. All else is named, and the export goes on with the next file.
 
-**Test.** `Kept.WhatAnExportEndsWithIsMissedIfItGoesMeanwhile`.
+**Test.** `Kept.WhatAnExportEndsWithIsMissedIfItGoesMeanwhile`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

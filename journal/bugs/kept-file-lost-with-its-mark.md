@@ -6,7 +6,7 @@
 
 **Fix.** Each `.held` file has a twin, `.owed`, in the archive's own folder, and either one shows the loss. To remove all three is how an organizer gives that input up.
 
-**Test.** `Kept.AFileThatIsLostWithItsMarkOrItsFolderIsMissed`.
+**Test.** `Kept.AFileThatIsLostWithItsMarkOrItsFolderIsMissed`. Seen to fail in a build with the fix taken out.
 
 **Found by** a developer.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The first such show after event 2 is 2.1, and `--event last` exports it. With partners that succeeds only if it was ended, since one of them may have published more.
 
-**Test.** `Kept.AShowThatWasOnlyKeptHasANumberThatMovesNoOther`, `Kept.ARehearsalDoesNotPassForTheLastEventIfTheShowIsOnlyKept` and `Kept.WithPartnersAShowThatWasOnlyKeptNeedsAnEnd`.
+**Test.** `Kept.AShowThatWasOnlyKeptHasANumberThatMovesNoOther`, `Kept.ARehearsalDoesNotPassForTheLastEventIfTheShowIsOnlyKept` and `Kept.WithPartnersAShowThatWasOnlyKeptNeedsAnEnd`. Seen to fail in a build with the fix taken out.
 
 **Found by** a developer.
 

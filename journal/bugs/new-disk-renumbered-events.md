@@ -6,7 +6,7 @@
 
 **Fix.** Breaks are copied like ends.
 
-**Test.** `Notes.AnEmptyDiskTakesItsPartnersBreaksAndAllItsFloors`.
+**Test.** `Notes.AnEmptyDiskTakesItsPartnersBreaksAndAllItsFloors`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 

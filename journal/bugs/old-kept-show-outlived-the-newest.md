@@ -6,7 +6,7 @@
 
 **Fix.** Kept input goes before the first chunk that is newer, and any of it if a segment finds no other room. Its marks stay, to name the hole. Such a loss does not touch an event that began over 30 minutes later.
 
-**Test.** `Kept.AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext` and `Kept.WhatHasFilledTheDiskGivesWayToTheFirstSegment`.
+**Test.** `Kept.AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext` and `Kept.WhatHasFilledTheDiskGivesWayToTheFirstSegment`. Seen to fail in a build with the fix taken out.
 
 **Found by** an independent tester.
 
