@@ -4,9 +4,10 @@
 
 **Cause.** Its first segment names the rehearsal's last, which etcd knew of. The note that an event had ended there had gone with the folders.
 
-**Fix.** If etcd says that the holder has stored the end, a server with an empty disk writes the same note. That excuses nothing: an export without `--event` still names the rehearsal as missing. [Without an end](../false-failures.md) no rule is safe.
+**Fix.** If etcd says that the holder has stored the end, or the key's mark names it, as after a lone origin's event, that first segment says that it follows an end.
+A first fix wrote the note itself. By reading, partners would have copied it, and it would have moved their events' numbers. Neither excuses anything: an export without `--event` still names the rehearsal as missing. [Without an end](../false-failures.md) no rule is safe.
 
-**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo`. Seen to fail in a build with the fix taken out.
+**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo`, which was seen to fail without the fix, and `Terms.AnEmptyDiskKnowsOfTheEndInItsKeysMark`.
 
 **Found by** an independent tester.
 

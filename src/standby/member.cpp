@@ -24,7 +24,8 @@ Member::Member(Instant now, const MemberConfig& config, MemberId self)
       completeness_(config.marked_incomplete),
       term_notes_(rank_of(config), config.disk),
       copy_rate_(config.copy_rate),
-      marked_incomplete_(config.marked_incomplete) {}
+      marked_incomplete_(config.marked_incomplete),
+      last_end_(config.ended) {}
 
 void Member::handle(Instant now, Input input) {
   const auto dispatch = [&]<typename Kind>(Kind& each) {
@@ -132,11 +133,15 @@ void Member::note_witnessed(SegmentId number, Term term) {
     copier_.note_term({NoteKind::kOpen, number, term});
 }
 
+// An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
+bool Member::knows_end_at(SegmentId last) const {
+  const Shelf& shelf = copier_.shelf();
+  return shelf.notes().ends.contains(last) || (shelf.stored().number == 0 && last != 0 && last == last_end_);
+}
+
 void Member::note_terms(std::optional<EventTime> clock) {
-  // Or what an empty disk lacks of the last event would count against the next.
-  if (const Record& record = registrar_.record();
-      record.ending == Ending::kStored && copier_.shelf().stored().number == 0)
-    copier_.note_end(record.published.number);
+  if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
+    last_end_ = std::max(last_end_, record.published.number);
   if (election_.may_stand()) copier_.note_term(term_notes_.began(election_.next_term()));
   if (copier_.has_unstored_notes()) return;
   for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))

@@ -18,7 +18,8 @@ struct MemberConfig {
   Progress stored;
   bool marked_incomplete = false;
   Notes notes;
-  SegmentId disk = 0;  // See disk_id().
+  SegmentId disk = 0;   // See disk_id().
+  SegmentId ended = 0;  // The last number of an event that was ended, by the key's mark.
 };
 
 // What a member is told of the origin that it belongs to. Fitness explains the fields.
@@ -83,6 +84,7 @@ class Member {
   [[nodiscard]] bool mark_is_stored(Instant now) const {
     return marked_incomplete_ == incomplete() && marks_under_way_ == 0 && !copier_.awaits_note(now);
   }
+  [[nodiscard]] bool knows_end_at(SegmentId last) const;
   [[nodiscard]] Status status(Instant now) const;
 
   [[nodiscard]] Election& election() { return election_; }
@@ -107,6 +109,7 @@ class Member {
   Rate copy_rate_;
   Instant may_vouch_ = kLongAgo;
   bool marked_incomplete_;
+  SegmentId last_end_;  // By the key's mark or by etcd.
   int marks_under_way_ = 0;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;

@@ -119,9 +119,18 @@ TEST(Terms, AnEndedRehearsalIsAnotherEventInNewFoldersToo) {
       show.machine(host).unfed = 0;
     }
     start_both(show);
-    for (const Host host : {kA, kB})
-      EXPECT_EQ(show.machine(host).disk.notes.ends, ended ? std::set{last} : std::set<SegmentId>{});
+    for (const Host host : {kA, kB}) {
+      Chain chain;
+      for (const auto& [id, segment] : show.machine(host).disk.segments) chain.add(segment);
+      EXPECT_EQ(chain.borders({}).ends, ended ? std::set{last} : std::set<SegmentId>{});
+    }
   }
+}
+
+TEST(Terms, AnEmptyDiskKnowsOfTheEndInItsKeysMark) {
+  const standby::Member member{kStart, {.ended = 100}, standby::MemberId{1}};
+  EXPECT_TRUE(member.knows_end_at(100));
+  EXPECT_FALSE(member.knows_end_at(99) || member.knows_end_at(101));
 }
 
 TEST(Terms, TheKeptDiskClosesItsTermThoughTheStreamHasAGap) {
