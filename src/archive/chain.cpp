@@ -52,14 +52,14 @@ void add_tail_of(const Note& open, const EditList& list, const Notes& notes, std
   if (at == 0) return;
   EventTime reached = list.clips[at - 1].born;
   const std::set<EventTime> times = notes.times_of_ends();
-  const auto ended = times.lower_bound(reached - kMostSkew);
-  if (ended == times.end()) return;
+  const auto time = times.lower_bound(reached - kMostSkew);
+  const EventTime ended = time != times.end() ? *time : EventTime::max();  // A standby may lack that note.
   for (const Fill& fill : list.fills) {
     if (fill.before_clip == at && fill.clip.born <= reached + kDatingDoubt)
       reached = std::max(reached, fill.clip.born);
   }
   const auto over = notes.find(NoteKind::kOver, open.term);
-  if (reached + kDatingDoubt < std::min(*ended, over ? EventTime{*over * 1ms} : EventTime::max()))
+  if (reached + kDatingDoubt < std::min(ended, over ? EventTime{*over * 1ms} : EventTime::max()))
     holes.push_back({at, *end, open.term});
 }
 

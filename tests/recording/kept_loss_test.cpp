@@ -1,6 +1,7 @@
 // Kept input that is lost or damaged.
 
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -85,21 +86,40 @@ TEST_F(Kept, WhatAnExportEndsWithIsMissedIfItGoesMeanwhile) {
 }
 
 TEST_F(Kept, AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext) {
-  for (const bool is_full : {true, false}) {
-    std::filesystem::remove_all(folder);
-    std::filesystem::create_directory(folder);
-    last = 0;
-    start(true);
-    read(show, 0, 100, -168h);
-    sweep();
-    for (const int from : {200, 300}) store(from, from + 100);
-    ASSERT_TRUE(is_full ? Retention{.oldest_gives_way = true}.give_way(folder, 1)
-                        : prune_archive(folder, 0).has_value());
-    EXPECT_THAT(files(), IsEmpty());
-    EXPECT_TRUE(exports(show.frames(is_full ? 200 : 300, 400), {.event = "last"}));
-    EXPECT_THAT(holes({.event = "last"}), IsEmpty());
-    EXPECT_TRUE(!is_full || Recording::open(folder, {.event = "last", .from = "0:01"}));
-  }
+  start(true);
+  read(show, 0, 100, -168h);
+  sweep();
+  for (const int from : {200, 300}) store(from, from + 100);
+  ASSERT_TRUE(Retention{.oldest_gives_way = true}.give_way(folder, 1));
+  EXPECT_THAT(files(), IsEmpty());
+  EXPECT_TRUE(exports(show.frames(200, 400), {.event = "last"}));
+  EXPECT_THAT(holes({.event = "last"}), IsEmpty());
+  EXPECT_TRUE(Recording::open(folder, {.event = "last", .from = "0:01"}));
+}
+
+TEST_F(Kept, APruneLosesNoneOfAPairsKeptInput) {
+  start(false);
+  read(show, 0, 100, -168h);
+  sweep();
+  store(200, 300);
+  ASSERT_TRUE(write_note(folder, NoteKind::kBreak, last));
+  store(400, 500);
+  ASSERT_TRUE(prune_archive(folder, 0));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+// The backup got the twin, and came too late for the file.
+TEST_F(Kept, ABackupTakenWhileKeptInputIsPublishedIsWhole) {
+  start(true);
+  read(show, 0, 100);
+  sweep();
+  const Path twin = folder / files().at(0).filename().replace_extension(".owed");
+  const Bytes copied = contents(twin);
+  store(0, 100);
+  sweep();
+  ASSERT_THAT(holes({}), IsEmpty());
+  put(twin, copied);
+  known_issue([&] { EXPECT_THAT(holes({}), IsEmpty()); });
 }
 
 TEST_F(Kept, WhatHasFilledTheDiskGivesWayToTheFirstSegment) {

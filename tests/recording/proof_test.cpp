@@ -398,6 +398,26 @@ TEST_F(Proof, ATermWithLeaveMayHavePublishedFromWhereTheStreamStopsUntilTheEnd) 
   }
 }
 
+TEST_F(Proof, SoItMayIfTheTimeOfTheEndIsNotHere) {
+  store(run(0, 50, 0));
+  end_at(number(49));
+  for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave})
+    ASSERT_TRUE(write_note(data, kind, number(49), 3));
+  EXPECT_THAT(holes(), Not(IsEmpty()));
+}
+
+// The moved folder is another disk, and cannot close its term. A backup from an earlier stop looks the same.
+TEST_F(Proof, AFolderThatIsMovedAfterACleanStopWithLeaveIsWhole) {
+  store(run(0, 50, 0));
+  end_at(number(49));
+  ASSERT_TRUE(write_note(data, NoteKind::kStop, number(49)));
+  const auto back = (kShowBegins + 1min).time_since_epoch() / 1ms;
+  ASSERT_TRUE(write_note(data, NoteKind::kOver, back, 3) && write_note(data, NoteKind::kTime, back + 1000));
+  for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave})
+    ASSERT_TRUE(write_note(data, kind, number(49), 3));
+  known_issue([&] { EXPECT_THAT(holes(), IsEmpty()); });
+}
+
 TEST_F(Proof, AnOpenTermIsADoubtOnlyInItsOwnEvent) {
   record_two_events();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));

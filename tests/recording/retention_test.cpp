@@ -121,6 +121,21 @@ TEST_F(Aging, AFloorExcusesNoHoleBehindWhatIsPutBack) {
   EXPECT_FALSE(list_segments(data, [](const Segment&) { return Result<>{}; })->empty());
 }
 
+TEST_F(Aging, NorOneThatReachesIntoLaterTerms) {
+  for (const bool ends_in_hole : {false, true}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    const SegmentId before = last;
+    const Path lost = store(100, 0, 3, before);
+    if (ends_in_hole) end();
+    ASSERT_TRUE(write_note(data, {NoteKind::kFloor, last, 0, first_in_chunk(lost)}));
+    fs::remove(lost);
+    store(200, 0, 3, last);
+    end();
+    EXPECT_FALSE(open({.event = "1"}).holes().empty()) << ends_in_hole;
+  }
+}
+
 TEST_F(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
   const Segment tenth = read_chunk(store(0, 0, 1, 0))->segments.at(10);
   store(50, 0, 1, last);
