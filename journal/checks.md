@@ -48,7 +48,7 @@ We meant to run 20,000, and ran 8,800, and 4,700 harsh ones. Each row has later 
 | First seed | Schedules | Broke | How |
 | --- | --- | --- | --- |
 | 32000000, harsh | 2,000 | 16 | 4 exports without what lost disks had, 5 with kept input twice or missing, 4 out of order after timestamps began again, 2 terms too low, 1 false alarm |
-| 34000000 | 5,000 | 2 | 1 false alarm; 1 segment from one disk just after etcd was wiped (34001835, not traced, and without a test) |
+| 34000000 | 5,000 | 2 | 1 false alarm; 1 segment from one disk just after etcd was wiped (34001835: not traced, and it no longer shows on later code) |
 | 35000000, harsh | 2,000 | 11 | 8 exports that lacked something published (5 still do), 1 that lacked kept input, 1 repeat at a viewer, 1 false alarm |
 | 36000000 | 2,000 | 1 | [frames published again across a gap](bugs/published-again-across-a-gap.md) |
 | 37000000 | 1,000 | 1 | a false alarm |

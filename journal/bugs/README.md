@@ -2,13 +2,22 @@
 
 One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. The [README](../../README.md#known-issues) has those that are open.
 
+- [A reserved sample rate gave the page's sound no time](aac-rate-gives-no-time.md)
+- [The alarm can stand still while poison goes on](alarm-stands-still.md)
 - [A stop in the middle of a backlog put its rest first in the export](backlog-exported-out-of-order.md)
+- [A backlog on a narrow line was played 13 s late](backlog-on-a-narrow-line.md)
 - [A server that started could depose the origin for a term that never was](backlog-passed-for-next-term.md)
+- [A backup that was copied over a server's folder passed for the disk itself](backup-copied-over-a-folder.md)
+- [A hole in a backup passed for pruned](backup-hole-passed-for-pruned.md)
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
+- [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
+- [Held channels and a flood of handshakes together keep some browsers out](channels-and-handshakes.md)
 - [`check` passed settings that could not start](check-passes-bad-settings.md)
+- [After an ended rehearsal, a pair's new folders failed `--event last`](cleared-folders-failed-the-next-event.md)
 - [Setting the clock right did not end the wait for it](clock-set-right.md)
 - [`archive prune` and `export` took another archive than the server's](commands-use-another-folder.md)
+- [A source at a constant rate that had lost time was skipped for 6 s more](constant-rate-source-waits.md)
 - [A partner's good copy replaced damage only at the next start](damage-waited-for-a-start.md)
 - [The data folder's name was never synced](data-folder-never-synced.md)
 - [An origin whose disk hung just before the input ended was never replaced](disk-hung-at-the-end.md)
@@ -19,54 +28,77 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A first start on a full disk blocked every later one](empty-key-blocked-starts.md)
 - [A server that was out of touch ended the wrong thing](end-by-a-server-that-was-away.md)
 - ["The event has ended", when it had not](end-claimed-before-done.md)
+- [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
+- [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
 - [An end was not stored if no run could begin](end-without-a-run-is-not-stored.md)
 - [An ended event went on air again, and "ended" could be false](ended-event-went-on-air.md)
 - [An event's end was misplaced, forgotten or not copied](event-end-misplaced.md)
-- [An event had another number on the standby, or was merged with the next](event-numbers-differed.md)
-- [Times hid a lost event, or a lost part of the next](excerpt-beyond-a-lost-event.md)
+- [A standby that reached only etcd ended the event again](event-ended-twice-across-a-cut.md)
+- [An event had another number on the standby](event-numbers-differed.md)
+- [`--event last` with times gave the event before a lost one](excerpt-beyond-a-lost-event.md)
 - [An excerpt hid what could not be read](excerpt-hid-a-hole.md)
 - [Only a tracker could tell a viewer that its ticket had expired](expiry-unknown-to-viewer.md)
 - [An export gave all sound the first encoder's quality](export-degrades-sound.md)
 - [An export lost sound without a word](export-loses-sound.md)
 - [LATM and Opus could not be exported to some formats](export-of-latm-and-opus.md)
 - [Over RTMP an export could be out of order, or repeat frames, and succeed](export-order-unproved.md)
+- [An event's export had what came after its end](export-ran-past-the-end.md)
 - [An export replaced a file that came while it ran](export-replaces-a-file.md)
-- [An export succeeded with a hole](export-with-unnamed-hole.md)
+- [An export succeeded with the hole of a server's lost disk](export-with-unnamed-hole.md)
 - [An export succeeded without what a lost disk had published](export-without-a-lost-disks-segments.md)
 - [An export succeeded without the event's beginning](export-without-beginning.md)
 - [An export succeeded without a damaged or lost end](export-without-end.md)
+- [A pair's export succeeded though a tracker, a viewer or a silent partner knew of more](exports-that-asked-no-witness.md)
 - [A silent name server stopped failover, and a standby without input deposed the origin that had some](failover-blocked-or-needless.md)
+- [A page that fell back and returned used up its own ticket](fallback-uses-up-ticket.md)
 - [`/healthz` and the advice said false things](false-statuses.md)
 - [A joiner gave up its keyframe, a short buffer never caught up, and a segment was never ordered](fetcher-gives-up.md)
 - [A file with open GOPs gave joiners no picture](file-open-gop.md)
 - [A file played twice after a crash of mixcast-ingest](file-plays-twice.md)
 - [A read error in a file ended the event](file-read-error-ends-event.md)
+- [A server that had pruned never copied a later show](floor-swallowed-a-later-show.md)
+- [Two knocks made a viewer behind a NAT pass for open](forged-knocks.md)
 - [Forged requests kept joiners out of `broadcast`](forged-requests-keep-joiners-out.md)
 - [Forged calls kept an SRT encoder out](forged-srt-calls.md)
-- [A gang that comes first keeps everyone else out](gang-keeps-the-origin.md)
+- [A full disk gave up a newer show before an older one](full-disk-took-the-newer-show.md)
+- [A pair with full disks never went on with `--keep-mb`](full-pair-ignored-keep-mb.md)
+- [A gang that came first kept everyone else out](gang-keeps-the-origin.md)
 - [An export was out of order after a takeover by a server whose input had a gap](gap-at-an-exact-splice.md)
 - [A glutton got a fresh start with each new link](glutton-fresh-start.md)
 - [After a handover from late input, viewers played frames over 6 s old](handover-dates-old-input-live.md)
 - [A refused handover could be replayed](handover-replayed.md)
+- [A handover was taken back within a second](handover-was-taken-back.md)
 - [After an outage of etcd, a restarted origin passed over its fit standby](head-start-ran-out.md)
 - [After a hiccup, holes were filled late, and the same time was lost again and again](holes-filled-late.md)
 - [A constant-rate input made honest viewers ban each other](honest-viewers-banned.md)
 - [A huge disk was called nearly full](huge-disk-reads-as-full.md)
 - [One IPv6 /48 shut the watch page](ipv6-customer-shuts-page.md)
-- [Kept input went to the wrong event, or to none](kept-input-in-wrong-event.md)
+- [`--keep-mb` cut a silent hole in kept input](keep-mb-cut-a-silent-hole.md)
+- [An export that ended in kept input could stop short, and succeed](kept-end-cut-in-silence.md)
+- [Kept input that was lost with its `.held` file left a silent hole](kept-file-lost-with-its-mark.md)
+- [A test of kept input failed now and then](kept-file-sizes-went-by-timing.md)
+- [An event's kept tail went to the next event](kept-input-in-wrong-event.md)
 - [What only the standby got near the end was not in its partner's export](kept-input-left-on-one-disk.md)
-- [Exports left out kept input, or counted past it](kept-input-outside-events.md)
-- [Three losses of kept input still went unnamed](kept-losses-that-went-unnamed.md)
+- [An export left out what was kept in a new folder](kept-input-outside-events.md)
+- [Kept input repeated frames in an export, or was left out](kept-input-with-a-gap-repeated.md)
+- [A partner's copy of damaged kept input passed for whole](kept-losses-that-went-unnamed.md)
+- [A show that was only kept had no number](kept-show-had-no-number.md)
 - [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
 - [Two packets from one member stopped all lanes of its receivers](lanes-from-a-made-up-number.md)
 - [One event's end ended the next, and a viewer that woke gave up](last-end-ends-next.md)
 - [A killed origin's last frames reached nobody, and players waited for a keyframe](last-push-lost.md)
 - [Late frames that could still be on time were not pushed](late-frames-not-pushed.md)
+- [A late input was spliced too early after a step back in the timestamps](late-input-after-a-step-back.md)
 - [An export left out kept input that was late, and succeeded](late-kept-input-left-out.md)
+- [Late or unordered packets took seats without a bound](late-packets-took-seats.md)
 - [The failover simulator's checker excused real losses](lenient-failover-checker.md)
 - [`broadcast` refused the trackers that a large event needs](link-names-too-few-trackers.md)
+- [An export could be an hour off when the clocks changed](local-time-came-twice.md)
+- [A show with lower numbers was merged with the one before](lone-show-merged-with-the-last.md)
+- [A lone viewer found a restarted origin late while the trackers were down](lone-viewer-missed-a-restart.md)
 - [After a long cut a viewer skipped what it was owed](long-cut-skips.md)
+- [A long kept stretch moved later events' numbers](long-kept-stretch-moved-numbers.md)
 - [With rare keyframes a takeover stopped the picture for 9 s](long-keyframe-interval-takeover.md)
 - [On a pair, a lost end note merged two events](lost-end-merges-a-pairs-events.md)
 - [Lost kept input left a silent hole](lost-kept-input-exports-well.md)
@@ -76,16 +108,25 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A mark as incomplete failed every later export](mark-failed-later-events.md)
 - [Viewers played a moment twice with a late standby or a second origin](moment-plays-twice.md)
 - [A component that was moved lost `muted`](moved-component-unmuted.md)
+- [A new disk numbered the events differently](new-disk-renumbered-events.md)
+- [A new encoder's input passed for a backlog](next-encoder-dated-old.md)
 - [Numbers fell on a new machine, and two lone origins used the same ones](numbers-fell-or-came-twice.md)
 - [Flags took "nan", and 010 for eight](numbers-that-are-not-decimal.md)
 - [With etcd wiped, an old disk went on air](old-disk-acted.md)
+- [An export succeeded with the hole of a folder that was put back](old-disk-left-an-unnamed-hole.md)
+- [Last week's kept show came in front of the final](old-kept-show-in-this-event.md)
+- [Today's show gave way, and last week's kept input stayed](old-kept-show-outlived-the-newest.md)
 - [`--oldest-gives-way` deleted nearly all](oldest-gave-way-entirely.md)
 - [One address made a good show unhealthy](one-address-fails-show.md)
+- [The end of one server's input closed that of a standby which was away, or had a hiccup](one-input-closed-the-other.md)
+- [An altered viewer can use one ticket once at each tracker](one-ticket-at-each-tracker.md)
 - [One ticket admitted fifty addresses](one-ticket-many-addresses.md)
 - [With open GOPs, browsers had no picture and the control room stayed green](open-gop-stays-green.md)
+- [A rehearsal held the final's kept opening](opening-went-to-the-rehearsal.md)
 - [The page played Opus without sound](opus-not-heard.md)
 - [`origin` had no metric of its failover](origin-lacks-failover-metric.md)
 - [`mixcast origin` counted itself as a partner, and `handover` reported what had not happened](origin-named-itself.md)
+- [Two dozen sites could keep every viewer from the origin](origins-links-filled.md)
 - [A viewer had over 20 neighbors](over-twenty-neighbors.md)
 - [Packets that only the dead origin had were missing from an export that succeeded](packets-lost-at-a-takeover.md)
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
@@ -93,30 +134,46 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The page jumped once a second if sound came in batches](page-jumped-with-batched-sound.md)
 - [The page showed video twice, or over 6 s old](page-old-video.md)
 - [A page that lost UDP never tried `broadcast`'s WebSocket](page-stayed-without-udp.md)
+- [A page stayed for good on a relay that had no video](page-stays-on-a-cut-off-relay.md)
 - [The page took "The event has ended" back, and hid the last pictures](page-took-the-end-back.md)
 - [The page fell to unverified HLS for good, and played a stranger's](page-unverified-hls.md)
 - [Good tickets lost the picture in a tracker's second outage](passes-stale-after-return.md)
 - [One browser on a relay's WebSocket cut off the others in a tracker's outage](passes-stale-by-guest.md)
 - [A pause of the origin was taken for the encoder's silence](pause-taken-for-silence.md)
+- [A standby that was paused in a handover took over when it woke](paused-standby-took-over-late.md)
 - [Pruning the rehearsal took the opening off the final](prune-drops-a-pairs-opening.md)
 - [`archive prune` kept too little beside a running origin](prune-keeps-too-little.md)
 - [After a prune, `--event` and `--from` gave another part](prune-moved-events.md)
+- [A prune took a hole for a break](prune-notes-a-false-break.md)
 - [A prune removed the newer show first](prune-takes-the-newer-show.md)
 - [The partner undid a prune](prune-undone.md)
+- [An event's middle passed for pruned](pruned-middle-exported-well.md)
+- [A successor published old frames again across a gap](published-again-across-a-gap.md)
 - [Published segments died with their only disk while the standby ran](published-from-one-disk.md)
+- [One read error left a hole in the partner's archive](read-error-dropped-copies.md)
 - [A handover that was reported as refused took place seconds later](refused-handover-happens.md)
+- [`--event last` gave the rehearsal, if the show had only been kept](rehearsal-passed-for-a-kept-show.md)
+- [`product.relay` failed now and then](relay-test-starved.md)
+- [One neighbor could fill a server's queue of repair orders](repair-queue-filled.md)
 - [A packet kept from the rehearsal ended the event](replayed-end.md)
+- [Showing the same video again deleted kept input](rerun-erases-kept-input.md)
 - [A program that left could close its successor's port](restart-closes-the-port.md)
 - [After a restart the status said that viewers miss video](restart-counted-as-missed.md)
 - [A restart erased intact segments behind one flipped bit](restart-erased-intact-segments.md)
+- [A backup that was put back exported without the rest](restored-backup-ignored-the-mark.md)
 - [A whole file from a backup made the export fail](restored-file-reads-as-damaged.md)
+- [An origin that took its audience back exported without its rival's part](rivals-part-went-unnamed.md)
 - [The control room said "Ended" while the end waited](room-says-ended-while-it-waits.md)
 - [With the package, root's commands did not see what the service sees](root-is-not-the-service.md)
 - [RTMP aggregate messages were dropped in silence](rtmp-aggregates-dropped.md)
 - [RTMP turned some surround sound into garbage](rtmp-garbles-sound.md)
 - [RTMP lost the end of a stalled stream](rtmp-tail-lost.md)
+- [A rehearsal and a show with the same video became one event](same-video-merges-events.md)
 - [A refused second start closed the running show's port](second-start-closes-port.md)
+- [One stranger could take every turn at a seed](seed-turns.md)
 - [The package's settings could be read by every user](settings-readable-by-all.md)
+- [A viewer left BBR under half of a line with a short buffer](short-buffer-yields-by-luck.md)
+- [A stranger that tells the trackers nothing takes several streams](silent-glutton.md)
 - [A silent name server held up `watch`, though another tracker worked](silent-name-stalls-watch.md)
 - [A viewer could be silent for over 4 s](silent-viewer.md)
 - [The delay left promise 3's slack unused](slack-unused.md)
@@ -125,13 +182,18 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A viewer whose clock was slow played video over 6 s old](slow-viewer-clock.md)
 - [Lanes from the origin never paused, and its restart shed viewers](small-audience-and-restart.md)
 - [A splice lost or repeated frames and sound](splice-loses-or-repeats.md)
-- [SRT's very last packet was not sent again](srt-last-packet-lost.md)
+- [An SRT encoder with FEC lost packets in an outage](srt-fec-outage.md)
+- [An SRT encoder with FEC lost every repaired packet](srt-fec.md)
+- [SRT's very last packet is not sent again (open)](srt-last-packet-lost.md)
 - [SRT input was lost in an outage and at every close](srt-loses-input.md)
+- [An SRT encoder swamped its own line](srt-swamps-its-line.md)
 - [The end of an SRT stream could be lost without a word](srt-tail-unnamed.md)
 - [Anyone could publish by SRT, without the passphrase](srt-without-passphrase.md)
 - [A standby never warned that its disk was filling](standby-disk-never-warns.md)
+- [A standby without `--tickets` opened the event to all](standby-dropped-the-tickets.md)
 - [A stopped or cut-off standby exported half the event](standby-exported-half.md)
 - [A standby answered 200 before it had caught up, or while etcd refused its writes](standby-healthy-too-soon.md)
+- [A standby without the end's time exported without what had been published with leave](standby-lacked-the-ends-time.md)
 - [Frames that only the standby got were thrown away](standbys-frames-thrown-away.md)
 - [One neighbor's statuses silenced the origin](statuses-silence-origin.md)
 - [Story tests passed by luck](stories-passed-by-luck.md)
@@ -139,14 +201,24 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [`view` was healthy while its player got nothing](stuck-player-healthy.md)
 - [Subjects that were not UTF-8 shared a seat](subjects-share-a-seat.md)
 - [With tables on a timer, players began without them](tables-on-a-timer.md)
+- [A viewer that shared its tag with the only relay never played](tag-of-the-only-relay.md)
 - [An exact takeover still stopped the page, `watch` and HLS until the next keyframe](takeover-stopped-the-players.md)
 - [The picture stopped for over 3 s when etcd's leader died with the origin](takeover-with-etcds-leader.md)
+- [A server took a term below that of its own copies](term-below-its-copies.md)
 - [With three servers, a replaced origin went on publishing through the third](third-server-kept-old-origin-going.md)
 - [One ticket was any number of seats](ticket-spellings.md)
+- [Local times that reached over an end hid a lost part](times-across-an-end-hid-a-hole.md)
 - [After a move to a new folder, times counted from the move without a word](times-count-from-a-move.md)
+- [`--from` counted past kept input that was lost](times-counted-past-a-lost-opening.md)
+- [`--from` and `--to` did not cut inside kept input](times-did-not-cut-kept-input.md)
+- [Times counted from the first published frame](times-skipped-a-kept-opening.md)
 - [The tracker's answers stopped the stream](tracker-answers-stop-stream.md)
 - [A tracker that missed the rehearsal's end made early viewers of the show exit](tracker-missed-end.md)
+- [A page on a server's WebSocket stayed with the standby](tunnel-after-handover.md)
+- [Two origins that began within a second made honest viewers ban each other](twin-origins-ban-viewers.md)
 - [With two encoders a moment came twice, for viewers and in an export that succeeded](two-encoders-repeat.md)
+- [An uneven source that had lost time was never played again](uneven-source-never-plays-again.md)
+- [After an upgrade, a whole event in a new folder fails its export](upgrade-then-new-folder.md)
 - [An origin whose disk hung, or that reached no viewer, was never replaced](useless-origin-stayed.md)
 - [A standby's hung disk, and an origin that no viewer ever reached, went unnoticed](useless-servers-unnoticed.md)
 - [A viewer of version 1 says that no tracker answers](version-1-is-not-told.md)
@@ -155,4 +227,4 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A lone origin that waited for a safe number stopped reading after 32 MB](waiting-origin-stopped-reading.md)
 - [`watch` served old video, and HLS hid a break and missed the end](watch-and-hls.md)
 - [WebSockets took the open files that the archive needs](websockets-take-files.md)
-- [A lone origin knew of published segments that its folder lacked, and the export succeeded](witnesses-not-heeded.md)
+- [A disk that was lost in mid-event exported with a remark, and succeeded](witnesses-not-heeded.md)

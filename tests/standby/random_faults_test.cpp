@@ -115,6 +115,11 @@ TEST(KnownIssue, TimestampsThatBeginAgainMisleadASuccessorWhoseInputIsLate) {
   });
 }
 
+TEST(KnownIssue, TimestampsThatBeginAgainCanCostTheExportKeptInput) {
+  const auto stage = run_schedule(6275, Sabotage::kNone, true, true);
+  known_issue([&] { EXPECT_FALSE(stage->checkers.violations().contains(Promise::kInputRecorded)); });
+}
+
 TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
   known_issue([] {
     EXPECT_FALSE(any_breaks({35000482, 35001168, 35001264, 35001711, 35001826}, Promise::kExportProved));
