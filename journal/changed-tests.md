@@ -108,3 +108,7 @@ Of the three objections above, the story of poison and the standby without `--ti
 - No test has the first form of `Kept.ABacklogUnderAWrongClock...`, in which all kept input was read under the wrong clock.
 - Some plain tests hold on their own seeds, but not on all: the gang broke on 2 fresh seeds of 10, poison on 5 shuffles of 240, and harsh schedules on about one in 250.
   They replay exactly, so they do not fail by chance. But any change to the mesh or the standby can turn them red.
+
+Another such reviewer read the changes up to 9ab6ecc3, and accepted all but two. `Kept.AnOldShowThatWasOnlyKept...` had lost its half about `prune`, whose fix was undone: that is now an expected failure.
+`Terms.ASuccessorDoesNotVouchWhileItStores...` had gained a cut without a reason. Its first form had never passed, since the standby does not take over in it, and so it did not reach its case.
+The first case of `Kept.ABacklogUnderAWrongClock...` is tested again, and passes.

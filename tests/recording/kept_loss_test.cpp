@@ -97,6 +97,15 @@ TEST_F(Kept, AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext) {
   EXPECT_TRUE(Recording::open(folder, {.event = "last", .from = "0:01"}));
 }
 
+TEST_F(Kept, APruneFreesAnOldShowThatWasOnlyKept) {
+  start(true);
+  read(show, 0, 100, -168h);
+  sweep();
+  for (const int from : {200, 300}) store(from, from + 100);
+  ASSERT_TRUE(prune_archive(folder, 0));
+  known_issue([&] { EXPECT_THAT(files(), IsEmpty()); });
+}
+
 TEST_F(Kept, APruneLosesNoneOfAPairsKeptInput) {
   start(false);
   read(show, 0, 100, -168h);

@@ -102,6 +102,14 @@ TEST_F(Kept, ABacklogUnderAWrongClockIsNotTakenForAnEarlierShowing) {
   EXPECT_TRUE(exports(show.frames(0, 400)));
 }
 
+TEST_F(Kept, NorIsOneThatWasAllReadUnderIt) {
+  start(true);
+  read(show, 0, 250, -10s - 24h);
+  sweep();
+  ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(show.cuts(0, show.starts[200], -10s), 0)));
+  EXPECT_TRUE(exports(show.frames(0, 250)));
+}
+
 TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {
   start(false);
   read(show, 0, 100);
