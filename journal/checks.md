@@ -12,6 +12,7 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | 574c607 | 51 | 2 | 1 | the export of a whole archive fails |
 | 346ec54 | 52 | 2 | 0 | the same |
 | eb6230e | 52 | 2 | 0 | the same |
+| 9ab6ecc3 | 52 | 2 | 0 | the same |
 
 **Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
 
@@ -35,6 +36,8 @@ Those for the page held when their fixes were made. The sweeps for promise 3 wer
 
 At 346ec54 we ran the 66 for the origin, the standby, security and the admitted bugs: 63 hold. Two show known issues (the gang; seeds 2618 and 4324). In the third, a viewer with a ticket
 plays 70 of 142 segments after the origin and its tracker restart, and the script wants over half. That is the same without its stranger, and at c45dcfe, where the stranger's jump of the clock hid it.
+
+At 9ab6ecc3 we ran those folders again, now with 71 scripts: 69 hold, the gang's too. Seeds 2618 and 4324 still break. The viewer with a ticket is sent the same clip twice, and rightly skips 71 segments that it has shown.
 
 ## Promise 2 with slow clocks
 

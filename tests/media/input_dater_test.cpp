@@ -204,6 +204,19 @@ TEST_F(NarrowLine, ABacklogStaysOldThroughAKeyframe) {
   EXPECT_LE(most_late, 1500ms);
 }
 
+TEST_F(NarrowLine, ABacklogStaysOldThoughItsSourceWritesInBatches) {
+  phase = 5;
+  for (int batch = 0; batch < 50; ++batch) {
+    while (now < Instant{1h} + 40ms * (frames + 10)) dater.look(now += 10ms, false);
+    for (int i = 0; i < 10; ++i) write(next_frame(40), 10us);
+  }
+  stay_down_for(6s);
+  known_issue([&] {
+    send_frames(1000);
+    EXPECT_LE(most_late, 1500ms);
+  });
+}
+
 TEST_F(NarrowLine, AlsoIfItBeginsWithOne) {
   stay_down_for(6s);
   send_frames(1000);

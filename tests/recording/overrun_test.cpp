@@ -5,6 +5,7 @@
 #include "archive/archive.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -85,6 +86,14 @@ TEST_F(Overrunning, AStandbyThatWentOnWithTheVeryNextFrameBeganNoEvent) {
   store(60, 300, 2, number(59, 1), Joint::kExact);
   end(number(299, 2), 300);
   expect_export("last", show.frames(0, 300));
+}
+
+TEST_F(Overrunning, AStandbyWhoseVeryNextFrameIsBornAfterTheEndBeganNoEvent) {
+  store(0, 60, 1);
+  end(number(59, 1), 59);
+  store(60, 300, 2, number(59, 1), Joint::kExact);
+  end(number(299, 2), 300);
+  known_issue([&] { expect_export("last", show.frames(0, 300)); });
 }
 
 TEST_F(Overrunning, TheNextEventMayBeginMeanwhile) {
