@@ -5,9 +5,8 @@
 **Cause.** Only the disk that stood for a term may close it, and a disk was known by the birth time of one file. `cp` writes into the files that are there, which keeps that time.
 
 **Fix.** Whatever rolls the segments back must rewrite `newest` too. That file now has 128 KB allotted beyond its end. No copy has them, and writing the file anew frees them. A start that finds a number there
-and no such seal takes another identity, so the term stays open. The time of the last change would show it too, but so it would every `chown` and hard link. It is used only where a file system has no seal,
-and there it misses a copy that keeps no times. A `newest` without a number proves nothing, since a backup from before a folder's first segment overwrites no chunk.
-So one that was being taken just as a folder got its very first segment is not noticed.
+and no such seal takes another identity, so the term stays open. The time of the last change would show it too, but so it would every `chown` and hard link. It is used only where a file system has no seal.
+[Two corners](backup-unnoticed-in-two-corners.md) were mended later.
 
 **Test.** `Restore.*`, on ext4 and tmpfs. The first has been seen to fail with the fix taken out.
 

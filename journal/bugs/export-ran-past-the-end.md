@@ -6,7 +6,7 @@ copied from each other, `export --event` had all of that. If the partner had pub
 **Cause.** Segments were given to events by their numbers alone, and an earlier term's are all below the end's.
 
 **Fix.** A run of segments belongs to the event in which it began, up to the time of the end. What it has beyond is in no event, as with kept input: nothing is removed, `--event` says that it is there,
-and an export of the whole archive has it. The origin cannot do better by itself, since it does not know, and its input may be the only copy of the show.
+and an export of the whole archive has it, [as does one by local times](local-times-left-out-an-overrun.md). The origin cannot do better by itself, since it does not know, and its input may be the only copy of the show.
 
 **Test.** `Overrunning.*`.
 

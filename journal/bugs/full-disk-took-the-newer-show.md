@@ -4,7 +4,7 @@
 
 **Cause.** What was pruned was recorded as one number, so only the lowest could go.
 
-**Fix.** A floor is a range, and there may be several. Where numbers jump, a higher chunk goes first if all of it is older than the lowest. The chunk with the highest numbers stays, since the next run must begin above it. This replaces the special rule of `--keep-mb`.
+**Fix.** A floor is a range, and there may be several. Where numbers jump, a higher chunk goes first if all of it is older than the lowest. The chunk with the highest numbers stays, since the next run must begin above it. That stops no show: it goes as soon as that run's chunk is begun (`Aging.TheHighestNumbersGiveWay...`). This replaces the special rule of `--keep-mb`.
 
 **Test.** `Aging.AFullDiskKeepsTheLatestShowWhateverItsNumbers` and `Aging.AShowThatIsKeptWhileAHigherOneGoesIsStillOwed`. Seen to fail in a build with the fix taken out.
 

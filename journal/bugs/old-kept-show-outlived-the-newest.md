@@ -5,7 +5,7 @@
 **Cause.** Retention knew only chunks of segments.
 
 **Fix.** On a full disk kept input goes before the first chunk that is newer, and any of it if a segment finds no other room. Its marks stay, to name the hole. Such a loss does not touch an event that began over 30 minutes later.
-At first a prune took it too. A tester showed that this failed a pair's export, so that was undone (`Kept.APruneLosesNoneOfAPairsKeptInput`).
+At first a prune took it too. A tester showed that this failed a pair's export, so that was undone, and [mended in another way](prune-left-kept-input.md).
 
 **Test.** `Kept.AnOldShowThatWasOnlyKeptGivesWayBeforeTheNext` and `Kept.WhatHasFilledTheDiskGivesWayToTheFirstSegment`. Seen to fail in a build with the fix taken out.
 

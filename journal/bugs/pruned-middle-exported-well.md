@@ -4,7 +4,7 @@
 
 **Cause.** A hole was judged by its last number alone.
 
-**Fix.** A pruned hole inside an event, or at its end, fails the export. `archive list` still excuses it.
+**Fix.** A pruned hole inside an event, or at its end, fails the export. [So does `archive list`](list-excused-a-pruned-middle.md).
 
 **Test.** `Aging.NorOneThatReachesIntoLaterTerms`.
 

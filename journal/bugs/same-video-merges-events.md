@@ -11,4 +11,4 @@
 **Found by.** An independent tester.
 
 **Cost.** A cut-off server whose clock is wrong by 30 minutes or more makes a second event, which may repeat the end of the first. Nothing is lost.
-A video that only began after the fork, and is shown again within 30 minutes, leaves the very bytes that a wrong clock leaves, and is exported once.
+A video that only began after the fork, and is shown again within 30 minutes, leaves the very bytes that a wrong clock leaves, and was exported once: [that is now a doubt](wrong-clock-or-second-showing.md).

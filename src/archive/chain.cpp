@@ -19,18 +19,23 @@ std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
   return std::ranges::find_if(clips, [&](const Clip& clip) { return clip.segment > id; }) - clips.begin();
 }
 
-// Whether its run began before our first clip, though that has a lower term: a server that knew nothing took
-// it.
-bool precedes_all(SegmentId id, std::span<const Clip> clips) {
-  if (clips.empty() || !is_new_term(clips.front().segment, id)) return false;
+// Whether its run may have begun before our first clip, though that has a lower term: a server that knew
+// nothing took it. A number tells a time only with its term, which is at most the open one.
+bool may_precede_all(const Note& open, std::span<const Clip> clips) {
+  const SegmentId id = open.number;
+  const auto is_of_its_run = [&](const Clip& clip) {
+    return std::abs(id - clip.segment) * 1ms < kLongestWait;
+  };
+  if (clips.empty() || !is_new_term(clips.front().segment, id) || std::ranges::any_of(clips, is_of_its_run))
+    return false;
   const EventTime born = clips.front().born;
-  return time_of(id, term_of(id, born)) + kMostSkew < born;
+  return time_of(id, std::min(term_of(id, born), open.term)) + kMostSkew < born;
 }
 
 // An open term may have published whatever the stream lacks from there to the event's end, unless its server
 // has been seen since.
 void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
-  const std::size_t from = precedes_all(open.number, list.clips) ? 0 : clip_after(list.clips, open.number);
+  const std::size_t from = may_precede_all(open, list.clips) ? 0 : clip_after(list.clips, open.number);
   const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
   if (from == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))

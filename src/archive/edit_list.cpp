@@ -124,6 +124,11 @@ bool continues(const Clip& before, const Clip& clip) {
   return before.segment == clip.segment && before.offset + before.size == clip.offset;
 }
 
+// Other events may lie between the two.
+void add_guesses_at(const VideoFrame& one, const VideoFrame& other, std::vector<Guess>& guesses) {
+  for (const Duration born : {one.born, other.born}) guesses.push_back({EventTime{born}, EventTime{born}});
+}
+
 void append(EditList& list, const Part& part) {
   const bool after_fill = !list.fills.empty() && list.fills.back().before_clip == list.clips.size();
   if (part.shot->kept == 0) {
@@ -161,7 +166,7 @@ void Editor::Run::add(const Segment& segment) {
   index.add(segment.media, segment.born.time_since_epoch(), segment.keyframe);
 }
 
-Duration Editor::Run::lateness(const Run& other) const {
+Duration Editor::Run::lateness(const Run& other, std::vector<Guess>& guesses) const {
   const auto fork = std::ranges::upper_bound(other.segments, previous, {}, &Clip::segment);
   if (previous == 0 || fork == other.segments.end()) return 0s;
   std::unordered_map<std::uint64_t, const VideoFrame*> theirs;  // None for a picture that recurs.
@@ -175,18 +180,41 @@ Duration Editor::Run::lateness(const Run& other) const {
     const bool is_beyond = twin.born >= fork->born.time_since_epoch();
     if (twin.sound != frame.sound || (joint == Joint::kExact && !is_beyond)) continue;
     const Duration error = frame.born - twin.born;
-    // What goes back before the fork, or comes after a long break, is the same video shown again.
-    return joint == Joint::kExact || (is_beyond && std::chrono::abs(error) < kLongestBreak) ? error : 0s;
+    if (joint == Joint::kExact) return error;
+    // What goes back before the fork is the same video shown again.
+    if (!is_beyond || std::chrono::abs(error) <= kMostSkew) return 0s;
+    // Nobody shows a video again while it runs, nor soon from its middle. Its beginning may come at any time.
+    const bool is_at_once = segments.front().born < other.segments.back().born &&
+                            segments.back().born.time_since_epoch() > twin.born;
+    const bool ran_at_fork = std::ranges::any_of(other.index.takes(), [&](Take take) {
+      return take.front().born < fork->born.time_since_epoch() && &twin <= &take.back();
+    });
+    const bool is_soon = std::chrono::abs(error) < kLongestBreak;
+    if (is_soon && (is_at_once || ran_at_fork)) return error;
+    if (is_soon || (ran_at_fork && frame.born < index.frames().front().born + kMostSkew))
+      add_guesses_at(twin, frame, guesses);
+    return 0s;
   }
   return 0s;
 }
 
+bool Editor::Run::leaps_from(const Run& other) const {
+  if (joint != Joint::kLoose || previous != other.segments.back().segment || index.frames().empty() ||
+      other.index.frames().empty())
+    return false;
+  const VideoFrame &last = other.index.frames().back(), &next = index.frames().front();
+  const Duration step = ticks_between(last.dts, next.dts) * 1000 / kTsTicksPerSecond * 1ms;
+  return step > 0s && step <= kMostSkew && next.born - last.born > kLongestBreak;
+}
+
 // Versions are looked for among similar births. A server that was cut off may have gone by another clock.
-std::deque<Editor::Run> Editor::on_one_clock() const {
+std::deque<Editor::Run> Editor::on_one_clock(std::vector<Guess>& guesses) const {
   std::deque<Run> runs;
   for (Run run : runs_) {
     for (const Run& other : runs) {
-      const Duration error = run.lateness(other);
+      if (run.leaps_from(other))
+        add_guesses_at(other.index.frames().back(), run.index.frames().front(), guesses);
+      const Duration error = run.lateness(other, guesses);
       if (std::chrono::abs(error) <= kMostSkew) continue;
       for (Clip& clip : run.segments) clip.born -= error;
       run.index.shift_births(-error);
@@ -200,7 +228,8 @@ std::deque<Editor::Run> Editor::on_one_clock() const {
 EditList Editor::finish() const {
   Recurring recurring;
   for (const Run& run : runs_) recurring.add(run.index.frames());
-  const std::deque<Run> runs = on_one_clock();
+  EditList list;
+  const std::deque<Run> runs = on_one_clock(list.guesses);
   Shots shots;
   int term = 0;
   for (Clip last; const Run& run : runs) {
@@ -220,7 +249,7 @@ EditList Editor::finish() const {
     if (!reel.lay(shot)) loose.insert(&shot);
   }
 
-  EditList list{.guesses = reel.guesses()};
+  std::ranges::copy(reel.guesses(), std::back_inserter(list.guesses));
   std::vector<Part> parts = reel.parts();
   std::deque<Shots> kept;
   for (const Run& stretch : stretches_) {

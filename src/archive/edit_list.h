@@ -85,11 +85,13 @@ class Editor {
 
     void add(const Segment& segment);
     // How much later it has dated a frame that `other` has once, beyond the segment that this one
-    // follows. Zero if that is the same video shown again.
-    [[nodiscard]] Duration lateness(const Run& other) const;
+    // follows. Zero if that is the same video shown again, or may be: the latter adds to `guesses`.
+    [[nodiscard]] Duration lateness(const Run& other, std::vector<Guess>& guesses) const;
+    // Whether its timestamps go on from the other's, though the births say that an event lies between.
+    [[nodiscard]] bool leaps_from(const Run& other) const;
   };
 
-  [[nodiscard]] std::deque<Run> on_one_clock() const;
+  [[nodiscard]] std::deque<Run> on_one_clock(std::vector<Guess>& guesses) const;
   [[nodiscard]] bool holds(SegmentId id) const;
   // Of the nearest stored segment before a missing one, if there is any.
   [[nodiscard]] std::optional<EventTime> birth_before(SegmentId missing) const;

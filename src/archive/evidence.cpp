@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kLevel = "level";
 constexpr const char* kAlone = "alone";
+constexpr const char* kDated = "dated";
+constexpr timespec kDate{.tv_sec = 1'000'000'000};  // Every file system can hold it.
 
 constexpr std::size_t kSealBytes = 128 << 10;  // More than a file system's block.
 
@@ -27,6 +29,21 @@ bool is_sealed(const Fd& file) { return std::cmp_greater_equal(status_of(file).s
 bool was_changed_since_written(const Fd& file) {
   const struct stat status = status_of(file);
   return status.st_ctim.tv_sec != status.st_mtim.tv_sec || status.st_ctim.tv_nsec != status.st_mtim.tv_nsec;
+}
+
+// A copy that keeps no times gives that file the time of copying.
+bool has_lost_date(const Path& folder) {
+  struct stat status {};
+  return ::stat((folder / kDated).c_str(), &status) == 0 && status.st_mtim.tv_sec != kDate.tv_sec;
+}
+
+void give_date(const Path& folder) {
+  const Path draft = folder / "draft";
+  const Fd file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  const bool dated = futimens(file.get(), std::array{kDate, kDate}.data()) == 0 && fsync(file.get()) == 0 &&
+                     status_of(file).st_mtim.tv_sec == kDate.tv_sec;
+  if (dated && ::rename(draft.c_str(), (folder / kDated).c_str()) == 0) return;
+  for (const Path& each : {draft, folder / kDated}) ::unlink(each.c_str());
 }
 
 bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
@@ -78,21 +95,25 @@ SegmentId disk_id(const Path& folder) {
 }
 
 Result<> notice_restore(const Path& folder, Disk& disk) {
-  const Newest newest{folder};
+  Newest newest{folder};
   const Fd file{::open(newest.path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
-  if (is_sealed(file)) return {};
-  // A backup without a number is from before the first chunk, and so has overwritten none.
-  if (const Path level = folder / kLevel; newest.number() != 0 && is_there(level)) {
+  // An empty one is new or damaged, and no backup's: it is given a number before anything is stored.
+  const bool is_empty = status_of(file).st_size == 0;
+  if (is_sealed(file) && !is_empty) return {};
+  if (const Path level = folder / kLevel; !is_empty && is_there(level)) {
     const Path draft = folder / "draft";
     const Fd fresh{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
     disk.reserve(fresh, kSealBytes);
-    if (!is_sealed(fresh) && !was_changed_since_written(file)) return ::unlink(draft.c_str()), Result<>{};
-    if (!fresh || ftruncate(fresh.get(), 0) != 0 || ::rename(draft.c_str(), level.c_str()) != 0 ||
-        !disk.sync_entry(level))
+    if (!is_sealed(fresh) && !was_changed_since_written(file) && !has_lost_date(folder)) {
+      ::unlink(draft.c_str());
+    } else if (!fresh || ftruncate(fresh.get(), 0) != 0 || ::rename(draft.c_str(), level.c_str()) != 0 ||
+               !disk.sync_entry(level)) {
       return fail_errno("cannot write {}", level.string());
+    }
   }
   disk.reserve(file, kSealBytes);
-  if (is_sealed(file)) std::ignore = Disk{}.sync(file);
+  newest.write();
+  is_sealed(file) ? void(Disk{}.sync(file)) : give_date(folder);
   return {};
 }
 

@@ -31,7 +31,8 @@ class VouchFile {
 //
 // Whatever rolls the segments back rewrites `newest` too, or that would show the loss. So this file has a
 // *seal*: room that is allotted to it beyond its end. No copy has that, and writing the file anew frees it,
-// while a move or a change of owner leaves it. Where there can be no seal, any such change counts.
+// while a move or a change of owner leaves it. Where there can be no seal, any such change counts, and so
+// does a new time on the file `dated`.
 Result<> notice_restore(const Path& folder, Disk& disk);
 
 // Marks the archive as that of an origin without partners, whose end needs nobody's word.

@@ -26,6 +26,10 @@ Newest::Newest(const Path& folder) : path_(folder / "newest") {
 void Newest::advance(SegmentId synced) {
   if (synced <= number_) return;
   number_ = synced;
+  write();
+}
+
+void Newest::write() {
   if (!file_) file_ = Fd{::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
   const std::string line = fmt::format("{0:015} {0:015}\n", number_);
   std::ignore = Disk{}.write(file_, 0, Bytes{line.begin(), line.end()});

@@ -13,6 +13,8 @@ class Newest {
 
   // It never falls.
   void advance(SegmentId synced);
+  // Though the number has not risen, or is 0.
+  void write();
   // 0 if the file is missing or damaged.
   [[nodiscard]] SegmentId number() const { return number_; }
   [[nodiscard]] const Path& path() const { return path_; }

@@ -41,6 +41,7 @@ class Recording {
 
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
+  void name_overrun(const Borders& borders);
   Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);

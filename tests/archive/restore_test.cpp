@@ -67,9 +67,23 @@ TEST_F(Restore, ABackupThatIsCopiedOverTheFolderIsAnotherDisk) {
 }
 
 TEST_F(Restore, SoIsOneWithoutItsTimes) {
+  for (const bool seals : {true, false}) {
+    fs::remove_all(data);
+    disk.seals = seals;
+    const SegmentId id = run();
+    shell("cp -r backup/. data/");
+    const SegmentId restored = run();
+    EXPECT_NE(restored, id) << seals;
+    EXPECT_EQ(run(), restored) << seals;
+  }
+}
+
+// It got `newest` before the first segment was stored, and the chunk after that.
+TEST_F(Restore, SoIsOneFromTheFoldersVeryFirstSegment) {
+  ASSERT_TRUE(Archive::open(data, disk) && VouchFile::open(data));
+  shell("cp -a data/newest early");
   const SegmentId id = run();
-  if (!has_seal()) GTEST_SKIP() << "this file system allots nothing beyond a file's end";
-  shell("cp -r backup/. data/");
+  shell("cp -a early backup/newest; cp -a backup/. data/");
   EXPECT_NE(run(), id);
 }
 

@@ -1,7 +1,6 @@
 // Kept input that is lost or damaged.
 
 #include "tests/recording/kept.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -103,10 +102,11 @@ TEST_F(Kept, APruneFreesAnOldShowThatWasOnlyKept) {
   sweep();
   for (const int from : {200, 300}) store(from, from + 100);
   ASSERT_TRUE(prune_archive(folder, 0));
-  known_issue([&] { EXPECT_THAT(files(), IsEmpty()); });
+  EXPECT_THAT(files(), IsEmpty());
+  EXPECT_THAT(holes({}), IsEmpty());
 }
 
-TEST_F(Kept, APruneLosesNoneOfAPairsKeptInput) {
+TEST_F(Kept, APruneOfAPairsKeptInputFailsNoExport) {
   start(false);
   read(show, 0, 100, -168h);
   sweep();
@@ -114,6 +114,26 @@ TEST_F(Kept, APruneLosesNoneOfAPairsKeptInput) {
   ASSERT_TRUE(write_note(folder, NoteKind::kBreak, last));
   store(400, 500);
   ASSERT_TRUE(prune_archive(folder, 0));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(Kept, APartnerDoesNotSendBackWhatWasPrunedButSendsTheRest) {
+  start(false);
+  read(show, 0, 100, -168h);
+  sweep();
+  for (const int from : {200, 300}) store(from, from + 100);
+  start(false);
+  read(show, 425, 500);
+  sweep();
+  const Path newer = files().at(1);
+  std::filesystem::copy(folder, scratch / "partner", std::filesystem::copy_options::recursive);
+  ASSERT_TRUE(prune_archive(folder, 0));
+  ASSERT_THAT(files(), ::testing::ElementsAre(newer));
+  std::filesystem::remove(newer);
+  Courier ours{folder, disk}, theirs{scratch / "partner", disk};
+  while (const auto piece = theirs.handle(ours.ask(), list_kept(scratch / "partner").value()))
+    std::ignore = ours.handle(*piece, {});
+  EXPECT_THAT(files(), ::testing::ElementsAre(newer));
   EXPECT_THAT(holes({}), IsEmpty());
 }
 
@@ -128,7 +148,7 @@ TEST_F(Kept, ABackupTakenWhileKeptInputIsPublishedIsWhole) {
   sweep();
   ASSERT_THAT(holes({}), IsEmpty());
   put(twin, copied);
-  known_issue([&] { EXPECT_THAT(holes({}), IsEmpty()); });
+  EXPECT_THAT(holes({}), IsEmpty());
 }
 
 TEST_F(Kept, WhatHasFilledTheDiskGivesWayToTheFirstSegment) {

@@ -29,8 +29,9 @@ class Overrunning : public ::testing::Test {
     EXPECT_TRUE(
         write_note(data, NoteKind::kTime, (kShowBegins + frame * kFrameTime).time_since_epoch() / 1ms - 1));
   }
-  void expect_export(const std::string& event, const Bytes& expected) {
-    Recording recording = Recording::open(data, {.event = event}).value();
+  void expect_export(const std::string& event, const Bytes& expected, const std::string& from = {},
+                     const std::string& to = {}) {
+    Recording recording = Recording::open(data, {event, from, to}).value();
     Bytes stream;
     EXPECT_TRUE(recording.play([&](const Segment& segment) {
       stream.insert(stream.end(), segment.media.begin(), segment.media.end());
@@ -55,6 +56,20 @@ TEST_F(Overrunning, WhatCameAfterTheEndIsInNoEvent) {
   expect_export("last", show.frames(0, 115));
   expect_export("", show.frames(0, 250));
   EXPECT_THAT(Recording::open(data, {.event = "1"})->remarks(), Contains(HasSubstr("ran on after")));
+}
+
+TEST_F(Overrunning, LocalTimesHaveWhatCameAfterTheEndAndSaySo) {
+  store(0, 250, 1);
+  store(60, 110, 2, number(59, 1), Joint::kExact);
+  end(number(109, 2), 115);
+  const auto at = [](Duration time) { return to_local_time(kShowBegins + time); };
+  expect_export("", show.frames(0, 225), at(0s), at(8s));
+  expect_export("", show.frames(0, 250), at(0s));
+  expect_export("", show.frames(0, 115), "0:00", "0:08");
+  expect_export("1", show.frames(0, 115), at(0s), at(8s));
+  EXPECT_TRUE(Recording::open(data, {.from = at(7s)}));
+  EXPECT_THAT(Recording::open(data)->remarks(), Contains(HasSubstr("after the end")));
+  EXPECT_THAT(Recording::open(data, {.to = at(2s)})->remarks(), IsEmpty());
 }
 
 TEST_F(Overrunning, WhatCameBeforeTheEndIsInTheEventThoughThePartnerLackedIt) {

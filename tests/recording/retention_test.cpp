@@ -38,6 +38,10 @@ class Aging : public ::testing::Test {
     return Recording::open(data, excerpt).value();
   }
 
+  [[nodiscard]] bool lists() const {
+    return list_segments(data, [](const Segment&) { return Result<>{}; })->empty();
+  }
+
   static constexpr Duration kAgo = 3000 * 24h;
   Footage show = film({}, 500);
   Scratch scratch;
@@ -133,7 +137,60 @@ TEST_F(Aging, NorOneThatReachesIntoLaterTerms) {
     store(200, 0, 3, last);
     end();
     EXPECT_FALSE(open({.event = "1"}).holes().empty()) << ends_in_hole;
+    EXPECT_FALSE(lists()) << ends_in_hole;
   }
+}
+
+TEST_F(Aging, NorOneThatIsAsLongAsABreak) {
+  for (const bool was_break : {false, true}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    const SegmentId before = last;
+    const Path lost = store(100, 0, 3, before);
+    if (was_break) {
+      ASSERT_TRUE(write_note(data, NoteKind::kBreak, before));
+    }
+    ASSERT_TRUE(write_note(data, {NoteKind::kFloor, last, 0, first_in_chunk(lost)}));
+    fs::remove(lost);
+    store(200, 1, 3, last);
+    end();
+    EXPECT_EQ(open({.event = "1"}).holes().empty(), was_break);
+    EXPECT_EQ(open().holes().empty(), was_break);
+    EXPECT_EQ(lists(), was_break);
+  }
+}
+
+TEST_F(Aging, LocalTimesAnswerForEveryShowWhateverItsNumbers) {
+  store(0, 0, 1, 0);
+  const SegmentId before = end();
+  store(100, 1, 3, before);
+  const Path lost = store(150, 1, 3, last);
+  store(200, 1, 3, last);
+  end();
+  store(250, 2, 1, before);
+  end();
+  const Excerpt all{.from = to_local_time(kShowBegins - kAgo),
+                    .to = to_local_time(kShowBegins - kAgo + 2h + 11s)};
+  EXPECT_THAT(open(all).holes(), IsEmpty());
+  fs::remove(lost);
+  EXPECT_FALSE(open(all).holes().empty());
+}
+
+// Only those two are left, and neither may go. That must not stop the next show.
+TEST_F(Aging, TheHighestNumbersGiveWayOnceHigherOnesAreWritten) {
+  struct FilledDisk : Disk {
+    bool write(const Fd& file, std::size_t offset, ByteView bytes) override {
+      return fs::exists(filler) ? (errno = ENOSPC, false) : Disk::write(file, offset, bytes);
+    }
+    Path filler;
+  } filled;
+  filled.filler = store(100, 1, 3, 0);
+  const SegmentId highest = end();
+  store(250, 2, 1, 0);
+  end();
+  ASSERT_FALSE(give_way());
+  const std::vector<Segment> next = numbered(show.cuts(0, show.starts[50]), 4, highest);
+  EXPECT_TRUE(Archive::open(data, filled, {.oldest_gives_way = true})->commit(next));
 }
 
 TEST_F(Aging, TheCopyOfARottenRecordGoesWithItsChunk) {
@@ -154,6 +211,21 @@ TEST_F(Aging, AStartPrunesWithoutWaitingForAWrite) {
   const Path newest = store(50, 0, 1, last);
   ASSERT_TRUE(Archive::open(data, disk, {.keep_bytes = 1}));
   EXPECT_THAT(list_chunks(copies_in(data)).value(), ElementsAre(newest));
+}
+
+TEST_F(Aging, AnOpenTermIsNoDoubtInAnEventThatWasEndedHoursBefore) {
+  for (const int hour : {3, 7 * 24}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    const SegmentId before = end();
+    const Path final = store(100, hour, 3, before);
+    ASSERT_TRUE(write_note(data, NoteKind::kOpen, last, 3));
+    const Path rest = store(150, hour, 4, last);
+    EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty()) << hour;
+    for (const Path& chunk : {final, rest, copies_in(data) / "newest"}) fs::remove(chunk);
+    EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty()) << hour;
+    EXPECT_FALSE(open({.event = "last"}).holes().empty()) << hour;
+  }
 }
 
 }  // namespace

@@ -45,6 +45,7 @@ Bytes Courier::ask() const {
     const Path there = ::access(file.c_str(), F_OK) == 0 ? file : held_beside(file);
     held[digest_of(there.filename().string())] = kWhole;
   }
+  for (const std::string& name : refused_) held[digest_of(name)] = kWhole;
   Bytes message(1 + kEntryBytes * held.size());
   Writer out{message};
   out.u8('A');
@@ -93,6 +94,7 @@ void Courier::take(Reader& in) {
                      name.find_first_of("/\0", 0, 2) == std::string::npos;
   if (!in.ok() || !plain || size > kChunkBytes || ::access((kept_in(data_) / name).c_str(), F_OK) == 0)
     return;
+  if (was_pruned_on_request(kept_in(data_) / name)) return void(refused_.insert(name));
   Bytes& bytes = partial_[name];
   if (offset != bytes.size()) return;
   std::ranges::copy(in.bytes(in.remaining()), std::back_inserter(bytes));

@@ -37,6 +37,7 @@ class Courier {
   Disk& disk_;
   std::map<std::string, Bytes> partial_;
   std::vector<Path> received_;
+  std::set<std::string> refused_;  // Pruned here, so we ask as if we had them.
 };
 
 }  // namespace mixcast

@@ -23,6 +23,27 @@ std::array<Path, 2> marks_of(const Path& file) {
   return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
 }
 
+Path needless_in(const Path& data) { return kept_in(data) / "needless"; }
+
+Path pruned_beside(Path file) { return file.replace_extension(".pruned"); }
+
+// A twin that came back after a power cut would tell of a loss.
+void remove_with_marks(const Path& file) {
+  const auto [held, twin] = marks_of(file);
+  const bool twin_is_gone = ::unlink(twin.c_str()) == 0 ? Disk{}.sync_entry(twin) : errno == ENOENT;
+  if (twin_is_gone && (::unlink(held.c_str()) == 0 || errno == ENOENT)) ::unlink(file.c_str());
+}
+
+// A backup never learns that a file was removed, but gets that list.
+void drop_needless(std::vector<KeptLoss>& losses, const Path& data) {
+  if (losses.empty()) return;
+  const Bytes bytes = read_file(needless_in(data), SIZE_MAX).value_or(Bytes{});
+  const std::string names{bytes.begin(), bytes.end()};
+  std::erase_if(losses, [&](const KeptLoss& loss) {
+    return names.find(loss.file.filename().string()) != std::string::npos;
+  });
+}
+
 std::optional<Held> read_held(const Path& file) {
   const Bytes bytes = read_mark(file);
   if (bytes.empty()) return std::nullopt;
@@ -110,12 +131,25 @@ void note_copy(const Path& file) {
   if (held) note_held(file, *held);
 }
 
-// A twin that came back after a power cut would tell of a loss.
 void remove_kept(const Path& file) {
-  const auto [held, twin] = marks_of(file);
-  const bool twin_is_gone = ::unlink(twin.c_str()) == 0 ? Disk{}.sync_entry(twin) : errno == ENOENT;
-  if (twin_is_gone && (::unlink(held.c_str()) == 0 || errno == ENOENT)) ::unlink(file.c_str());
+  const Path list = needless_in(file.parent_path().parent_path());
+  const Fd names{::open(list.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+  const std::string line = file.filename().string() + '\n';
+  std::ignore = ::write(names.get(), line.data(), line.size());
+  remove_with_marks(file);
 }
+
+void prune_kept_before(const Path& data, const Held::Edge& bound) {
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const std::optional<Held> held = read_held(file);
+    if (!held || held->last.born >= bound.born || held->last.previous >= bound.id) continue;
+    remove_with_marks(file);
+    if (held->last.previous == 0)
+      Fd{::open(pruned_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  }
+}
+
+bool was_pruned_on_request(const Path& file) { return is_there(pruned_beside(file)); }
 
 bool was_removed(const Path& file) {
   return !is_there(file) && std::ranges::none_of(marks_of(file), is_there);
@@ -127,7 +161,7 @@ void give_up_kept(const Path& file, const Path& earlier) {
   if (!held) held = edges_of(file);
   if (before && held) {
     note_held(earlier, {before->first, held->last});
-    return remove_kept(file);
+    return remove_with_marks(file);
   }
   ::unlink(file.c_str());
   if (held) note_held(file, *held);  // A full disk may have refused it so far.
@@ -193,6 +227,7 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
       next = chunk->segments.back().id + 1;
     }
   }
+  drop_needless(losses, data);
   return losses;
 }
 

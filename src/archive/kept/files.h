@@ -42,8 +42,12 @@ struct Held {
 void note_held(const Path& file, const Held& held);
 // For a file that has come whole from a partner.
 void note_copy(const Path& file);
-// Once it has been published.
+// Once it has been published. Its name is listed, so that a mark which a backup still has tells of no loss.
 void remove_kept(const Path& file);
+// On request: all that was read before that segment, with its marks. A pair's leave an empty .pruned file, so
+// that no partner sends them back.
+void prune_kept_before(const Path& data, const Held::Edge& bound);
+[[nodiscard]] bool was_pruned_on_request(const Path& file);
 [[nodiscard]] bool was_removed(const Path& file);
 // To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.
 void give_up_kept(const Path& file, const Path& earlier);

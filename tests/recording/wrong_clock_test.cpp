@@ -1,0 +1,81 @@
+// A server that is cut off may go by a wrong clock. That can look just like the same video shown again.
+
+#include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+class WrongClock : public Kept {
+ protected:
+  // A term that went on at a keyframe after that segment. Returns its first number.
+  SegmentId publish(const Footage& input, int from, int to, SegmentId previous, Duration error = {}) {
+    auto segments = numbered(input.cuts(input.starts[from], input.starts[to], error), ++term, previous);
+    if (previous != 0) segments.front().joint = Joint::kLoose;
+    EXPECT_TRUE(Archive::open(folder, disk)->commit(segments));
+    last = segments.back().id;
+    return segments.front().id;
+  }
+  // Two servers have both published the show, which began after they had parted.
+  void show_on_both(Duration apart) {
+    publish(before, 0, 50, 0, -2s);
+    const SegmentId fork = last;
+    publish(show, 0, 600, fork);
+    publish(show, 0, 600, fork, apart);
+  }
+
+  Footage before = film({.encoder = 2}, 50);
+};
+
+TEST_F(WrongClock, AVideoThatMayHaveBeenShownAgainIsExportedTwiceAndFails) {
+  show_on_both(10min);
+  EXPECT_TRUE(exports(join({before.stream, show.stream, show.stream})));
+  EXPECT_THAT(holes({}), Not(IsEmpty()));
+  known_issue([&] { EXPECT_THAT(holes({}), IsEmpty()); });
+}
+
+TEST_F(WrongClock, NobodyShowsItAgainWhileItRuns) {
+  show_on_both(15s);
+  EXPECT_TRUE(exports(join({before.stream, show.stream})));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(WrongClock, TheNextDayItIsAnotherEvent) {
+  show_on_both(24h);
+  EXPECT_TRUE(exports(show.stream, {.event = "last"}));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(WrongClock, AShowThatRanAtTheTakeoverIsJoined) {
+  publish(show, 75, 300, publish(show, 0, 200, 0) + 49, 10min);
+  EXPECT_TRUE(exports(show.frames(0, 300)));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(WrongClock, NeitherHalfOfAShowThatAnHoursErrorHasPartedPassesForAllOfIt) {
+  for (const int stored : {200, 50}) {
+    std::filesystem::remove_all(folder);
+    publish(show, 75, 300, publish(show, 0, stored, 0) + 49, 1h);
+    for (const std::string event : {"", "1", "last"})
+      EXPECT_THAT(holes({.event = event}), Not(IsEmpty())) << stored << ' ' << event;
+    known_issue([&] { EXPECT_EQ(Recording::open(folder)->events().size(), 1); });
+  }
+}
+
+// It was stopped before it learned the time. A rehearsal that was only kept leaves the same bytes.
+TEST_F(WrongClock, WhatAStandbyKeptUnderItComesOnce) {
+  start(false);
+  read(show, 0, 100, 1min);
+  sweep();
+  start(false);
+  store(0, 300);
+  sweep();
+  ASSERT_THAT(holes({}), IsEmpty());
+  known_issue([&] { EXPECT_TRUE(exports(show.frames(0, 300))); });
+}
+
+}  // namespace
+}  // namespace mixcast::testing
