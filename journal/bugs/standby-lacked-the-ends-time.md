@@ -5,9 +5,11 @@
 **Cause.** [The check of the event's tail](end-hid-what-leave-published.md) was skipped without that time.
 
 **Fix.** Without it the tail is in doubt until that term is closed, or its server was back.
+That made a whole export fail, since a standby could still leave without the note. So the time is now in the heartbeat that tells of the end, and a standby stores it before it leaves.
+An end that is copied is stored only after the notes that came with it.
 
-**Test.** `Proof.SoItMayIfTheTimeOfTheEndIsNotHere`.
+**Test.** `Proof.SoItMayIfTheTimeOfTheEndIsNotHere`, `End.AStandbyHasItsTimeOnDisk...`, `End.IsStoredAfterTheNotes...`.
 
 **Found by** an independent tester.
 
-**Cost.** Such a standby's export can fail where its partner's succeeds.
+**Cost.** Six more bytes in a heartbeat.

@@ -157,11 +157,12 @@ std::optional<Output> Copier::poll_source(Instant now, Source& source) {
   return LinkMessage{*source.link, encode(shelf_.held())};
 }
 
+// An end comes after the notes that it is judged by.
 std::optional<Note> Copier::missing_note() const {
+  if (!unstored_.empty()) return *unstored_.begin();
   for (const SegmentId last : ends_) {
     if (last != 0 && !shelf_.notes().ends.contains(last)) return Note{NoteKind::kEnd, last};
   }
-  if (!unstored_.empty()) return *unstored_.begin();
   for (const Source& source : sources_) {
     for (const SegmentId last : source.notes.breaks) {
       if (!shelf_.notes().breaks.contains(last)) return Note{NoteKind::kBreak, last};

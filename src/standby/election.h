@@ -66,7 +66,7 @@ class Election {
   void ask(Request request, Instant until);
   // When deposed. `complete`: all up to `last` has been published, so its successor may go on from there.
   void step_down(SegmentId last, bool complete = true);
-  void end_event(SegmentId last);
+  void end_event(SegmentId last, EventTime time);
 
   // What etcd should be asked to write, for as long as that holds.
   [[nodiscard]] const std::optional<Record>& proposal() const { return proposal_; }

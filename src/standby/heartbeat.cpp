@@ -34,6 +34,7 @@ void write_state(Writer& out, const State& state) {
   out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2);
   out.u32(state.accepts);
   out.u64(state.gate);
+  out.u48(state.ended.time_since_epoch() / 1ms);
 }
 
 State read_state(Reader& in) {
@@ -66,6 +67,7 @@ State read_state(Reader& in) {
   state.end_is_ordered = (more_flags & 4) != 0;
   state.accepts = in.u32();
   state.gate = in.u64();
+  if (in.remaining() > 0) state.ended = EventTime{in.u48() * 1ms};
   if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
       std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
     in.reject();

@@ -72,6 +72,7 @@ struct State {
   Term acting_term = 0;       // Its own if it acts, or else that of a partner which it hears acting.
   Term accepts = 0;           // It has been named as successor, and asks the holder for this term.
   std::uint64_t gate = 0;     // Stands for the tickets that it would ask of viewers. Zero for none.
+  EventTime ended;            // When it has ended the event, if it has.
 
   // Whether it could take over now, and lose no frame.
   [[nodiscard]] bool ready() const { return role == Role::kStandby && flaw == Flaw::kNone; }

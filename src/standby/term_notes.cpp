@@ -22,7 +22,9 @@ std::vector<Note> TermNotes::due(const State& own, std::span<const Partner> part
     if (!notes.find(note.kind, note.term)) due.push_back(note);
   };
   const auto close_if_ended = [&](const State& state) {
-    if (state.role == Role::kEnded) add({NoteKind::kClosed, state.last, state.term});
+    if (state.role != Role::kEnded) return;
+    add({NoteKind::kClosed, state.last, state.term});
+    if (state.ended != EventTime{}) due.push_back({NoteKind::kTime, state.ended.time_since_epoch() / 1ms});
   };
   close_if_ended(own);
   for (const Partner& each : partners) close_if_ended(each.state);

@@ -13,7 +13,7 @@ bool tend_end(Show& show, Host host, Duration span) {
   for (Duration time{}; time < span; time += kStep) {
     show.run_for(kStep);
     if (!at(show, host).may_end()) continue;
-    at(show, host).end_event(show.agenda.now());
+    show.end_event(host);
     return true;
   }
   return false;
@@ -267,6 +267,29 @@ TEST(End, ThatTheOriginHasStoredIsNotRepeatedByAStandbyWhichReachesOnlyEtcd) {
   EXPECT_FALSE(at(show, kA).dismissal()) << "it stays for the copies";
   show.run_for(5s);
   EXPECT_TRUE(at(show, kA).dismissal());
+}
+
+TEST(End, AStandbyHasItsTimeOnDiskBeforeItLeaves) {
+  for (const bool has_link : {true, false}) {
+    Show show{{.disk_time = 50ms}};
+    show.open();
+    for (const Host host : {kA, kB}) close_input(show, host);
+    show.run_for(500ms);
+    if (!has_link) show.cut(kA, {kB}, Paths::kTcp);
+    ASSERT_TRUE(tend_end(show, kA, 1s));
+    const EventTime ended = wall_clock_at(show.agenda.now());
+    at(show, kA).member().copier().note_term({NoteKind::kTime, ended.time_since_epoch() / 1ms});
+    for (int i = 0; i < 1000 && !at(show, kB).dismissal(); ++i) show.run_for(kStep);
+    ASSERT_TRUE(at(show, kB).dismissal());
+    EXPECT_EQ(show.machine(kB).disk.notes.times_of_ends(), std::set{ended}) << has_link;
+  }
+}
+
+TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
+  standby::Copier copier{{}, {}};
+  copier.note_end(100);
+  copier.note_term({NoteKind::kOpen, 90, 1});
+  EXPECT_EQ(std::get<Note>(copier.poll(kStart, {}).value()).kind, NoteKind::kOpen);
 }
 
 TEST(KnownIssue, ViewersAreSentHomeThoughAStandbyThatCannotTakeOverHasInput) {

@@ -161,7 +161,7 @@ TEST(Failover, AtTheEndAStandbyStaysUntilBothArchivesAreComplete) {
     show.run_for(200ms);
     ASSERT_TRUE(show.machine(lacking).disk.incomplete);
 
-    show.machine(kA).server->partnership().end_event(show.agenda.now());
+    show.end_event(kA);
     for (int i = 0; i < 600 && !show.machine(kB).server->partnership().dismissal(); ++i) show.run_for(kStep);
     show.run_for(kStep);
     EXPECT_TRUE(show.machine(kB).server->partnership().dismissal());

@@ -141,7 +141,7 @@ TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
   show.run_for(3s);
   Partnership& ender = show.machine(show.acts(kB) ? kB : kA).server->partnership();
   ender.member().note_break();
-  ender.end_event(show.agenda.now());
+  show.end_event(show.acts(kB) ? kB : kA);
   show.machine(kA).unfed = show.machine(kB).unfed = 1;
   show.run_for(1s);
   EXPECT_FALSE(ender.stays_for_copies(show.agenda.now())) << "nobody is there to stay for";

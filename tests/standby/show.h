@@ -31,6 +31,9 @@ struct Show : Stage {
     swap_disk(host, std::move(disk));
     start(host);
   }
+  void end_event(Host host) {
+    machine(host).server->partnership().end_event(agenda.now(), wall_clock_at(agenda.now()));
+  }
   bool ready(Host host) { return machine(host).server->state().ready(); }
   bool holds_every_frame(Host host, int from = 0) {
     std::set<int> frames;

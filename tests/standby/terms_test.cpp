@@ -110,7 +110,7 @@ TEST(Terms, AnEndedRehearsalIsAnotherEventInNewFoldersToo) {
     show.machine(kA).unfed = show.machine(kB).unfed = 1;
     if (ended) ender.member().wish_end();
     show.run_for(2s);
-    if (ended) ender.end_event(show.agenda.now());
+    if (ended) show.end_event(kA);
     show.run_for(1s);
     const SegmentId last = show.machine(kA).disk.segments.rbegin()->first;
     for (const Host host : {kA, kB}) {
@@ -245,7 +245,7 @@ bool doubts_after_end(Show& show, Host host) {
   server.end_input();
   show.machine(host).unfed = 1;
   show.run_for(1s);
-  server.end_event(show.agenda.now());
+  show.end_event(host);
   server.member().copier().note_end(server.member().state().stored.number);
   show.run_for(1s);
   return show.machine(host).disk.incomplete || has_holes(show.machine(host).disk);
