@@ -13,5 +13,5 @@ etcd's leave. An end counts only for a server that saw the event run before. Hea
 
 **Found by** an outside review and an independent tester.
 
-**Cost.** *End* waits for a partner's answer or a write to etcd. An origin whose input ends waits up to 30 s for a partner that has input to take
+**Cost.** *End* waits for a partner's answer or a write to etcd. An origin whose input ends waits for a partner that has input to take
 over. Not measured.

@@ -292,10 +292,26 @@ TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   EXPECT_EQ(std::get<Note>(copier.poll(kStart, {}).value()).kind, NoteKind::kOpen);
 }
 
-TEST(KnownIssue, ViewersAreSentHomeThoughAStandbyThatCannotTakeOverHasInput) {
+TEST(End, ViewersAreNotSentHomeWhileAStandbyThatCannotTakeOverHasInput) {
+  for (const bool recovers : {true, false}) {
+    Show show;
+    show.open();
+    show.cut(kB, {kEtcd});
+    show.run_for(3s);
+    close_input(show, kA);
+    ASSERT_FALSE(tend_end(show, kA, 70s) || at(show, kA).gives_up(show.agenda.now()));
+    EXPECT_THAT(show.diary(), ::testing::Contains(::testing::HasSubstr("cannot reach etcd")));
+    recovers ? void(show.paths = {}) : close_input(show, kB);
+    EXPECT_NE(tend_end(show, kA, 5s), recovers);
+    EXPECT_EQ(show.acts(kB) && show.holds_every_frame(kB), recovers);
+  }
+}
+
+// Nothing tells it from a standby that is dead, and then the end of the input must end the event.
+TEST(KnownIssue, ViewersAreSentHomeThoughAStandbyThatIsAwayHasInput) {
   Show show;
   show.open();
-  show.cut(kB, {kEtcd});
+  show.cut(kB, {kA, kEtcd, kAudience});
   show.run_for(3s);
   close_input(show, kA);
   known_issue([&] { EXPECT_FALSE(tend_end(show, kA, 40s)); });
