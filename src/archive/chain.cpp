@@ -49,12 +49,14 @@ void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std
   }
 }
 
-// One with leave may also have published from where the stream stops until the event was ended.
+// One with leave, or with more input, may also have published from where the stream stops until the event was
+// ended.
 void add_tail_of(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
   const auto end = notes.ends.lower_bound(open.number);
-  if (end == notes.ends.end() || !notes.find(NoteKind::kLeave, open.term)) return;
-  const std::size_t at = clip_after(list.clips, *end);
+  const std::size_t at = end != notes.ends.end() ? clip_after(list.clips, *end) : 0;
   if (at == 0) return;
+  if (notes.find(NoteKind::kAhead, open.term)) return holes.push_back({at, *end, open.term});
+  if (!notes.find(NoteKind::kLeave, open.term)) return;
   EventTime reached = list.clips[at - 1].born;
   const std::set<EventTime> times = notes.times_of_ends();
   const auto time = times.lower_bound(reached - kMostSkew);

@@ -8,7 +8,7 @@ namespace mixcast {
 namespace {
 
 constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
-                                 ".open", ".closed", ".over",    ".time",  ".leave"};
+                                 ".open", ".closed", ".over",    ".time",  ".leave", ".ahead"};
 
 Path path_of(const Path& folder, const Note& note) {
   const SegmentId second = note.kind == NoteKind::kFloor ? note.from : note.term;

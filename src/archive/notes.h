@@ -32,6 +32,7 @@ enum class NoteKind {
   kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
   kTime,  // Of no term: an event was ended at this millisecond. That places kept input, which has no numbers.
   kLeave,  // It is open, and etcd may have given it leave to publish from one disk. The number is as there.
+  kAhead,  // It is open, and had input beyond this segment, at which its successor ended the event.
 };
 
 struct Note {

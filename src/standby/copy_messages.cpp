@@ -22,7 +22,7 @@ constexpr std::size_t kNoteBytes = 17;
 bool is_shared(const Note& note) {
   using enum NoteKind;
   return note.kind == kEnd || note.kind == kBreak || note.kind == kFloor ||
-         (note.kind >= kOpen && note.kind <= kLeave);
+         (note.kind >= kOpen && note.kind <= kAhead);
 }
 
 Numbers read_numbers(Reader& in) {

@@ -195,6 +195,13 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
   return heard;
 }
 
+const State* Member::last_word_of_owner(Term term) const {
+  const auto owner = std::ranges::find_if(partners_.all(), [&](const Partner& each) {
+    return each.answered != kLongAgo && Rank{each.state.rank, state().servers}.owns(term);
+  });
+  return owner != partners_.all().end() ? &owner->state : nullptr;
+}
+
 bool Member::has_heard_since(Instant time) const {
   return registrar_.asked() >= time ||
          std::ranges::any_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });

@@ -72,6 +72,8 @@ class Member {
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
   // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
+  // What the partner that `term` belongs to has last said, or null.
+  [[nodiscard]] const State* last_word_of_owner(Term term) const;
   // From etcd or a partner, to a question that was put since then.
   [[nodiscard]] bool has_heard_since(Instant time) const;
   [[nodiscard]] bool has_heard_all_since(Instant time) const;

@@ -251,6 +251,70 @@ bool doubts_after_end(Show& show, Host host) {
   return show.machine(host).disk.incomplete || has_holes(show.machine(host).disk);
 }
 
+// A is cut off from everybody, and goes on by the organizer's order. B has replaced it.
+void order_on_unseen(Show& show) {
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.run_for(2s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(10s);
+  ASSERT_TRUE(show.acts(kB) && show.status(kA).one_disk);
+}
+
+TEST(Terms, AnEndOnASuccessorWithLaterInputLeavesADoubtUntilTheOriginIsBack) {
+  for (const Duration lag : {0s, 4s}) {
+    Show show{{.input_lag = {0s, lag}}};
+    show.open();
+    order_on_unseen(show);
+    EXPECT_EQ(doubts_after_end(show, kB), lag > 0s);
+    show.paths = {};
+    show.run_for(8s);
+    for (const Host host : {kA, kB}) EXPECT_FALSE(has_holes(show.machine(host).disk));
+  }
+}
+
+TEST(Terms, SoDoesOneOnASuccessorWhoseInputFellSilentWithTheOrigin) {
+  Show show;
+  show.open();
+  show.machine(kB).unfed = 1;
+  order_on_unseen(show);
+  EXPECT_TRUE(doubts_after_end(show, kB));
+}
+
+TEST(Terms, AnEndAfterTheEncoderHasStoppedLeavesNoDoubtThoughTheOriginIsDead) {
+  for (const bool dies_first : {true, false}) {
+    Show show;
+    show.open();
+    if (dies_first) show.kill(kA);
+    show.run_for(5s);
+    show.machine(kA).unfed = show.machine(kB).unfed = 1;
+    show.run_for(2s);
+    if (!dies_first) show.kill(kA);
+    show.run_for(8s);
+    ASSERT_TRUE(show.acts(kB));
+    EXPECT_FALSE(doubts_after_end(show, kB)) << dies_first;
+  }
+}
+
+// Nothing tells it from the first of those.
+TEST(KnownIssue, AnEndDoesNotWaitForAReplacedOriginThatWasOrderedOn) {
+  Show show;
+  show.open();
+  order_on_unseen(show);
+  show.machine(kB).unfed = 1;
+  show.run_for(8s);
+  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kB)); });
+}
+
+// Nothing tells it from an origin that is cut off, and has that input.
+TEST(KnownIssue, AnEndOnASuccessorWithLaterInputLeavesADoubtThoughTheOriginIsDead) {
+  Show show{{.input_lag = {0s, 4s}}};
+  show.open();
+  show.kill(kA);
+  show.run_for(12s);
+  ASSERT_TRUE(show.acts(kB));
+  known_issue([&] { EXPECT_FALSE(doubts_after_end(show, kB)); });
+}
+
 // Nothing tells it from an event whose standby never came.
 TEST(KnownIssue, AnEventThatABlindServerEndsAloneIsWholeFromItsStart) {
   Show show;
@@ -262,18 +326,6 @@ TEST(KnownIssue, AnEventThatABlindServerEndsAloneIsWholeFromItsStart) {
   show.run_for(15s);
   ASSERT_TRUE(show.acts(kA));
   known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kA)); });
-}
-
-// Nothing tells it from an origin that has been killed.
-TEST(KnownIssue, AnEndDoesNotWaitForAReplacedOriginThatWasOrderedOn) {
-  Show show{{.input_lag = {0s, 4s}}};
-  show.open();
-  show.cut(kA, {kB, kEtcd, kAudience});
-  show.run_for(2s);
-  show.ask(kA, standby::Request::kForce);
-  show.run_for(10s);
-  ASSERT_TRUE(show.acts(kB) && show.status(kA).one_disk);
-  known_issue([&] { EXPECT_TRUE(doubts_after_end(show, kB)); });
 }
 
 TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
