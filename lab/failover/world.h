@@ -110,7 +110,7 @@ struct Etcd {
   std::map<Term, SegmentId> alone_from;  // As last written in each term, even if it has been forgotten since.
 
   standby::Record serve(const standby::EtcdCall& call) {
-    if (call.swap.revision == record.revision) {
+    if (call.swap.revision == record.revision && call.seen == record) {
       record = call.swap;
       ++record.revision;
       alone_from[record.term] = record.alone_from;

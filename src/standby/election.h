@@ -41,7 +41,7 @@ struct Takeover {
   Term replaced = 0;       // The highest earlier term that is known.
   bool fenced = false;     // etcd said that its holder had no leave.
   bool accounted = false;  // etcd said that its holder has ended the event.
-  Term first_term = 0;     // etcd said that earlier terms were other events'.
+  Term after_end = 0;      // As in Record.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -91,6 +91,8 @@ class Election {
     return state_.role == Role::kStandby && (stands_ || misses_holder_);
   }
   [[nodiscard]] Term next_term() const { return rank_.first_after(state_.highest_term); }
+  // The highest term that it has ever stood for.
+  [[nodiscard]] Term stood_for() const { return stood_for_; }
   // Whether nobody acts because it waits for a partner with more input to catch up.
   [[nodiscard]] bool gives_way() const { return gives_way_; }
 
@@ -170,10 +172,11 @@ class Election {
   bool misses_holder_ = false;
 
   // Of our latest candidacy and term.
+  Term stood_for_ = 0;
   Term replaced_ = 0;
   bool fenced_ = false;
   bool accounted_ = false;
-  Term known_first_term_ = 0;
+  Term after_end_ = 0;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

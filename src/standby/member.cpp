@@ -133,6 +133,14 @@ void Member::note_witnessed(SegmentId number, Term term) {
     copier_.note_term({NoteKind::kOpen, number, term});
 }
 
+void Member::note_forgotten(Instant now, SegmentId number, Term term) {
+  const Shelf& shelf = copier_.shelf();
+  if (registrar_.up_since(now) != kNever && registrar_.record().term < term && state().acting_term == 0 &&
+      number > highest_published() && shelf.stocked() && !copier_.has_unstored_notes() &&
+      !shelf.notes().find(NoteKind::kOpen, term))
+    note_witnessed(number, term);
+}
+
 // An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
 bool Member::knows_end_at(SegmentId last) const {
   const Shelf& shelf = copier_.shelf();
@@ -142,7 +150,8 @@ bool Member::knows_end_at(SegmentId last) const {
 void Member::note_terms(std::optional<EventTime> clock) {
   if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
     last_end_ = std::max(last_end_, record.published.number);
-  if (election_.may_stand()) copier_.note_term(term_notes_.began(election_.next_term()));
+  if (election_.may_stand()) copier_.note_term(term_notes_.prepare(election_.next_term(), copier_.shelf()));
+  term_notes_.note_stood_for(election_.stood_for());
   if (copier_.has_unstored_notes()) return;
   for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))
     copier_.note_term(note);

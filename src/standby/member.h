@@ -59,6 +59,8 @@ class Member {
   void note_open(Term term, bool fenced);
   // For a segment that trackers or viewers show to have been published, in `term` or before.
   void note_witnessed(SegmentId number, Term term);
+  // The same while nobody acts, if etcd has forgotten that term.
+  void note_forgotten(Instant now, SegmentId number, Term term);
   // Tells the partners, and etcd, that the organizer has ended the event.
   void wish_end() { wants_end_ = end_is_ordered_ = true; }
   [[nodiscard]] bool wants_end() const { return wants_end_; }

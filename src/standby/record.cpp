@@ -19,11 +19,11 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 std::string to_text(const Record& record) {
   return fmt::format(
       "term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d} without {:x} "
-      "first_term {} tickets {:d} ending {}",
+      "first_term {} tickets {:d} ending {} after_end {}",
       record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
       record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
       int{record.ended} + int{record.by_input}, record.without, record.first_term, record.has_tickets,
-      static_cast<int>(record.ending));
+      static_cast<int>(record.ending), record.after_end);
 }
 
 // Earlier versions wrote fewer fields.
@@ -39,6 +39,7 @@ Result<Record> parse_record(std::string_view text) {
   Term first_term = 0;
   int tickets = 0;
   int ending = 0;
+  Term after_end = 0;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
@@ -46,7 +47,8 @@ Result<Record> parse_record(std::string_view text) {
       (text.empty() ||
        (take_field(text, " alone_from ", alone_from) && take_field(text, " ended ", ended) &&
         take_field(text, " without ", without, 16) && take_field(text, " first_term ", first_term))) &&
-      (text.empty() || (take_field(text, " tickets ", tickets) && take_field(text, " ending ", ending)));
+      (text.empty() || (take_field(text, " tickets ", tickets) && take_field(text, " ending ", ending))) &&
+      (text.empty() || take_field(text, " after_end ", after_end));
   if (!valid || term >= kLastTerm || (number | born_ms | alone_from) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
@@ -60,7 +62,8 @@ Result<Record> parse_record(std::string_view text) {
                 first_term,
                 ended == 2,
                 tickets != 0,
-                Ending{ending}};
+                Ending{ending},
+                after_end};
 }
 
 }  // namespace mixcast::standby

@@ -17,7 +17,7 @@ std::optional<EtcdCall> Registrar::poll_call(Instant now, const std::optional<Re
   if (calling_since_ || (now < next_read_ && (failing_ || !swaps))) return std::nullopt;
   calling_since_ = now;
   // To read, we ask for a write that must fail. An etcd that would refuse our candidacy refuses that too.
-  return EtcdCall{swaps ? *proposal : Record{.revision = -1}};
+  return EtcdCall{swaps ? *proposal : Record{.revision = -1}, record_};
 }
 
 void Registrar::handle_answer(Instant now, const Result<Record>& answer) {

@@ -8,9 +8,11 @@ namespace mixcast::standby {
 
 inline constexpr Duration kRenewalPeriod = 500ms;
 
-// Writes `swap` if the record is still at its revision. With or without, the answer is the record afterward.
+// Writes `swap` if the record is still at its revision, and still `seen`: revisions come again in an etcd
+// that was wiped or rolled back. With or without, the answer is the record afterward.
 struct EtcdCall {
   Record swap;
+  Record seen;  // The last answer.
 };
 
 // Follows the event's record in etcd, one call at a time, and tells whether its holder still renews it.

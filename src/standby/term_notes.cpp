@@ -14,6 +14,11 @@ SegmentId highest_stored(const Shelf& shelf, Term term) {
 
 }  // namespace
 
+Note TermNotes::prepare(Term term, const Shelf& shelf) {
+  if (!shelf.notes().of_terms.contains(began(term))) only_prepared_.insert(term);
+  return began(term);
+}
+
 std::vector<Note> TermNotes::due(const State& own, std::span<const Partner> partners, const Shelf& shelf,
                                  std::optional<EventTime> clock) const {
   const Notes& notes = shelf.notes();
@@ -32,10 +37,15 @@ std::vector<Note> TermNotes::due(const State& own, std::span<const Partner> part
 
   for (const Note& note : notes.of_terms) {
     if (note.term >= own.highest_term || (note.term == own.term && own.role != Role::kStandby)) continue;
-    if (note == began(note.term) && !notes.find(NoteKind::kClosed, note.term))
-      due.push_back({NoteKind::kClosed, highest_stored(shelf, note.term), note.term});
+    const bool is_unused = only_prepared_.contains(note.term);
+    if (note == began(note.term) && !is_unused) {
+      const SegmentId last = highest_stored(shelf, note.term);
+      // After a restart, only that note shows that we never stood.
+      if (!notes.find(NoteKind::kOver, note.term) || term_of(last, shelf.stored().born) == note.term)
+        add({NoteKind::kClosed, last, note.term});
+    }
     const bool is_lost = rank_.owns(note.term) && !notes.of_terms.contains(began(note.term));
-    if (note.kind == NoteKind::kOpen && is_lost && clock)
+    if ((is_unused || (note.kind == NoteKind::kOpen && is_lost)) && clock)
       add({NoteKind::kOver, clock->time_since_epoch() / 1ms, note.term});
   }
   return due;

@@ -14,8 +14,10 @@ class TermNotes {
   // `disk` is as disk_id() gives it.
   TermNotes(Rank rank, SegmentId disk) : rank_(rank), disk_(disk) {}
 
-  // Before we stand for it.
   [[nodiscard]] Note began(Term term) const { return {NoteKind::kBegan, disk_, term}; }
+  // The note that must be stored before we stand for it.
+  [[nodiscard]] Note prepare(Term term, const Shelf& shelf);
+  void note_stood_for(Term term) { only_prepared_.erase(term); }
   // What this member can say of past terms, and the shelf lacks.
   [[nodiscard]] std::vector<Note> due(const State& own, std::span<const Partner> partners, const Shelf& shelf,
                                       std::optional<EventTime> clock) const;
@@ -23,6 +25,8 @@ class TermNotes {
  private:
   Rank rank_;
   SegmentId disk_;
+  // If such a term turns out to have run, it did so on a disk that this one has replaced.
+  std::set<Term> only_prepared_;
 };
 
 }  // namespace mixcast::standby

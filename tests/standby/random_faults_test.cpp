@@ -120,10 +120,13 @@ TEST(KnownIssue, TimestampsThatBeginAgainCanCostTheExportKeptInput) {
   known_issue([&] { EXPECT_FALSE(stage->checkers.violations().contains(Promise::kInputRecorded)); });
 }
 
+TEST(Failover, SchedulesThatLoseEveryDiskOfASegmentFailTheExportIfATraceIsLeft) {
+  EXPECT_FALSE(any_breaks({35000482, 35001168, 35001826}, Promise::kExportProved));
+}
+
+// No tracker or viewer has ever heard of that segment.
 TEST(KnownIssue, SchedulesThatLoseEveryDiskOfASegmentAndEtcdCanExportWithoutIt) {
-  known_issue([] {
-    EXPECT_FALSE(any_breaks({35000482, 35001168, 35001264, 35001711, 35001826}, Promise::kExportProved));
-  });
+  known_issue([] { EXPECT_FALSE(any_breaks({35001264, 35001711}, Promise::kExportProved)); });
 }
 
 TEST(Failover, HarshFaultsWithSnapshotsBreakNoPromise) {

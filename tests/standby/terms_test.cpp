@@ -342,6 +342,60 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
   }
 }
 
+// Both disks and etcd are lost in mid-event. A hears a witness, and dies as it wins.
+void forget_all_and_die_as_winner(Show& show) {
+  show.open();
+  for (const Host host : {kA, kB}) {
+    show.kill(host);
+    show.swap_disk(host, {});
+  }
+  show.restore_etcd({});
+  show.start(kA);
+  while (show.etcd.record.term == 0) show.run_for(kStep);
+  show.kill(kA);
+}
+
+TEST(Terms, AFirstTermThatWasOnlyGuessedExcusesNothingThatAWitnessShows) {
+  Show show{{.own_trackers = false}};
+  forget_all_and_die_as_winner(show);
+  show.swap_disk(kA, {});
+  start_both(show);
+  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
+}
+
+TEST(Terms, AWitnesssWordOutlastsTheWitnessAndTheServerThatHeardIt) {
+  Show show;
+  forget_all_and_die_as_winner(show);
+  for (const Host host : {kA, kB}) show.cut(host, {kAudience});
+  start_both(show);
+  ASSERT_FALSE(show.machine(kB).disk.segments.empty());
+  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
+}
+
+TEST(Terms, AViewerThatComesOnlyAfterANewTermHasBegunIsHeardToo) {
+  Show show;
+  const Disk before = publish_unseen(show);
+  show.swap_disk(kA, before);
+  show.machine(kA).disk.id = before.id;
+  for (const Host host : {kA, kB}) show.cut(host, {kAudience});
+  start_both(show);
+  show.paths = {};
+  show.run_for(10s);
+  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
+}
+
+TEST(Terms, ADiskThatOnlyPreparedForOneDoesNotCloseItAfterARestartEither) {
+  standby::Shelf shelf{{}, {}};
+  shelf.take_stock({});
+  standby::TermNotes notes{{0, 2}, 7};
+  shelf.add_note(notes.prepare(5, shelf));
+  for (const standby::TermNotes& life : {notes, standby::TermNotes{{0, 2}, 7}}) {
+    for (const Note& note : life.due({.highest_term = 6}, {}, shelf, wall_clock_at(kStart)))
+      shelf.add_note(note);
+    EXPECT_FALSE(shelf.notes().find(NoteKind::kClosed, 5));
+  }
+}
+
 TEST(Terms, ALostBeginningIsMissedThoughABlindServerWentOnInALowerTerm) {
   Show show{{.own_trackers = true}};
   show.start(kB);

@@ -196,5 +196,23 @@ TEST(TwoDisks, OfThreeServersAnyOneMayFail) {
   }
 }
 
+TEST(TwoDisks, AWriteFromBeforeEtcdWasWipedDoesNotTakeALeaveBack) {
+  Show show;
+  show.start(kA);
+  show.start(kB);
+  show.run_for(5s);
+  show.etcd.down = 1;
+  show.run_for(2s);
+  show.etcd.down = 0;
+  const auto is_write = [](const standby::EtcdCall& call) { return call.swap.revision > 0; };
+  const auto late = std::ranges::find_if(show.etcd.unanswered, is_write);
+  ASSERT_NE(late, show.etcd.unanswered.end());
+  show.restore_etcd({});
+  show.kill(show.acts(kA) ? kB : kA);
+  while (show.etcd.record.revision < late->swap.revision) show.run_for(kStep);
+  ASSERT_NE(show.etcd.record.alone_from, 0);
+  EXPECT_NE(show.etcd.serve(*late).alone_from, 0);
+}
+
 }  // namespace
 }  // namespace mixcast::lab::failover

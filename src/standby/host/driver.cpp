@@ -102,7 +102,8 @@ void Driver::dispatch(Instant now, Member& member) {
 void Driver::carry_out(const EtcdCall& call) {
   etcd_worker_.post([this, swap = call.swap](const std::stop_token& stop) {
     if (stop.stop_requested()) return;
-    const auto entry = etcd_.compare_and_swap(etcd_key_, {to_text(swap), swap.revision});
+    const auto entry = etcd_.compare_and_swap(etcd_key_, {to_text(swap), swap.revision}, etcd_value_);
+    if (entry) etcd_value_ = entry->value;
     mailbox_.put(EtcdAnswer{entry.and_then(record_in)});
   });
 }

@@ -46,6 +46,7 @@ class Driver {
   Mailbox mailbox_;
   Etcd etcd_;
   std::string etcd_key_;
+  std::string etcd_value_;  // The worker's own: EtcdCall::seen, as whichever version has written it.
   Worker etcd_worker_;
   Library library_;
   std::optional<Links> links_;

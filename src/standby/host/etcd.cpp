@@ -110,14 +110,17 @@ Result<Etcd> Etcd::open(const EtcdConfig& config) {
   return etcd;
 }
 
-Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next) {
+Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next,
+                                           const std::string& seen) {
   const std::string name = to_base64(key);
-  const Json unchanged{{"key", name}, {"target", "MOD"}, {"mod_revision", std::to_string(next.revision)}};
+  Json unchanged = Json::array();
+  unchanged.push_back({{"key", name}, {"target", "MOD"}, {"mod_revision", std::to_string(next.revision)}});
+  if (next.revision > 0)
+    unchanged.push_back({{"key", name}, {"target", "VALUE"}, {"value", to_base64(seen)}});
   const Json put{{"request_put", {{"key", name}, {"value", to_base64(next.value)}}}};
   const Json read{{"request_range", {{"key", name}}}};
-  const Json transaction{{"compare", Json::array({unchanged})},
-                         {"success", Json::array({put, read})},
-                         {"failure", Json::array({read, read})}};
+  const Json transaction{
+      {"compare", unchanged}, {"success", Json::array({put, read})}, {"failure", Json::array({read, read})}};
   return call("kv/txn", transaction).map(entry_in);
 }
 

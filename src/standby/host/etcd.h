@@ -31,9 +31,9 @@ class Etcd {
   Etcd(Etcd&&) noexcept;
   ~Etcd();
 
-  // Writes `next.value` if the key is still at `next.revision`. Either way it returns what is there
-  // afterward.
-  Result<Entry> compare_and_swap(const std::string& key, const Entry& next);
+  // Writes `next.value` if the key is still at `next.revision`, with the value `seen`. Either way it returns
+  // what is there afterward.
+  Result<Entry> compare_and_swap(const std::string& key, const Entry& next, const std::string& seen = {});
 
   // The two steps of reading a member's answer to that.
   static Result<nlohmann::json> read_answer(const http::Client::Answer& answer);
