@@ -9,7 +9,7 @@ closed its term, or a replaced origin had been ordered on. The export succeeded.
 vouch until it has heard every partner. A successor whose input is late, or has stopped, does not vouch until the replaced origin is back, leave or not. That holds while it stores
 its backlog too, and a lost beginning counts also where a blind server went on in a lower term.
 
-5 of 2,000 fresh harsh schedules still break so. Each loses every disk of a segment, and etcd's record. We have not traced whether a witness was left in each, so a fix may exist.
+5 of 2,000 fresh harsh schedules still broke so. [Three of those are mended, and two have no fix](witnesses-word-forgotten.md).
 
 **Test.** `Terms.ATrackerOrAViewerShows...`, `Terms.AnEmptyDiskThatMeets...`, `Terms.ASuccessorWithLaterInputDoesNotVouchSince...`, `Terms.ASuccessorDoesNotVouchWhile...`, `Terms.ALostBeginning...`, and `HarshFaults.BreakNoPromise`.
 

@@ -17,7 +17,7 @@ For a while the checker then excused two losses, and drew no snapshots. The excu
 - A snapshot of a file system is the disk of a crash at that moment. So what was published after it is gone unseen, if it reached no partner, no etcd, and no tracker or viewer that is still there
   (`KnownIssue.ASnapshotOfAFileSystem...`, and about one schedule in 300 of `--harsh --snapshots`).
 - With an empty disk, a wiped etcd, no such witness, and a partner that has lost its disk too or stays away until End, the event is one that began then.
-- An origin that is cut off from everybody and ordered on is, to its successor, one that was killed. That shows once it is back, which End does not wait for.
+- An origin that is cut off from everybody and ordered on is, to its successor, one that was killed. That shows once it is back, [which End does not always wait for](end-hid-what-an-order-published.md).
 
 An origin that no viewer reaches does not feed the simulator's viewer. That asks more, not less: only two hand-written stories set `unreached`, never a random schedule, and one of them limits
 the viewer's pause, which frames from that origin would hide.

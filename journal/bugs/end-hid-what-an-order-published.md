@@ -1,0 +1,17 @@
+# End made an export succeed without what an origin that was ordered on had published
+
+**How it showed.** An origin was cut off from everybody, replaced, and ordered on. Its successor's input was 4 s late, or had stopped, so its export rightly failed. Once End was pressed there, it succeeded.
+
+**Cause.** The end stood in for the vouch that the successor had withheld. [Only a term with leave](end-hid-what-leave-published.md) was still doubted then, and not even that one if the input was only late.
+
+**Fix, in part.** Before it stores an End, a successor notes the replaced term as `.ahead` if that is known to have had more input: because End cuts off an input that is over a second late,
+or because the input stopped when that origin, which still had its own, was last heard. The export fails until the term is closed.
+
+**No fix is possible for the rest,** where the successor's input went on level and stopped later. Every byte that it and etcd hold is then the same as when the origin dies, the standby finishes the show,
+the encoder stops and End is pressed. That is the one fault that a standby is for, and its export must succeed.
+
+**Test.** `Terms.AnEndOnASuccessorWithLaterInput...`, `Terms.SoDoesOneOnASuccessor...`, `Terms.AnEndAfterTheEncoderHasStopped...`, and `KnownIssue.AnEndDoesNotWait...`.
+
+**Found by** a review of the tests.
+
+**Cost.** In those two cases the export also fails if the origin is really dead (`KnownIssue.AnEndOnASuccessor...`). One more kind of note, and one sync before such an End.
