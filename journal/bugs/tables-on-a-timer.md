@@ -4,7 +4,9 @@
 
 **Fix.** What is published stays the input. HLS chunks and the players of `watch` get the latest tables first, and the page holds what comes before its first tables.
 
-`mixcast view` cannot: its output is only published segments, which are the input in order, and a keyframe begins one. To start at the tables would put broken pictures first.
+**For `mixcast view` no fix is possible.** It promises to begin with a keyframe, and to write only published segments, which are the input in order. If pictures lie between the tables and the keyframe, no part of the input begins with both.
+Adding or moving tables, at the origin or the viewer, changes the bytes. Starting at the tables puts broken pictures first. Waiting for a keyframe that happens to follow its tables may never end.
+`Cutting.APlaceToStartPlaying...` is expected to fail.
 
 **Test.** `Hls.EachChunkBeginsWithTheTables*`, `FeedTest.APlayerBeginsWithTheTables*`, and "the demuxer begins with a keyframe whose tables come only after it".
 

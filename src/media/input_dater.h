@@ -48,6 +48,7 @@ class InputDater {
     Duration behind{};        // How much it has fallen behind since it last gained,
     Duration setback{};       // and the most.
     Pace pace;                // Since then, too.
+    Pace usual;               // Before it began.
     bool in_doubt = false;
     std::optional<Duration> source_stall;
 
@@ -55,7 +56,7 @@ class InputDater {
     void note_wait(Duration wait);
     // Whether it has gained, or made up for a stall.
     bool note_frame(Duration step, Duration lag);
-    [[nodiscard]] Duration patience(const Pace& usual) const;
+    [[nodiscard]] Duration patience() const;
   };
 
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);
@@ -71,7 +72,7 @@ class InputDater {
   Instant last_frame_read_ = kLongAgo;
   Instant last_video_read_ = kLongAgo;
   Duration usual_gap_ = 500ms;  // Between writes. Some sources write many frames at a time.
-  Pace usual_pace_;
+  Pace pace_;
   std::optional<Backlog> backlog_;
   bool retracted_ = false;
   std::optional<Duration> stall_;

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kMinFrameTime = 4ms;
 constexpr Duration kMaxFrameTime = 1s;  // A longer gap is a break in the stream.
+constexpr Duration kLongestBatch = 2s;  // A longer wait for a source's next write is a break, too.
+// Timestamps that get ahead of our clock more slowly, or further, run at another speed.
+constexpr int kBurstSpeed = 3;
+constexpr Duration kLongestBurst = 10s;
 constexpr int kRecentFrames = 512;
 
 Duration between(std::int64_t from, std::int64_t to) {
@@ -31,11 +35,19 @@ StreamClock::Step StreamClock::advance(std::optional<std::int64_t> dts, Duration
           .restarted = !continuous && running};
 }
 
-void StreamClock::compare(const Step& step, Duration elapsed) {
-  if (elapsed > kMaxFrameTime) return;
-  elapsed_ += elapsed;
+Duration StreamClock::compare(const Step& step, Duration elapsed) {
+  if (step.restarted) burst_ = 0s;
+  if (elapsed > (step.stamped > 0s ? kLongestBatch : kMaxFrameTime)) return 0s;
   stamped_ += step.stamped;
-  if (++frames_ < kRecentFrames) return;
+  const Duration room = kBurstSpeed * elapsed < step.stamped ? kLongestBurst - burst_ : 0s;
+  const Duration ahead = std::clamp<Duration>(stamped_ - elapsed_ - elapsed, 0s, room);
+  burst_ += ahead;
+  elapsed_ += elapsed + ahead;
+  if (++frames_ == kRecentFrames) forget_half();
+  return elapsed + ahead;
+}
+
+void StreamClock::forget_half() {
   elapsed_ /= 2;
   stamped_ /= 2;
   frames_ /= 2;
@@ -43,7 +55,7 @@ void StreamClock::compare(const Step& step, Duration elapsed) {
 
 bool StreamClock::trusts_timestamps() const {
   if (elapsed_ < frames_ * kMinFrameTime) return true;  // A file has no pace to compare with.
-  // The second of slack is for an encoder's first burst.
+  // The second of slack is for a batch of frames.
   return std::chrono::abs(stamped_ - elapsed_) <= elapsed_ / 8 + (stamped_ > elapsed_ ? 1s : 100ms);
 }
 

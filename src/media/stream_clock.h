@@ -19,10 +19,12 @@ class StreamClock {
 
   // For each frame. `elapsed` is our time since the birth of the one before.
   Step advance(std::optional<std::int64_t> dts, Duration elapsed);
-  // For each frame that came when it was due.
-  void compare(const Step& step, Duration elapsed);
+  // For each frame, once it is dated. Returns how long the source took to make it, which is more than
+  // `elapsed` in the burst with which an encoder begins, and nothing across a break.
+  Duration compare(const Step& step, Duration elapsed);
 
  private:
+  void forget_half();
   [[nodiscard]] bool trusts_timestamps() const;
 
   std::optional<std::int64_t> last_dts_;
@@ -30,6 +32,7 @@ class StreamClock {
   Duration elapsed_{};
   Duration stamped_{};
   int frames_ = 0;
+  Duration burst_{};  // How much of this encoder's stream had piled up when it began.
 };
 
 }  // namespace mixcast

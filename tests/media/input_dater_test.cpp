@@ -161,6 +161,11 @@ struct PacedSource {
     }
   }
 
+  void write_batch(int count, Instant at) {
+    while (now < at) dater.look(now = std::min<Instant>(now + 10ms, at), false);
+    for (int i = 0; i < count; ++i) write(next_frame(40), 1us);
+  }
+
   Instant now{1h};
   InputDater dater{now};
   int frames = 0;
@@ -211,6 +216,48 @@ TEST_F(NarrowLine, ABacklogStaysOldThoughItsSourceWritesInBatches) {
     for (int i = 0; i < 10; ++i) write(next_frame(40), 10us);
   }
   stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+TEST_F(NarrowLine, AlsoIfTheyComeAboutOnceASecond) {
+  phase = 5;
+  for (int batch = 0; batch < 20; ++batch)
+    write_batch(25, Instant{1h} + 40ms * (frames + 25) + batch % 2 * 10ms);
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+TEST_F(NarrowLine, OrIfItHadJustBegunWithABurst) {
+  phase = 5;
+  dater = InputDater{now += 5s};
+  write(tables(), 0ms);
+  write_batch(125, now);
+  for (int i = 0; i < 100; ++i) write_batch(1, Instant{1h} + 40ms * frames);
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+TEST_F(NarrowLine, OrIfEachBatchPassesForAStall) {
+  phase = 5;
+  for (int batch = 0; batch < 50; ++batch) {
+    write_batch(1, Instant{1h} + 40ms * (frames + 15));
+    for (int i = 1; i < 15; ++i) write_batch(1, now + 3ms);
+  }
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
+// Until then its timestamps have run a quarter too fast, as those of a source with a wrong clock would.
+TEST_F(NarrowLine, OrIfItsFirstBurstHadCreptThroughThatLine) {
+  dater = InputDater{now += 3s};
+  write(tables(), 0ms);
+  send_frames(290);
+  stay_down_for(6s);
+  most_late = 0s;
   known_issue([&] {
     send_frames(1000);
     EXPECT_LE(most_late, 1500ms);
@@ -255,6 +302,20 @@ TEST(InputDater, ASourceAtAConstantRateThatHasLostTimeForGoodIsSoonLiveAgain) {
   EXPECT_EQ(source.births.back(), source.now - 1ms);
 }
 
+TEST(InputDater, AlsoInItsFirstSeconds) {
+  PacedSource source;
+  source.dater = InputDater{source.now};
+  source.write(tables(), 0ms);
+  const auto send_frames = [&](int count) {
+    for (int i = 0; i < count; ++i) source.write(source.next_frame(source.frames % 50 == 0 ? 1020 : 20), 1ms);
+  };
+  send_frames(150);
+  source.write_batch(0, source.now + 4s);
+  send_frames(2);
+
+  known_issue([&] { EXPECT_EQ(source.births.back(), source.now - 1ms); });
+}
+
 TEST(InputDater, AnUnevenSourceThatHasLostTimeForGoodIsSoonLiveAgain) {
   for (const auto& [period, silence] : {std::pair{600ms, 250ms}, {300ms, 280ms}, {1000ms, 950ms}}) {
     PacedSource source;
@@ -267,6 +328,13 @@ TEST(InputDater, AnUnevenSourceThatHasLostTimeForGoodIsSoonLiveAgain) {
     }
     EXPECT_LT(source.now - source.births.back(), 1s) << period.count();
   }
+}
+
+TEST(InputDater, SoIsOneThatWritesAboutOnceASecond) {
+  PacedSource source;
+  for (int batch = 1; batch <= 50; ++batch)
+    source.write_batch(25, Instant{1h} + 2s + batch * 1s + batch % 2 * 10ms + (batch > 40 ? 4s : 0s));
+  EXPECT_LT(source.now - source.births.back(), 1s);
 }
 
 // The origin lets no birth fall, so a young rest would make all of the backlog behind it young.
