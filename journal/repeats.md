@@ -9,7 +9,7 @@ marked frames saw up to 4 play twice when the standby's input was 300 ms late, a
 | A position in the stream, signed in each segment | Exact, but only if the successor knows what its predecessor published. When the link between them has failed, it does not. |
 | The encoder's timestamps alone | Our first try. Over RTMP each connection has its own base: one that is 2 s lower stopped the picture for nothing, and a higher one hid repeats. |
 | The pictures' bytes alone | A still picture recurs in every group of pictures. |
-| **Timestamps and the first 512 bytes of each picture** | No change of the wire, and nothing is asked of the origins. A wrong guess stops the picture for at most 3 s. |
+| **Timestamps and the first bytes of each picture** | No change of the wire, and nothing is asked of the origins. A wrong guess stops the picture for at most 3 s. |
 
 The audit's two stories held after that, in one run each with real processes.
 

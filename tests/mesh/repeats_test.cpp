@@ -88,7 +88,7 @@ TEST_F(TwoTerms, APictureThatOnlyBeginsLikeOneThatWasShownIsPlayed) {
 
   const SegmentId first = goes_on_with();
   ASSERT_TRUE(screen.ages.contains(100));
-  known_issue([&] { EXPECT_EQ(first, 100); });
+  EXPECT_EQ(first, 100);
 }
 
 TEST_F(TwoTerms, NorDoesItAfterASegmentOfManyFrames) {

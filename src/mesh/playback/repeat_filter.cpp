@@ -22,6 +22,9 @@ constexpr SegmentId kLargestBurst = 100;
 constexpr std::int64_t kShortestFrame = kTsTicksPerSecond / 120;
 // Past a keyframe's parameter sets, which are always the same.
 constexpr std::size_t kHashedBytes = 512;
+// Past the 700 bytes of its own settings with which x264 begins. They are kept as they are, since two
+// origins may end a segment anywhere in them.
+constexpr std::size_t kSequelBytes = 1024;
 
 // In ticks, on a clock of 33 bits that wraps.
 constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
@@ -35,6 +38,11 @@ std::size_t digest_of(const HeldSegment& segment) {
 
 }  // namespace
 
+bool RepeatFilter::Picture::looks_like(const Picture& other) const {
+  const auto [mine, theirs] = std::ranges::mismatch(sequel, other.sequel);
+  return hash == other.hash && (mine == sequel.end() || theirs == other.sequel.end());
+}
+
 void RepeatFilter::note_played(const HeldSegment& segment) {
   id_ = segment.header().id;
   born_ = segment.body()->born();
@@ -42,7 +50,10 @@ void RepeatFilter::note_played(const HeldSegment& segment) {
   follower_.reset();
   if (digests_.size() == kSegmentsRemembered) digests_.pop_front();
   digests_.push_back(digest_of(segment));
-  for (const Picture& picture : pictures_in(segment)) shown_.push_back(picture);
+  for (Picture& picture : pictures_in(segment)) {
+    if (!segment.header().keyframe) picture.sequel = Bytes{};
+    shown_.push_back(std::move(picture));
+  }
   while (shown_.size() > kRemembered) shown_.pop_front();
 }
 
@@ -78,13 +89,14 @@ bool RepeatFilter::begins_run(const HeldSegment& segment) const {
 
 bool RepeatFilter::was_shown(const Picture& picture) const {
   // Bytes that we showed longer ago are those of a loop, or of a source that has begun again.
-  if (std::ranges::count(shown_, picture.hash, &Picture::hash) == 1) {
-    const Picture& twin = *std::ranges::find(shown_, picture.hash, &Picture::hash);
+  const auto alike = [&](const Picture& each) { return each.looks_like(picture); };
+  if (std::ranges::count_if(shown_, alike) == 1) {
+    const Picture& twin = *std::ranges::find_if(shown_, alike);
     return picture.born - twin.born <= kMostSkew + kOriginSkew &&
            since(twin.dts, shown_.back().dts) <= kMostSkew / 1s * kTsTicksPerSecond;
   }
   // Those of a still recur, but with other timestamps.
-  const auto same = [&](const Picture& each) { return each.hash == picture.hash && each.dts == picture.dts; };
+  const auto same = [&](const Picture& each) { return alike(each) && each.dts == picture.dts; };
   if (std::ranges::count_if(shown_, same) == 1) return true;
   if (std::ranges::any_of(shown_, same)) return picture.born - born_ <= kGuessedLag + kOriginSkew;
   // One that we never had, but that lies behind. If we showed another for that time, the timestamps have
@@ -115,9 +127,12 @@ std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& 
       hashed = 0;
     }
     if (packet.pid() != pid) continue;
-    const ByteView bytes = packet.elementary_bytes();
-    for (std::size_t i = 0; i < bytes.size() && hashed < kHashedBytes; ++i, ++hashed)
-      pictures.back().hash = pictures.back().hash * 257 + bytes[i];
+    Picture& picture = pictures.back();
+    ByteView bytes = packet.elementary_bytes();
+    for (; !bytes.empty() && hashed < kHashedBytes; bytes = bytes.subspan(1), ++hashed)
+      picture.hash = picture.hash * 257 + bytes[0];
+    bytes = bytes.first(std::min(bytes.size(), kSequelBytes - picture.sequel.size()));
+    picture.sequel.insert(picture.sequel.end(), bytes.begin(), bytes.end());
   }
   return pictures;
 }

@@ -23,6 +23,9 @@ class RepeatFilter {
     std::int64_t dts = 0;
     std::uint64_t hash = 0;  // Of its first bytes.
     EventTime born;
+    Bytes sequel;  // Some of the bytes after those.
+
+    [[nodiscard]] bool looks_like(const Picture& other) const;
   };
 
   [[nodiscard]] static std::vector<Picture> pictures_in(const HeldSegment& segment);
