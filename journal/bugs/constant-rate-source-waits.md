@@ -11,3 +11,5 @@
 **Found by.** An independent tester.
 
 **Cost.** A backlog on a line under 1.12 times the bitrate can still pass for live.
+
+That test has been seen to fail with the fix taken out.

@@ -8,6 +8,6 @@
 
 **Test.** `TwoTerms.APictureThatOnlyBeginsLike...`.
 
-**Found by** an independent tester.
+**Found by** a developer, in a rerun with real processes.
 
 **Cost.** 1 kB for each keyframe among a viewer's last 1,024 pictures.

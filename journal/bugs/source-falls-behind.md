@@ -10,4 +10,4 @@ A narrow line gives a late picture instead, and only for as long as it is narrow
 
 **Test.** `Dating.ASourceThatFallsBehindWithoutAPauseIsOld`, which is expected to fail.
 
-**Found by** an independent tester.
+**Found by** a developer, while mending [a narrow line's backlog](backlog-on-a-narrow-line.md).
