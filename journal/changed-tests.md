@@ -104,7 +104,7 @@ By a reviewer who wrote none of it, and by reading. Only the glutton's test was 
 Of the three objections above, the story of poison and the standby without `--tickets` are met, and `HarshFaults` excuses nothing. These stand:
 
 - No story has the forger that is no longer banned, which makes up both headers and rows. What it costs is not measured.
-- The contract's `neighbors_max` counts arrivals, and can still pass 20. The README has that under "Not yet", though it is a known issue, and it has no test.
+- The contract's `neighbors_max` counts arrivals, and can still pass 20. That is a known issue.
 - No test has the first form of `Kept.ABacklogUnderAWrongClock...`, in which all kept input was read under the wrong clock.
 - Some plain tests hold on their own seeds, but not on all: the gang broke on 2 fresh seeds of 10, poison on 5 shuffles of 240, and harsh schedules on about one in 250.
   They replay exactly, so they do not fail by chance. But any change to the mesh or the standby can turn them red.

@@ -385,6 +385,33 @@ With 20,000 viewers (8cbd3d4, seed 7201), the finals kept every promise: p99 329
 
 `scarce.toml` kept every promise, with 75.9% whole and 5.3% patchy. **`flash.toml` has become slower**: 451 ms against 413 at 69128de (six seeds, at b5fd3ed), with or without the surplus. So has `outage.toml`, 513 against 483, and there the headroom is the cause.
 
+## 13. What the bug fixes cost
+
+1,000 real processes, 4699904 and c5f8d29 by turns, on a 32-core AMD EPYC VM that ran nothing else. Every promise held in all twelve runs. Times are in ms.
+
+| Scenario | Seed | Commit | Decode p50 | p99 | with backlog | Play p50 | p99 | Clean % | Start p50 | p99 | Retry % | Overhead % | CPU % | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| finals | 7101 | 4699904 | 219 | 330 | 341 | 556 | 761 | 99.7 | 706 | 1951 | 0.1 | 17.0 | 2.14 | 11.9 |
+| | | c5f8d29 | 221 | 337 | 352 | 574 | 1498 | 91.7 | 731 | 1839 | 0.1 | 17.1 | 2.18 | 11.9 |
+| | 7102 | 4699904 | 220 | 335 | 349 | 553 | 883 | 94.1 | 714 | 1979 | 0.1 | 17.1 | 2.13 | 11.8 |
+| | | c5f8d29 | 219 | 332 | 343 | 551 | 833 | 99.8 | 725 | 1807 | 0.1 | 17.0 | 2.16 | 11.9 |
+| | 7103 | 4699904 | 220 | 332 | 344 | 512 | 851 | 95.1 | 716 | 1864 | 0.1 | 17.0 | 2.14 | 11.9 |
+| | | c5f8d29 | 220 | 334 | 347 | 536 | 759 | 99.8 | 720 | 1765 | 0.1 | 17.0 | 2.16 | 11.9 |
+| homes | 7101 | 4699904 | 301 | 828 | 884 | 1175 | 1960 | 87.3 | 1229 | 3214 | 0.6 | 16.9 | 2.15 | 12.4 |
+| | | c5f8d29 | 323 | 877 | 923 | 1805 | 2018 | 97.6 | 1910 | 3614 | 1.0* | 18.1 | 2.18 | 12.6 |
+| | 7102 | 4699904 | 291 | 810 | 904 | 1123 | 1927 | 63.2 | 1143 | 3037 | 0.1 | 17.0 | 2.18 | 12.3 |
+| | | c5f8d29 | 287 | 790 | 881 | 1804 | 1951 | 96.7 | 1669 | 3268 | 0.3 | 17.1 | 2.17 | 12.4 |
+| | 7103 | 4699904 | 299 | 874 | 960 | 1159 | 2016 | 57.5 | 1207 | 2841 | 0.4 | 17.4 | 2.19 | 12.4 |
+| | | c5f8d29 | 317 | 891 | 959 | 1805 | 2075 | 91.1 | 1806 | 3602 | 0.6 | 18.1 | 2.16 | 12.6 |
+
+\* Too many retries: this run's figures do not count.
+
+On clean links the fixes cost nothing that three seeds can show. In homes, viewers play 0.65 s later and start 0.6 s later, and far fewer stretches have a glitch.
+
+**On a VM whose hypervisor took 35 to 41% of the CPU,** `finals.toml` broke promise 3 for most viewers: 24% on time with 1,000, and 75% with 500 (c5f8d29, seed 7101, one run each).
+With 1,000, four segments were also written too late, at up to 6,307 ms, and two viewers were silent for over 4 s. The lab warned that the machine was a limit.
+A day earlier both commits had broken promise 3 there alike, with 49 and 52% on time.
+
 ## Not measured
 
 - At ced8d94, `hostile`, `outage` and `overload` ran on seed 1 only. `flash`, `uneven` and the tracker's benchmark last ran in series 9,
