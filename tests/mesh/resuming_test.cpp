@@ -28,6 +28,19 @@ TEST(Joiner, BackFromACutGoesOnWithWhatWasBornSince) {
   EXPECT_LT(screen.ages.at(180), 1s);
 }
 
+// No later segment will come to go on with.
+TEST(Joiner, PausedAfterTheEndPlaysWhatIsLeft) {
+  Screen screen{5s};
+  screen.deliver(25, 1500);
+  screen.deliver_end(1500);
+  screen.run_until(61s);
+  screen.time += 1500ms;
+  screen.run_until(66s);
+  for (SegmentId id = 1440; id < 1500; ++id) ASSERT_TRUE(screen.ages.contains(id)) << id;
+  EXPECT_LT(screen.oldest_allowed, 6s);
+  EXPECT_TRUE(screen.playback.ended());
+}
+
 TEST(Joiner, ThatOnlyLostItsSuppliersSkipsNothing) {
   Screen screen;
   lose_the_stream(screen, true);
