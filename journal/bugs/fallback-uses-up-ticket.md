@@ -10,4 +10,4 @@
 
 **Found by.** An independent tester.
 
-**Cost.** Two altered viewers that share a key can take turns without limit. They could share the pass anyway.
+**Cost.** Two altered viewers that share a key can take turns without limit. They could share the pass anyway: [a known issue](one-ticket-at-each-tracker.md).

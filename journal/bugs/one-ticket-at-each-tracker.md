@@ -7,8 +7,10 @@
   has crashed. So two altered viewers can each feign a crash, and take turns at renewing.
 - And they need not even that: a pass is bound to a key, which they can share. Neighbors cannot check an address instead, since a NAT may show each of them another.
 
-mixcast's own viewers ask every tracker, and so are held to one at a time.
+- Two that share a key can also take turns at one tracker, since [a return to the last address is free](fallback-uses-up-ticket.md). A charge for it would lock out a phone that does the same, and they would copy the pass instead.
 
-**Test.** `Tickets.OneTicketDoesNotLetInAViewerAtEachTracker`, which is expected to fail.
+mixcast's own viewers ask every tracker, and so are held to one at a time. But one that the mesh reaches and no tracker does plays on while another gets its seat: to it, the trackers are down.
+
+**Test.** `Tickets.OneTicketDoesNotLetInAViewerAtEachTracker`, `Tickets.TwoThatShareAKey...` and one demand of `Tickets.AHolderThatWasReplaced...`, which are expected to fail.
 
 **Found by.** An independent tester.

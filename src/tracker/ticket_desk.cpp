@@ -1,6 +1,7 @@
 #include "tracker/ticket_desk.h"
 
 #include "ticket/jwt.h"
+#include "tracker/tracker_session.h"
 
 namespace mixcast::tracking {
 namespace {
@@ -12,7 +13,6 @@ constexpr double kChecksPerSecond = 5000;
 // Room for a carrier's address, while one attacker takes only a fiftieth.
 constexpr double kChecksPerSecondOfSite = 100;
 
-constexpr int kMissedHeartbeats = 3;
 // A page may be reloaded a few times in a row, and then once a minute.
 constexpr Duration kHandoverPeriod = 1min;
 constexpr int kHandoverBurst = 5;
@@ -55,7 +55,7 @@ Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, 
     reply.flaw = seat.error();
     return Refusal::kTicket;
   }
-  (*seat)->second.held_until = now + kMissedHeartbeats * reply.heartbeat;
+  (*seat)->second.held_until = now + kSeatHeartbeats * reply.heartbeat;
   if (!request.wants_pass) return Refusal::kNone;
   reply.pass = pass_for(now, event, *seat);
   reply.net_folder =
@@ -86,7 +86,7 @@ void TicketDesk::note_taken(Instant now, std::uint64_t tag, const Contact& brows
     seat = {.holder = browser.id, .handovers = seat.handovers};
   }
   seat.address = browser.address;
-  seat.held_until = now + kMissedHeartbeats * heartbeat;
+  seat.held_until = now + kSeatHeartbeats * heartbeat;
   by_address_[browser.address] = found;
 }
 

@@ -5,6 +5,9 @@
 
 namespace mixcast::tracking {
 
+// A ticket's seat is free once its holder has missed so many.
+inline constexpr int kSeatHeartbeats = 3;
+
 // A viewer's dealings with one tracker: when the next request is due, and what it must echo.
 class TrackerSession {
  public:
@@ -41,6 +44,10 @@ class TrackerSession {
   [[nodiscard]] std::optional<ticket::Flaw> flaw() const { return flaw_; }
   // Whether its last answer took us for a member.
   [[nodiscard]] bool admitted() const { return has_cookie() && !echoing_ && refusal_ == Refusal::kNone; }
+  // Until then it keeps our ticket's seat, as far as we know.
+  [[nodiscard]] Instant seated_until() const {
+    return admitted() ? cookie_arrived_ + kSeatHeartbeats * heartbeat_ : kLongAgo;
+  }
   [[nodiscard]] Instant refused_until() const { return refused_until_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] Duration heartbeat() const { return heartbeat_; }

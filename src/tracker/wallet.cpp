@@ -46,13 +46,15 @@ void Wallet::review(Instant now, std::optional<EventTime> clock, const std::vect
   const auto in_use = [&](const TrackerSession& session) {
     return session.flaw() == Flaw::kInUse && now < session.refused_until() + kRefusalOutlasts;
   };
+  const auto seats_us = [&](const TrackerSession& session) { return now < session.seated_until(); };
   entry_->standing_back =
-      receiving ? std::ranges::all_of(sessions, in_use) : std::ranges::any_of(sessions, in_use);
+      std::ranges::any_of(sessions, in_use) && !(receiving && std::ranges::any_of(sessions, seats_us));
+  if (!entry_->standing_back) return;
+  entry_->pass.reset();
+  entry_->renew_at = kLongAgo;
 }
 
-const ticket::SignedPass* Wallet::pass() const {
-  return entry_ && entry_->pass && !entry_->standing_back ? &*entry_->pass : nullptr;
-}
+const ticket::SignedPass* Wallet::pass() const { return entry_ && entry_->pass ? &*entry_->pass : nullptr; }
 
 std::optional<Flaw> Wallet::flaw() const {
   if (!entry_) return std::nullopt;

@@ -10,7 +10,7 @@ namespace mixcast::tracking {
 //
 // Each tracker gives seats by itself, so two who share a ticket might each win one of them. A joiner
 // therefore *stands back* if any tracker says that its ticket is in use, and frees its seat at the others. A
-// viewer that has the stream does so only if all of them say it.
+// viewer that has the stream does so only if no other keeps its seat. Either needs a new pass to go on.
 class Wallet {
  public:
   Wallet(const Crypto& crypto, PeerId self, const Seed& seed)

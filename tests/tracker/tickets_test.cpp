@@ -124,6 +124,38 @@ TEST_F(Tickets, ARestartedTrackerDoesNotLetASecondViewerIn) {
   EXPECT_EQ(world.run_until([&] { return has_pass(second) || !has_pass(first); }, 30s), 30s);
 }
 
+TEST_F(Tickets, AHolderThatWasReplacedStandsBackThoughOneTrackerIsDown) {
+  Host& first = join(ticket_of("ada"));
+  receive(first);
+  Host& second = join(ticket_of("ada"));
+  world.kill(world.tracker(1));
+  first.line.cut = true;
+  ASSERT_LT(world.run_until([&] { return has_pass(second); }, 20s), 20s);
+  receive(second);
+  known_issue([&] { EXPECT_FALSE(has_pass(first)) << "It cannot know, while it hears no tracker."; });
+
+  first.line.cut = false;
+  world.run_for(3s);
+  EXPECT_EQ(flaw_of(first), Flaw::kInUse);
+  EXPECT_EQ(world.run_until([&] { return has_pass(first) || !has_pass(second); }, 20s), 20s);
+}
+
+TEST_F(Tickets, AndDoesNotGoOnWithItsOldPassWhenAllAreDown) {
+  Host& first = join(ticket_of("ada"));
+  Host& second = join(ticket_of("ada"));
+  first.line.cut = true;
+  ASSERT_LT(world.run_until([&] { return has_pass(second); }, 20s), 20s);
+  receive(second);
+  first.line.cut = false;
+  world.run_for(3s);
+  for (const int tracker : {0, 1}) world.kill(world.tracker(tracker));
+  EXPECT_EQ(world.run_until([&] { return has_pass(first) || !has_pass(second); }, 20s), 20s);
+
+  world.kill(second);
+  world.restart_tracker(0);
+  EXPECT_LT(world.run_until([&] { return has_pass(first); }), 5s);
+}
+
 TEST_F(Tickets, OneCanBeHandedOnAtOnceButNotAgainAndAgain) {
   int passes = 0;
   for (int i = 0; i < 10; ++i) {
@@ -179,6 +211,24 @@ TEST_F(Tickets, ItsHolderMayGoBackAndForthBetweenTwoAddresses) {
                                   request.cookie.mac, bytes_of(ticket));
     ASSERT_EQ(exchange(host, request).refusal, tracking::Refusal::kNone) << i;
   }
+}
+
+// To the tracker they look like the holder above. They have one key, and so could also copy one pass.
+TEST_F(Tickets, TwoThatShareAKeyCannotKeepTakingTurns) {
+  const std::string ticket = ticket_of("ada");
+  world.run_for(1s);
+  const std::array hosts{&world.add_host(), &world.add_host()};
+  std::array<int, 2> passes{};
+  for (int turn = 0; turn < 10; ++turn, world.run_for(ticket::kRenewal / 2)) {
+    const Host& host = *hosts[turn % 2];
+    tracking::Request request{.id = PeerId{7}, .wants_pass = true};
+    request.cookie = exchange(host, request).cookie;
+    request.ticket = ticket::seal(real_crypto(), Key{1}, origin.origin->ticket_keys()->envelopes,
+                                  request.cookie.mac, bytes_of(ticket));
+    passes[turn % 2] += exchange(host, request).pass ? 1 : 0;
+  }
+  ASSERT_GT(passes[0], 0);
+  known_issue([&] { EXPECT_LT(passes[0] + passes[1], 10) << "Both had a fresh pass all the time."; });
 }
 
 TEST_F(Tickets, OneTicketDoesNotLetInAViewerAtEachTracker) {
