@@ -14,7 +14,10 @@ by that one's word. An introducer pays for a first call with padding, so the bou
 | **STUN from neighbors** | 0 | 415 kB/s, and over the line for 6 s |
 | The same, with 2 s before a second tracker is tried (left out: a dead tracker would cost that too) | 0 | 320 kB/s |
 
-Two fresh seeds, 301 and 302, also kept every promise in those 36 s. Their last viewers played after 12.8 and 14.4 s. Larger crowds, and `browsers.toml` whole, were not run.
+Two fresh seeds, 301 and 302, also kept every promise in those 36 s. Their last viewers played after 12.8 and 14.4 s. `browsers.toml` whole was not run.
+
+**Faster crowds still break promise 3.** With one such tracker, 148 of 1,000 that came in 5 s had no picture after 15 s, and 350 of 1,500 in 10 s (simulated, one seed). Its line carries only so many handshakes and calls.
+`scenarios/known/browser-rush.toml` is expected to fail.
 
 Refusing joiners at the least line's pace was not built: a tracker is not told its uplink, and a wide one would be held to some 50 joins a second.
 

@@ -10,7 +10,7 @@ So a viewer sends to and takes from at most 20 hosts.
 No fix can bound what *arrives*: a datagram that has left cannot be recalled, and a path may hold it for any time. A viewer that waited for the longest such time could never replace a
 crashed supplier. `neighbors_max` counts arrivals, so it still rests on honest neighbors, and on paths that hold nothing back for over 2 s.
 
-**Test.** `Seats.LatePacketsOfFormerNeighbors...`, `Fetching.OneOrderDoesNotSeatAHost...`.
+**Test.** `Seats.LatePacketsOfFormerNeighbors...`, `Fetching.OneOrderDoesNotSeatAHost...`. `Pests.PacketsThatNobodyOrdered...` is expected to fail: it counts 42 hosts, and breaks no promise (simulated).
 
 **Found by.** Reading.
 

@@ -12,4 +12,4 @@ not taken for 5 s. There was no ban in 8 runs, and viewers played no less. Two o
 **Found by.** Reading.
 
 **Cost.** A forger that makes up the rows too is no longer banned. It can spoil unproven segments every 5 s, which are fetched again.
-In the three stories of a member that makes up numbers or rows, no real viewer froze for over 0.3 s. No story times its packets to those 5 s.
+In the three stories of a member that makes up numbers or rows, no real viewer froze for over 0.3 s. In `Forgers.OfHeadersAndRowsAlike...`, four that never stop spoil 269 segments at 40 viewers, who miss none (simulated).

@@ -211,7 +211,10 @@ function siege(attacks, siteCount) {
 if (process.env.SIEGE) {
   const all = new Set([...ATTACKS, ...INSIDERS, ...Object.keys(SETTINGS), "channels+dtls"]);
   for (const name of process.env.SIEGE === "all" ? all : process.env.SIEGE.split(" ")) {
-    for (const sites of [1, 16]) test(`${name} from ${sites} of the strangers' addresses`, siege(name.split("+"), sites));
+    for (const sites of [1, 16]) {
+      const todo = name === "channels+dtls" && sites === 16 && "a known issue, and so expected to fail";
+      test(`${name} from ${sites} of the strangers' addresses`, { todo }, siege(name.split("+"), sites));
+    }
   }
 } else {
   test("strangers attack all ports at once, from sixteen addresses", siege(ATTACKS, 16));

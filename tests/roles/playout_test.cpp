@@ -1,11 +1,13 @@
 #include "roles/playout.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
+#include "tests/support/known_issue.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {
@@ -50,6 +52,33 @@ TEST_F(Playing, ASegmentThatIsLateAtTheMomentOfOutputIsSkipped) {
   offer(3, 188, 0s, false);
   EXPECT_EQ(lines(), played_line(1, 188) + skipped_line(2, 2) + played_line(3, 188));
   EXPECT_EQ(read().size(), 2 * 188);
+}
+
+// The line that announces the bytes raises a signal, which holds the process up until they are too old.
+TEST_F(Playing, NorIsOneWrittenThatGrowsLateWhileTheProcessIsHeldUp) {
+  ASSERT_EQ(mkfifo((scratch / "fifo").c_str(), 0600), 0);
+  const Fd reader{::open((scratch / "fifo").c_str(), O_RDONLY | O_NONBLOCK)};
+  EventLog log = EventLog::open(scratch / "fifo").value();
+  playout.emplace(Outlet{std::move(player.writing)}, log);
+  static Instant latest;
+  const auto before = std::signal(SIGIO, [](int) {
+    while (host_now() <= latest) poll(nullptr, 0, 1);
+  });
+  const f_owner_ex thread{F_OWNER_TID, gettid()};
+  ASSERT_EQ(fcntl(reader.get(), F_SETOWN_EX, &thread), 0);
+  ASSERT_EQ(fcntl(reader.get(), F_SETFL, O_ASYNC | O_NONBLOCK), 0);
+
+  // Again, if the machine itself has held it up before it looked at the clock.
+  for (std::uint64_t tries = 0; playout->dropped() == tries && tries < 100; ++tries) {
+    latest = host_now() + 100ms;
+    playout->add(host_now(), {noise_segment(1, 188, true), latest});
+    EXPECT_TRUE(playout->advance());
+  }
+  fcntl(reader.get(), F_SETFL, O_NONBLOCK);
+  std::signal(SIGIO, before);
+
+  ASSERT_GT(host_now(), latest);
+  known_issue([&] { EXPECT_EQ(read().size(), 0); });
 }
 
 TEST_F(Playing, IfTheFirstKeyframeIsSkippedItWaitsForAnother) {

@@ -16,6 +16,7 @@ enum class Trick {
   kDeadlines,     // Orders every segment from all, as a repair that is due now.
   kSeats,         // Orders just enough repairs from all to keep a seat.
   kOriginsLinks,  // The same, from the origin alone.
+  kGifts,         // Sends all a coded packet that they have not ordered.
 };
 
 // Links to the origin, and to each viewer that the trackers name.
@@ -48,7 +49,8 @@ class Pest final : public Process, Node {
       const auto* status = std::get_if<wire::Status>(&each);
       if (status != nullptr) victims_[message->link].newest = status->holdings.newest;
       if (std::holds_alternative<wire::Goodbye>(each)) victims_[message->link].heard = kLongAgo;
-      answers_ += trick_ == Trick::kSiege ? status != nullptr : std::holds_alternative<wire::Coded>(each);
+      const bool orders = trick_ != Trick::kSiege && trick_ != Trick::kGifts;
+      answers_ += orders ? std::holds_alternative<wire::Coded>(each) : status != nullptr;
     }
   }
 
@@ -59,7 +61,7 @@ class Pest final : public Process, Node {
     next_turn_ = now + (trick_ == Trick::kSiege || trick_ == Trick::kDeadlines ? 33ms : 300ms);
     ++turn_;
     if (const auto origin = trackers_.origin()) links_.dial(now, *origin);
-    const bool roams = trick_ == Trick::kDeadlines || trick_ == Trick::kSeats;
+    const bool roams = trick_ != Trick::kSiege && trick_ != Trick::kOriginsLinks;
     if (roams) trackers_.want_candidates(now);
     while (const auto news = trackers_.poll_news()) {
       const auto* found = roams ? std::get_if<Candidates>(&*news) : nullptr;
@@ -83,8 +85,12 @@ class Pest final : public Process, Node {
     if (trick_ == Trick::kSiege) status.orders.push_back({.serial = turn_});
     wire::write(out, status);
     const bool due_now = trick_ == Trick::kDeadlines;
-    if (const SegmentId newest = victims_[link].newest; newest != 0 && trick_ != Trick::kSiege)
+    const SegmentId newest = victims_[link].newest;
+    if (trick_ == Trick::kGifts) {
+      wire::write(out, wire::Coded{.header = {.id = newest, .size = 500}, .row = Bytes(500)});
+    } else if (newest != 0 && trick_ != Trick::kSiege) {
       wire::write(out, wire::RepairOrder{newest, std::uint8_t(due_now ? 8 : 1), due_now ? 0ms : 500ms});
+    }
     return links_.seal(link, buffer, out.size());
   }
 
@@ -153,6 +159,18 @@ TEST_F(Pests, TwoDozenSitesThatComeFirstDoNotFillTheOriginsLinks) {
     event = [{at_s = 0, over_s = 4, action = 'join', share = 6.4, pick = 'class:pest'},
              {at_s = 10, over_s = 4, action = 'join', share = 0.5, pick = 'class:late'}])");
   EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST_F(Pests, FalseDeadlinesDoNotSlowTheMesh) {
+  const double slowest_ms = begin(Trick::kDeadlines, churn_beside(24)).figure("decode_p99_ms");
+  const double in_peace_ms = begin(Trick::kDeadlines, churn_beside(0)).figure("decode_p99_ms");
+  known_issue([&] { EXPECT_LT(slowest_ms, 1.1 * in_peace_ms); });
+}
+
+TEST_F(Pests, PacketsThatNobodyOrderedDoNotMakeOverTwentyNeighbors) {
+  Mesh& mesh = begin(Trick::kGifts, churn_beside(24));
+  EXPECT_TRUE(mesh.kept_promises());
+  known_issue([&] { EXPECT_LE(mesh.figure("neighbors_max"), 20); });
 }
 
 TEST_F(Pests, OneThatTellsTheTrackersNothingGetsFewStreams) {

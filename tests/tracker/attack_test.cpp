@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/guest.h"
+#include "tests/support/known_issue.h"
 #include "tests/tracker/harness.h"
 
 namespace mixcast::tracker_test {
@@ -199,6 +200,36 @@ TEST(Attack, ManyIdentitiesAtOneAddressFillNeitherTheTableNorTheCandidates) {
     EXPECT_LE(std::ranges::count_if(batch.contacts, hostile), 3);
     EXPECT_GE(batch.contacts.size(), 7);
   }
+}
+
+TEST(Attack, NorDoHundredsOfAddressesKeepJoinersFromTheAudience) {
+  World world(1);
+  world.start_event();
+  const std::vector<Host*> audience = world.add_audience(40);
+  for (int site = 0; site < 300; ++site) {
+    Attacker attacker{world};
+    for (std::uint16_t port = 1; port <= 10; ++port) {
+      attacker.host.contact.address.port = port;
+      attacker.send(Request{.cookie = attacker.fetch_cookie(),
+                            .reach = Reach::kOpen,
+                            .presence = {.receiving = true, .spare_lanes = 99}});
+    }
+  }
+  std::vector<Host*> joiners;
+  for (int n = 0; n < 10; ++n) joiners.push_back(&world.add_viewer());
+  world.run_for(200ms);
+
+  const auto has_the_stream = [&](const Contact& contact) {
+    return std::ranges::count(audience, contact, &Host::contact) > 0;
+  };
+  int eclipsed = 0;
+  for (const Host* joiner : joiners) {
+    ASSERT_FALSE(joiner->batches.empty());
+    eclipsed += std::ranges::none_of(joiner->batches, [&](const Candidates& batch) {
+      return std::ranges::any_of(batch.contacts, has_the_stream);
+    });
+  }
+  known_issue([&] { EXPECT_EQ(eclipsed, 0); });
 }
 
 TEST(Attack, OneAddressCannotMakeAGoodShowLookBad) {
