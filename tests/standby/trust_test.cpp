@@ -11,7 +11,8 @@ TEST(KnownIssue, WhoeverCanWriteToEtcdCannotEndTheEvent) {
   show.open();
   standby::Record forged = show.etcd.record;
   forged.ended = true;
-  show.etcd.serve({forged});
+  ++forged.revision;
+  show.etcd.record = forged;
   show.run_for(2s);
 
   known_issue([&] {
@@ -29,7 +30,8 @@ TEST(KnownIssue, WhoeverCanWriteToEtcdCannotFakeAHole) {
   ASSERT_FALSE(member.incomplete());
   standby::Record forged = show.etcd.record;
   forged.published.add({forged.published.number + 1000, forged.published.born + 1min});
-  show.etcd.serve({forged});
+  ++forged.revision;
+  show.etcd.record = forged;
   show.run_for(3s);
 
   known_issue([&] { EXPECT_FALSE(member.incomplete()); });
