@@ -4,9 +4,10 @@
 
 | Seed | Cause | Fix |
 | --- | --- | --- |
-| 35001168 | A server with an empty disk wrote to a wiped etcd that its term was the event's first. That was a guess, but the next term took it for proof that a viewer's segment was an earlier event's. | Only a recorded end excuses a segment: the record has `after_end`. |
+| 35001168 | A server with an empty disk wrote to a wiped etcd that its term was the event's first. That was a guess, but the next term took it for proof that a viewer's segment was an earlier event's. | Only a recorded end excuses a segment: the record has `ended_at`. |
 | 35001826 | The same. And the server that had heard the viewer died as it won, and was cut off from it in its next life. | If etcd has forgotten a term, whoever hears of its segment notes it at once. |
 | 35000482 | A backup prepared to stand for a term, not knowing that its lost disk had held it. It never stood, but then closed that term as empty. | A disk does not close a term that it only prepared for, but notes it as over. |
+| 40000737, found later | A winner declined its term, and the next one noted only that as open, and not the term before it. | A candidate that does not come to act notes the term that it meant to replace. |
 | 35001264, 35001711 | The origin had never reached a tracker or a viewer. Then both disks were emptied and etcd wiped. | **None is possible.** No byte anywhere differs from a first start. |
 
 By reading we found one more: a viewer gave its receipt only to a new run of the same term, so one that came back after a new term had begun was not heard. It now gives it to any.

@@ -126,6 +126,8 @@ class Agenda {
   void after(Duration delay, std::function<void()> action) {
     actions_.emplace(now_ + delay, std::move(action));
   }
+  // As if all had stood still.
+  void skip(Duration span) { now_ += span; }
   void step() {
     for (now_ += kStep; !actions_.empty() && actions_.begin()->first <= now_;)
       actions_.extract(actions_.begin()).mapped()();

@@ -8,7 +8,9 @@ namespace mixcast {
 
 void HighWater::add(const Segment& segment) {
   const Term its_term = term_of(segment.id, segment.born);
-  time = std::max(time, std::optional{std::max(segment.born, time_of(segment.id, its_term))});
+  // A number that seems ahead of its birth may be a day behind it, in the next term.
+  const EventTime numbered = its_term == 0 ? time_of(segment.id, 0) : segment.born;
+  time = std::max(time, std::optional{std::max(segment.born, numbered)});
   born = std::max(born, segment.born);
   if (segment.id > number) std::tie(number, term) = std::pair{segment.id, its_term};
 }

@@ -15,6 +15,17 @@ Duration uncovered(EventTime from, EventTime to, Cover cover) {
   return to - from - std::max(std::min(to, cover.to) - std::max(from, cover.from), Duration{});
 }
 
+// The record stands still while etcd is away, and an origin with leave or an order does not. Trackers tell
+// only how many segments more there are, so each counts for as long as one is gathered.
+bool lacks_witnessed(const Record& record, Progress ours, Cover cover, SegmentId witnessed) {
+  constexpr Duration kLongestSegment = 100ms;
+  Progress known = ours;
+  known.add(record.published);
+  if (record.ended || witnessed <= std::max(known.number, record.ended_at)) return false;
+  const EventTime newest = known.born + std::min(witnessed - known.number, kTermSpan) * kLongestSegment;
+  return (cover.to > cover.from ? std::min(newest, cover.from) : newest) - ours.born > kInFlight;
+}
+
 // How we stand with all partners together.
 struct Survey {
   Progress theirs;
@@ -50,7 +61,7 @@ Survey survey(Instant now, std::span<const Partner> partners, const Copier& copi
 }  // namespace
 
 void Completeness::advance(Instant now, const Record& record, std::span<const Partner> partners,
-                           const Copier& copier, Cover cover) {
+                           const Copier& copier, Cover cover, SegmentId witnessed) {
   const Survey all = survey(now, partners, copier);
   const Progress ours = copier.shelf().stored();
   // What no server has any more cannot be waited for. But one that has just thawed may have copies to store.
@@ -63,6 +74,8 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
 
   known_.add(all.theirs);
   known_.add(record.published);
+  if (all_alive_since_ > now - kInFlight && lacks_witnessed(record, ours, cover, witnessed))
+    caught_up_ = false;
   if (ours.number >= awaited_) {
     awaited_ = known_.number;
     awaited_since_ = now;

@@ -17,8 +17,9 @@ class Completeness {
  public:
   explicit Completeness(bool marked_incomplete) : has_hole_(marked_incomplete) {}
 
+  // `witnessed`: the highest number that a tracker or a viewer shows of an event that has not ended.
   void advance(Instant now, const Record& record, std::span<const Partner> partners, const Copier& copier,
-               Cover cover);
+               Cover cover, SegmentId witnessed);
 
   // This member's stream has skipped some moments, which a partner that is out of touch may have published.
   void note_hole();

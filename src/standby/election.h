@@ -41,7 +41,7 @@ struct Takeover {
   Term replaced = 0;       // The highest earlier term that is known.
   bool fenced = false;     // etcd said that its holder had no leave.
   bool accounted = false;  // etcd said that its holder has ended the event.
-  Term after_end = 0;      // As in Record.
+  SegmentId ended_at = 0;  // As in Record.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -93,6 +93,8 @@ class Election {
   [[nodiscard]] Term next_term() const { return rank_.first_after(state_.highest_term); }
   // The highest term that it has ever stood for.
   [[nodiscard]] Term stood_for() const { return stood_for_; }
+  // The takeover that its latest candidacy was for, if that term has come and is not its own to act in.
+  [[nodiscard]] std::optional<Takeover> missed_takeover() const;
   // Whether nobody acts because it waits for a partner with more input to catch up.
   [[nodiscard]] bool gives_way() const { return gives_way_; }
 
@@ -170,13 +172,14 @@ class Election {
   bool knows_holder_ = false;     // It has answered us in that term, so its silence means something.
   Instant witnessed_ = kLongAgo;  // When we first reached the audience during that silence.
   bool misses_holder_ = false;
+  bool line_is_lossy_ = false;  // Up to its last answer.
 
   // Of our latest candidacy and term.
   Term stood_for_ = 0;
   Term replaced_ = 0;
   bool fenced_ = false;
   bool accounted_ = false;
-  Term after_end_ = 0;
+  SegmentId ended_at_ = 0;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

@@ -54,7 +54,7 @@ std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
 void Member::advance(Instant now, const Health& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
-  completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover);
+  completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
   const Duration span = health.cover.to - health.cover.from;
   const Progress stored = copier_.shelf().stored();
   const Term next_term = election_.next_term();
@@ -153,6 +153,11 @@ void Member::note_terms(std::optional<EventTime> clock) {
   if (election_.may_stand()) copier_.note_term(term_notes_.prepare(election_.next_term(), copier_.shelf()));
   term_notes_.note_stood_for(election_.stood_for());
   if (copier_.has_unstored_notes()) return;
+  // The next winner will note only the term that we have not acted in.
+  const Notes& notes = copier_.shelf().notes();
+  if (const auto missed = election_.missed_takeover();
+      missed && missed->replaced != 0 && !missed->accounted && !notes.find(NoteKind::kOpen, missed->replaced))
+    note_open(missed->replaced, missed->fenced);
   for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))
     copier_.note_term(note);
 }

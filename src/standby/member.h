@@ -37,6 +37,7 @@ struct Health {
   bool has_viewers_elsewhere = false;
   std::optional<EventTime> clock;
   bool has_finished = false;
+  SegmentId witnessed = 0;  // As in Completeness.
   // As in State.
   bool may_trail = false;
   std::uint64_t gate = 0;

@@ -44,7 +44,7 @@ void Partners::handle_datagram(Instant now, const Datagram& datagram) {
   for (Partner& partner : partners_) {
     if (fresh && partner.address == datagram.from) {
       if (partner.id != heartbeat->sender) partner = {partner.address, heartbeat->sender};
-      partner.answered = now;
+      if (now - std::exchange(partner.answered, now) > kHeartbeatPeriod * 7 / 2) partner.steady_since = now;
     }
     if (partner.id != heartbeat->sender || heartbeat->serial <= partner.serial) continue;
     partner.serial = heartbeat->serial;

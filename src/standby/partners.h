@@ -17,7 +17,8 @@ struct Partner {
   State state;
   std::uint64_t serial = 0;
   Instant answered = kLongAgo;
-  bool heard_before_end = false;  // Otherwise its end is that of an event before our start.
+  Instant steady_since = kLongAgo;  // No three answers in a row have been lost since.
+  bool heard_before_end = false;    // Otherwise its end is that of an event before our start.
 
   [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
 };

@@ -19,11 +19,11 @@ bool take_field(std::string_view& text, std::string_view name, auto& number, int
 std::string to_text(const Record& record) {
   return fmt::format(
       "term {} holder {:x} segment {} born_ms {} audience {:d} alone_from {} ended {:d} without {:x} "
-      "first_term {} tickets {:d} ending {} after_end {}",
+      "first_term {} tickets {:d} ending {} ended_at {}",
       record.term, static_cast<std::uint64_t>(record.holder), record.published.number,
       record.published.born.time_since_epoch() / 1ms, record.reaches_audience, record.alone_from,
       int{record.ended} + int{record.by_input}, record.without, record.first_term, record.has_tickets,
-      static_cast<int>(record.ending), record.after_end);
+      static_cast<int>(record.ending), record.ended_at);
 }
 
 // Earlier versions wrote fewer fields.
@@ -39,7 +39,7 @@ Result<Record> parse_record(std::string_view text) {
   Term first_term = 0;
   int tickets = 0;
   int ending = 0;
-  Term after_end = 0;
+  std::uint64_t ended_at = 0;
   const bool valid =
       take_field(text, "term ", term) && take_field(text, " holder ", holder, 16) &&
       (text.empty() || (take_field(text, " segment ", number) && take_field(text, " born_ms ", born_ms) &&
@@ -48,8 +48,8 @@ Result<Record> parse_record(std::string_view text) {
        (take_field(text, " alone_from ", alone_from) && take_field(text, " ended ", ended) &&
         take_field(text, " without ", without, 16) && take_field(text, " first_term ", first_term))) &&
       (text.empty() || (take_field(text, " tickets ", tickets) && take_field(text, " ending ", ending))) &&
-      (text.empty() || take_field(text, " after_end ", after_end));
-  if (!valid || term >= kLastTerm || (number | born_ms | alone_from) >> 48 != 0)
+      (text.empty() || take_field(text, " ended_at ", ended_at));
+  if (!valid || term >= kLastTerm || (number | born_ms | alone_from | ended_at) >> 48 != 0)
     return fail("the event's key in etcd holds something else; delete it");
   return Record{term,
                 MemberId{holder},
@@ -63,7 +63,7 @@ Result<Record> parse_record(std::string_view text) {
                 ended == 2,
                 tickets != 0,
                 Ending{ending},
-                after_end};
+                static_cast<SegmentId>(ended_at)};
 }
 
 }  // namespace mixcast::standby

@@ -57,8 +57,8 @@ struct Record {
   bool by_input = false;  // It has ended with the holder's input, and not by the organizer.
   bool has_tickets = false;
   Ending ending = Ending::kSeen;
-  // All terms below it were those of events that are known to have ended. `first_term` may be a blind guess.
-  Term after_end = 0;
+  // The last number of an earlier event that is known to have ended. `first_term` may be a blind guess.
+  SegmentId ended_at = 0;
 
   bool operator==(const Record&) const = default;
 };

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
@@ -130,6 +131,25 @@ test("an End that SIGTERM follows at once is stored", () =>
     await show.endEvent();
     await origin.stop("SIGTERM");
     assert.ok(readdirSync(resolve(show.folder, show.data)).some((name) => name.endsWith(".end")));
+  }));
+
+test("an origin that is stopped as soon as it says Ended leaves no archive marked", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [acting] = await pair.settled();
+    const isMarked = (index) => readdirSync(join(show.folder, `data${index}`)).includes("incomplete");
+    await pair.encoder.stop("SIGKILL");
+    await setTimeout(1500);
+    pair.feed(pair.hosts);
+    const patience = Date.now() + 5000; // A busy machine may miss the marks, which soon go.
+    await until("the break marks the archives", () => isMarked(0) || isMarked(1) || Date.now() > patience);
+    await fetch(`${acting.control}end`, { method: "POST" });
+    const hasEnded = async () => (await acting.room().catch(() => ({ state: "ended" }))).state === "ended";
+    await until("it says so", hasEnded);
+    await acting.stop("SIGTERM");
+    await until("no mark is left", () => !isMarked(0) && !isMarked(1));
   }));
 
 test("a server that would drop the event's tickets is not ready to take over", () =>

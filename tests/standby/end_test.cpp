@@ -285,6 +285,24 @@ TEST(End, AStandbyHasItsTimeOnDiskBeforeItLeaves) {
   }
 }
 
+TEST(End, LeavesTheNextEventUnmarkedThoughOnlyOneServerIsStartedForIt) {
+  Show show;
+  show.open();
+  for (const Host host : {kA, kB}) press_end(show, host);
+  show.run_for(500ms);
+  ASSERT_TRUE(tend_end(show, kA, 1s));
+  at(show, kA).member().copier().note_end(show.machine(kA).disk.segments.rbegin()->first);
+  show.run_for(3s);
+  for (const Host host : {kA, kB}) show.kill(host);
+  show.start(kA);
+  show.run_for(5s);
+  const std::size_t published = show.checkers.published();
+  show.machine(kA).unfed = 0;
+  show.run_for(10s);
+  ASSERT_GT(show.checkers.published(), published);
+  EXPECT_FALSE(show.machine(kA).disk.incomplete);
+}
+
 TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   standby::Copier copier{{}, {}};
   copier.note_end(100);

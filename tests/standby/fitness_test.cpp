@@ -134,6 +134,40 @@ TEST(Fitness, ATakeoverThatHasWaitedForEtcdWaitsForNoKeyframe) {
 
 // With its default timeouts, etcd needs 2 s to replace a leader that died with the acting origin, and 4 s
 // after a split vote. Until then no leave can be had, and there is one disk.
+TEST(Fitness, AWitnessShowsThatAStandbyIsBehindThoughEtcdsRecordIsStale) {
+  for (const bool own_trackers : {false, true}) {
+    Show show{{.own_trackers = own_trackers}};
+    show.open();
+    show.kill(kB);
+    show.run_for(600ms);
+    show.etcd.down = 1;
+    show.run_for(10s);
+    show.kill(kA);
+    show.etcd.down = 0;
+    show.start(kB);
+    show.run_for(10s);
+    EXPECT_TRUE(show.status(kB).no_fit_server) << own_trackers;
+    show.heal_and_check();
+  }
+}
+
+TEST(Fitness, ServersDoNotDeposeEachOtherByTurnsOverALineThatLosesMuch) {
+  for (const double loss : {0.5, 0.65, 0.8}) {
+    Show show;
+    show.open();
+    Random random{1};
+    for (Duration time{}; time < 30s; time += kStep) {
+      show.paths = {};
+      if (random.chance(loss)) show.cut(kA, {kB}, Paths::kUdp);
+      show.run_for(kStep);
+    }
+    EXPECT_LE(show.checkers.terms().size(), 2) << loss;
+    show.kill(show.acts(kA) ? kA : kB);
+    EXPECT_LT(show.pause_in(5s), 3s) << loss;
+    show.heal_and_check();
+  }
+}
+
 TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   Show show;
   show.open();

@@ -55,7 +55,7 @@ TEST(Terms, WhatALoneOriginPublishedWhileEtcdWasDownIsMissedWhenItsDiskIsEmptyOr
 TEST(Terms, ASuccessorNotesWhetherItsPredecessorHadLeave) {
   for (const bool had_leave : {true, false}) {
     Show show;
-    had_leave ? void(publish_unseen(show)) : show.open();
+    had_leave ? void(publish_unseen(show, false)) : show.open();
     had_leave ? show.start(kB) : show.kill(kA);
     show.run_for(10s);
     ASSERT_TRUE(show.machine(kB).disk.notes.find(NoteKind::kOpen, 1));
@@ -342,8 +342,8 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
   }
 }
 
-// Both disks and etcd are lost in mid-event. A hears a witness, and dies as it wins.
-void forget_all_and_die_as_winner(Show& show) {
+// Both disks and etcd are lost in mid-event. A starts again, and hears a witness.
+void forget_all(Show& show) {
   show.open();
   for (const Host host : {kA, kB}) {
     show.kill(host);
@@ -351,13 +351,15 @@ void forget_all_and_die_as_winner(Show& show) {
   }
   show.restore_etcd({});
   show.start(kA);
-  while (show.etcd.record.term == 0) show.run_for(kStep);
-  show.kill(kA);
+  show.run_for(3s);
 }
 
 TEST(Terms, AFirstTermThatWasOnlyGuessedExcusesNothingThatAWitnessShows) {
   Show show{{.own_trackers = false}};
-  forget_all_and_die_as_winner(show);
+  forget_all(show);
+  show.ask(kA, standby::Request::kForce);
+  while (show.etcd.record.term == 0) show.run_for(kStep);
+  show.kill(kA);
   show.swap_disk(kA, {});
   start_both(show);
   for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
@@ -365,7 +367,8 @@ TEST(Terms, AFirstTermThatWasOnlyGuessedExcusesNothingThatAWitnessShows) {
 
 TEST(Terms, AWitnesssWordOutlastsTheWitnessAndTheServerThatHeardIt) {
   Show show;
-  forget_all_and_die_as_winner(show);
+  forget_all(show);
+  show.kill(kA);
   for (const Host host : {kA, kB}) show.cut(host, {kAudience});
   start_both(show);
   ASSERT_FALSE(show.machine(kB).disk.segments.empty());
@@ -431,20 +434,33 @@ TEST(Terms, ASuccessorDoesNotVouchWhileItStoresInputThatHasLongStopped) {
   EXPECT_TRUE(show.acts(kB));
 }
 
-// Nothing tells it from a server that has lost a disk with an earlier run of its term.
-TEST(KnownIssue, AServerThatMissedAllOfATermAndFindsEtcdWipedLeavesADoubtForGood) {
+// B publishes, and goes with etcd's record. A is ordered on before it is back. Returns whether a doubt stays.
+bool doubts_a_missed_term(bool has_witness) {
   Show show;
+  if (!has_witness) show.cut(kB, {kAudience});
   show.start(kB);
   show.run_for(5s);
   show.kill(kB);
   show.restore_etcd({});
   show.run_for(3s);
   show.start(kA);
-  show.run_for(10s);
+  show.run_for(3s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(7s);
+  EXPECT_TRUE(show.acts(kA));
   show.start(kB);
   show.run_for(10s);
-  ASSERT_EQ(show.checkers.destroyed(), 0);
-  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kA).disk)); });
+  return has_holes(show.machine(kA).disk);
+}
+
+TEST(Terms, AServerThatMissedAllOfOneGoesOnFromWhatAWitnessShows) {
+  EXPECT_FALSE(doubts_a_missed_term(true));
+}
+
+// Nothing tells it from a server that has lost a disk with an earlier run of its term.
+TEST(KnownIssue, AServerThatMissedAllOfATermAndFindsEtcdWipedLeavesADoubtForGood) {
+  const bool doubts = doubts_a_missed_term(false);
+  known_issue([&] { EXPECT_FALSE(doubts); });
 }
 
 TEST(Terms, ATrackerOrAViewerShowsWhatASnapshotLacks) {

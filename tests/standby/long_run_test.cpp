@@ -1,0 +1,69 @@
+// Numbers rise far slower than the clock, so after a day they would pass for an earlier term's.
+
+#include "tests/standby/show.h"
+#include "tracker/run_start.h"
+
+namespace mixcast::lab::failover {
+namespace {
+
+// B acts in term 2. The input begins after `wait`.
+struct LateShow : Show {
+  explicit LateShow(Duration wait) : Show({.input_lag = {wait, wait}}) {
+    for (const Host host : {kB, kA}) {
+      start(host);
+      run_for(4s);
+    }
+  }
+  void skip_to(Duration time) { agenda.skip(kStart + time - agenda.now()); }
+};
+
+TEST(LongRun, APairThatWasStartedTheDayBeforeCanBeRestartedAndOpensNoTermThatNobodyHad) {
+  for (const Duration wait : {27h, 30h}) {
+    LateShow show{wait};
+    show.skip_to(wait - 5s);
+    show.run_for(10s);
+    ASSERT_EQ(show.status(kB).term, 2);
+    for (const Host host : {kA, kB}) show.kill(host);
+    show.run_for(2s);
+    show.heal_and_check();
+    EXPECT_FALSE(show.machine(kA).disk.notes.find(NoteKind::kOpen, 1));
+  }
+}
+
+TEST(LongRun, NumbersJumpInAShowOnlyAfter26HoursAndThatCostsNoFrame) {
+  LateShow show{26h - 10s};
+  show.skip_to(26h - 10s);
+  show.run_for(8s);
+  const auto& segments = show.machine(kB).disk.segments;
+  EXPECT_FALSE(is_new_term(segments.begin()->first, segments.rbegin()->first));
+  EXPECT_LT(show.pause_in(10s), 500ms);
+  EXPECT_TRUE(is_new_term(segments.begin()->first, segments.rbegin()->first));
+  EXPECT_TRUE(show.holds_every_frame(kA));
+  show.heal_and_check();
+  EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+constexpr EventTime kBegan{1'800'000'000s};
+
+TEST(LongRun, ALoneOriginWhoseKeyHasHadPartnersNeitherWaitsNorNumbersLower) {
+  for (const Duration age : {Duration{-10min}, Duration{1h}, Duration{27h}, Duration{30h}}) {
+    const Segment last{number_at(kBegan, 2), kBegan + age};
+    HighWater water;
+    water.add(last);
+    water.add(HighWater{.term = 2});  // From its key's mark.
+    EXPECT_EQ(water.time, last.born);
+    EXPECT_EQ(water.time_in_term(), std::max(last.born, kBegan));
+  }
+}
+
+TEST(LongRun, AReceiptOfSuchANumberPutsNoClockInDoubt) {
+  const EventTime now = kBegan + 27h;
+  const tracking::Testimony told{.at = kStart,
+                                 .wall_clock = now,
+                                 .beacon = Beacon{.first_segment = number_at(kBegan, 2), .term = 2},
+                                 .receipt = mixcast::Receipt{number_at(kBegan, 2) + 100, now - 1s}};
+  EXPECT_EQ(tracking::choose_run_start(kStart, {&told, 1}, {.wall_clock = now}), now + 1ms);
+}
+
+}  // namespace
+}  // namespace mixcast::lab::failover
