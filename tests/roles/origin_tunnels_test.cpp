@@ -80,6 +80,16 @@ class OriginTunnelsTest : public testing::Test {
   int sent_away = 0;
 };
 
+TEST_F(OriginTunnelsTest, TheTrackerIsToldWhereAGuestComesFromBeforeItHearsIt) {
+  std::vector<std::pair<Address, Address>> callers;
+  tunnels.on_request = [&](const Address& guest, const Address& caller) {
+    EXPECT_TRUE(host.askers.empty());
+    callers.emplace_back(guest, site_of(caller));
+  };
+  join({100});
+  EXPECT_THAT(callers, ElementsAre(std::pair{guest_address(100), site_of(Address::v4(100, 0))}));
+}
+
 TEST_F(OriginTunnelsTest, AStandbySendsItsGuestsAwayWhileAnEventRuns) {
   const auto sends_away = [&](bool stands_by, const std::optional<SignedBeacon>& beacon) {
     tunnels.stands_by = [=] { return stands_by; };
