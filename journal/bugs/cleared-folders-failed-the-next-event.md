@@ -7,7 +7,7 @@
 **Fix.** If etcd says that the holder has stored the end, or the key's mark names it, as after a lone origin's event, that first segment says that it follows an end.
 A first fix wrote the note itself. By reading, partners would have copied it, and it would have moved their events' numbers. Neither excuses anything: an export without `--event` still names the rehearsal as missing. [Without an end](../false-failures.md) no rule is safe.
 
-**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo`, which was seen to fail without the fix, and `Terms.AnEmptyDiskKnowsOfTheEndInItsKeysMark`.
+**Test.** `Terms.AnEndedRehearsalIsAnotherEventInNewFoldersToo` and `Terms.AnEmptyDiskKnowsOfTheEndInItsKeysMark`, which were seen to fail without the fix.
 
 **Found by** an independent tester.
 

@@ -11,6 +11,6 @@ its backlog too, and a lost beginning counts also where a blind server went on i
 
 5 of 2,000 fresh harsh schedules still broke so. [Three of those are mended, and two have no fix](witnesses-word-forgotten.md).
 
-**Test.** `Terms.ATrackerOrAViewerShows...`, `Terms.AnEmptyDiskThatMeets...`, `Terms.ASuccessorWithLaterInputDoesNotVouchSince...`, `Terms.ASuccessorDoesNotVouchWhile...`, `Terms.ALostBeginning...`, and `HarshFaults.BreakNoPromise`.
+**Test.** `Terms.ATrackerOrAViewerShows...` (two, both seen to fail without the fix), `Terms.AnEmptyDiskThatMeets...`, `Terms.ASuccessorWithLaterInputDoesNotVouchSince...`, `Terms.ASuccessorDoesNotVouchWhile...`, `Terms.ALostBeginning...`, and `HarshFaults.BreakNoPromise`.
 
 **Found by** a review of the tests, and the failover simulator. **Cost.** In the last two cases an export before End fails, also when nothing is missing.

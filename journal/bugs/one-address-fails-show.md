@@ -8,7 +8,7 @@ room asked for 600 Mbit/s of relays.
 **Fix.** Each site has one vote on the shares, split among its viewers. At most 8 of a site count as shed, or toward the need, as toward the
 supply. A tester got round that with 40 WebSockets, each a site of its own. A guest now counts for the site that it calls from.
 
-**Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad` and `Attack.NorCanItByManyWebSockets`.
+**Test.** `Attack.OneAddressCannotMakeAGoodShowLookBad`, `Attack.NorCanItByManyWebSockets` and `OriginTunnelsTest.TheTrackerIsTold...`. The last two were seen to fail without the fix.
 Both were seen to fail with the cap on a site, and the guest's site, taken out.
 
 **Found by.** An outside review.

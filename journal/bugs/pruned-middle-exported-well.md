@@ -6,7 +6,7 @@
 
 **Fix.** A pruned hole inside an event, or at its end, fails the export. [So does `archive list`](list-excused-a-pruned-middle.md).
 
-**Test.** `Aging.NorOneThatReachesIntoLaterTerms`.
+**Test.** `Aging.NorOneThatReachesIntoLaterTerms`, which was seen to fail without either half of the fix.
 
 **Found by** an independent tester.
 

@@ -8,7 +8,7 @@
 That made a whole export fail, since a standby could still leave without the note. So the time is now in the heartbeat that tells of the end, and a standby stores it before it leaves.
 An end that is copied is stored only after the notes that came with it.
 
-**Test.** `Proof.SoItMayIfTheTimeOfTheEndIsNotHere`, `End.AStandbyHasItsTimeOnDisk...`, `End.IsStoredAfterTheNotes...`.
+**Test.** `Proof.SoItMayIfTheTimeOfTheEndIsNotHere` (seen to fail without the fix), `End.AStandbyHasItsTimeOnDisk...`, `End.IsStoredAfterTheNotes...`.
 
 **Found by** an independent tester.
 

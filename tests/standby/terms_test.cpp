@@ -332,13 +332,21 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
   for (const bool own_trackers : {false, true}) {
     Show show{{.own_trackers = own_trackers}};
     show.open();
+    const SegmentId last = show.machine(kA).disk.segments.rbegin()->first;
     for (const Host host : {kA, kB}) {
       show.kill(host);
       show.swap_disk(host, {});
     }
     show.restore_etcd({});
     start_both(show);
-    for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
+    // The old term alone would show a hole, but not how far it reaches.
+    const auto is_witnessed = [&](const Note& note) {
+      return note.kind == NoteKind::kOpen && note.number > last - 1s / kFrameTime && note.number <= last;
+    };
+    for (const Host host : {kA, kB}) {
+      EXPECT_TRUE(has_holes(show.machine(host).disk)) << own_trackers;
+      EXPECT_TRUE(std::ranges::any_of(show.machine(host).disk.notes.of_terms, is_witnessed)) << own_trackers;
+    }
   }
 }
 
