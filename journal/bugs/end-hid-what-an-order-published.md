@@ -9,6 +9,7 @@ or because the input stopped when that origin, which still had its own, was last
 
 **No fix is possible for the rest,** where the successor's input went on level and stopped later. Every byte that it and etcd hold is then the same as when the origin dies, the standby finishes the show,
 the encoder stops and End is pressed. That is the one fault that a standby is for, and its export must succeed.
+We tried a doubt after every such End: it mended the rest, and failed that export (`Terms.AnEndAfterTheEncoderHasStopped...`).
 
 **Test.** `Terms.AnEndOnASuccessorWithLaterInput...`, `Terms.SoDoesOneOnASuccessor...`, `Terms.AnEndAfterTheEncoderHasStopped...`, and `KnownIssue.AnEndDoesNotWait...`.
 

@@ -10,12 +10,12 @@
 | 40000737, found later | A winner declined its term, and the next one noted only that as open, and not the term before it. | A candidate that does not come to act notes the term that it meant to replace. |
 | 35001264, 35001711 | The origin had never reached a tracker or a viewer. Then both disks were emptied and etcd wiped. | **None is possible.** No byte anywhere differs from a first start. |
 
-By reading we found one more: a viewer gave its receipt only to a new run of the same term, so one that came back after a new term had begun was not heard. It now gives it to any.
+By reading we found one more: a viewer gave its receipt only to a new run of the same term, so at a takeover a tracker that had stayed up did not learn what only viewers had got. It now gives it to any.
 
 **What is left** of the third: a backup that really stands for the forgotten term, or restarts between preparing and hearing of a later one, still closes it. That hides only
 what reached no partner, no etcd that remembers, and no witness.
 
-**Test.** `Terms.AFirstTermThatWasOnlyGuessed...`, `Terms.AWitnesssWordOutlasts...`, `Terms.AViewerThatComesOnlyAfter...`, `Terms.ADiskThatOnlyPrepared...`, `Failover.SchedulesThatLose...`,
+**Test.** `Terms.AFirstTermThatWasOnlyGuessed...`, `Terms.AWitnesssWordOutlasts...`, `Terms.AWinnerThatDoesNotComeToAct...`, `Restart.AViewerProvesToARunOfAnotherTerm...`, `Terms.ADiskThatOnlyPrepared...`, `Failover.SchedulesThatLose...`,
 and `KnownIssue.SchedulesThatLose...`.
 
 **Found by** the failover simulator.

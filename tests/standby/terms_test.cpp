@@ -350,7 +350,7 @@ TEST(Terms, ATrackerOrAViewerShowsWhatEveryDiskAndEtcdHaveForgotten) {
   }
 }
 
-// Both disks and etcd are lost in mid-event. A starts again, and hears a witness.
+// Both disks and etcd are lost in mid-event.
 void forget_all(Show& show) {
   show.open();
   for (const Host host : {kA, kB}) {
@@ -358,17 +358,13 @@ void forget_all(Show& show) {
     show.swap_disk(host, {});
   }
   show.restore_etcd({});
-  show.start(kA);
-  show.run_for(3s);
 }
 
 TEST(Terms, AFirstTermThatWasOnlyGuessedExcusesNothingThatAWitnessShows) {
   Show show{{.own_trackers = false}};
   forget_all(show);
-  show.ask(kA, standby::Request::kForce);
-  while (show.etcd.record.term == 0) show.run_for(kStep);
-  show.kill(kA);
-  show.swap_disk(kA, {});
+  show.restore_etcd({.term = 2, .revision = 1, .first_term = 2});  // B has won, and died at once.
+  show.machine(kB).disk.notes.add(NoteKind::kBegan, show.machine(kB).disk.id, 2);
   start_both(show);
   for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
 }
@@ -376,6 +372,8 @@ TEST(Terms, AFirstTermThatWasOnlyGuessedExcusesNothingThatAWitnessShows) {
 TEST(Terms, AWitnesssWordOutlastsTheWitnessAndTheServerThatHeardIt) {
   Show show;
   forget_all(show);
+  show.start(kA);
+  show.run_for(3s);
   show.kill(kA);
   for (const Host host : {kA, kB}) show.cut(host, {kAudience});
   start_both(show);
@@ -383,16 +381,17 @@ TEST(Terms, AWitnesssWordOutlastsTheWitnessAndTheServerThatHeardIt) {
   for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
 }
 
-TEST(Terms, AViewerThatComesOnlyAfterANewTermHasBegunIsHeardToo) {
+TEST(Terms, AWinnerThatDoesNotComeToActNotesTheOneThatItMeantToReplace) {
   Show show;
-  const Disk before = publish_unseen(show);
-  show.swap_disk(kA, before);
-  show.machine(kA).disk.id = before.id;
-  for (const Host host : {kA, kB}) show.cut(host, {kAudience});
-  start_both(show);
-  show.paths = {};
-  show.run_for(10s);
-  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
+  show.open();
+  show.kill(kA);
+  while (show.etcd.record.term == 1) show.run_for(kStep);
+  show.machine(kB).frozen = 1;
+  show.run_for(1s);
+  show.restore_etcd({.term = 3, .revision = 100});
+  show.machine(kB).frozen = 0;
+  show.run_for(1s);
+  EXPECT_TRUE(show.machine(kB).disk.notes.find(NoteKind::kOpen, 1));
 }
 
 TEST(Terms, ADiskThatOnlyPreparedForOneDoesNotCloseItAfterARestartEither) {

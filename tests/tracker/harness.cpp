@@ -84,6 +84,7 @@ void World::restart_origin(Host& host, OriginOptions options) {
                                .wall_clock = kEpoch + now_ + options.wall_clock_error,
                                .last_stored = options.last_stored,
                                .key_is_new = options.key_is_new,
+                               .last_term = options.last_term,
                                .own_tickets = options.tickets,
                                .net_cap = options.net_cap,
                                .own_tracker = options.own_tracker};

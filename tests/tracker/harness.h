@@ -61,6 +61,7 @@ struct OriginOptions {
   bool tickets = false;
   Rate net_cap;
   std::optional<Address> own_tracker;
+  Term last_term = 0;
 };
 
 // Trackers, origins and viewers on a small simulated network, with real cryptography.

@@ -186,6 +186,14 @@ TEST_F(Restart, AViewerThatComesBackLateProvesItToo) {
   world.run_for(5s);
 }
 
+TEST_F(Restart, AViewerProvesToARunOfAnotherTermWhatTheTrackersWereNeverTold) {
+  run_event(1);
+  const SegmentId last = give_receipt(*audience[0]);
+  jump_of({.last_term = 2});
+  world.run_for(10s);
+  EXPECT_EQ(origin->origin->published_before(), last);
+}
+
 TEST_F(Restart, AForgedReceiptOrThatOfAnEventsEndProvesNothing) {
   run_event(2);
   Receipt receipt{audience[0]->viewer->beacon()->first_segment + 1800, last_birth};
