@@ -115,9 +115,8 @@ TEST(KnownIssue, TimestampsThatBeginAgainMisleadASuccessorWhoseInputIsLate) {
   });
 }
 
-TEST(KnownIssue, TimestampsThatBeginAgainCanCostTheExportKeptInput) {
-  const auto stage = run_schedule(6275, Sabotage::kNone, true, true);
-  known_issue([&] { EXPECT_FALSE(stage->checkers.violations().contains(Promise::kInputRecorded)); });
+TEST(Failover, TimestampsThatBeginAgainDoNotCostTheExportKeptInput) {
+  EXPECT_THAT(run_schedule(6275, Sabotage::kNone, true, true)->checkers.violations(), IsEmpty());
 }
 
 TEST(Failover, SchedulesThatLoseEveryDiskOfASegmentFailTheExportIfATraceIsLeft) {

@@ -185,8 +185,10 @@ class Filler {
     return first_that([&](const Part& part) {
       if (const auto step = next > 0 ? ticks_after(reel_[next - 1], part) : std::nullopt)
         return part.clip.keyframe && *step > 0;
-      return part.clip.keyframe && (after_ != 0 || next == 0 ||
-                                    part.clip.born - skew_at(next) > reel_[next - 1].clip.born + kUsualSkew);
+      // That it is later than what follows says nothing of what went before, which may be another server's.
+      const Duration skew = std::min<Duration>(skew_at(next), 0s);
+      return part.clip.keyframe &&
+             (after_ != 0 || next == 0 || part.clip.born - skew > reel_[next - 1].clip.born + kUsualSkew);
     });
   }
 
