@@ -47,16 +47,19 @@ We had first run those seeds at 88fb9a2 on three busy cores, where 21 to 70% of 
 
 ## Fresh schedules of the failover simulator
 
-We meant to run 20,000, and ran 8,800, and 4,700 harsh ones. Each row has later code than the one above, with what that one showed mended as far as it was. No checker has an excuse, but in the first row.
+Each row has the code of the one above or later, with what that one showed mended as far as it was. No checker has an excuse, but in the first row.
 
 | First seed | Schedules | Broke | How |
 | --- | --- | --- | --- |
 | 32000000, harsh | 2,000 | 16 | 4 exports without what lost disks had, 5 with kept input twice or missing, 4 out of order after timestamps began again, 2 terms too low, 1 false alarm |
-| 34000000 | 5,000 | 2 | 1 false alarm; 1 segment from one disk just after etcd was wiped (34001835: not traced, and it no longer shows on later code) |
-| 35000000, harsh | 2,000 | 11 | 8 exports that lacked something published (5 still do), 1 that lacked kept input, 1 repeat at a viewer, 1 false alarm |
+| 34000000 | 5,000 | 2 | 1 false alarm; 1 segment from one disk just after etcd was wiped ([34001835](bugs/late-write-to-a-wiped-etcd.md)) |
+| 35000000, harsh | 2,000 | 11 | 8 exports that lacked something published ([2 still do](bugs/witnesses-word-forgotten.md)), 1 that lacked kept input, 1 repeat at a viewer, 1 false alarm |
 | 36000000 | 2,000 | 1 | [frames published again across a gap](bugs/published-again-across-a-gap.md) |
 | 37000000 | 1,000 | 1 | a false alarm |
 | 38000000, harsh | 700 | 4 | 3 false alarms, 1 repeat at a viewer |
 | 39000000 | 800 | 0 | |
+| 40000000, harsh | 1,500 | 3 | 1 export without what a lost disk had (mended); where timestamps began again, 1 repeat at a viewer and 1 export that lacks a frame, and fails for a guess that this checker ignores |
+| 41000000, harsh | 2,000 | 3 | 1 export without what had left no trace; 2 repeats at a viewer where timestamps began again |
+| 42000000 | 2,000 | 0 | |
 
-Of 300 harsh ones with `--snapshots`, from seed 6000, three broke: a false alarm, an export without what a lost disk had, and one without a second of kept input at a step back in the timestamps (6275).
+Of 300 harsh ones with `--snapshots`, from seed 6000, three broke: a false alarm, an export without what a lost disk had, and one without a second of kept input at a step back in the timestamps (6275, [since mended](bugs/kept-second-lost-between-two-servers.md)).

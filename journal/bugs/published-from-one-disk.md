@@ -16,3 +16,6 @@ The receipt is in the heartbeat, and not on the link for copies, so that it serv
 **Cost.** Every segment waits for a round trip between the servers and a second fsync: on one busy machine, four viewers decoded at a median age of 104 ms with
 a standby and 98 ms without (one run each). A handover waits for both disks, up to 1.5 s. A standby's failure delays segments once, by 0.2 to 0.5 s and a
 write to etcd. An origin that loses its partner and etcd together shows no picture until it is ordered on. Heartbeats and etcd's record have a new format.
+
+**No fix is possible for that lost picture** (`KnownIssue.AnOriginThatLosesItsPartnerAndEtcd...`). Such an origin sees just what it sees when it is cut off and has been replaced. Whatever it published then
+would be on one disk, and its successor could not know of it.

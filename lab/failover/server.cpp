@@ -17,6 +17,7 @@ OriginConfig origin_config(Instant now, const Setup& setup, const Disk& disk) {
   const HighWater water = high_water(disk, disk.key_mark);
   return {.event{.key = event_key(),
                  .trackers = setup.trackers(),
+                 .delay = setup.delay,
                  .wall_clock = wall_clock_at(now),
                  .last_stored = water.time,
                  .last_term = water.term,

@@ -45,8 +45,9 @@ struct Setup {
   std::array<Duration, kMostServers> input_lag{};
   Duration length = 2min;  // Of the encoder's stream.
   Duration keyframe_interval = 1s;
-  bool two_encoders = false;  // The second server has one of its own.
-  Duration step_back{};       // See Footage.
+  bool two_encoders = false;      // The second server has one of its own.
+  Duration step_back{};           // See Footage.
+  std::optional<Duration> delay;  // As --delay-ms.
   Sabotage sabotage = Sabotage::kNone;
   // See run_schedule().
   bool harsh = false;

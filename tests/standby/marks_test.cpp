@@ -260,6 +260,20 @@ TEST(Failover, AfterAHandoverFromLateInputEachSegmentTellsViewersItsTrueAge) {
   }
 }
 
+TEST(KnownIssue, AHandoverThatWaitsForASlowDiskCostsViewersFrames) {
+  Show show{{.delay = 900ms}};
+  show.open();
+  show.ask(kA, Request::kHandOver);
+  while (!show.acts(kB)) show.run_for(kStep);
+  show.machine(kB).hung = 1;
+  show.run_for(900ms);
+  show.machine(kB).hung = 0;
+  show.run_for(3s);
+  ASSERT_TRUE(show.acts(kB) && show.holds_every_frame(kB));
+  const std::vector<int>& played = show.checkers.played();
+  known_issue([&] { EXPECT_EQ(played.back() - played.front() + 1, std::ssize(played)); });
+}
+
 TEST(KnownIssue, AnotherEncoderThatIsLaterThanViewersWaitRepeatsAMoment) {
   Show show{{.input_lag = {0s, 3s}, .two_encoders = true, .sabotage = Sabotage::kViewerTakesAll}};
   show.open();
