@@ -12,8 +12,11 @@ constexpr std::size_t kMaxChunkBytes = 32 << 20;
 // A chunk stays for as long again after it has left the playlist.
 constexpr std::size_t kListed = 8;
 constexpr std::size_t kKept = 2 * kListed;
-// A segment holds at most 1 s. A longer step, in births or in timestamps, is a break.
+// A segment holds at most 1 s. A longer step, in births or in timestamps, is a break, unless both agree that
+// a picture stood still.
 constexpr Duration kLongestStep = 1500ms;
+// A long chunk raises the target duration for good, and players' delay with it.
+constexpr Duration kLongestSilence = 10s;
 // Of the last segment before a break, whose true length nothing tells.
 constexpr Duration kFrame = 33ms;
 constexpr int kFirstVideoStream = 0xe0;
@@ -21,10 +24,12 @@ constexpr int kFirstVideoStream = 0xe0;
 }  // namespace
 
 void Hls::add(const Segment& segment) {
-  const bool jumps = note_timestamps(segment);
+  const Step step = note_timestamps(segment);
   const bool skipped = skips_.follows_skip(segment);
-  if (open_ &&
-      (jumps || skipped || segment.born - last_born_ > kLongestStep || open_->media->size() > kMaxChunkBytes))
+  // Before a keyframe a break costs no picture.
+  const bool may_wait = step == Step::kSlide || (step == Step::kStill && !segment.keyframe);
+  const bool silent = segment.born - last_born_ > (may_wait ? kLongestSilence : kLongestStep);
+  if (open_ && (step == Step::kJump || skipped || silent || open_->media->size() > kMaxChunkBytes))
     break_off();
   if (segment.keyframe && (!open_ || segment.born - open_->born >= kShortestChunk)) begin(segment);
   if (open_) open_->media->append(reinterpret_cast<const char*>(segment.media.data()), segment.media.size());
@@ -63,17 +68,23 @@ std::shared_ptr<const std::string> Hls::chunk(std::string_view name) const {
   return found == chunks_.end() ? nullptr : found->media;
 }
 
-// Whether the pictures' timestamps jump, as when an encoder has reconnected.
-bool Hls::note_timestamps(const Segment& segment) {
-  bool jumps = false;
+Hls::Step Hls::note_timestamps(const Segment& segment) {
+  Step longest = Step::kUsual;
   for (ByteView rest = segment.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
     const TsPacket packet{rest.first(kTsPacketBytes)};
+    if (packet.pes_stream() == kFirstVideoStream) video_pid_ = packet.pid();
+    const bool lacks_packets = packet.pid() == video_pid_ && continuity_.follows_gap(packet);
     const auto dts = packet.dts();
     if (!dts || packet.pes_stream() != kFirstVideoStream) continue;
-    const std::int64_t step = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
-    jumps = jumps || step < 0 || step > kLongestStep * kTsTicksPerSecond / 1s;
+    const std::int64_t ticks = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
+    const Duration step = Duration{1s} * ticks / kTsTicksPerSecond;
+    const Duration pause = segment.born - std::exchange(picture_born_, segment.born);
+    const Duration usual = std::exchange(last_step_, step);
+    if (step >= 0s && step <= kLongestStep) continue;
+    const bool stood_still = step > 0s && !lacks_packets && std::chrono::abs(step - pause) < 1s;
+    longest = std::max(longest, !stood_still ? Step::kJump : step > 2 * usual ? Step::kStill : Step::kSlide);
   }
-  return jumps;
+  return longest;
 }
 
 // The sequence begins at the clock, so that it does not go back when the relay is started again.

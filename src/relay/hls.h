@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/segment.h"
+#include "media/continuity.h"
 #include "media/latest_tables.h"
 #include "media/skip_finder.h"
 
@@ -39,7 +40,15 @@ class Hls {
     std::shared_ptr<std::string> media = std::make_shared<std::string>();
   };
 
-  [[nodiscard]] bool note_timestamps(const Segment& segment);
+  // From one picture to the next.
+  enum class Step {
+    kUsual,
+    kSlide,  // Long, like the one before.
+    kStill,  // Long, for once.
+    kJump,   // Of the timestamps, as when an encoder has reconnected.
+  };
+
+  [[nodiscard]] Step note_timestamps(const Segment& segment);
   void begin(const Segment& keyframe);
   void finish(EventTime at);
   void break_off();
@@ -50,6 +59,10 @@ class Hls {
   LatestTables tables_;
   EventTime last_born_;
   std::optional<std::int64_t> last_dts_;
+  EventTime picture_born_;
+  Duration last_step_{};
+  std::optional<int> video_pid_;
+  Continuity continuity_;
   Duration longest_ = 1s;
   bool ended_ = false;
 };

@@ -62,6 +62,37 @@ TEST(Hls, TimestampsThatStartAfreshAreADiscontinuity) {
               EndsWith("0.ts\n#EXTINF:1.533,\n4.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n8.ts\n"));
 }
 
+// The source goes on 2 s later, before the segment of that number.
+Hls with_pause_before(SegmentId resumed, Duration stamped_pause) {
+  Hls hls;
+  for (SegmentId id = 0; id <= 8; ++id) {
+    Segment next = stamped(id, 45'000 * id + (id < resumed ? 0 : stamped_pause / 1ms * 90));
+    next.born += id < resumed ? 0s : 2s;
+    hls.add(next);
+  }
+  return hls;
+}
+
+TEST(Hls, APictureThatStandsStillCostsNoneAfterIt) {
+  const Hls hls = with_pause_before(2, 2s);
+  EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:4.000,\n0.ts\n#EXTINF:2.000,\n4.ts\n"));
+  EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
+}
+
+TEST(Hls, APauseBeforeAKeyframeOrWithOtherTimestampsIsStillABreak) {
+  for (const Hls& hls : {with_pause_before(4, 2s), with_pause_before(2, 60s)}) {
+    EXPECT_THAT(hls.playlist().value(), HasSubstr("TARGETDURATION:2\n"));
+    EXPECT_THAT(hls.playlist().value(), EndsWith("#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n4.ts\n"));
+  }
+}
+
+TEST(Hls, SlidesKeepTheirLength) {
+  Hls hls;
+  for (SegmentId id = 0; id < 4; ++id)
+    hls.add({id, EventTime{id * 2s}, true, 188, stamped(id, 180'000 * id).media});
+  EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:2.000,\n1.ts\n#EXTINF:2.000,\n2.ts\n"));
+}
+
 TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
   Hls hls;
   for (SegmentId id = 0; id <= 4; ++id) {
