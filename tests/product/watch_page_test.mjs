@@ -168,6 +168,7 @@ test("a page that loses UDP in mid-event goes on through the WebSocket of `broad
     const home = await internet.home();
     const page = await openPage(show, show.page, { home });
     await until("it plays from the mesh", async () => (await page.textContent("#badge")) === "Live" && (await page.isHidden("#tunneled")));
+    await page.route(/worker\.js|viewer\.wasm/, (request) => request.abort()); // The server that it came from may have died.
     home.blockUdp();
     await until("it has changed its way", () => page.isVisible("#tunneled"));
     await untilLive(page, DELAY_MS);
