@@ -35,9 +35,10 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     add("OBS server", "/live", "");
     handouts.push_back({"OBS stream key", key, key});
   }
-  // Without `linger`, FFmpeg closes with its last packets unsent or unconfirmed.
+  // Without `linger`, FFmpeg closes with its last packets unsent or unconfirmed. We ask for those
+  // only after 15 s of silence.
   if (source.kind == "srt")
-    add("SRT address", fmt::format("?passphrase={}&streamid={}&linger=10", key, identity.stream_id), key);
+    add("SRT address", fmt::format("?passphrase={}&streamid={}&linger=30", key, identity.stream_id), key);
   if (source.kind == "udp") add("UDP address", "?pkt_size=1316", "");
 }
 

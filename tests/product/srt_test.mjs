@@ -27,8 +27,8 @@ async function openUdp(show, host = show.newHost()) {
 }
 
 // Sends 100 packets a second, and closes when all have been acknowledged. `meanwhile` is told how many have been sent.
-async function publish(show, { address = show.origin, port = PORT }, sent, options = "", meanwhile = () => {}) {
-  const url = `srt://${address}:${port}?passphrase=${KEY}&linger=30${options}`;
+async function publish(show, { address = show.origin, port = PORT }, sent, options = "", meanwhile = () => {}, lingerS = 30) {
+  const url = `srt://${address}:${port}?passphrase=${KEY}&linger=${lingerS}${options}`;
   const words = `-f data -raw_packet_size 188 -i - -map 0 -c copy -f data -flush_packets 1 ${url}`;
   const encoder = show.ffmpeg(words);
   encoder.child.stdin.on("error", () => {});
@@ -218,9 +218,24 @@ test("the very last packet is sent again, though nothing behind it shows its los
     const ingest = await listen(show);
     const proxy = await interpose(show, (bytes) => (bytes[0] < 0x80 && bytes.readUInt16BE(6) === 20 && !(bytes[4] & 0x04) ? [] : [bytes]));
     await publish(show, proxy, packets("true", 20));
-    await knownIssue(() => assertOutput(ingest, 1, packets("true", 20)));
-    await ingest.says(/lost SRT .* what it had not yet delivered/);
-    await assertOutput(ingest, 1, packets("true", 19));
+    await assertOutput(ingest, 1, packets("true", 20));
+  }));
+
+test("so are all that an outage at the very end has lost", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const isLost = (bytes) => bytes[0] < 0x80 && bytes.readUInt16BE(6) > 20 && !(bytes[4] & 0x04);
+    await publish(show, await interpose(show, (bytes) => (isLost(bytes) ? [] : [bytes]), 10), packets("true", 70));
+    await assertOutput(ingest, 1, packets("true", 70));
+  }));
+
+test("a last packet that is lost is named, though its encoder does not linger", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    const proxy = await interpose(show, (bytes) => (bytes[0] < 0x80 && bytes.readUInt16BE(6) === 20 ? [] : [bytes]));
+    await publish(show, proxy, packets("true", 20), "", undefined, 0);
+    await ingest.says(/has stopped/);
+    await knownIssue(async () => assert.match(ingest.err, /lost/));
   }));
 
 test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
