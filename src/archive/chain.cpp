@@ -176,7 +176,8 @@ Borders Chain::borders(const Notes& notes) const {
     const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;
     if (follows_end && link.previous != 0) ends.insert(link.previous);
   }
-  // An origin that missed an end, and went on with input from before it, has not begun another event.
+  // An origin that missed an end, and went on with input from before it, has not begun another event. Nor
+  // has one that went on with the very next packet, however late that came.
   for (const Link& link : links_) {
     const bool exact = link.joint == Joint::kExact;
     const auto end = ends.lower_bound(link.previous);
@@ -185,9 +186,7 @@ Borders Chain::borders(const Notes& notes) const {
     const bool forks = link.previous < *end;
     const auto time =
         borders.times.lower_bound(std::prev(std::ranges::upper_bound(links_, *end, {}, &Link::id))->born);
-    if (!(exact || forks) || time == borders.times.end() ||
-        link.born > *time + (exact && forks ? kMostSkew : 0s))
-      continue;
+    if (time == borders.times.end() || !(exact || (forks && link.born <= *time))) continue;
     borders.times.erase(time);
     ends.erase(end);
   }

@@ -38,10 +38,11 @@ struct Takeover {
   // Set if the predecessor has stopped for good and said where. Then its numbers simply go on.
   std::optional<SegmentId> after;
   Instant predecessor_heard;
-  Term replaced = 0;       // The highest earlier term that is known.
-  bool fenced = false;     // etcd said that its holder had no leave.
-  bool accounted = false;  // etcd said that its holder has ended the event.
-  SegmentId ended_at = 0;  // As in Record.
+  Term replaced = 0;           // The highest earlier term that is known.
+  bool fenced = false;         // etcd said that its holder had no leave.
+  bool accounted = false;      // etcd said that its holder has ended the event.
+  SegmentId ended_at = 0;      // As in Record.
+  bool follows_order = false;  // etcd said that the organizer has ended the event, and this begins the next.
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -180,6 +181,7 @@ class Election {
   bool fenced_ = false;
   bool accounted_ = false;
   SegmentId ended_at_ = 0;
+  bool follows_order_ = false;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

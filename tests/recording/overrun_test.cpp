@@ -5,7 +5,6 @@
 #include "archive/archive.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -108,7 +107,7 @@ TEST_F(Overrunning, AStandbyWhoseVeryNextFrameIsBornAfterTheEndBeganNoEvent) {
   end(number(59, 1), 59);
   store(60, 300, 2, number(59, 1), Joint::kExact);
   end(number(299, 2), 300);
-  known_issue([&] { expect_export("last", show.frames(0, 300)); });
+  expect_export("last", show.frames(0, 300));
 }
 
 TEST_F(Overrunning, TheNextEventMayBeginMeanwhile) {

@@ -1,5 +1,6 @@
 // When an event is over for all its servers, and when it is not.
 
+#include "archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 
@@ -190,6 +191,30 @@ TEST(End, OfOneServersInputDoesNotStopAPausedStandbyWhoseInputGoesOn) {
   show.run_for(8s);
   EXPECT_TRUE(show.acts(kB) && !at(show, kB).ends_elsewhere(show.agenda.now()));
   EXPECT_TRUE(show.holds_every_frame(kB));
+}
+
+// The encoder goes on, so the next process has the very next packet.
+TEST(End, OfTheInputIsTakenBackByAnExactSpliceButNotTheOrganizers) {
+  for (const Duration keyframe_interval : {1s, 5s}) {
+    for (const bool ordered : {false, true}) {
+      Show show{{.input_lag = {0s, 7s}, .keyframe_interval = keyframe_interval}};
+      show.start(kA);
+      show.run_for(12s);
+      ordered ? press_end(show, kA) : close_input(show, kA);
+      ASSERT_TRUE(tend_end(show, kA, 1s));
+      Disk disk = show.machine(kA).disk;
+      disk.notes.add(NoteKind::kEnd, disk.segments.rbegin()->first);
+      disk.notes.add(NoteKind::kTime, wall_clock_at(show.agenda.now()).time_since_epoch() / 1ms);
+      show.run_for(1s);
+      show.kill(kA);
+      show.restart(kB, disk);
+      show.run_for(10s);
+      ASSERT_TRUE(show.acts(kB) && show.holds_every_frame(kB, 50));
+      Chain chain;
+      for (const auto& [id, segment] : show.machine(kB).disk.segments) chain.add(segment);
+      EXPECT_EQ(chain.borders(show.machine(kB).disk.notes).ends.size(), ordered ? 1 : 0);
+    }
+  }
 }
 
 // As run_origin does, which stays for its viewers after the end.
