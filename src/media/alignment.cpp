@@ -106,7 +106,7 @@ void Recurring::add(std::span<const VideoFrame> frames) {
   }
 }
 
-std::optional<Alignment> align(Take one, Take other, const Recurring& recurring) {
+std::optional<Alignment> align(Take one, Take other, const Recurring& recurring, bool own_starts) {
   if (one.empty() || other.empty()) return std::nullopt;
   // If the timestamps are the same, the offset is zero, or as many wraps as only one of the two has seen.
   const std::int64_t born_apart = (other.front().born - one.front().born) / 1ms * kTsTicksPerSecond / 1000;
@@ -137,7 +137,7 @@ std::optional<Alignment> align(Take one, Take other, const Recurring& recurring)
   }
   // Where the timestamps say that the takes do not overlap, only pictures or sounds that fit nowhere else
   // overrule them.
-  const bool overruled = (unmistakable && !confirmed.empty()) || telling_ones == 1;
+  const bool overruled = ((unmistakable || own_starts) && !confirmed.empty()) || telling_ones == 1;
   if (!overruled && skew <= kMostSkew && compare(one, other, zero, recurring).says_nothing())
     return Alignment{zero, skew};
   return confirmed.empty() ? std::nullopt : std::optional{confirmed.begin()->second};

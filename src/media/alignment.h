@@ -44,7 +44,9 @@ class Recurring {
 };
 
 // Nothing if two encoders made them, or if their sound differs where their pictures agree.
-[[nodiscard]] std::optional<Alignment> align(Take one, Take other, const Recurring& recurring = {});
+// `own_starts`: the timestamps are known not to tell whether the two overlap.
+[[nodiscard]] std::optional<Alignment> align(Take one, Take other, const Recurring& recurring = {},
+                                             bool own_starts = false);
 
 // Whether no picture or sound speaks against that offset.
 [[nodiscard]] bool allows(Take one, Take other, std::int64_t offset);

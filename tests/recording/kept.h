@@ -29,8 +29,9 @@ class Kept : public ::testing::Test {
     for (const Cut& cut : input.cuts(input.starts[from], input.starts[to], lag)) keeper->add_cut(cut);
   }
   // As one run, which follows the one before.
-  void store(const std::vector<Cut>& cuts) {
-    const std::vector<Segment> segments = numbered(cuts, ++term, last);
+  void store(const std::vector<Cut>& cuts, Joint joint = Joint::kUnsaid) {
+    std::vector<Segment> segments = numbered(cuts, ++term, last);
+    segments.front().joint = joint;
     ASSERT_TRUE(Archive::open(folder, disk)->commit(segments));
     for (const Segment& segment : segments) keeper->add_stored(segment);
     last = segments.back().id;

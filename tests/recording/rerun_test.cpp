@@ -1,7 +1,6 @@
 // The same video is shown twice, as at a rehearsal and then the show. One of the two is only kept.
 
 #include "tests/recording/kept.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -56,11 +55,11 @@ TEST_P(Rerun, OneRoundOfAShortLoopDoesNotPassForAnother) {
   start(alone);
   read(show, 0, 100, 5s);
   sweep();
-  store(show.cuts(show.starts[100], show.starts[125], 5s));
-  store(show.cuts(0, show.starts[125], 10s));
+  store(show.cuts(show.starts[100], show.starts[125], 5s), Joint::kLoose);
+  store(show.cuts(0, show.starts[125], 10s), Joint::kLoose);
   sweep();
   const Bytes round = show.frames(0, 125);
-  known_issue([&] { EXPECT_TRUE(exports(join({round, round, round}))); });
+  EXPECT_TRUE(exports(join({round, round, round})));
 }
 
 INSTANTIATE_TEST_SUITE_P(AloneOrNot, Rerun, ::testing::Bool());

@@ -20,15 +20,25 @@ struct Reading {
 // The frames that have reached the archive lately, be they own segments or copies.
 class StoredFrames {
  public:
+  // A frame with the same picture and sound as one of the input. It is valid until forget().
+  struct Twin {
+    const FrameIndex* among = nullptr;
+    const VideoFrame* frame = nullptr;
+    Duration skew{};        // How much later it was born,
+    std::int64_t step = 0;  // and stamped.
+  };
+
   // In any order, but a frame that lies in two segments is known only if those come in theirs.
   void add(const Segment& segment);
-  // Call it before a round of has(), and forget() after that.
+  // Call it before a round of questions, and forget() after that.
   void sort();
   void forget();
 
-  // The same picture and sound, at about the same time, or at the same timestamp during that reading. At any
-  // other time it is the same video shown again.
-  [[nodiscard]] bool has(const VideoFrame& frame, Duration offset, Reading reading) const;
+  // Of those that were born at about the same time: one with its timestamp if there is any, and the nearest.
+  [[nodiscard]] std::optional<Twin> twin_of(const VideoFrame& frame, Duration offset) const;
+  // One that was born far from it counts only with its timestamp, and during that reading. At any other time
+  // it is the same video shown again.
+  [[nodiscard]] bool has_far_twin(const VideoFrame& frame, Duration offset, Reading reading) const;
   // Whether the recording has no break around that time.
   [[nodiscard]] bool covers(Duration born) const;
 
@@ -39,11 +49,14 @@ class StoredFrames {
   };
 
   std::list<Chain> chains_;  // The one that grew last is first.
-  std::unordered_multimap<std::uint64_t, const VideoFrame*> by_picture_;
+  std::unordered_multimap<std::uint64_t, Twin> by_picture_;
   boost::icl::interval_set<std::int64_t> births_;
 };
 
-// One unbroken stretch of input, less what has been found in the archive. Frames are counted from 1.
+// One unbroken stretch of input, and what of it has been found in the archive. Frames are counted from 1.
+//
+// In a loop or a still, many frames are alike. A stored one then stands only for the one that fits it best.
+// In doubt a frame counts as missing, which only costs room: an export leaves out what it has already.
 class Backlog {
  public:
   // So many frames are kept on either side of one that is missing. They show an export its place.
@@ -65,11 +78,19 @@ class Backlog {
   [[nodiscard]] std::int64_t frames() const { return frames_; }
 
  private:
-  struct Missing {
+  struct Read {
     std::int64_t count = 0;
     VideoFrame frame;
     std::size_t reading = 0;
+    bool missing = true;
   };
+
+  [[nodiscard]] Reading reach_of(const Read& read) const;
+  // Of the frame at that place in read_.
+  [[nodiscard]] bool is_itself(std::ptrdiff_t at, const StoredFrames::Twin& twin) const;
+  [[nodiscard]] bool has_other_start(std::ptrdiff_t at, const StoredFrames::Twin& twin) const;
+  [[nodiscard]] bool has_rival(std::ptrdiff_t at, const StoredFrames::Twin& twin) const;
+  void forget_found();
 
   bool alone_;
   bool is_source_;
@@ -78,7 +99,7 @@ class Backlog {
   FrameIndex index_;  // Of the last frame, which may still grow.
   std::int64_t frames_ = 0;
   std::int64_t last_found_ = 0;
-  std::deque<Missing> missing_;
+  std::deque<Read> read_;  // The latest, the missing ones, and those around them.
   boost::icl::interval_set<std::int64_t> same_encoder_;  // Births near a frame that was found.
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "archive/events.h"
+#include "archive/kept/rounds.h"
 #include "media/alignment.h"
 
 namespace mixcast {
@@ -29,6 +30,7 @@ class Filler {
       : reel_(reel), kept_(kept), after_(after), remuxed_(remuxed) {
     for (const Shot* shot : kept) std::ranges::copy(shot->parts, std::back_inserter(parts_));
     if (after_ != 0) find_clock_error();
+    find_rounds();
     for (const Part& part : reel) {
       const std::optional<Place>& place = places_.emplace_back(locate(part));
       if (place) present_.add(Positions::interval_type::right_open(place->begin, place->end));
@@ -102,6 +104,17 @@ class Filler {
     return least;
   }
 
+  void find_rounds() {
+    std::vector<Part> beside;
+    std::ranges::copy_if(reel_, std::back_inserter(beside), [&](const Part& part) {
+      const EventTime born = part.clip.born + clock_error_;
+      return parts_.front().clip.born - 3 * kMostSkew < born &&
+             born < parts_.back().clip.born + 3 * kMostSkew;
+    });
+    rounds_.add(beside);
+    rounds_.add(parts_);
+  }
+
   // A lone origin's input goes before the next run, or where that reaches it if that is its own beginning.
   void find_turn() {
     const std::span<const Part> run = next_run();
@@ -115,15 +128,25 @@ class Filler {
   }
 
   // In order. A gap in the kept input begins another take, so a shot may lie on several.
-  [[nodiscard]] std::vector<Fit> fit(const Shot& shot) const {
+  std::vector<Fit> fit(const Shot& shot) {
     std::vector<Fit> fits;
+    // A lone origin publishes its input after it has read it, and with the same timestamps.
+    if (after_ != 0 && shot.kept == 0 && shot.parts.back().clip.segment <= after_) return fits;
     for (const Shot* each : kept_) {
       if (shot.timeline.empty() || each->take.empty()) continue;
       std::vector<VideoFrame> ours;
       std::ranges::copy(near(each->take, shot.timeline, clock_error_), std::back_inserter(ours));
       for (VideoFrame& frame : ours) frame.born -= clock_error_;
-      const auto alignment = align(near(shot.timeline, each->take, -clock_error_), ours);
-      if (alignment && alignment->confirmed) fits.push_back({each->take, alignment->offset, alignment->skew});
+      const Take theirs = near(shot.timeline, each->take, -clock_error_);
+      auto alignment = match(theirs, ours);
+      if (const int order = alignment ? rounds_.order(theirs, ours, alignment->offset, !remuxed_) : 0) {
+        // Another round says more than the frame or two that they may really share.
+        const Take their_edge = edge_of(theirs, order), our_edge = edge_of(ours, -order);
+        alignment = match(their_edge, our_edge);
+        if (alignment && rounds_.order(theirs, ours, alignment->offset, !remuxed_) != 0) alignment.reset();
+        if (!alignment) other_rounds_[{&shot, each}] = order;
+      }
+      if (alignment) fits.push_back({each->take, alignment->offset, alignment->skew});
     }
     if (fits.empty()) return fits;
     // Of a loop's rounds, only the nearest.
@@ -134,6 +157,22 @@ class Filler {
       return each.take.data() != best.take.data() && (overlaps || each.offset != best.offset);
     });
     return fits;
+  }
+
+  // Only if a picture confirms it. A take that ends at a step in the timestamps may share no more than its
+  // last.
+  [[nodiscard]] std::optional<Alignment> match(Take theirs, Take ours) const {
+    const auto alignment = align(theirs, ours, {}, remuxed_);
+    if (!alignment || (after_ != 0 && ticks_between(0, alignment->offset) != 0)) return std::nullopt;
+    const bool end_alike = theirs.back().dts + alignment->offset == ours.back().dts &&
+                           theirs.back().picture == ours.back().picture;
+    return alignment->confirmed || end_alike ? alignment : std::nullopt;
+  }
+
+  // Its last frames for 1, and its first for -1.
+  static Take edge_of(Take take, int side) {
+    const std::size_t count = std::min<std::size_t>(take.size(), 3);
+    return side > 0 ? take.last(count) : take.first(count);
   }
 
   // What `take` may share with `other`, if its births are later by `error`.
@@ -206,7 +245,10 @@ class Filler {
   // One server's input may be seconds behind another's, so timestamps that both got alike say more than
   // births.
   [[nodiscard]] std::optional<std::int64_t> ticks_after(const Part& published, const Part& kept) const {
-    if (after_ != 0 || remuxed_ || !published.frame || !kept.frame) return std::nullopt;
+    if (after_ != 0) return std::nullopt;
+    if (const auto round = other_rounds_.find({published.shot, kept.shot}); round != other_rounds_.end())
+      return round->second;
+    if (remuxed_ || !published.frame || !kept.frame) return std::nullopt;
     // Another picture for the same time is another encoder's.
     const auto spans = [&](const Shot* shot) {
       return !shot->take.empty() && ticks_between(shot->take.front().dts, published.frame->dts) >= 0 &&
@@ -288,7 +330,10 @@ class Filler {
   std::vector<Part> parts_;  // Of all the kept shots.
   Duration clock_error_{};
   std::optional<std::size_t> turn_;
+  Rounds rounds_;
   std::map<const Shot*, std::vector<Fit>> fits_;
+  std::map<std::pair<const Shot*, const Shot*>, int>
+      other_rounds_;                          // Of the reel's and a kept one: their order.
   std::vector<std::optional<Place>> places_;  // One for each part of the reel.
   Positions present_;
   std::vector<Part> merged_;

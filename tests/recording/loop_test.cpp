@@ -1,0 +1,91 @@
+// A short clip is shown in a loop, so that each round looks like every other, and a part of it is only kept.
+
+#include "base/random.h"
+#include "tests/recording/kept.h"
+
+namespace mixcast::testing {
+namespace {
+
+enum class Stamps { kGoOn, kRemuxed, kBeginAgain };
+
+class Looping : public Kept, public ::testing::WithParamInterface<Stamps> {
+ protected:
+  static constexpr int kFrames = 750;
+
+  // As a server gets it whose connection counts from `start`.
+  static Footage looped(int round, Duration start) {
+    const bool remuxed = GetParam() == Stamps::kRemuxed;
+    Footage all;
+    for (int at = 0; at < kFrames; at += round) {
+      const Duration stamp =
+          GetParam() == Stamps::kBeginAgain ? 0s : at * kFrameTime + (remuxed ? start : 0s);
+      const Footage clip = film({.first_stamp = 1s + stamp, .remuxed = remuxed}, round);
+      for (int frame = 0; frame < round; ++frame) all.add(clip.frames(frame, frame + 1));
+    }
+    return all;
+  }
+
+  struct Story {
+    int round = 0;
+    Duration lag;
+    int read_from = 0, read_to = kFrames;
+    int gap_from = 0, gap_to = 0;  // What nobody publishes.
+  };
+
+  // As time goes by. Returns what an export must hold.
+  Bytes run(const Story& story) {
+    std::filesystem::remove_all(folder);
+    std::filesystem::create_directory(folder);
+    const Footage theirs = looped(story.round, 0s), ours = looped(story.round, 3300ms);
+    const auto cuts = [&](int from, int to) { return theirs.cuts(theirs.starts[from], theirs.starts[to]); };
+    std::vector<Segment> segments = numbered(cuts(0, story.gap_from), 1);
+    std::ranges::copy(numbered(cuts(story.gap_to, kFrames), 2, segments.back().id),
+                      std::back_inserter(segments));
+    if (story.gap_to < kFrames) segments[story.gap_from].joint = Joint::kLoose;
+    EXPECT_TRUE(Archive::open(folder, disk)->commit(segments));
+    start(false);
+    auto next = segments.begin();
+    for (int frame = -200, late = static_cast<int>(story.lag / kFrameTime); frame < kFrames + 200; ++frame) {
+      const EventTime now = kShowBegins + frame * kFrameTime;
+      if (story.read_from <= frame - late && frame - late < story.read_to)
+        read(ours, frame - late, frame - late + 1, story.lag);
+      for (; next != segments.end() && next->born < now; ++next) keeper->add_stored(*next);
+      if (frame % 25 == 0) sweep(Instant{now.time_since_epoch() - Keeper::kPatience});
+    }
+    return join({theirs.frames(0, story.gap_from), ours.frames(story.gap_from, story.gap_to),
+                 theirs.frames(story.gap_to, kFrames)});
+  }
+
+  // Only timestamps that go on alike can tell the rounds apart at any skew.
+  static Duration draw_lag(Random& random, int round) {
+    const Duration most = GetParam() == Stamps::kGoOn ? 6s : round * kFrameTime / 3;
+    return random.chance(0.5) ? random.between(-20ms, 20ms) : random.between(-most, most);
+  }
+};
+
+TEST_P(Looping, WhatOnlyTheStandbyGotIsInTheExportOnce) {
+  for (int seed = 0; seed < 50; ++seed) {
+    Random random{static_cast<std::uint64_t>(seed)};
+    const auto draw = [&](int from, int to) { return from + static_cast<int>(random.below(to - from + 1)); };
+    Story story{.round = kGop * draw(1, 7)};
+    story.lag = draw_lag(random, story.round);
+    story.gap_from = draw(250, 350);
+    story.gap_to = random.chance(0.2) ? kFrames : story.gap_from + draw(1, random.chance(0.5) ? 10 : 200);
+    if (random.chance(0.5)) story.read_from = story.gap_from / kGop * kGop - kGop * draw(1, 3);
+    if (random.chance(0.5)) story.read_to = std::min(story.gap_to + draw(0, 40), kFrames);
+    EXPECT_TRUE(exports(run(story))) << seed;
+  }
+}
+
+TEST_P(Looping, NothingStaysOfWhatIsAllPublished) {
+  for (const Duration lag : {-1s, 0s, 1s}) {
+    EXPECT_TRUE(exports(run({.round = 100, .lag = lag, .gap_from = kFrames, .gap_to = kFrames})));
+    EXPECT_THAT(files(), ::testing::IsEmpty()) << lag / 1s;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Stamps, Looping,
+                         ::testing::Values(Stamps::kGoOn, Stamps::kRemuxed, Stamps::kBeginAgain));
+
+}  // namespace
+}  // namespace mixcast::testing
