@@ -13,3 +13,6 @@ next frame of a run that begins between keyframes.
 
 **Cost.** A frame that the predecessor stored and never pushed, or that is too old to push, smears the picture until the next keyframe,
 where it used to stand still. Not measured.
+
+**What is left.** Without an exact splice the successor's next pictures refer to ones that no viewer has, so nothing before its next keyframe can be decoded. We do not encode,
+and cannot ask an encoder for a keyframe, so there is no fix (`KnownIssue.WithoutAnExactSplice...`).

@@ -14,5 +14,5 @@ what the same process stores, and what it finds only with what was stored before
 **Found by.** An independent tester. The export's part came from reading the code, and a second tester showed that its first rule missed a short run.
 
 **Cost.** If a partner's clock was wrong by more than the stretch that it kept is long, and it was stopped before it learned the time, that stretch stays, and an export may have it twice:
-nothing tells it from a second showing. Two showings whose equal frames are less than 8 s apart still count as one, except for what a lone origin removes.
-That is a known issue for short loops (`Rerun.OneRoundOfAShortLoop*`). Still to try: let each stored frame stand for one kept frame only, in the keeper and in the export.
+nothing tells it from a second showing. Two showings whose equal frames are less than 8 s apart can still count as one.
+Short loops [were mended later](round-of-a-loop-passed-for-another.md).

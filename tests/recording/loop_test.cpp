@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -82,6 +83,12 @@ TEST_P(Looping, NothingStaysOfWhatIsAllPublished) {
     EXPECT_TRUE(exports(run({.round = 100, .lag = lag, .gap_from = kFrames, .gap_to = kFrames})));
     EXPECT_THAT(files(), ::testing::IsEmpty()) << lag / 1s;
   }
+}
+
+TEST_P(Looping, InputsThatAreOverHalfARoundApartKeepItsLength) {
+  const Bytes whole = run({.round = 75, .lag = -2s, .read_from = 200, .gap_from = 300, .gap_to = kFrames});
+  const auto check = [&] { EXPECT_TRUE(exports(whole)); };
+  GetParam() == Stamps::kGoOn ? check() : known_issue(check);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stamps, Looping,
