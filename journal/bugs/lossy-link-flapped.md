@@ -4,10 +4,11 @@
 
 **Cause.** One answer that got through made the next half second of silence count against a holder who still renewed the record.
 
-**Fix.** If three answers in a row were lost in the second before that silence, the record must have stood still for 1 s too.
+**Fix.** If three answers in a row were lost in the second before that silence, the record must have stood still for 1 s too, or the silence must last 2 s.
+At first it lacked that limit, so an origin whose line flapped and then died was never replaced while it reached etcd. An independent tester found that.
 
-**Test.** `Fitness.ServersDoNotDeposeEachOtherByTurns...`.
+**Test.** `Fitness.ServersDoNotDeposeEachOtherByTurns...`, `Fitness.AnOriginWhoseLineFlaps...`.
 
 **Found by** an independent tester.
 
-**Cost.** A takeover within a second of such a hiccup, or of a standby's start, can come up to 0.75 s later.
+**Cost.** A takeover within a second of such a hiccup, or of a standby's start, can come up to 1.5 s later.

@@ -168,6 +168,19 @@ TEST(Fitness, ServersDoNotDeposeEachOtherByTurnsOverALineThatLosesMuch) {
   }
 }
 
+TEST(Fitness, AnOriginWhoseLineFlapsAndThenDiesIsReplacedInTimeThoughItRenewsTheRecord) {
+  Show show{{.own_trackers = false}};
+  show.open();
+  show.cut(kA, {kB}, Paths::kUdp);
+  show.run_for(250ms);
+  show.paths = {};
+  show.run_for(350ms);
+  show.cut(kA, {kB});
+  show.machine(kA).unreached = 1;
+  EXPECT_LT(show.pause_in(6s), 3s);
+  EXPECT_TRUE(show.acts(kB));
+}
+
 TEST(KnownIssue, ATakeoverWaitsForEtcdToElectItsOwnLeader) {
   Show show;
   show.open();
