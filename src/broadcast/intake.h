@@ -21,6 +21,8 @@ class Intake {
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
   Result<std::vector<std::string>> tend();
+  // Once a second instead, from End on. It lets the origin catch up on what had arrived.
+  void wind_down();
   void end();
 
  private:
@@ -32,6 +34,7 @@ class Intake {
   Pipe news_;
   Command command_;
   bool plays_file_ = false;
+  int seconds_wound_down_ = 0;
   std::optional<Child> ingest_;
 };
 

@@ -7,7 +7,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show, sleep } from "./harness.mjs";
+import { Show, knownIssue, sleep } from "./harness.mjs";
 
 // No host may send three copies of the stream, so fewer than 3 + 9 copies can come in one or two hops.
 // Every viewer is checked.
@@ -194,6 +194,37 @@ for (const [input, seconds] of [["-", 4], ["clip.ts", 10]]) {
       await assertExported(show, [sent]);
     }));
 }
+
+const MOST_OF_A_PIPE = "-b:v 1200k";
+
+test("End loses nothing that had arrived while the origin was paused", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 4, 30, MOST_OF_A_PIPE);
+    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--delay-ms", 200);
+    const url = `${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
+    origin.child.kill("SIGSTOP");
+    assert.equal(await show.ffmpeg(`-i clip.ts -c copy -f flv ${url}`).exited, 0);
+    const ended = show.endEvent();
+    await sleep(1500);
+    origin.child.kill("SIGCONT");
+    await ended;
+    assert.equal(await origin.exited, 0);
+    assert.equal(await show.mixcast("archive", "export", "--data", show.data, "--out", "all.mp4").exited, 0);
+    assert.equal((await show.decode("all.mp4")).video.length, 120);
+  }));
+
+test("a stop loses nothing that had arrived while the origin was paused", () =>
+  Show.of(async (show) => {
+    await show.makeClip("clip.ts", 4, 30, MOST_OF_A_PIPE);
+    const origin = await show.broadcast("--input", `rtmp://${show.origin}:1935`, "--delay-ms", 200);
+    const url = `${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
+    origin.child.kill("SIGSTOP");
+    assert.equal(await show.ffmpeg(`-i clip.ts -c copy -f flv ${url}`).exited, 0);
+    origin.child.kill("SIGTERM");
+    await origin.stop("SIGCONT");
+    await show.mixcast("archive", "export", "--data", show.data, "--accept-holes", "--out", "all.mp4").exited;
+    await knownIssue(async () => assert.equal((await show.decode("all.mp4")).video.length, 120));
+  }));
 
 test("an export names video that was lost on its way to the origin", () =>
   Show.of(async (show) => {

@@ -238,6 +238,17 @@ test("a last packet that is lost is named, though its encoder does not linger", 
     await knownIssue(async () => assert.match(ingest.err, /lost/));
   }));
 
+test("an origin that is held up for longer than libsrt's buffer lasts loses nothing", () =>
+  Show.of(async (show) => {
+    const ingest = await listen(show);
+    ingest.child.stdout.pause();
+    const sent = packets("true", 12_000);
+    const bursts = Array.from({ length: 300 }, (_, n) => sent.slice(40 * n, 40 * n + 40).join(""));
+    await publish(show, {}, bursts);
+    ingest.child.stdout.resume();
+    await assertOutput(ingest, 1, sent);
+  }));
+
 test("a close loses nothing, whatever the latency, and the next encoder is not refused", () =>
   Show.of(async (show) => {
     const ingest = await listen(show);

@@ -1,0 +1,37 @@
+#include "ingest/spool.h"
+
+namespace mixcast::ingest {
+namespace {
+
+constexpr std::size_t kMaxWaitingBytes = 128 << 20;
+
+}  // namespace
+
+Spool::~Spool() {
+  const std::lock_guard lock{mutex_};
+  closed_ = true;
+  changed_.notify_all();
+}
+
+void Spool::write(ByteView bytes) {
+  std::unique_lock lock{mutex_};
+  if (waiting_.size() >= kMaxWaitingBytes)
+    tell("lost the room for more input: the origin has not read for minutes");
+  changed_.wait(lock, [&] { return waiting_.size() < kMaxWaitingBytes; });
+  waiting_.insert(waiting_.end(), bytes.begin(), bytes.end());
+  changed_.notify_all();
+}
+
+void Spool::run() {
+  for (;;) {
+    std::unique_lock lock{mutex_};
+    changed_.wait(lock, [&] { return closed_ || !waiting_.empty(); });
+    if (waiting_.empty()) return;
+    const Bytes bytes = std::exchange(waiting_, {});
+    changed_.notify_all();
+    lock.unlock();
+    turn_.write(bytes);
+  }
+}
+
+}  // namespace mixcast::ingest
