@@ -11,3 +11,6 @@
 **Found by** a developer, by reading.
 
 **Cost.** Where there is no seal: one more file, a sync at each start, and a `touch` of a stopped server's files passes for a backup.
+
+**A bug in that fix.** The number was synced with the seal. The independent checker's power cut writes each file anew, as it was when last synced or with zeros, so the folder then passed for a backup,
+and a whole export failed. The number is no longer synced, and a file of zeros counts as empty (`Restore.SoIsOneWhoseFileNewestIsLostOrEmpty`, and the checker's story of a blackout).

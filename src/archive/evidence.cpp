@@ -97,8 +97,10 @@ SegmentId disk_id(const Path& folder) {
 Result<> notice_restore(const Path& folder, Disk& disk) {
   Newest newest{folder};
   const Fd file{::open(newest.path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
-  // An empty one is new or damaged, and no backup's: it is given a number before anything is stored.
-  const bool is_empty = status_of(file).st_size == 0;
+  // One that is empty or all zeros is new or damaged, and no backup's: it is given a number before anything
+  // is stored.
+  const bool is_empty = std::ranges::all_of(read_file(newest.path(), 4096).value_or(Bytes{1}),
+                                            [](std::uint8_t byte) { return byte == 0; });
   if (is_sealed(file) && !is_empty) return {};
   if (const Path level = folder / kLevel; !is_empty && is_there(level)) {
     const Path draft = folder / "draft";
@@ -112,8 +114,8 @@ Result<> notice_restore(const Path& folder, Disk& disk) {
     }
   }
   disk.reserve(file, kSealBytes);
-  newest.write();
   is_sealed(file) ? void(Disk{}.sync(file)) : give_date(folder);
+  newest.write();  // Not synced: a power cut that frees the seal then takes the number too.
   return {};
 }
 

@@ -97,7 +97,7 @@ TEST_F(Restore, AFolderThatIsMovedLinkedToOrGivenAwayIsTheSameDisk) {
 
 TEST_F(Restore, SoIsOneWhoseFileNewestIsLostOrEmpty) {
   const SegmentId id = run();
-  for (const char* harm : {"rm data/newest", ": > data/newest"}) {
+  for (const char* harm : {"rm data/newest", ": > data/newest", "head -c 32 /dev/zero > data/newest"}) {
     shell(harm);
     EXPECT_EQ(run(), id) << harm;
   }
