@@ -57,6 +57,7 @@ struct Fit {
   std::optional<std::int64_t> end;
   bool confirmed = false;
   bool certain = false;
+  Duration skew{};
 };
 
 // Where an exact splice has put the shot, if `older` has the frame that came next, and the two agree.
@@ -81,7 +82,8 @@ std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring
   const bool same_timeline = !shot.timeline.empty() && shot.timeline.data() == older_shot.timeline.data();
   Fit fit{.offset = alignment->offset,
           .confirmed = alignment->confirmed,
-          .certain = alignment->telling || same_timeline};
+          .certain = alignment->telling || same_timeline,
+          .skew = alignment->skew};
   if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found)
     fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
   if (const auto [index, found] = find_frame(older, shot.take.back().dts - fit.offset); found)
@@ -100,9 +102,12 @@ class Overlay {
         same_starts_(same_starts),
         older_(std::move(older)),
         begun_(anchored) {
-    std::set<int> same_encoder;
     for (const Part& part : older_) {
       if (!fits_.contains(part.shot)) fits_[part.shot] = fit(shot, *part.shot, recurring, same_starts);
+    }
+    drop_other_rounds();
+    std::set<int> same_encoder;
+    for (const Part& part : older_) {
       if (!is_shared(part)) continue;
       last_shared_ = &part;
       same_encoder.insert(part.shot->term);
@@ -158,6 +163,22 @@ class Overlay {
   }
 
  private:
+  // One origin has no moment twice. So if two of its shots fit in one place, they are rounds of a loop, and
+  // only the nearer is there.
+  void drop_other_rounds() {
+    const auto all = fits_;
+    for (auto& [one, fit] : fits_) {
+      const auto is_nearer = [&, &one = one, &fit = fit](const auto& entry) {
+        const auto& [other, its] = entry;
+        return its && its->confirmed && other->term == one->term && its->skew + kUsualSkew < fit->skew &&
+               other->timeline.data() != one->timeline.data() &&
+               other->take.front().dts + its->offset <= one->take.back().dts + fit->offset &&
+               one->take.front().dts + fit->offset <= other->take.back().dts + its->offset;
+      };
+      if (fit && fit->confirmed && std::ranges::any_of(all, is_nearer)) fit.reset();
+    }
+  }
+
   // Of two that `fit` puts in one place. Timestamps with different starts may be equal by chance.
   [[nodiscard]] bool are_same(const VideoFrame& one, const VideoFrame& other, const Fit& fit) const {
     return one.opening == other.opening && (same_starts_ || fit.certain || !recurring_.recurs(one));

@@ -91,6 +91,16 @@ TEST_P(Looping, InputsThatAreOverHalfARoundApartKeepItsLength) {
   GetParam() == Stamps::kGoOn ? check() : known_issue(check);
 }
 
+TEST_P(Looping, AShortTermHidesOnlyItsOwnRoundOfAReplacedOrigin) {
+  const Footage input = looped(100, 0s);
+  const std::vector<Segment> first = numbered(input.cuts(0, input.starts[450]), 1);
+  std::vector<Segment> second = numbered(input.cuts(input.starts[210], input.starts[290]), 2, first[209].id);
+  second.front().joint = Joint::kExact;
+  ASSERT_TRUE(Archive::open(folder, disk)->commit(first));
+  ASSERT_TRUE(Archive::open(folder, disk)->commit(second));
+  EXPECT_TRUE(exports(input.frames(0, 450)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Stamps, Looping,
                          ::testing::Values(Stamps::kGoOn, Stamps::kRemuxed, Stamps::kBeginAgain));
 
