@@ -10,6 +10,12 @@ there is no nearer (`Backlog`). An export refuses a fit that is over half a roun
 Over RTMP, or with timestamps that begin again, inputs that are over half a round apart give the very same bytes and births as nearer ones of a longer or shorter show.
 No fix is possible for that, nor where neither the archive nor the kept input shows a second round. It is a known issue (`Looping.InputsThatAreOverHalf...`).
 
+Where timestamps begin again, a term also hid several rounds of a replaced origin's version. It now hides only the nearest (`Looping.AShortTermHides...`).
+
+With real processes, a loop of 3.2 s and gaps of 130 frames in the origin's input, the export lacked all of those before. With timestamps that go on it now lacks none. Over RTMP our first fix repeated a second, and
+failed the export, since frames that FFmpeg had held back chose the round (`Looping.FramesThatAMuxer...`). With timestamps that begin again it still lacks up to 34, because that gap looks like one of under a second
+(`Looping.AGapOfJustOver...`, expected to fail). Not yet tried: to end a take where the births jump by a round and the timestamps do not.
+
 **Test.** `Rerun.OneRoundOfAShortLoop*`, and `Looping.*`, which draws rounds, gaps and skews.
 
 **Found by** an independent tester. **Cost.** A few seconds of input that was published can stay on disk, where the inputs are far apart and one begins or ends. An export leaves them out.

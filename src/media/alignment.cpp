@@ -91,6 +91,15 @@ void add_lookalikes(Take probed, Take searched, int sign, const Recurring& recur
   }
 }
 
+// In the middle of what they share. A muxer may have held back the frames at either end.
+Duration usual_skew(Take one, Take other, std::int64_t offset) {
+  const std::size_t begin = find_frame(one, other.front().dts - offset).index;
+  const std::size_t end = find_frame(one, other.back().dts - offset).index;
+  const VideoFrame& frame = one[std::min((begin + end) / 2, one.size() - 1)];
+  const VideoFrame& twin = other[std::min(find_frame(other, frame.dts + offset).index, other.size() - 1)];
+  return std::chrono::abs(twin.born - frame.born);
+}
+
 // Whether a still picture would have fitted in a second place too, among so many frames.
 bool rules_out_still(std::size_t frames, std::int64_t shift) {
   const bool two_complete = frames > 2;
@@ -119,6 +128,7 @@ std::optional<Alignment> align(Take one, Take other, const Recurring& recurring,
   add_lookalikes(other, one, -1, recurring, candidates);
   const bool unmistakable = candidates.size() == 1 && rules_out_still(std::max(one.size(), other.size()),
                                                                       candidates.begin()->first - zero);
+  for (auto& [offset, implied] : candidates) implied = own_starts ? usual_skew(one, other, offset) : implied;
   if (skew <= kMostSkew) candidates.emplace(zero, skew);
 
   // A still picture fits in many places. Then equal timestamps decide, then what is rare, then the least

@@ -31,6 +31,8 @@ class Looping : public Kept, public ::testing::WithParamInterface<Stamps> {
     Duration lag;
     int read_from = 0, read_to = kFrames;
     int gap_from = 0, gap_to = 0;  // What nobody publishes.
+    bool same_run = false;         // The origin's input has that gap, and goes on.
+    int held = 0;                  // So many frames before the gap come only at its end.
   };
 
   // As time goes by. Returns what an export must hold.
@@ -43,6 +45,12 @@ class Looping : public Kept, public ::testing::WithParamInterface<Stamps> {
     std::ranges::copy(numbered(cuts(story.gap_to, kFrames), 2, segments.back().id),
                       std::back_inserter(segments));
     if (story.gap_to < kFrames) segments[story.gap_from].joint = Joint::kLoose;
+    if (story.same_run) {
+      std::vector<Cut> all = cuts(0, story.gap_from), rest = cuts(story.gap_to, kFrames);
+      for (Cut& cut : std::span{all}.last(story.held)) cut.born = rest.front().born;
+      all.insert(all.end(), rest.begin(), rest.end());
+      segments = numbered(all, 1);
+    }
     EXPECT_TRUE(Archive::open(folder, disk)->commit(segments));
     start(false);
     auto next = segments.begin();
@@ -89,6 +97,16 @@ TEST_P(Looping, InputsThatAreOverHalfARoundApartKeepItsLength) {
   const Bytes whole = run({.round = 75, .lag = -2s, .read_from = 200, .gap_from = 300, .gap_to = kFrames});
   const auto check = [&] { EXPECT_TRUE(exports(whole)); };
   GetParam() == Stamps::kGoOn ? check() : known_issue(check);
+}
+
+TEST_P(Looping, FramesThatAMuxerHoldsBackDuringAGapDoNotChooseTheRound) {
+  EXPECT_TRUE(exports(run({.round = 100, .gap_from = 330, .gap_to = 410, .same_run = true, .held = 3})));
+}
+
+TEST_P(Looping, AGapOfJustOverARoundIsFilled) {
+  const Bytes whole = run({.round = 100, .gap_from = 330, .gap_to = 445, .same_run = true});
+  const auto check = [&] { EXPECT_TRUE(exports(whole)); };
+  GetParam() == Stamps::kBeginAgain ? known_issue(check) : check();
 }
 
 TEST_P(Looping, AShortTermHidesOnlyItsOwnRoundOfAReplacedOrigin) {
