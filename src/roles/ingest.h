@@ -25,6 +25,9 @@ class Ingest {
   Result<> advance(Instant now, bool readable);
   // As if the input had ended.
   void close(Instant now);
+  // The same, once it has read a backlog, if one waits. That is the pipe, and what follows within half a
+  // second.
+  void catch_up_and_close();
   [[nodiscard]] std::optional<Cut> poll_cut();
   // What the organizer should know of the input.
   [[nodiscard]] std::optional<std::string> poll_warning();

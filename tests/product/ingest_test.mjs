@@ -7,7 +7,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show, knownIssue, sleep } from "./harness.mjs";
+import { Show, sleep } from "./harness.mjs";
 
 // No host may send three copies of the stream, so fewer than 3 + 9 copies can come in one or two hops.
 // Every viewer is checked.
@@ -220,10 +220,11 @@ test("a stop loses nothing that had arrived while the origin was paused", () =>
     const url = `${await origin.printed("OBS server")}/${await origin.printed("OBS stream key")}`;
     origin.child.kill("SIGSTOP");
     assert.equal(await show.ffmpeg(`-i clip.ts -c copy -f flv ${url}`).exited, 0);
+    await sleep(1000);
     origin.child.kill("SIGTERM");
     await origin.stop("SIGCONT");
     await show.mixcast("archive", "export", "--data", show.data, "--accept-holes", "--out", "all.mp4").exited;
-    await knownIssue(async () => assert.equal((await show.decode("all.mp4")).video.length, 120));
+    assert.equal((await show.decode("all.mp4")).video.length, 120, origin.err);
   }));
 
 test("an export names video that was lost on its way to the origin", () =>
