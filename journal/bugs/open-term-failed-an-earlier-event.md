@@ -11,3 +11,5 @@
 **Found by** an independent tester.
 
 **Cost.** None.
+
+The same fault hid an open term at the archive's end, so that an export succeeded without 8 s that had been published. An independent tester showed that, and its script passes with this fix.

@@ -235,8 +235,8 @@ EditList Editor::finish() const {
   for (Clip last; const Run& run : runs) {
     // An elected run that goes back in time is another origin's, even in numbers that were handed over.
     const Clip& first = run.segments.front();
-    term += is_new_term(last.segment, first.segment) ||
-            (first.born < last.born && term_of(first.segment, first.born) != 0);
+    const bool elected = term_of(first.segment, first.born) != 0;
+    term += elected && (is_new_term(last.segment, first.segment) || first.born < last.born);
     last = run.segments.back();
     shots.add_run(term, run.previous, run.joint, run.segments, run.index);
   }

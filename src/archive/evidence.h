@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/disk.h"
+#include "archive/high_water.h"
 #include "archive/notes.h"
 
 namespace mixcast {
@@ -37,6 +38,9 @@ Result<> notice_restore(const Path& folder, Disk& disk);
 
 // Marks the archive as that of an origin without partners, whose end needs nobody's word.
 Result<> mark_alone(const Path& folder);
+
+// Earlier versions kept no account of terms. `marked` is by the key's mark.
+void close_old_terms(const Path& folder, const HighWater& stored, const HighWater& marked);
 
 // All that an archive's folder knows beside its segments.
 struct Evidence {

@@ -103,5 +103,18 @@ TEST_F(Restore, SoIsOneWhoseFileNewestIsLostOrEmpty) {
   }
 }
 
+// After a handover the numbers are still the first term's.
+TEST_F(Restore, AnEarlierVersionsFolderClosesTheTermsThatItHasPublishedIn) {
+  for (const SegmentId marked : {7, 9}) {
+    fs::remove_all(data);
+    const Segment segment = noise_segment(7, 1000);
+    ASSERT_TRUE(Archive::open(data, disk)->commit({&segment, 1}));
+    close_old_terms(data, {7, 1}, {marked, 2});
+    EXPECT_EQ(read_notes(data)->find(NoteKind::kClosed, 1), 7);
+    EXPECT_EQ(read_notes(data)->find(NoteKind::kClosed, 2).has_value(), marked == 7)
+        << "9 is not on this disk";
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::testing

@@ -5,7 +5,7 @@ import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { Show, until } from "./harness.mjs";
+import { MIXCAST, Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
 test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
@@ -150,6 +150,24 @@ test("an origin that is stopped as soon as it says Ended leaves no archive marke
     await until("it says so", hasEnded);
     await acting.stop("SIGTERM");
     await until("no mark is left", () => !isMarked(0) && !isMarked(1));
+  }));
+
+test("a server that only tells latecomers does not take its own last event for the last", () =>
+  Show.of(async (show) => {
+    show.atEventEnd = [];
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    await fetch(`${(await pair.settled())[0].control}end`, { method: "POST" });
+    for (const server of pair.servers) await server.says(/tells latecomers/);
+    const exports = (event) => show.run("sh", ["-c", `${MIXCAST} archive export --data data1 --event ${event} > out.ts`]).exited;
+    assert.equal(await exports("last"), 0);
+
+    await pair.servers[0].stop();
+    await pair.start(0);
+    await until("it has heard of the next event", () => readdirSync(join(show.folder, "data1")).some((name) => name.endsWith(".reached")));
+    assert.equal(await exports("last"), 1);
+    assert.equal(await exports("1"), 0);
   }));
 
 test("a server that would drop the event's tickets is not ready to take over", () =>

@@ -418,6 +418,16 @@ TEST_F(Proof, AFolderThatIsMovedAfterACleanStopWithLeaveIsWhole) {
   known_issue([&] { EXPECT_THAT(holes(), IsEmpty()); });
 }
 
+// A folder that was put back after it had published the opening, by order, looks the same.
+TEST_F(Proof, AFolderThatIsMovedBeforeItsTermsFirstSegmentIsWhole) {
+  store(run(0, 50, 0, 3));
+  end_at(number(49, 3));
+  ASSERT_THAT(holes(), IsEmpty());
+  const auto back = (kShowBegins - 1min).time_since_epoch() / 1ms;
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, 0, 1) && write_note(data, NoteKind::kOver, back, 1));
+  known_issue([&] { EXPECT_THAT(holes(), IsEmpty()); });
+}
+
 TEST_F(Proof, AnOpenTermIsADoubtOnlyInItsOwnEvent) {
   record_two_events();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number(49), 3));

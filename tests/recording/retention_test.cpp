@@ -5,6 +5,7 @@
 #include "archive/archive.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -75,6 +76,44 @@ TEST_F(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
   EXPECT_EQ(open({.event = "4"}).clips().back().segment, last);
   expect_to_go(final);
   EXPECT_EQ(open({.event = "4"}).clips().back().segment, last);
+}
+
+// A day later its numbers have almost caught up with those of the term that it missed.
+TEST_F(Aging, APruneKeepsTheNextDaysShowOfAServerThatMissedATerm) {
+  store(0, 0, 2, 0);
+  const SegmentId before = last;
+  const std::array rest{store(50, 0, 3, before), store(100, 0, 3, last)};
+  end();
+  const std::array final{store(200, 20, 2, before), store(250, 20, 2, last)};
+  end();
+  ASSERT_TRUE(prune_archive(data, fs::file_size(final[0]) + fs::file_size(final[1])));
+  EXPECT_FALSE(fs::exists(rest[0]));
+  EXPECT_TRUE(fs::exists(final[0]) && fs::exists(final[1]));
+}
+
+TEST_F(Aging, NorDoesItsFloorCoverTheShowAfterThat) {
+  store(0, 0, 3, 0);
+  store(100, 20, 2, 0);
+  const SegmentId second = end();
+  store(200, 21, 4, second);
+  ASSERT_TRUE(prune_archive(data, 0));
+  ASSERT_TRUE(read_notes(data)->is_pruned(second));
+  EXPECT_FALSE(read_notes(data)->is_pruned(number_at(kShowBegins - kAgo + 22h, 2)));
+}
+
+TEST_F(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
+  store(0, 0, 2, 0);
+  const SegmentId before = last;
+  store(50, 0, 3, before);
+  const SegmentId ended = end();
+  store(200, 20, 2, before);
+  end();
+  known_issue([&] { EXPECT_EQ(open({.event = "1"}).clips().back().segment, ended); });
+}
+
+TEST_F(Aging, NorDoesItUseTheMissedTermsNumbers) {
+  const EventTime takeover = kShowBegins;
+  known_issue([&] { EXPECT_NE(number_at(takeover + 27h + 46min + 40s, 2), number_at(takeover, 3)); });
 }
 
 TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {

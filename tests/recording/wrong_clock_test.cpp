@@ -77,5 +77,18 @@ TEST_F(WrongClock, WhatAStandbyKeptUnderItComesOnce) {
   known_issue([&] { EXPECT_TRUE(exports(show.frames(0, 300))); });
 }
 
+// Its numbers then jump as far as at a takeover.
+TEST_F(WrongClock, ALoneOriginThatIsRestartedAfterHalfADayIsNoSecondServer) {
+  const Footage reconnected = film({.encoder = 2}, 100);
+  std::vector<Segment> first = numbered(show.cuts(0, show.starts[100], 15h), 0);
+  std::vector<Segment> next = numbered(reconnected.cuts(0, reconnected.stream.size(), 15h + 5s), 0);
+  for (SegmentId previous = first.back().id; Segment & segment : next)
+    segment.previous = std::exchange(previous, segment.id += 15h / 1ms);
+  next.front().joint = Joint::kRestarts;
+  for (const auto& run : {first, next}) ASSERT_TRUE(Archive::open(folder, disk)->commit(run));
+  EXPECT_TRUE(exports(join({show.frames(0, 100), reconnected.stream})));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
 }  // namespace
 }  // namespace mixcast::testing

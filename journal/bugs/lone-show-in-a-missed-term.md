@@ -1,0 +1,16 @@
+# A server that missed a term, and runs a later show alone, confuses the events
+
+**How it showed.** B died in a show, and A ended it. The next day B ran a show without `--partner`, and then they were a pair again. The first show was now two events, so the numbers of events had moved.
+If B began 27 h 46 min 40 s after A's takeover, give or take some minutes, it used A's very numbers. Its exports then succeeded with both shows mixed.
+
+**Cause.** B cannot know of the missed term, and numbers by the clock in its own. An event is a range of numbers, and B's show lies inside the first one's.
+
+**Not mended.** Three designs were worked out, and none was built:
+
+- A wider span between terms changes what every stored number means, also in older archives.
+- Leaping many terms ahead would make viewers leave a running origin for a server that was started alone by mistake, and the next election would open a term that no disk can close.
+- Failing an export whose births fall between consecutive numbers catches only some of the overlaps, and saves neither show.
+
+**Test.** `Aging.ALaterShowOfAServerThatMissedATerm...` and `Aging.NorDoesItUseTheMissedTermsNumbers` are expected to fail.
+
+**Found by** an independent tester, who set the clocks on with libfaketime.
