@@ -13,8 +13,9 @@ No fix is possible for that, nor where neither the archive nor the kept input sh
 Where timestamps begin again, a term also hid several rounds of a replaced origin's version. It now hides only the nearest (`Looping.AShortTermHides...`).
 
 With real processes, a loop of 3.2 s and gaps of 130 frames in the origin's input, the export lacked all of those before. With timestamps that go on it now lacks none. Over RTMP our first fix repeated a second, and
-failed the export, since frames that FFmpeg had held back chose the round (`Looping.FramesThatAMuxer...`). With timestamps that begin again it still lacks up to 34, because that gap looks like one of under a second
-(`Looping.AGapOfJustOver...`, expected to fail). Not yet tried: to end a take where the births jump by a round and the timestamps do not.
+failed the export, since frames that FFmpeg had held back chose the round (`Looping.FramesThatAMuxer...`). With timestamps that begin again it still lacked up to 34, because a gap of just over a round looks like a small skip.
+In such a loop a take now ends where a skip comes with a pause (`Looping.AGapOfJustOver...`). The same folders then exported whole. We tried to end it at every pause, for a gap of exactly a round,
+but that spoiled the export where frames had only been held up. So that is a known issue (`Looping.AGapOfExactly...`).
 
 **Test.** `Rerun.OneRoundOfAShortLoop*`, and `Looping.*`, which draws rounds, gaps and skews.
 

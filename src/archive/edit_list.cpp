@@ -14,6 +14,30 @@
 namespace mixcast {
 namespace {
 
+// Where the timestamps begin again with each round of a loop, a gap of just over a round looks like a small
+// skip.
+std::vector<Take> takes_of(const FrameIndex& index) {
+  const std::vector<Take> takes = index.takes();
+  const auto is_next_round = [](Take one, Take next) {
+    return one.back().dts > next.front().dts && one.front().dts == next.front().dts &&
+           one.front().picture == next.front().picture;
+  };
+  if (std::ranges::adjacent_find(takes, is_next_round) == takes.end()) return takes;
+  std::vector<Take> pieces;
+  for (Take rest : takes) {
+    // Without a skip, the frames may only have been held up.
+    const std::int64_t step = rest.size() > 1 ? rest[1].dts - rest[0].dts : 0;
+    const auto pauses = [&](const VideoFrame& one, const VideoFrame& next) {
+      return next.born - one.born > 1s && 2 * (next.dts - one.dts) > 3 * step;
+    };
+    for (; !rest.empty(); rest = rest.subspan(pieces.back().size())) {
+      const auto last = std::ranges::adjacent_find(rest, pauses);
+      pieces.emplace_back(rest.begin(), last == rest.end() ? last : last + 1);
+    }
+  }
+  return pieces;
+}
+
 // Cuts runs into shots, and their segments at the borders of frames.
 class Shots {
  public:
@@ -22,7 +46,7 @@ class Shots {
     segments_ = segments;
     joint_ = joint;
     position_ = 0;
-    const std::vector<Take> takes = index.takes();
+    const std::vector<Take> takes = takes_of(index);
     const std::int64_t lead_in = takes.empty() ? index.size() : takes.front().front().begin;
     const Part* last = segments.front().keyframe && joint != Joint::kExact ? nullptr : last_part_of(previous);
     const VideoFrame* follows = last != nullptr ? last->frame : nullptr;

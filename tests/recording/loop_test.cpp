@@ -104,7 +104,11 @@ TEST_P(Looping, FramesThatAMuxerHoldsBackDuringAGapDoNotChooseTheRound) {
 }
 
 TEST_P(Looping, AGapOfJustOverARoundIsFilled) {
-  const Bytes whole = run({.round = 100, .gap_from = 330, .gap_to = 445, .same_run = true});
+  EXPECT_TRUE(exports(run({.round = 100, .gap_from = 330, .gap_to = 445, .same_run = true})));
+}
+
+TEST_P(Looping, AGapOfExactlyARoundIsFilled) {
+  const Bytes whole = run({.round = 100, .gap_from = 330, .gap_to = 430, .same_run = true});
   const auto check = [&] { EXPECT_TRUE(exports(whole)); };
   GetParam() == Stamps::kBeginAgain ? known_issue(check) : check();
 }
