@@ -1,6 +1,7 @@
 // Numbers rise far slower than the clock, so after a day they would pass for an earlier term's.
 
 #include "tests/standby/show.h"
+#include "tests/support/known_issue.h"
 #include "tracker/run_start.h"
 
 namespace mixcast::lab::failover {
@@ -41,6 +42,26 @@ TEST(LongRun, NumbersJumpInAShowOnlyAfter26HoursAndThatCostsNoFrame) {
   EXPECT_TRUE(show.holds_every_frame(kA));
   show.heal_and_check();
   EXPECT_EQ(show.checkers.terms().size(), 1);
+}
+
+// A sound check while etcd is down, which is back after `wait`.
+bool is_published_in_one_term(Duration wait) {
+  Show show;
+  show.etcd.down = 1;
+  for (const Host host : {kA, kB}) show.start(host);
+  show.run_for(5s);
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.run_for(1s);
+  show.agenda.skip(wait);
+  show.etcd.down = 0;
+  show.run_for(10s);
+  return show.checkers.published() > 0 && show.checkers.terms().size() == 1;
+}
+
+TEST(LongRun, InputThatHasWaitedForHoursDeposesNobody) { EXPECT_TRUE(is_published_in_one_term(2h)); }
+
+TEST(KnownIssue, InputThatHasWaitedOverThirteenHoursDeposesItsOrigin) {
+  known_issue([] { EXPECT_TRUE(is_published_in_one_term(15h)); });
 }
 
 constexpr EventTime kBegan{1'800'000'000s};
