@@ -112,3 +112,32 @@ Of the three objections above, the story of poison and the standby without `--ti
 Another such reviewer read the changes up to 9ab6ecc3, and accepted all but two. `Kept.AnOldShowThatWasOnlyKept...` had lost its half about `prune`, whose fix was undone: that is now an expected failure.
 `Terms.ASuccessorDoesNotVouchWhileItStores...` had gained a cut without a reason. Its first form had never passed, since the standby does not take over in it, and so it did not reach its case.
 The first case of `Kept.ABacklogUnderAWrongClock...` is tested again, and passes.
+
+## From 9ab6ecc3 to d11e5c2
+
+By a reviewer who wrote none of it, and by reading: nothing was run. No limit was widened and no seed dropped. The old cases whose workload or timing changed are in the first four rows.
+
+| Test or checker | Change | Was the old one wrong, or its bug mended? | As strict? |
+| --- | --- | --- | --- |
+| `Terms.ASuccessorNotesWhether...` | The origin has no audience | Wrong: with one, the successor is unfit and must not act. `Fitness.AWitnessShows...` has that case | Yes |
+| `KnownIssue.AServerThatMissedAllOfATerm...` | The server is ordered on. Plain with a witness, and expected to fail without | Mended in part | Nearly: see below |
+| `Rerun.OneRoundOfAShortLoop...` | Now plain; its later runs have a takeover's joint | Wrong for a pair, which records that joint | For a pair: see below |
+| `Restore.SoIsOneWithoutItsTimes`, `...NewestIsLostOrEmpty`, `product.watch_page` | No skip, and also without a seal; a zeroed file; the page's site is dead | No | Stricter |
+| `KnownIssue.ViewersAreSentHome...`, `AnEndDoesNotWait...`, `SchedulesThatLose...` | The old cases, and three of five seeds, are plain. What is left is expected to fail | Mended in part | Yes, or stricter |
+| Seed 6275, `TwoTerms.APictureThatOnlyBegins...`, `Kept.ABackupTakenWhile...` | Now plain, with the same faults | Mended | Yes; the seed must now keep every promise |
+| `product.srt`, the very last packet | Now plain. "An end that never arrives is named" still checks the log | Mended, if the encoder lingers | Yes |
+| `Kept.APruneLosesNone...` | Renamed, since a prune now frees that input | No | The same body |
+| `Terms.ATrackerOrAViewerShowsWhatEveryDisk...` | Also demands the witness's number | It passed without its fix | Stricter |
+| `make siege`, `channels+dtls` from 16 addresses | Marked as expected to fail; not in CI | Neither: it failed before | The same limits, but it does not turn red once it passes |
+| The simulated etcd | A swap compares the value too | The real call now does | Yes |
+| Calls of `end_event`, `Pests`, fixtures | An end has its time; a new trick; new options that are off by default | No | Yes |
+| Three of `Notes`, since eb6230e | `borders().ends`, `floor()` and `add()` | No: the interface changed | The same demands |
+
+Each test that the README's known issues name exists and is marked, though `WrongClock.*` also matches four plain ones. Each expected failure has an entry. We found no error in `SrtAsker` or its `sendmsg`.
+Of the objections above, the forger now has a story, and `neighbors_max` an expected failure. These stand:
+
+- Unread input that is lost when End is pressed at the partner has no test, and no fix was tried. Nor have a stop that leaves input unread, or a full SRT spool, a test.
+- Two plain tests, both new in this range, were removed without a reason: `NarrowLine.OrIfEachBatchPassesForAStall` (3c036fa) and `Terms.AViewerThatComesOnlyAfter...` (a7bab4f).
+  The second has a successor in `Restart`, which does not look at the archive.
+- `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. `Looping.*` has only pairs. So that fix is not shown for a lone origin.
+- The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test.
