@@ -1,7 +1,7 @@
 # A server that missed a term, and runs a later show alone, confuses the events
 
 **How it showed.** B died in a show, and A ended it. The next day B ran a show without `--partner`, and then they were a pair again. The first show was now two events, so the numbers of events had moved.
-If B began 27 h 46 min 40 s after A's takeover, give or take some minutes, it used A's very numbers. Its exports then succeeded with both shows mixed.
+If B began 27 h 46 min 40 s after A's takeover, give or take some minutes, it used A's very numbers. Its exports then succeeded with both shows mixed, and without 435 of the first one's 2,850 frames. A still had all of those, but stayed marked as incomplete and never got the second show.
 
 **Cause.** B cannot know of the missed term, and numbers by the clock in its own. An event is a range of numbers, and B's show lies inside the first one's.
 
