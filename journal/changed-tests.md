@@ -139,5 +139,6 @@ Of the objections above, the forger now has a story, and `neighbors_max` an expe
 - Unread input that is lost when End is pressed at the partner has no test, and no fix was tried. Nor have a stop that leaves input unread, or a full SRT spool, a test.
 - Two plain tests, both new in this range, were removed without a reason: `NarrowLine.OrIfEachBatchPassesForAStall` (3c036fa) and `Terms.AViewerThatComesOnlyAfter...` (a7bab4f).
   The second has a successor in `Restart`, which does not look at the archive.
-- `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. `Looping.*` has only pairs. So that fix is not shown for a lone origin.
+- `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. Its author has since given those runs a restart's joint and a lone origin's numbers,
+  and it passes; that change has not been reviewed. With a restart's joint and a pair's numbers, which no origin writes, it fails. `Looping.*` has only pairs.
 - The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test.

@@ -32,6 +32,11 @@ class Kept : public ::testing::Test {
   void store(const std::vector<Cut>& cuts, Joint joint = Joint::kUnsaid) {
     std::vector<Segment> segments = numbered(cuts, ++term, last);
     segments.front().joint = joint;
+    // A lone origin has no term, and takes its numbers from the clock.
+    for (std::size_t i = 0; joint == Joint::kRestarts && i < segments.size(); ++i) {
+      segments[i].id = number_at(segments.front().born, 0) + static_cast<SegmentId>(i);
+      segments[i].previous = i == 0 ? last : segments[i - 1].id;
+    }
     ASSERT_TRUE(Archive::open(folder, disk)->commit(segments));
     for (const Segment& segment : segments) keeper->add_stored(segment);
     last = segments.back().id;

@@ -1,6 +1,7 @@
 // The same video is shown twice, as at a rehearsal and then the show. One of the two is only kept.
 
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -50,13 +51,14 @@ TEST_P(Rerun, ASecondShowingIsKeptThoughThisServerHasPublishedTheFirst) {
 }
 
 TEST_P(Rerun, OneRoundOfAShortLoopDoesNotPassForAnother) {
+  const Joint joint = alone ? Joint::kRestarts : Joint::kLoose;
   start(alone);
-  store(0, 125);
+  store(show.cuts(0, show.starts[125]), joint);
   start(alone);
   read(show, 0, 100, 5s);
   sweep();
-  store(show.cuts(show.starts[100], show.starts[125], 5s), Joint::kLoose);
-  store(show.cuts(0, show.starts[125], 10s), Joint::kLoose);
+  store(show.cuts(show.starts[100], show.starts[125], 5s), joint);
+  store(show.cuts(0, show.starts[125], 10s), joint);
   sweep();
   const Bytes round = show.frames(0, 125);
   EXPECT_TRUE(exports(join({round, round, round})));
@@ -107,6 +109,15 @@ TEST_F(Kept, NorIsOneThatWasAllReadUnderIt) {
   sweep();
   ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(show.cuts(0, show.starts[200], -10s), 0)));
   EXPECT_TRUE(exports(show.frames(0, 250)));
+}
+
+TEST_F(Kept, AFrameThatIsDatedBeforeALongSilenceAndPublishedAfterItComesOnce) {
+  start(false);
+  for (const Cut& cut : show.cuts(0, show.starts[100] + 5 * kTsPacketBytes)) keeper->add_cut(cut);
+  sweep();
+  store(show.cuts(show.starts[100], show.starts[300], 31min));
+  sweep();
+  known_issue([&] { EXPECT_TRUE(exports(show.frames(0, 300))); });
 }
 
 TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {
