@@ -61,5 +61,7 @@ Each row has the code of the one above or later, with what that one showed mende
 | 40000000, harsh | 1,500 | 3 | 1 export without what a lost disk had (mended); where timestamps began again, 1 repeat at a viewer and 1 export that lacks a frame, and fails for a guess that this checker ignores |
 | 41000000, harsh | 2,000 | 3 | 1 export without what had left no trace; 2 repeats at a viewer where timestamps began again |
 | 42000000 | 2,000 | 0 | |
+| 43000000, harsh | 1,500 | 5 | 3 exports without what lost disks had (1 mended; in 2 we found no trace left); 2 repeats at a viewer where timestamps began again |
+| 44000000 | 1,200 | 0 | |
 
 Of 300 harsh ones with `--snapshots`, from seed 6000, three broke: a false alarm, an export without what a lost disk had, and one without a second of kept input at a step back in the timestamps (6275, [since mended](bugs/kept-second-lost-between-two-servers.md)).

@@ -32,10 +32,21 @@ bool may_precede_all(const Note& open, std::span<const Clip> clips) {
   return time_of(id, std::min(term_of(id, born), open.term)) + kMostSkew < born;
 }
 
+// The first clip that is later than that note: by its number, or because a replaced origin published it while
+// the open term had already come that far.
+std::size_t first_clip_beyond(const Note& open, std::span<const Clip> clips) {
+  const EventTime numbered = time_of(open.number, open.term);
+  const auto is_beyond = [&](const Clip& clip) {
+    return clip.segment > open.number || (is_new_term(clip.segment, open.number) && numbered < clip.born &&
+                                          clip.born < numbered + kLongestBreak);
+  };
+  return std::ranges::find_if(clips, is_beyond) - clips.begin();
+}
+
 // An open term may have published whatever the stream lacks from there to the event's end, unless its server
 // has been seen since.
 void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
-  const std::size_t from = may_precede_all(open, list.clips) ? 0 : clip_after(list.clips, open.number);
+  const std::size_t from = may_precede_all(open, list.clips) ? 0 : first_clip_beyond(open, list.clips);
   const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
   if (from == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))

@@ -120,7 +120,7 @@ TEST(Failover, TimestampsThatBeginAgainDoNotCostTheExportKeptInput) {
 }
 
 TEST(Failover, SchedulesThatLoseEveryDiskOfASegmentFailTheExportIfATraceIsLeft) {
-  EXPECT_FALSE(any_breaks({35000482, 35001168, 35001826, 40000737}, Promise::kExportProved));
+  EXPECT_FALSE(any_breaks({35000482, 35001168, 35001826, 40000737, 43001088}, Promise::kExportProved));
 }
 
 // No tracker or viewer has ever heard of that segment.
