@@ -136,9 +136,9 @@ By a reviewer who wrote none of it, and by reading: nothing was run. No limit wa
 Each test that the README's known issues name exists and is marked, though `WrongClock.*` also matches four plain ones. Each expected failure has an entry. We found no error in `SrtAsker` or its `sendmsg`.
 Of the objections above, the forger now has a story, and `neighbors_max` an expected failure. These stand:
 
-- Unread input that is lost when End is pressed at the partner has no test, and no fix was tried. Nor have a stop that leaves input unread, or a full SRT spool, a test.
+- A full SRT spool has no test. Nor had unread input at End on a pair, or at a stop; their author has since added those.
 - Two plain tests, both new in this range, were removed without a reason: `NarrowLine.OrIfEachBatchPassesForAStall` (3c036fa) and `Terms.AViewerThatComesOnlyAfter...` (a7bab4f).
-  The second has a successor in `Restart`, which does not look at the archive.
+  The first has been put back, and passes. The second has a successor in `Restart`, which does not look at the archive.
 - `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. Its author has since given those runs a restart's joint and a lone origin's numbers,
   and it passes; that change has not been reviewed. With a restart's joint and a pair's numbers, which no origin writes, it fails. `Looping.*` has only pairs.
 - The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test.

@@ -2,14 +2,19 @@
 
 One file for each: how it showed, its cause, the fix, its test, who found it, and what the fix cost. The [README](../../README.md#known-issues) has those that are open.
 
+- [After a day in one term, a pair could not be restarted, or its export failed for good](a-day-in-one-term.md)
 - [A reserved sample rate gave the page's sound no time](aac-rate-gives-no-time.md)
 - [The alarm can stand still while poison goes on](alarm-stands-still.md)
+- [After batches or a burst, a backlog was played 9 s late](backlog-after-batches.md)
 - [A stop in the middle of a backlog put its rest first in the export](backlog-exported-out-of-order.md)
 - [A backlog on a narrow line was played 13 s late](backlog-on-a-narrow-line.md)
 - [A server that started could depose the origin for a term that never was](backlog-passed-for-next-term.md)
 - [A backup that was copied over a server's folder passed for the disk itself](backup-copied-over-a-folder.md)
 - [A hole in a backup passed for pruned](backup-hole-passed-for-pruned.md)
+- [A backup's export failed for kept input that had been published](backup-owed-published-input.md)
+- [Two kinds of backup still passed for the disk itself](backup-unnoticed-in-two-corners.md)
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
+- [A server that had missed all of a term left a doubt for good](blind-server-named-nothing.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
 - [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
 - [Held channels and a flood of handshakes together keep some browsers out](channels-and-handshakes.md)
@@ -18,6 +23,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Setting the clock right did not end the wait for it](clock-set-right.md)
 - [`archive prune` and `export` took another archive than the server's](commands-use-another-folder.md)
 - [A source at a constant rate that had lost time was skipped for 6 s more](constant-rate-source-waits.md)
+- [A test at a constant rate lost four segments, once (open)](constant-rate-test-failed-once.md)
 - [A partner's good copy replaced damage only at the next start](damage-waited-for-a-start.md)
 - [The data folder's name was never synced](data-folder-never-synced.md)
 - [An origin whose disk hung just before the input ended was never replaced](disk-hung-at-the-end.md)
@@ -28,9 +34,12 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A first start on a full disk blocked every later one](empty-key-blocked-starts.md)
 - [A server that was out of touch ended the wrong thing](end-by-a-server-that-was-away.md)
 - ["The event has ended", when it had not](end-claimed-before-done.md)
+- [End threw away input that had arrived before it](end-dropped-unread-input.md)
+- [End made an export succeed without what an origin that was ordered on had published](end-hid-what-an-order-published.md)
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
 - [An end was not stored if no run could begin](end-without-a-run-is-not-stored.md)
+- [The control room said "Ended" while the archives were still marked](ended-before-the-marks-went.md)
 - [An ended event went on air again, and "ended" could be false](ended-event-went-on-air.md)
 - [An event's end was misplaced, forgotten or not copied](event-end-misplaced.md)
 - [A standby that reached only etcd ended the event again](event-ended-twice-across-a-cut.md)
@@ -56,22 +65,28 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A file with open GOPs gave joiners no picture](file-open-gop.md)
 - [A file played twice after a crash of mixcast-ingest](file-plays-twice.md)
 - [A read error in a file ended the event](file-read-error-ends-event.md)
+- [A restarted x264's first keyframe was taken for a repeat](first-keyframe-taken-for-a-repeat.md)
 - [A server that had pruned never copied a later show](floor-swallowed-a-later-show.md)
 - [Two knocks made a viewer behind a NAT pass for open](forged-knocks.md)
 - [Forged requests kept joiners out of `broadcast`](forged-requests-keep-joiners-out.md)
 - [Forged calls kept an SRT encoder out](forged-srt-calls.md)
+- [A still picture or a loop changes its length at a takeover (open)](frames-that-are-alike.md)
 - [A full disk gave up a newer show before an older one](full-disk-took-the-newer-show.md)
 - [A pair with full disks never went on with `--keep-mb`](full-pair-ignored-keep-mb.md)
 - [A gang that came first kept everyone else out](gang-keeps-the-origin.md)
 - [An export was out of order after a takeover by a server whose input had a gap](gap-at-an-exact-splice.md)
 - [A glutton got a fresh start with each new link](glutton-fresh-start.md)
+- [Half a keyframe came twice after kept input and a long silence (open)](half-a-frame-twice.md)
 - [After a handover from late input, viewers played frames over 6 s old](handover-dates-old-input-live.md)
 - [A refused handover could be replayed](handover-replayed.md)
 - [A handover was taken back within a second](handover-was-taken-back.md)
 - [After an outage of etcd, a restarted origin passed over its fit standby](head-start-ran-out.md)
+- [A starved viewer can write a segment just after its 6 s](held-up-before-the-write.md)
+- [HLS dropped all from a still picture to the next keyframe](hls-drops-after-a-still.md)
 - [After a hiccup, holes were filled late, and the same time was lost again and again](holes-filled-late.md)
 - [A constant-rate input made honest viewers ban each other](honest-viewers-banned.md)
 - [A huge disk was called nearly full](huge-disk-reads-as-full.md)
+- [A server that was not restarted gave the rehearsal as the last event](idle-partner-exported-the-rehearsal.md)
 - [One IPv6 /48 shut the watch page](ipv6-customer-shuts-page.md)
 - [`--keep-mb` cut a silent hole in kept input](keep-mb-cut-a-silent-hole.md)
 - [An export that ended in kept input could stop short, and succeed](kept-end-cut-in-silence.md)
@@ -82,9 +97,11 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [An export left out what was kept in a new folder](kept-input-outside-events.md)
 - [Kept input repeated frames in an export, or was left out](kept-input-with-a-gap-repeated.md)
 - [A partner's copy of damaged kept input passed for whole](kept-losses-that-went-unnamed.md)
+- [A second of kept input was left out between two servers' parts](kept-second-lost-between-two-servers.md)
 - [A show that was only kept had no number](kept-show-had-no-number.md)
 - [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
+- [Forged knocks made any viewer ask its trackers twelve times a second](knocks-in-the-origins-name.md)
 - [Two packets from one member stopped all lanes of its receivers](lanes-from-a-made-up-number.md)
 - [One event's end ended the next, and a viewer that woke gave up](last-end-ends-next.md)
 - [A killed origin's last frames reached nobody, and players waited for a keyframe](last-push-lost.md)
@@ -92,14 +109,21 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A late input was spliced too early after a step back in the timestamps](late-input-after-a-step-back.md)
 - [An export left out kept input that was late, and succeeded](late-kept-input-left-out.md)
 - [Late or unordered packets took seats without a bound](late-packets-took-seats.md)
+- [A standby with late input made two events of one show](late-standby-split-the-event.md)
+- [A late write took a leave back, after etcd had been wiped](late-write-to-a-wiped-etcd.md)
 - [The failover simulator's checker excused real losses](lenient-failover-checker.md)
 - [`broadcast` refused the trackers that a large event needs](link-names-too-few-trackers.md)
+- [`archive list` succeeded with a hole in mid-event](list-excused-a-pruned-middle.md)
 - [An export could be an hour off when the clocks changed](local-time-came-twice.md)
+- [An export by local times succeeded without segments from those times](local-times-left-out-an-overrun.md)
+- [A lone origin's restart after 14 hours passed for a takeover](lone-restart-passed-for-a-takeover.md)
+- [A server that missed a term, and runs a later show alone, confuses the events](lone-show-in-a-missed-term.md)
 - [A show with lower numbers was merged with the one before](lone-show-merged-with-the-last.md)
 - [A lone viewer found a restarted origin late while the trackers were down](lone-viewer-missed-a-restart.md)
 - [After a long cut a viewer skipped what it was owed](long-cut-skips.md)
 - [A long kept stretch moved later events' numbers](long-kept-stretch-moved-numbers.md)
 - [With rare keyframes a takeover stopped the picture for 9 s](long-keyframe-interval-takeover.md)
+- [Servers deposed each other by turns over a line that lost half its packets](lossy-link-flapped.md)
 - [On a pair, a lost end note merged two events](lost-end-merges-a-pairs-events.md)
 - [Lost kept input left a silent hole](lost-kept-input-exports-well.md)
 - [A viewer played nothing more after its only neighbor's address changed](lost-neighbor-old-address.md)
@@ -108,12 +132,16 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A mark as incomplete failed every later export](mark-failed-later-events.md)
 - [Viewers played a moment twice with a late standby or a second origin](moment-plays-twice.md)
 - [A component that was moved lost `muted`](moved-component-unmuted.md)
+- [A folder that is moved after a stop with leave fails the export (open)](moved-folder-fails-the-export.md)
 - [A new disk numbered the events differently](new-disk-renumbered-events.md)
+- [A prune deleted the next day's show, and kept the older one](next-days-show-pruned.md)
 - [A new encoder's input passed for a backlog](next-encoder-dated-old.md)
+- [The next event's export failed if only one server was started for it](next-event-marked.md)
 - [Numbers fell on a new machine, and two lone origins used the same ones](numbers-fell-or-came-twice.md)
 - [Flags took "nan", and 010 for eight](numbers-that-are-not-decimal.md)
 - [With etcd wiped, an old disk went on air](old-disk-acted.md)
 - [An export succeeded with the hole of a folder that was put back](old-disk-left-an-unnamed-hole.md)
+- [An origin that published input over an hour old deposed itself](old-input-deposed-its-origin.md)
 - [Last week's kept show came in front of the final](old-kept-show-in-this-event.md)
 - [Today's show gave way, and last week's kept input stayed](old-kept-show-outlived-the-newest.md)
 - [`--oldest-gives-way` deleted nearly all](oldest-gave-way-entirely.md)
@@ -122,6 +150,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [An altered viewer can use one ticket once at each tracker](one-ticket-at-each-tracker.md)
 - [One ticket admitted fifty addresses](one-ticket-many-addresses.md)
 - [With open GOPs, browsers had no picture and the control room stayed green](open-gop-stays-green.md)
+- [An origin's death today failed the export of last week's event](open-term-failed-an-earlier-event.md)
 - [A rehearsal held the final's kept opening](opening-went-to-the-rehearsal.md)
 - [The page played Opus without sound](opus-not-heard.md)
 - [`origin` had no metric of its failover](origin-lacks-failover-metric.md)
@@ -132,6 +161,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
 - [The page said "ended" through the next event, and "Live" without a picture](page-false-words.md)
 - [The page jumped once a second if sound came in batches](page-jumped-with-batched-sound.md)
+- [A page could not change its way once its own site was dead](page-needed-its-dead-site.md)
 - [The page showed video twice, or over 6 s old](page-old-video.md)
 - [A page that lost UDP never tried `broadcast`'s WebSocket](page-stayed-without-udp.md)
 - [A page stayed for good on a relay that had no video](page-stays-on-a-cut-off-relay.md)
@@ -139,10 +169,12 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [The page fell to unverified HLS for good, and played a stranger's](page-unverified-hls.md)
 - [Good tickets lost the picture in a tracker's second outage](passes-stale-after-return.md)
 - [One browser on a relay's WebSocket cut off the others in a tracker's outage](passes-stale-by-guest.md)
+- [A viewer that was paused just after the end never played the ending](pause-dropped-the-ending.md)
 - [A pause of the origin was taken for the encoder's silence](pause-taken-for-silence.md)
 - [A standby that was paused in a handover took over when it woke](paused-standby-took-over-late.md)
 - [Pruning the rehearsal took the opening off the final](prune-drops-a-pairs-opening.md)
 - [`archive prune` kept too little beside a running origin](prune-keeps-too-little.md)
+- [A prune did not free kept input](prune-left-kept-input.md)
 - [After a prune, `--event` and `--from` gave another part](prune-moved-events.md)
 - [A prune took a hole for a break](prune-notes-a-false-break.md)
 - [A prune removed the newer show first](prune-takes-the-newer-show.md)
@@ -165,10 +197,12 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [An origin that took its audience back exported without its rival's part](rivals-part-went-unnamed.md)
 - [The control room said "Ended" while the end waited](room-says-ended-while-it-waits.md)
 - [With the package, root's commands did not see what the service sees](root-is-not-the-service.md)
+- [One round of a short loop passed for another](round-of-a-loop-passed-for-another.md)
 - [RTMP aggregate messages were dropped in silence](rtmp-aggregates-dropped.md)
 - [RTMP turned some surround sound into garbage](rtmp-garbles-sound.md)
 - [RTMP lost the end of a stalled stream](rtmp-tail-lost.md)
 - [A rehearsal and a show with the same video became one event](same-video-merges-events.md)
+- [While a tracker was down, two unaltered viewers played on one ticket](seat-shared-beside-a-dead-tracker.md)
 - [A refused second start closed the running show's port](second-start-closes-port.md)
 - [One stranger could take every turn at a seed](seed-turns.md)
 - [The package's settings could be read by every user](settings-readable-by-all.md)
@@ -176,19 +210,24 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A stranger that tells the trackers nothing takes several streams](silent-glutton.md)
 - [A silent name server held up `watch`, though another tracker worked](silent-name-stalls-watch.md)
 - [A viewer could be silent for over 4 s](silent-viewer.md)
+- [A frame that the encoder skips fails the export while a partner is down (open)](skipped-frame-fails-the-export.md)
 - [The delay left promise 3's slack unused](slack-unused.md)
 - [Slides without sound were exported with a length of 0 s](slides-export-no-length.md)
+- [A first handover between slow disks costs viewers a few frames](slow-disk-handover.md)
 - [Input that waited for a slow start was dated as live](slow-start-dated-live.md)
 - [A viewer whose clock was slow played video over 6 s old](slow-viewer-clock.md)
 - [Lanes from the origin never paused, and its restart shed viewers](small-audience-and-restart.md)
+- [A source that falls behind without a pause is played late (open)](source-falls-behind.md)
 - [A splice lost or repeated frames and sound](splice-loses-or-repeats.md)
 - [An SRT encoder with FEC lost packets in an outage](srt-fec-outage.md)
 - [An SRT encoder with FEC lost every repaired packet](srt-fec.md)
-- [SRT's very last packet is not sent again (open)](srt-last-packet-lost.md)
+- [SRT input was lost while the origin was held up](srt-input-left-unread.md)
+- [SRT's very last packets were not sent again](srt-last-packet-lost.md)
 - [SRT input was lost in an outage and at every close](srt-loses-input.md)
 - [An SRT encoder swamped its own line](srt-swamps-its-line.md)
 - [The end of an SRT stream could be lost without a word](srt-tail-unnamed.md)
 - [Anyone could publish by SRT, without the passphrase](srt-without-passphrase.md)
+- [A standby that lacked 10 s said 200 and went on air](stale-record-made-a-server-fit.md)
 - [A standby never warned that its disk was filling](standby-disk-never-warns.md)
 - [A standby without `--tickets` opened the event to all](standby-dropped-the-tickets.md)
 - [A stopped or cut-off standby exported half the event](standby-exported-half.md)
@@ -214,17 +253,23 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Times counted from the first published frame](times-skipped-a-kept-opening.md)
 - [The tracker's answers stopped the stream](tracker-answers-stop-stream.md)
 - [A tracker that missed the rehearsal's end made early viewers of the show exit](tracker-missed-end.md)
+- [Trackers, relays and etcd must be trusted](trusted-servers.md)
 - [A page on a server's WebSocket stayed with the standby](tunnel-after-handover.md)
 - [Two origins that began within a second made honest viewers ban each other](twin-origins-ban-viewers.md)
+- [Two lone origins that had waited for their tracker published the same numbers](twins-that-waited.md)
 - [With two encoders a moment came twice, for viewers and in an export that succeeded](two-encoders-repeat.md)
 - [An uneven source that had lost time was never played again](uneven-source-never-plays-again.md)
+- [An upgrade after a handover failed the event's export](upgrade-after-a-handover.md)
 - [After an upgrade, a whole event in a new folder fails its export](upgrade-then-new-folder.md)
 - [An origin whose disk hung, or that reached no viewer, was never replaced](useless-origin-stayed.md)
 - [A standby's hung disk, and an origin that no viewer ever reached, went unnoticed](useless-servers-unnoticed.md)
 - [A viewer of version 1 says that no tracker answers](version-1-is-not-told.md)
 - [A folder that was put back with its key exported a hole, and succeeded](viewer-was-no-witness.md)
+- [Viewers were told that the event was over while a standby still had input](viewers-sent-home-too-soon.md)
 - [Input that waited for a term or a number was dropped](waiting-input-dropped.md)
 - [A lone origin that waited for a safe number stopped reading after 32 MB](waiting-origin-stopped-reading.md)
 - [`watch` served old video, and HLS hid a break and missed the end](watch-and-hls.md)
 - [WebSockets took the open files that the archive needs](websockets-take-files.md)
 - [A disk that was lost in mid-event exported with a remark, and succeeded](witnesses-not-heeded.md)
+- [A pair's export succeeded though a trace of a lost disk's segments was left](witnesses-word-forgotten.md)
+- [An export guessed between a wrong clock and a second showing](wrong-clock-or-second-showing.md)

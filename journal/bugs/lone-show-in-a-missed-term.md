@@ -5,12 +5,12 @@ If B began 27 h 46 min 40 s after A's takeover, give or take some minutes, it us
 
 **Cause.** B cannot know of the missed term, and numbers by the clock in its own. An event is a range of numbers, and B's show lies inside the first one's.
 
-**Not mended.** Three designs were worked out, and none was built:
+**Fix, in part.** An export fails where births jump by half a day between consecutive numbers that are not one run. That saves neither show, and misses a later show that hides all the rest of the earlier.
+The split is not mended. Two designs against the cause were worked out, and not built:
 
 - A wider span between terms changes what every stored number means, also in older archives.
 - Leaping many terms ahead would make viewers leave a running origin for a server that was started alone by mistake, and the next election would open a term that no disk can close.
-- Failing an export whose births fall between consecutive numbers catches only some of the overlaps, and saves neither show.
 
-**Test.** `Aging.ALaterShowOfAServerThatMissedATerm...` and `Aging.NorDoesItUseTheMissedTermsNumbers` are expected to fail.
+**Test.** `Aging.AnExportFailsWhereTwoShows...`. `Aging.ALaterShowOfAServerThatMissedATerm...` and `Aging.NorDoesItUseTheMissedTermsNumbers` are expected to fail.
 
 **Found by** an independent tester, who set the clocks on with libfaketime.

@@ -100,6 +100,11 @@ void Chain::add(const Segment& segment) {
     }
     follow(doubt, segment);
   }
+  if (!recent_.empty() && segment.id == last_ + 1) {
+    const Duration apart = segment.born - recent_.back().born;
+    if (apart < -kTermSpan * 1ms / 2 || (apart > kTermSpan * 1ms / 2 && segment.previous != last_))
+      overlaps_.push_back(last_);
+  }
   if (recent_.size() == kRecent) recent_.pop_front();
   recent_.push_back(segment);
   held_.add(last_ = segment.id);
@@ -143,6 +148,7 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
   for (const SegmentId id : notes.owed()) {
     if (!contains(held_, id)) add(clip_after(list.clips, id), id);
   }
+  for (const SegmentId id : overlaps_) add(clip_after(list.clips, id), id);
   for (const Doubt& doubt : doubts_) {
     if (!doubt.broken && doubt.covered_to + kDatingDoubt >= doubt.lacking.born) continue;
     const auto is_beyond = [&](const Clip& clip) {

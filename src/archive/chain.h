@@ -65,6 +65,8 @@ class Chain {
   std::deque<Segment> recent_;  // They show the frame rate, and the last frame, to a doubt.
   std::vector<Link> links_;
   std::vector<Doubt> doubts_;
+  // After these a show of another day goes on in the same numbers, so each hides a part of the other.
+  std::vector<SegmentId> overlaps_;
 };
 
 }  // namespace mixcast

@@ -23,6 +23,7 @@ void Spool::write(ByteView bytes) {
 }
 
 void Spool::run() {
+  constexpr std::size_t kSlice = 64 << 10;
   for (;;) {
     std::unique_lock lock{mutex_};
     changed_.wait(lock, [&] { return closed_ || !waiting_.empty(); });
@@ -30,7 +31,9 @@ void Spool::run() {
     const Bytes bytes = std::exchange(waiting_, {});
     changed_.notify_all();
     lock.unlock();
-    turn_.write(bytes);
+    // In slices, or the pipe would stand empty while all is checked, and pass for drained.
+    for (std::size_t at = 0; at < bytes.size(); at += kSlice)
+      turn_.write(ByteView{bytes}.subspan(at, std::min(kSlice, bytes.size() - at)));
   }
 }
 

@@ -23,6 +23,8 @@ class Ingest {
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
+  // Whether more waits to be read, or was still coming at full speed a moment ago.
+  [[nodiscard]] bool is_behind(Instant now) const;
   // As if the input had ended.
   void close(Instant now);
   // The same, once it has read a backlog, if one waits. That is the pipe, and what follows within half a
@@ -63,6 +65,7 @@ class Ingest {
   Cutter cutter_;
   std::deque<Cut> cuts_;
   std::size_t held_bytes_ = 0;
+  Instant last_full_read_ = kLongAgo;
   bool ended_ = false;
   bool empty_ = true;
   bool only_sound_ = false;

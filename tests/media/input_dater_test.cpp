@@ -240,6 +240,17 @@ TEST_F(NarrowLine, OrIfItHadJustBegunWithABurst) {
   EXPECT_LE(most_late, 1500ms);
 }
 
+TEST_F(NarrowLine, OrIfEachBatchPassesForAStall) {
+  phase = 5;
+  for (int batch = 0; batch < 50; ++batch) {
+    write_batch(1, Instant{1h} + 40ms * (frames + 15));
+    for (int i = 1; i < 15; ++i) write_batch(1, now + 3ms);
+  }
+  stay_down_for(6s);
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
+}
+
 // Until then its timestamps have run a quarter too fast, as those of a source with a wrong clock would.
 TEST_F(NarrowLine, OrIfItsFirstBurstHadCreptThroughThatLine) {
   dater = InputDater{now += 3s};

@@ -116,6 +116,24 @@ TEST_F(Aging, NorDoesItUseTheMissedTermsNumbers) {
   known_issue([&] { EXPECT_NE(number_at(takeover + 27h + 46min + 40s, 2), number_at(takeover, 3)); });
 }
 
+TEST_F(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {
+  for (const bool later_begins_first : {false, true}) {
+    fs::remove_all(data);
+    auto earlier = numbered(show.cuts(0, show.starts[100]), 3);
+    auto later = numbered(show.cuts(show.starts[200], show.starts[300], 28h), 3);
+    SegmentId id = earlier.front().id + (later_begins_first ? -50 : 50);
+    for (SegmentId previous = 0; Segment & segment : later)
+      segment.previous = std::exchange(previous, segment.id = id++);
+    // Partners copy only the numbers that they lack.
+    std::erase_if(earlier, [&](const Segment& each) { return each.id >= later.front().id && each.id < id; });
+    ASSERT_TRUE(Archive::open(data, disk)->commit(later));
+    ASSERT_TRUE(Archive::open_copies(data, disk)->commit(earlier));
+    last = std::max(earlier.back().id, later.back().id);
+    end();
+    EXPECT_FALSE(open().holes().empty()) << later_begins_first;
+  }
+}
+
 TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
   store(100, 1, 3, 0);
   store(150, 1, 3, last);

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/kept/cut_queue.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -36,6 +37,33 @@ TEST_F(Ingesting, AMinuteOfInputWaitsForTheOrigin) {
 
   EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
   for (int i = 0; i < 600; ++i) ASSERT_EQ(ingest.poll_cut().value().media, frame(1));
+}
+
+TEST_F(Ingesting, AStopWaitsForWhatIsQueuedBehindABacklog) {
+  Ingest stopping{host_now(), source.reading.get()};
+  write_all(source.writing.get(), keyframe(300));
+  const std::jthread queue{[&] {
+    std::this_thread::sleep_for(30ms);
+    write_all(source.writing.get(), frame(1));
+  }};
+  stopping.catch_up_and_close();
+  std::size_t read = 0;
+  while (const auto cut = stopping.poll_cut()) read += cut->size;
+  EXPECT_EQ(read, keyframe(300).size() + frame(1).size());
+}
+
+TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
+  Ingest stopping{host_now(), source.reading.get()};
+  write_all(source.writing.get(), keyframe(300));
+  for (int i = 0; i < 10; ++i) write_all(source.writing.get(), frame(1));
+  const std::jthread queue{[&] {
+    std::this_thread::sleep_for(2s);
+    write_all(source.writing.get(), frame(1));
+  }};
+  stopping.catch_up_and_close();
+  std::size_t read = 0;
+  while (const auto cut = stopping.poll_cut()) read += cut->size;
+  known_issue([&] { EXPECT_EQ(read, keyframe(300).size() + 11 * frame(1).size()); });
 }
 
 TEST_F(Ingesting, BeyondItsBoundTheSourceHasToWait) {
