@@ -381,17 +381,16 @@ TEST(Terms, AWitnesssWordOutlastsTheWitnessAndTheServerThatHeardIt) {
   for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
 }
 
-TEST(Terms, AWinnerThatDoesNotComeToActNotesTheOneThatItMeantToReplace) {
+TEST(Terms, AViewerThatComesOnlyAfterANewTermHasBegunIsHeardToo) {
   Show show;
-  show.open();
-  show.kill(kA);
-  while (show.etcd.record.term == 1) show.run_for(kStep);
-  show.machine(kB).frozen = 1;
-  show.run_for(1s);
-  show.restore_etcd({.term = 3, .revision = 100});
-  show.machine(kB).frozen = 0;
-  show.run_for(1s);
-  EXPECT_TRUE(show.machine(kB).disk.notes.find(NoteKind::kOpen, 1));
+  const Disk before = publish_unseen(show);
+  show.swap_disk(kA, before);
+  show.machine(kA).disk.id = before.id;
+  for (const Host host : {kA, kB}) show.cut(host, {kAudience});
+  start_both(show);
+  show.paths = {};
+  show.run_for(10s);
+  for (const Host host : {kA, kB}) EXPECT_TRUE(has_holes(show.machine(host).disk));
 }
 
 TEST(Terms, ADiskThatOnlyPreparedForOneDoesNotCloseItAfterARestartEither) {
