@@ -138,7 +138,7 @@ Of the objections above, the forger now has a story, and `neighbors_max` an expe
 
 - A full SRT spool has no test. Nor had unread input at End on a pair, or at a stop; their author has since added those.
 - Two plain tests, both new in this range, were removed without a reason: `NarrowLine.OrIfEachBatchPassesForAStall` (3c036fa) and `Terms.AViewerThatComesOnlyAfter...` (a7bab4f).
-  The first has been put back, and passes. The second has a successor in `Restart`, which does not look at the archive.
+  Both have been put back, and pass.
 - `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. Its author has since given those runs a restart's joint and a lone origin's numbers,
   and it passes; that change has not been reviewed. With a restart's joint and a pair's numbers, which no origin writes, it fails. `Looping.*` has only pairs.
 - The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test.

@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
 - [An end was not stored if no run could begin](end-without-a-run-is-not-stored.md)
+- ["Ended" was shown while kept input was still being copied](ended-before-kept-input-came.md)
 - [The control room said "Ended" while the archives were still marked](ended-before-the-marks-went.md)
 - [An ended event went on air again, and "ended" could be false](ended-event-went-on-air.md)
 - [An event's end was misplaced, forgotten or not copied](event-end-misplaced.md)
@@ -157,6 +158,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [`mixcast origin` counted itself as a partner, and `handover` reported what had not happened](origin-named-itself.md)
 - [Two dozen sites could keep every viewer from the origin](origins-links-filled.md)
 - [A viewer had over 20 neighbors](over-twenty-neighbors.md)
+- [What a cut-off origin published after End became an event](overrun-became-an-event.md)
 - [Packets that only the dead origin had were missing from an export that succeeded](packets-lost-at-a-takeover.md)
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
 - [The page said "ended" through the next event, and "Live" without a picture](page-false-words.md)

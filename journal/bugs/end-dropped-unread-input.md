@@ -12,6 +12,7 @@ It is now written in slices, and a stop waits 200 ms for more. That tester's fou
 On a pair, End still closed the input at once, which lost pictures in 3 of 7 runs with a paused standby. It now reads on while it is behind, for at most 2 s, and 8 of 8 held.
 
 **Still open.** A stop has 2 s in all, so what takes longer than half a second to read is lost (`Ingesting.AStopLeavesNoBacklog...`).
+A lone origin's End looks at the pipe once a second, and may find it empty by chance: before the slices, that lost pictures in 3 of 20 runs with over 80 MB queued on busy cores. We did not measure it again.
 
 **Test.** In `product.ingest`, "End loses nothing..." (a race: it failed 2 of 3 runs without the fix) and "a stop loses nothing...". Also `product.held_up`, a race too, and `Ingesting.AStopWaitsFor...`.
 

@@ -11,7 +11,10 @@ or because the input stopped when that origin, which still had its own, was last
 the encoder stops and End is pressed. That is the one fault that a standby is for, and its export must succeed.
 We tried a doubt after every such End: it mended the rest, and failed that export (`Terms.AnEndAfterTheEncoderHasStopped...`).
 
-**Test.** `Terms.AnEndOnASuccessorWithLaterInput...`, `Terms.SoDoesOneOnASuccessor...`, `Terms.AnEndAfterTheEncoderHasStopped...`, and `KnownIssue.AnEndDoesNotWait...`.
+A tester got round the fix in three ways. **One is mended:** where etcd was quicker than the last segment, the end was stored before the note (6 of 6 runs on a slow disk; now 0 of 3). An ordered end now waits for it.
+**Two are open.** A successor whose input closes looks like one whose origin died just as the show ended, whose export must succeed. And one that is restarted has forgotten the origin's last word; no fix was tried for that.
+
+**Test.** Those in `replaced_test.cpp`, `Terms.AnEndOnASuccessorWithLaterInput...`, `Terms.SoDoesOneOnASuccessor...`, `Terms.AnEndAfterTheEncoderHasStopped...`, and `KnownIssue.AnEndDoesNotWait...`.
 
 **Found by** a review of the tests.
 

@@ -6,6 +6,8 @@
 
 **Fix.** A step is no break if timestamps and births agree on it, and no packet is missing. A lone silence before a keyframe still is, since that costs no picture and keeps chunks short. So is any over 10 s.
 
+**Still open,** as a second tester showed, for TS sources and those without sound. We infer that they hold the last frame back, so that the pause and the step fall on different frames (`Hls.NorDoesOneWhoseLastFrame...`). There was no time for another fix.
+
 **Test.** `Hls.APictureThatStandsStill...`, `Hls.SlidesKeepTheirLength`.
 
 **Found by** an independent tester.

@@ -2,6 +2,7 @@
 
 #include "base/term.h"
 #include "relay/hls_site.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "ticket/jwt.h"
 
@@ -77,6 +78,16 @@ TEST(Hls, APictureThatStandsStillCostsNoneAfterIt) {
   const Hls hls = with_pause_before(2, 2s);
   EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:4.000,\n0.ts\n#EXTINF:2.000,\n4.ts\n"));
   EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
+}
+
+TEST(Hls, NorDoesOneWhoseLastFrameTheSourceHoldsBack) {
+  Hls hls;
+  for (SegmentId id = 0; id <= 8; ++id) {
+    Segment next = stamped(id, 45'000 * id + (id < 2 ? 0 : 180'000));
+    next.born += id < 1 ? 0s : 2s;
+    hls.add(next);
+  }
+  known_issue([&] { EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188); });
 }
 
 TEST(Hls, APauseBeforeAKeyframeOrWithOtherTimestampsIsStillABreak) {

@@ -45,6 +45,20 @@ TEST(Terms, AnEndWaitsForTheDoubtAlsoIfEtcdIsQuickerThanTheLastSegment) {
   EXPECT_TRUE(server.may_end() && doubts_a(show));
 }
 
+TEST(Terms, AnOriginThatHearsOfAnEndInMidRunBeginsNoEvent) {
+  Show show;
+  replace_unseen(show);
+  Partnership& server = show.machine(kA).server->partnership();
+  const SegmentId newest = server.member().state().stored.number;
+  server.member().copier().note_end(newest);
+  show.run_for(100ms);
+  ASSERT_TRUE(server.member().knows_end_at(newest));
+  Segment next{.id = newest + 1};
+  next.previous = newest;
+  server.note_numbered(next);
+  EXPECT_EQ(next.joint, Joint::kUnsaid);
+}
+
 // Nothing tells it from an origin that dies just as the input of both ends.
 TEST(KnownIssue, ASuccessorWhoseInputClosesDoesNotDoubtAnOriginThatWasOrderedOn) {
   Show show;
