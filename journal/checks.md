@@ -14,6 +14,7 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | eb6230e | 52 | 2 | 0 | the same |
 | 9ab6ecc3 | 52 | 2 | 0 | the same |
 | c5f8d29 | 51 | 3 | 0 | the same, and 4.5 s of picture lost on an overloaded machine, which did not recur on a quieter one. 29 starved stories were run again |
+| 62c8bc4 | 44 | 2 | 8 | the export of a whole archive fails. Two of the eight starved stories also lost picture |
 
 **Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
 

@@ -22,3 +22,5 @@ and `KnownIssue.SchedulesThatLose...`.
 **Found by** the failover simulator.
 
 **Cost.** One more field in etcd's record. After a takeover each viewer sends each tracker 110 bytes more, once.
+
+The last of these fixes lost the doubt at the archive's end, where a replaced origin had gone on beside an open term. An independent reviewer found that, and it is mended (`Aging.AnOpenTermBeside...`).

@@ -46,11 +46,13 @@ std::size_t first_clip_beyond(const Note& open, std::span<const Clip> clips) {
 // An open term may have published whatever the stream lacks from there to the event's end, unless its server
 // has been seen since.
 void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std::vector<Hole>& holes) {
-  const std::size_t from = may_precede_all(open, list.clips) ? 0 : first_clip_beyond(open, list.clips);
+  const bool precedes = may_precede_all(open, list.clips);
+  const std::size_t from = precedes ? 0 : first_clip_beyond(open, list.clips);
+  const std::size_t tail = precedes ? 0 : clip_after(list.clips, open.number);
   const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
-  if (from == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))
-    holes.push_back({from, open.number + 1, open.term});
+  if (tail == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))
+    holes.push_back({tail, open.number + 1, open.term});
   for (const std::size_t at : list.gaps) {
     if (at < from || at == list.clips.size()) continue;
     if (end != notes.ends.end() && list.clips[at].segment > *end) return;

@@ -134,6 +134,13 @@ TEST_F(Aging, AnExportFailsWhereTwoShowsHaveTheSameNumbers) {
   }
 }
 
+TEST_F(Aging, AnOpenTermBesideWhichAnEarlierOneWentOnMayHavePublishedMore) {
+  store(0, 0, 1, 0);
+  end();
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, number_at(kShowBegins - kAgo + 1s, 2), 2));
+  EXPECT_FALSE(open().holes().empty());
+}
+
 TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {
   store(100, 1, 3, 0);
   store(150, 1, 3, last);
