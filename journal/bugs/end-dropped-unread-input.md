@@ -4,18 +4,17 @@
 
 **Cause.** End stopped `mixcast-ingest` and replaced the pipe at once, with all that waited in them.
 
-**Fix.** It waits while the pipe holds a backlog, for at most 10 s, and the origin then reads the pipe to its end. A stop, which lost it too, first reads a backlog for half a second. Of stdin, or at a stop, under 32 kB can be left unread.
+**Fix.** End waits while there is a backlog, and a stop first reads one for half a second.
 
-A second tester showed that a stop still lost up to 820 of 1,020 pictures of SRT input: the queue was checked as a whole, and meanwhile the pipe stood empty for over 10 ms.
-It is now written in slices, and a stop waits 200 ms for more. That tester's four cases then kept every picture (one run each).
+At first the origin judged that by its pipe alone, and gave up after 10 s, or 2 s on a pair. But the pipe is also empty whenever the origin is the quicker: with over 80 MB of SRT input queued on busy cores, End lost pictures in 3 of 20 runs.
+Now `mixcast-ingest` says that more waits, by a lock on the pipe, and End has no time limit. It gives up only if it has read more than can have been waiting (320 MB), or if for 10 s nothing comes, or a server of a pair has no room.
+The log names what End or a stop leaves unread. In that case End then kept all 855 pictures (two runs), and a paused standby all 1,800 of 75 MB (one run).
 
-On a pair, End still closed the input at once, which lost pictures in 3 of 7 runs with a paused standby. It now reads on while it is behind, for at most 2 s, and 8 of 8 held.
+**Still open.** A stop has 2 s in all, in which it must also write what it has read. So what takes longer than half a second to read is lost, and only the log says so: 427 of those 855 pictures, but none of 1,020 after a pause of 32 s at 2.5 Mbit/s.
+We tried longer waits for the pipe and writing in slices, which made that less. Of stdin, End can leave under 32 kB unread.
 
-**Still open.** A stop has 2 s in all, so what takes longer than half a second to read is lost (`Ingesting.AStopLeavesNoBacklog...`).
-A lone origin's End looks at the pipe once a second, and may find it empty by chance: before the slices, that lost pictures in 3 of 20 runs with over 80 MB queued on busy cores. We did not measure it again.
-
-**Test.** In `product.ingest`, "End loses nothing..." (a race: it failed 2 of 3 runs without the fix) and "a stop loses nothing...". Also `product.held_up`, a race too, and `Ingesting.AStopWaitsFor...`.
+**Test.** `Ingesting.AnEnd...`, `Ingesting.AStop...` and `Spool.TheOriginIsTold...`. In `product.ingest`, "End loses nothing..." and "a stop loses nothing...", and `product.held_up`. `Ingesting.AStopLeavesNoBacklog...` is expected to fail.
 
 **Found by** an independent tester.
 
-**Cost.** End can take up to 10 s longer, and a stop half a second.
+**Cost.** End takes as long as the backlog does, or as 320 MB of a source that is faster than the origin. A stop takes up to half a second longer.

@@ -6,7 +6,9 @@
 
 **Fix.** A thread of its own writes to the pipe, and up to 128 MB wait for it. If that fills too, the log says so.
 
-**Test.** In `product.srt`, "an origin that is held up...".
+**Still open.** Any room has an end, and SRT cannot make a live encoder wait. Writing to disk would not help where it is the disk that holds the origin up.
+
+**Test.** In `product.srt`, "an origin that is held up...". `Spool.ItHasRoom...` is expected to fail.
 
 **Found by** an independent tester.
 

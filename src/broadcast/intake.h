@@ -21,8 +21,7 @@ class Intake {
   [[nodiscard]] int fd() const { return video_.reading.get(); }
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
   Result<std::vector<std::string>> tend();
-  // Once a second instead, from End on. It lets the origin catch up on what had arrived.
-  void wind_down();
+  // What waits behind the pipe is dropped.
   void end();
 
  private:
@@ -34,7 +33,6 @@ class Intake {
   Pipe news_;
   Command command_;
   bool plays_file_ = false;
-  int seconds_wound_down_ = 0;
   std::optional<Child> ingest_;
 };
 

@@ -58,6 +58,7 @@ void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
     tell(fmt::format("left out {} malformed frame(s) of {}", count, who));
     next_report = host_now() + 10s;
   };
+  session.on_reading = [&turn](bool waits) { turn.expect_more(waits); };
   while (const auto message = session.read_media()) {
     const auto packets = remuxer.remux(*message);
     if (!packets) return tell_refusal(who, packets.error());

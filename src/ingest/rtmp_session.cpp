@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "ingest/socket.h"
+#include "os/backlog.h"
 #include "os/pipe.h"
 
 namespace mixcast::ingest {
@@ -155,6 +156,7 @@ std::optional<RtmpMessage> RtmpSession::read() {
       if (message->type == RtmpMessage::kWindowSize) window_ = read_big_endian(body, 4);
       return message;
     }
+    if (on_reading) on_reading(unread_bytes(socket_.get()) > 0);
     const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
     if (count < 0) breakage_ = errno == EAGAIN ? "it fell silent" : std::generic_category().message(errno);
     if (count <= 0) return std::nullopt;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -26,6 +27,9 @@ class RtmpSession {
   [[nodiscard]] std::optional<RtmpMessage> read_media();
   // Why the connection ended, unless the encoder closed it.
   [[nodiscard]] const std::optional<std::string>& breakage() const { return breakage_; }
+
+  // Optional. Before each read of the socket, when all earlier messages have been taken: whether more waits.
+  std::function<void(bool waits)> on_reading;
 
  private:
   bool shake_hands();

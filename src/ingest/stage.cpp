@@ -1,6 +1,7 @@
 #include "ingest/stage.h"
 
 #include "media/ts_packet.h"
+#include "os/backlog.h"
 #include "os/pipe.h"
 
 namespace mixcast::ingest {
@@ -40,6 +41,7 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 }
 
 Stage::Turn::~Turn() {
+  expect_more(false);
   junk_bytes_ += partial_.size();
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
@@ -54,9 +56,14 @@ void Stage::Turn::write(ByteView bytes) {
   const std::size_t before = partial_.size();
   const Bytes packets = take_whole_packets(partial_);
   junk_bytes_ += before - packets.size() - partial_.size();
+  if (unread_bytes(STDOUT_FILENO) + packets.size() >= kBacklogBytes) expect_more(true);
   write_all(STDOUT_FILENO, packets);
   heard_ = host_now();
   if (heard_.load() >= next_junk_report_) tell_of_junk();
+}
+
+void Stage::Turn::expect_more(bool waits) {
+  if (expects_more_.exchange(waits) != waits) announce_backlog(STDOUT_FILENO, waits);
 }
 
 void Stage::Turn::tell_of_junk() {

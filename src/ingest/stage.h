@@ -36,6 +36,9 @@ class Stage {
 
     // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
     void write(ByteView bytes);
+    // Tells the origin whether more has arrived than has been written, so that an End waits for it.
+    // A write that may have to wait says so itself, and it is for the caller to take that back.
+    void expect_more(bool waits);
     // What may yet become a packet, for the same sender's next turn.
     [[nodiscard]] Bytes take_partial() { return std::exchange(partial_, {}); }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
@@ -50,6 +53,7 @@ class Stage {
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
+    std::atomic<bool> expects_more_ = false;
     Bytes partial_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
     Instant next_junk_report_ = kLongAgo;

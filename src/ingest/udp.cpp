@@ -1,5 +1,6 @@
 #include "ingest/listeners.h"
 #include "ingest/socket.h"
+#include "os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -21,6 +22,10 @@ class UdpPublisher {
       if (std::exchange(sender_, from) == from) turn_->write(partial_);
     }
     turn_->write(datagram);
+  }
+
+  void expect_more(bool waits) {
+    if (turn_) turn_->expect_more(waits);
   }
 
   void drop_if_silent() {
@@ -50,6 +55,8 @@ class UdpPublisher {
     const bool none_waits = recv(port.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0;
     if (none_waits && (size < 0 || to_address(from) != publisher.sender())) publisher.drop_if_silent();
     if (size > 0) publisher.receive(to_address(from), ByteView{buffer}.first(static_cast<std::size_t>(size)));
+    // It may have waited for the origin meanwhile. Others must not put off an End.
+    publisher.expect_more(size > 0 && to_address(from) == publisher.sender() && unread_bytes(port.get()) > 0);
   }
 }
 

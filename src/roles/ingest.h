@@ -23,13 +23,16 @@ class Ingest {
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
-  // Whether more waits to be read, or was still coming at full speed a moment ago.
-  [[nodiscard]] bool is_behind(Instant now) const;
-  // As if the input had ended.
+  // As if the input had ended. A backlog that this leaves unread is warned of.
   void close(Instant now);
-  // The same, once it has read a backlog, if one waits. That is the pipe, and what follows within half a
-  // second.
+  // The same, for a stop, once it has read the pipe, and what follows a backlog within half a second.
   void catch_up_and_close();
+  // These two are for an End, from then on. They give up, with a warning, once more has been read than can
+  // have been waiting, or if nothing of it comes. Only the second waits for room however long.
+  void close_once_read(Instant now);
+  [[nodiscard]] bool owes_backlog(Instant now);
+  // All that it has read from a backlog was born before this.
+  [[nodiscard]] Instant caught_up_at() const { return caught_up_at_; }
   [[nodiscard]] std::optional<Cut> poll_cut();
   // What the organizer should know of the input.
   [[nodiscard]] std::optional<std::string> poll_warning();
@@ -48,6 +51,11 @@ class Ingest {
   };
 
   [[nodiscard]] bool reading() const;
+  [[nodiscard]] bool has_backlog() const;
+  // Whether anything waits to be read, or was still coming at full speed a moment ago.
+  [[nodiscard]] bool is_behind(Instant now) const;
+  bool has_patience(Instant now, bool waits_for_room);
+  void finish(Instant now);
   Result<> read(Instant now);
   void take(Instant now, Instant read, const TsPacket& packet);
   void release_doubted(Instant now);
@@ -66,6 +74,11 @@ class Ingest {
   std::deque<Cut> cuts_;
   std::size_t held_bytes_ = 0;
   Instant last_full_read_ = kLongAgo;
+  Instant caught_up_at_ = kLongAgo;
+  bool catching_up_ = false;
+  std::optional<std::size_t> read_since_end_;
+  Instant last_progress_ = kLongAgo;
+  bool gave_up_ = false;
   bool ended_ = false;
   bool empty_ = true;
   bool only_sound_ = false;

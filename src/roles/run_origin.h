@@ -37,6 +37,7 @@ struct OriginOptions {
   std::function<void()> on_ended;                          // The event's end is stored.
   std::function<bool()> end_requested;                     // By the organizer, for the partners.
   std::function<standby::Request()> take_request;          // Likewise.
+  std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
   std::function<void(bool full)> on_tunnels;               // Just before on_stats.

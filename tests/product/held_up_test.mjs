@@ -24,6 +24,6 @@ test("End at its partner loses nothing that only a paused standby had got", () =
     await Promise.all([acting.exited, standby.exited]);
     await show.mixcast("archive", "export", "--data", `data${standby.index}`, "--accept-holes", "--out", "all.ts").exited;
     const exported = new Set((await show.decode("all.ts")).video);
-    const owed = (await show.decode("clip.ts")).video.slice(87 * 30, 88 * 30);
-    assert.equal(owed.filter((picture) => exported.has(picture)).length, 30);
+    const owed = (await show.decode("clip.ts")).video.slice(87 * 30, 88 * 30 + 15);
+    assert.equal(owed.filter((picture) => exported.has(picture)).length, 45);
   }));

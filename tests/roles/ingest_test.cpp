@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <condition_variable>
+
 #include "archive/kept/cut_queue.h"
+#include "os/backlog.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
@@ -56,14 +59,70 @@ TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
   Ingest stopping{host_now(), source.reading.get()};
   write_all(source.writing.get(), keyframe(300));
   for (int i = 0; i < 10; ++i) write_all(source.writing.get(), frame(1));
-  const std::jthread queue{[&] {
-    std::this_thread::sleep_for(2s);
+  // It comes only to a stop that waits for it, however long this machine holds either thread up.
+  const std::jthread queue{[&](const std::stop_token& over) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    std::condition_variable_any{}.wait_for(lock, over, 1min, [] { return false; });
     write_all(source.writing.get(), frame(1));
   }};
   stopping.catch_up_and_close();
   std::size_t read = 0;
   while (const auto cut = stopping.poll_cut()) read += cut->size;
   known_issue([&] { EXPECT_EQ(read, keyframe(300).size() + 11 * frame(1).size()); });
+}
+
+TEST_F(Ingesting, AStopReadsTheLittleThatWaitsAndSaysNothing) {
+  Ingest stopping{host_now(), source.reading.get()};
+  write_all(source.writing.get(), keyframe(3));
+  stopping.catch_up_and_close();
+  EXPECT_EQ(stopping.poll_cut().value_or(Cut{}).media, keyframe(3));
+  EXPECT_EQ(stopping.poll_warning(), std::nullopt);
+}
+
+TEST_F(Ingesting, AStopNamesTheBacklogThatItLeaves) {
+  announce_backlog(source.writing.get(), true);
+  ingest.catch_up_and_close();
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("lost input"));
+}
+
+TEST_F(Ingesting, AnEndWaitsForABacklogThoughThePipeIsEmptyAtEachLook) {
+  write(keyframe(3));
+  announce_backlog(source.writing.get(), true);
+  for (int i = 0; i < 600; ++i, write(frame(1))) {
+    ASSERT_TRUE(ingest.owes_backlog(now));
+    ingest.close_once_read(now);
+    ASSERT_FALSE(ingest.ended());
+  }
+  announce_backlog(source.writing.get(), false);
+  EXPECT_FALSE(ingest.owes_backlog(now));
+  ingest.close_once_read(now);
+  EXPECT_TRUE(ingest.ended());
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+}
+
+TEST_F(Ingesting, AnEndNamesABacklogThatNeverComes) {
+  announce_backlog(source.writing.get(), true);
+  EXPECT_TRUE(ingest.owes_backlog(now));
+  EXPECT_FALSE(ingest.owes_backlog(now + 11s));
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("lost input"));
+}
+
+TEST_F(Ingesting, ALoneEndWaitsForAnOriginThatHasNoRoomHoweverLong) {
+  for (write(keyframe(3)); ingest.interest().fd >= 0;) write(frame(300));
+  write(frame(300));
+  EXPECT_TRUE(ingest.owes_backlog(now));
+  EXPECT_TRUE(ingest.owes_backlog(now + 1h));
+}
+
+TEST_F(Ingesting, AllOfABacklogIsBornBeforeItHasCaughtUp) {
+  write(keyframe(3));
+  EXPECT_EQ(ingest.caught_up_at(), kLongAgo);
+  write(frame(2000));
+  ASSERT_TRUE(ingest.advance(now, true));
+  ingest.close(now);
+  while (const auto cut = ingest.poll_cut()) EXPECT_LT(cut->born, ingest.caught_up_at());
+  EXPECT_GT(ingest.caught_up_at(), now);
 }
 
 TEST_F(Ingesting, BeyondItsBoundTheSourceHasToWait) {

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+
+// What waits behind a pipe cannot be seen from its other end: the pipe is also empty whenever its reader is
+// the quicker. So the writer says so, with a lock on the pipe, which goes when the writer dies.
+namespace mixcast {
+
+// With half of the smallest pipe unread, more may be waiting behind it, announced or not.
+inline constexpr std::size_t kBacklogBytes = 32 << 10;
+// The most that a writer holds: twice the room of mixcast-ingest's spool, and the kernel's buffers.
+inline constexpr std::size_t kMostBacklogBytes = 320 << 20;
+
+// Set it before a write that more will follow, and clear it after the last.
+void announce_backlog(int writing, bool waits);
+// Ask this before looking into the pipe.
+[[nodiscard]] bool backlog_is_announced(int reading);
+// In a pipe or a stream's socket.
+[[nodiscard]] std::size_t unread_bytes(int fd);
+
+}  // namespace mixcast
