@@ -12,7 +12,7 @@ The oldest picture in those three cases was then 3.4 s old (one run each).
 **Tried and failed.** Measuring the rate by timestamps mended only the shorter batches. Forgiving a slow burst too misdates a source whose timestamps do run fast (`Stalling.*`), so that case is still open.
 So are batches of 1.5 s or more that come slowly: the backlog passed for live in 3 to 13% of simulated outages, and in up to 27% in a source's first 10 s.
 
-**Test.** `NarrowLine.ABacklogStaysOldThough...`, `AlsoIfTheyCome...`, `OrIfItHadJustBegun...`, and `InputDater.SoIsOneThatWrites...`. `OrIfItsFirstBurstHadCrept...` is expected to fail.
+**Test.** `NarrowLine.ABacklogStaysOldThough...`, `AlsoIfTheyCome...`, `OrIfItHadJustBegun...`, and `InputDater.SoIsOneThatWrites...`. `OrIfItsFirstBurstHadCrept...`, `OrIfLongBatches...` and `InputDater.OneThatWritesInLongBatches...` are expected to fail.
 
 **Found by** an independent tester.
 

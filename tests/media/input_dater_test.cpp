@@ -251,6 +251,18 @@ TEST_F(NarrowLine, OrIfEachBatchPassesForAStall) {
   EXPECT_LE(most_late, 1500ms);
 }
 
+TEST_F(NarrowLine, OrIfLongBatchesComeSlowly) {
+  for (int batch = 0; batch < 3; ++batch) {
+    write_batch(1, Instant{1h} + 40ms * (frames + 40));
+    for (int i = 1; i < 40; ++i) write_batch(1, now + 10ms);
+  }
+  stay_down_for(6s);
+  known_issue([&] {
+    send_frames(1000);
+    EXPECT_LE(most_late, 3s);
+  });
+}
+
 // Until then its timestamps have run a quarter too fast, as those of a source with a wrong clock would.
 TEST_F(NarrowLine, OrIfItsFirstBurstHadCreptThroughThatLine) {
   dater = InputDater{now += 3s};
@@ -335,6 +347,13 @@ TEST(InputDater, SoIsOneThatWritesAboutOnceASecond) {
   for (int batch = 1; batch <= 50; ++batch)
     source.write_batch(25, Instant{1h} + 2s + batch * 1s + batch % 2 * 10ms + (batch > 40 ? 4s : 0s));
   EXPECT_LT(source.now - source.births.back(), 1s);
+}
+
+TEST(InputDater, OneThatWritesInLongBatchesIsLiveAgainWithItsSecond) {
+  PacedSource source;
+  for (int batch = 1; batch <= 22; ++batch)
+    source.write_batch(40, Instant{1h} + 2s + batch * 1600ms + (batch > 20 ? 4s : 0s));
+  known_issue([&] { EXPECT_LT(source.now - source.births.back(), 1s); });
 }
 
 // The origin lets no birth fall, so a young rest would make all of the backlog behind it young.
