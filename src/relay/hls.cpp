@@ -12,11 +12,14 @@ constexpr std::size_t kMaxChunkBytes = 32 << 20;
 // A chunk stays for as long again after it has left the playlist.
 constexpr std::size_t kListed = 8;
 constexpr std::size_t kKept = 2 * kListed;
-// A segment holds at most 1 s. A longer step, in births or in timestamps, is a break, unless both agree that
-// a picture stood still.
+// A segment holds at most 1 s. A longer step in timestamps is a break, unless births agree that a picture
+// stood still. So is one in births before a keyframe.
 constexpr Duration kLongestStep = 1500ms;
 // A long chunk raises the target duration for good, and players' delay with it.
 constexpr Duration kLongestSilence = 10s;
+// A source holds a picture back until it has the next, or many for its lookahead. So a still can show in
+// births this much earlier than in timestamps.
+constexpr std::size_t kMostHeldPictures = 64;
 // Of the last segment before a break, whose true length nothing tells.
 constexpr Duration kFrame = 33ms;
 constexpr int kFirstVideoStream = 0xe0;
@@ -27,7 +30,7 @@ void Hls::add(const Segment& segment) {
   const Step step = note_timestamps(segment);
   const bool skipped = skips_.follows_skip(segment);
   // Before a keyframe a break costs no picture.
-  const bool may_wait = step == Step::kSlide || (step == Step::kStill && !segment.keyframe);
+  const bool may_wait = step == Step::kSlide || !segment.keyframe;
   const bool silent = segment.born - last_born_ > (may_wait ? kLongestSilence : kLongestStep);
   if (open_ && (step == Step::kJump || skipped || silent || open_->media->size() > kMaxChunkBytes))
     break_off();
@@ -80,9 +83,14 @@ Hls::Step Hls::note_timestamps(const Segment& segment) {
     const Duration step = Duration{1s} * ticks / kTsTicksPerSecond;
     const Duration pause = segment.born - std::exchange(picture_born_, segment.born);
     const Duration usual = std::exchange(last_step_, step);
+    pauses_.push_back(pause);
+    if (pauses_.size() > kMostHeldPictures) pauses_.pop_front();
     if (step >= 0s && step <= kLongestStep) continue;
-    const bool stood_still = step > 0s && !lacks_packets && std::chrono::abs(step - pause) < 1s;
-    longest = std::max(longest, !stood_still ? Step::kJump : step > 2 * usual ? Step::kStill : Step::kSlide);
+    const auto agrees = [&](Duration each) { return std::chrono::abs(step - each) < 1s; };
+    // The pause may also be yet to come. But another encoder would begin with a keyframe.
+    const bool goes_on = !segment.keyframe && step <= kLongestSilence;
+    const bool stood_still = step > 0s && !lacks_packets && (goes_on || std::ranges::any_of(pauses_, agrees));
+    longest = std::max(longest, !stood_still ? Step::kJump : step > 2 * usual ? Step::kUsual : Step::kSlide);
   }
   return longest;
 }

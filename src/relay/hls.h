@@ -42,9 +42,8 @@ class Hls {
 
   // From one picture to the next.
   enum class Step {
-    kUsual,
+    kUsual,  // Or long, for once.
     kSlide,  // Long, like the one before.
-    kStill,  // Long, for once.
     kJump,   // Of the timestamps, as when an encoder has reconnected.
   };
 
@@ -60,6 +59,7 @@ class Hls {
   EventTime last_born_;
   std::optional<std::int64_t> last_dts_;
   EventTime picture_born_;
+  std::deque<Duration> pauses_;  // In births, before each of the latest pictures.
   Duration last_step_{};
   std::optional<int> video_pid_;
   Continuity continuity_;

@@ -2,7 +2,6 @@
 
 #include "base/term.h"
 #include "relay/hls_site.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "ticket/jwt.h"
 
@@ -87,7 +86,18 @@ TEST(Hls, NorDoesOneWhoseLastFrameTheSourceHoldsBack) {
     next.born += id < 1 ? 0s : 2s;
     hls.add(next);
   }
-  known_issue([&] { EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188); });
+  EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
+  EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:4.000,\n0.ts\n#EXTINF:2.000,\n4.ts\n"));
+}
+
+TEST(Hls, NorOneWhoseNextFrameComesEarly) {
+  Hls hls;
+  for (SegmentId id = 0; id <= 8; ++id) {
+    Segment next = stamped(id, 45'000 * id + (id < 2 ? 0 : 180'000));
+    next.born += id < 3 ? 0s : 2s;
+    hls.add(next);
+  }
+  EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
 }
 
 TEST(Hls, APauseBeforeAKeyframeOrWithOtherTimestampsIsStillABreak) {
