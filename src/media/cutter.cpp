@@ -67,7 +67,8 @@ Instant Cutter::next_wakeup() const {
 void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
   // Only a frame shows that input is late. What was read just before it is no younger.
   open_.born = std::min(open_.born, born);
-  tables_.born = std::min(tables_.born, born);
+  // Nor can tables have waited for it that long: they were dated as a backlog, which it has proved not to be.
+  if (born < tables_.born || born - tables_.born > 2 * kMaxTablesWait) tables_.born = born;
   if (packet.random_access()) begin_keyframe();
   limit_media_time(born, packet);
   release_tables();

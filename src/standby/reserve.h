@@ -32,8 +32,9 @@ class Reserve {
   };
 
   // It keeps the last two minutes, also of what has been polled. Returns whether frames are missing before
-  // the cut or, with `by_packets`, anything at all.
-  bool add(Cut cut, bool by_packets = false);
+  // the cut or, with `by_packets`, anything at all. While we are `publishing`, no cut is too old to be
+  // polled.
+  bool add(Cut cut, bool by_packets = false, bool publishing = false);
   // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
 

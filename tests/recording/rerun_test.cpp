@@ -1,7 +1,6 @@
 // The same video is shown twice, as at a rehearsal and then the show. One of the two is only kept.
 
 #include "tests/recording/kept.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -109,15 +108,6 @@ TEST_F(Kept, NorIsOneThatWasAllReadUnderIt) {
   sweep();
   ASSERT_TRUE(Archive::open(folder, disk)->commit(numbered(show.cuts(0, show.starts[200], -10s), 0)));
   EXPECT_TRUE(exports(show.frames(0, 250)));
-}
-
-TEST_F(Kept, AFrameThatIsDatedBeforeALongSilenceAndPublishedAfterItComesOnce) {
-  start(false);
-  for (const Cut& cut : show.cuts(0, show.starts[100] + 5 * kTsPacketBytes)) keeper->add_cut(cut);
-  sweep();
-  store(show.cuts(show.starts[100], show.starts[300], 31min));
-  sweep();
-  known_issue([&] { EXPECT_TRUE(exports(show.frames(0, 300))); });
 }
 
 TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {

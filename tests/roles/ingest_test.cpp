@@ -256,6 +256,19 @@ TEST_P(Stalling, ASourceThatGoesOnWithoutCatchingUpLosesNoFrame) {
   EXPECT_FALSE(ingest.poll_warning());
 }
 
+TEST_P(Stalling, AKeyframeAfterALongSilenceIsNotDatedByAStallOfItsReader) {
+  wait(5s);
+  now += 1s;
+  wait(3min);
+  const Instant resumed = now;
+  send(join({tables(), frame(5, true, from_ms(GetParam() * to_ms(stream_time += 40ms)))}));
+  wait(40ms);
+  run_live(7s);
+  const Cut first = ingest.poll_cut().value();
+  EXPECT_TRUE(first.keyframe);
+  EXPECT_EQ(first.born, resumed);
+}
+
 TEST_P(Stalling, AKeyframeWhoseDateIsInDoubtKeepsItsTables) {
   wait(4s);
   const Bytes key = join({tables(), frame(1, true, from_ms(GetParam() * to_ms(stream_time += 40ms)))});

@@ -48,6 +48,14 @@ TEST_F(Splicing, GoesOnWithTheVeryNextPacketEvenInsideAFrame) {
   }
 }
 
+TEST_F(Splicing, AnOriginLeavesNoCutOutHoweverMuchLaterTheNextIs) {
+  read(show, 0, 60);
+  publish(show, 0, 50);
+  ASSERT_EQ(splice(), Splice::kExact);
+  for (const Cut& cut : show.cuts(show.starts[60], show.starts[70], 31min)) reserve.add(cut, false, true);
+  EXPECT_TRUE(goes_on_with(show.frames(50, 70)));
+}
+
 TEST_F(Splicing, DoesNotStepBackToWhereTheirsHasAGap) {
   read(show, 0, 100);
   std::vector<Cut> cuts = show.cuts(0, show.starts[77]);
