@@ -14,4 +14,4 @@ a whole video that both servers have, dated over 30 minutes apart, is two events
 
 **Found by** an independent tester.
 
-**Cost.** Those exports need `--accept-holes`. So does one in which the encoder stood still for 30 minutes, timestamps and all, while a standby took over at a keyframe.
+**Cost.** Those exports need `--accept-holes`. So does one in which the encoder stood still for 30 minutes, timestamps and all, while a standby took over at a keyframe, or between an unended show and the next (`WrongClock.AnEncoderThatStoodStill...`). Those are the bytes of a standby whose clock is ahead, and to trust them would let half a show pass for all.

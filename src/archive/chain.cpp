@@ -19,24 +19,28 @@ std::size_t clip_after(std::span<const Clip> clips, SegmentId id) {
   return std::ranges::find_if(clips, [&](const Clip& clip) { return clip.segment > id; }) - clips.begin();
 }
 
+auto find_run_of(SegmentId id, std::span<const Clip> clips) {
+  return std::ranges::find_if(
+      clips, [&](const Clip& clip) { return std::abs(id - clip.segment) * 1ms < kLongestWait; });
+}
+
 // Whether its run may have begun before our first clip, though that has a lower term: a server that knew
 // nothing took it. A number tells a time only with its term, which is at most the open one.
 bool may_precede_all(const Note& open, std::span<const Clip> clips) {
   const SegmentId id = open.number;
-  const auto is_of_its_run = [&](const Clip& clip) {
-    return std::abs(id - clip.segment) * 1ms < kLongestWait;
-  };
-  if (clips.empty() || !is_new_term(clips.front().segment, id) || std::ranges::any_of(clips, is_of_its_run))
+  if (clips.empty() || !is_new_term(clips.front().segment, id) || find_run_of(id, clips) != clips.end())
     return false;
   const EventTime born = clips.front().born;
   return time_of(id, std::min(term_of(id, born), open.term)) + kMostSkew < born;
 }
 
 // The first clip that is later than that note: by its number, or because a replaced origin published it while
-// the open term had already come that far.
+// the open term had already come that far. After a handover the number is an earlier term's.
 std::size_t first_clip_beyond(const Note& open, std::span<const Clip> clips) {
-  const EventTime numbered = time_of(open.number, open.term);
+  const auto run = find_run_of(open.number, clips);
   const auto is_beyond = [&](const Clip& clip) {
+    const Term term = run != clips.end() ? term_of(run->segment, run->born) : term_of(open.number, clip.born);
+    const EventTime numbered = time_of(open.number, std::min(term, open.term));
     return clip.segment > open.number || (is_new_term(clip.segment, open.number) && numbered < clip.born &&
                                           clip.born < numbered + kLongestBreak);
   };
@@ -51,8 +55,11 @@ void add_gaps_in(const Note& open, const EditList& list, const Notes& notes, std
   const std::size_t tail = precedes ? 0 : clip_after(list.clips, open.number);
   const auto end = notes.ends.lower_bound(open.number);
   const auto over = notes.find(NoteKind::kOver, open.term);
-  if (tail == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1))
+  if (tail == list.clips.size() && end == notes.ends.end() && !notes.ends.contains(open.number - 1)) {
     holes.push_back({tail, open.number + 1, open.term});
+    // It ran beside the last event, whose numbers end below its own.
+    if (from < tail) holes.push_back({tail, list.clips.back().segment, open.term});
+  }
   for (const std::size_t at : list.gaps) {
     if (at < from || at == list.clips.size()) continue;
     if (end != notes.ends.end() && list.clips[at].segment > *end) return;
@@ -91,6 +98,7 @@ void Chain::add(const Segment& segment) {
   if (!goes_on || held_.empty())
     links_.push_back({segment.id, segment.previous, segment.joint, segment.known, segment.born});
   links_.back().last = segment.id;
+  links_.back().last_born = segment.born;
   for (Doubt& doubt : doubts_) follow(doubt, segment);
   if (const Witness& known = segment.known;
       known.number > segment.previous && known.number < segment.id && !contains(held_, known.number)) {
@@ -147,8 +155,14 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
   const auto add = [&](std::size_t before_clip, SegmentId id) {
     if (std::ranges::count(holes, id, &Hole::last_missing) == 0) holes.push_back({before_clip, id});
   };
+  const Borders order{.strays = strays()};
   for (const SegmentId id : notes.owed()) {
-    if (!contains(held_, id)) add(clip_after(list.clips, id), id);
+    if (contains(held_, id)) continue;
+    const std::size_t by_number = clip_after(list.clips, id);
+    add(by_number, id);
+    const auto is_later = [&](const Clip& clip) { return order.turn_of(clip.segment) > order.turn_of(id); };
+    const std::size_t by_turn = std::ranges::find_if(list.clips, is_later) - list.clips.begin();
+    if (by_turn != by_number) holes.push_back({by_turn, id});
   }
   for (const SegmentId id : overlaps_) add(clip_after(list.clips, id), id);
   for (const Doubt& doubt : doubts_) {
@@ -187,9 +201,31 @@ bool Chain::end_is_in_doubt(const Evidence& evidence) const {
           (evidence.notes.inside_event(last_) && !borders(evidence.notes).ends.contains(last_)));
 }
 
+// A higher run had begun without knowing of it, and all such were over when it began. A replaced origin
+// beside a successor whose clock is behind looks like that too, so it must have run alone, or come after a
+// break.
+std::vector<Stray> Chain::strays() const {
+  std::vector<Stray> strays;
+  EventTime oldest = EventTime::max();  // Of the higher ones.
+  for (auto link = links_.rbegin(); link != links_.rend(); oldest = std::min(oldest, link++->born)) {
+    if (oldest >= link->born || term_of(link->id, link->born) == 0) continue;
+    const auto top =
+        std::find_if(links_.rbegin(), link, [&](const Link& each) { return each.born < link->born; });
+    const EventTime over = link->born - (was_published_alone(link->id) ? 0s : kLongestBreak);
+    if (std::none_of(top, link, [&](const Link& each) { return each.previous < link->id; }) ||
+        std::any_of(top, link,
+                    [&](const Link& each) { return each.born < link->born && each.last_born >= over; }))
+      continue;
+    strays.push_back(
+        {{link->id, link[-1].id - 1}, (top == links_.rbegin() ? SegmentRange{}.last : top[-1].id) - 1});
+  }
+  return strays;
+}
+
 // A run belongs to the event in which it began, also if a partner that lacked the rest of it has ended that.
 Borders Chain::borders(const Notes& notes) const {
   Borders borders{notes.ends, notes.breaks, notes.times_of_ends()};
+  borders.strays = strays();
   std::set<SegmentId>& ends = borders.ends;
   for (const Link& link : links_) {
     const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;
@@ -202,6 +238,7 @@ Borders Chain::borders(const Notes& notes) const {
     const auto end = ends.lower_bound(link.previous);
     if (!exact && link.joint != Joint::kLoose && link.joint != Joint::kByClock) continue;
     if (link.previous == 0 || end == ends.end() || *end >= link.id || *end < links_.front().id) continue;
+    if (borders.turn_of(*end) > borders.turn_of(link.id)) continue;
     const bool forks = link.previous < *end;
     const auto time =
         borders.times.lower_bound(std::prev(std::ranges::upper_bound(links_, *end, {}, &Link::id))->born);

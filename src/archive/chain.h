@@ -45,6 +45,7 @@ class Chain {
     Witness known;
     EventTime born;
     SegmentId last = 0;  // Of those that simply follow it.
+    EventTime last_born;
   };
   // A term began when a segment was known to have been published that we lack. That costs no moment if the
   // term goes on exactly from one that we have, and without a break until well after the other's birth.
@@ -57,6 +58,7 @@ class Chain {
   };
 
   [[nodiscard]] bool is_closed(const Note& open, const Notes& notes) const;
+  [[nodiscard]] std::vector<Stray> strays() const;
   void follow(Doubt& doubt, const Segment& segment) const;
 
   boost::icl::interval_set<SegmentId> held_;

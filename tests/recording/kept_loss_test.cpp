@@ -1,6 +1,7 @@
 // Kept input that is lost or damaged.
 
 #include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -244,6 +245,20 @@ TEST_F(Kept, WhatGivesWayLeavesAHoleThatTheExportNames) {
   ASSERT_EQ(files().size(), 2);
   EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("is missing")));
   EXPECT_THAT(holes({.from = "0:23"}), IsEmpty());
+}
+
+TEST_F(Kept, ItCountsTowardsWhatIsToBeKept) {
+  constexpr std::uint64_t kAllowed = 700'000;
+  start(true, {.keep_bytes = kAllowed});
+  for (int from = 0; from < 300; from += 10) store(from, from + 10);
+  read(show, 300, 600);
+  sweep();
+  ASSERT_TRUE(prune_archive(folder, kAllowed, Zeros::kLeaveOut));
+  std::uint64_t bytes = 0;
+  const Recording stored = Recording::open(folder).value();
+  for (const Clip& clip : stored.clips()) bytes += clip.size;
+  for (const Path& file : files()) bytes += std::filesystem::file_size(file);
+  known_issue([&] { EXPECT_LE(bytes, kAllowed * 17 / 16); });
 }
 
 TEST_F(Kept, DamageFailsTheExport) {

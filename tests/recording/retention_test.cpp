@@ -17,13 +17,18 @@ namespace fs = std::filesystem;
 class Aging : public ::testing::Test {
  protected:
   // Stores 50 frames of a show that was held in that hour, long before this machine's clock.
-  Path store(int from, int hour, Term term, SegmentId previous) {
+  Path store(int from, int hour, Term term, SegmentId previous, Joint joint = Joint::kUnsaid) {
+    return store(from, hour * 1h, term, previous, joint);
+  }
+  Path store(int from, Duration time, Term term, SegmentId previous, Joint joint) {
     std::vector<Segment> segments = numbered(show.cuts(show.starts[from], show.starts[from + 50]), term);
-    for (last = number_at(kShowBegins - kAgo + hour * 1h, term) + from; Segment & segment : segments) {
-      segment.born += hour * 1h - kAgo;
+    for (last = number_at(kShowBegins - kAgo + time, term) + from; Segment & segment : segments) {
+      segment.born += time - kAgo;
       segment.id = ++last;
       segment.previous = std::exchange(previous, last);
     }
+    segments.front().joint = joint;
+    last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
     EXPECT_TRUE(copies.commit(segments));
@@ -33,6 +38,10 @@ class Aging : public ::testing::Test {
   SegmentId end() {
     EXPECT_TRUE(write_note(data, NoteKind::kEnd, last));
     return last;
+  }
+  void end_with_time() {
+    end();
+    EXPECT_TRUE(write_note(data, NoteKind::kTime, last_born.time_since_epoch() / 1ms + 100));
   }
   [[nodiscard]] bool give_way() const { return Retention{.oldest_gives_way = true}.give_way(data, 1); }
   [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
@@ -49,6 +58,7 @@ class Aging : public ::testing::Test {
   Path data = scratch / "data";
   Disk disk;
   SegmentId last = 0;
+  EventTime last_born;
 };
 
 TEST_F(Aging, AFullDiskKeepsTheLatestShowWhateverItsNumbers) {
@@ -108,7 +118,73 @@ TEST_F(Aging, ALaterShowOfAServerThatMissedATermDoesNotSplitTheEarlierOne) {
   const SegmentId ended = end();
   store(200, 20, 2, before);
   end();
-  known_issue([&] { EXPECT_EQ(open({.event = "1"}).clips().back().segment, ended); });
+  EXPECT_EQ(open({.event = "1"}).clips().back().segment, ended);
+}
+
+TEST_F(Aging, EachOfTheTwoKeepsItsOwnEnd) {
+  for (const Duration later : std::array<Duration, 2>{5min, 20h}) {
+    for (const Joint joint : {Joint::kExact, Joint::kLoose, Joint::kUnsaid}) {
+      for (const auto& [ends_first, ends_second] : {std::pair{true, true}, {true, false}, {false, true}}) {
+        SCOPED_TRACE(
+            fmt::format("{} {} {} {}", later / 1s, static_cast<int>(joint), ends_first, ends_second));
+        fs::remove_all(data);
+        store(0, 0, 2, 0);
+        const SegmentId before = last;
+        store(50, 0, 3, before, joint);
+        const SegmentId first = last;
+        if (ends_first) end_with_time();
+        store(200, later, 2, before, Joint::kRestarts);
+        const SegmentId second = last;
+        if (ends_second) end_with_time();
+        store(300, later + (ends_second ? 5min : 1h), 4, first, Joint::kLoose);
+        end_with_time();
+
+        using Ending = std::pair<SegmentId, bool>;
+        std::vector<Ending> expected{{first, ends_first}, {second, ends_second}, {last, true}}, found;
+        if (!ends_first && later < kLongestBreak) expected.erase(expected.begin());
+        const Recording all = open();
+        for (const Event& event : all.events()) {
+          found.emplace_back(open({.event = event.name}).clips().back().segment, event.ended());
+          EXPECT_THAT(open({.event = event.name}).holes(), IsEmpty());
+        }
+        EXPECT_EQ(found, expected);
+      }
+    }
+  }
+}
+
+TEST_F(Aging, AndAnswersForAllOfItself) {
+  for (const auto& [lost, event] : {std::pair{0, "1"}, {1, "1"}, {2, "2"}, {3, "2"}}) {
+    fs::remove_all(data);
+    store(0, 0, 2, 0);
+    const SegmentId before = last;
+    store(50, 0, 3, before, Joint::kExact);
+    std::vector chunks{store(100, 0, 3, last), store(150, 0, 3, last)};
+    end_with_time();
+    store(200, 20, 2, before, Joint::kRestarts);
+    for (const int from : {250, 300}) chunks.push_back(store(from, 20, 2, last));
+    end_with_time();
+    fs::remove(chunks.at(lost));
+    EXPECT_FALSE(open({.event = event}).holes().empty()) << lost;
+  }
+}
+
+// The open term had gone on in the numbers of term 2.
+TEST_F(Aging, AnOpenTermThatWasHandedOverIsNoDoubtInTheShowOfTheDayBefore) {
+  const Duration later = kTermSpan * 1ms - 1min;
+  store(0, 0, 1, 0);
+  store(100, 0, 1, last, Joint::kLoose);
+  store(200, later, 2, end(), Joint::kFollowsEnd);
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, last, 3));
+  EXPECT_THAT(open({.event = "1"}).holes(), IsEmpty());
+}
+
+TEST_F(Aging, ButItIsInAGapOfAnOriginThatWentOnBesideIt) {
+  store(0, 0, 1, 0);
+  store(100, 0, 1, last, Joint::kLoose);
+  end();
+  ASSERT_TRUE(write_note(data, NoteKind::kOpen, number_at(kShowBegins - kAgo + 1s, 2), 3));
+  EXPECT_FALSE(open({.event = "1"}).holes().empty());
 }
 
 TEST_F(Aging, NorDoesItUseTheMissedTermsNumbers) {
@@ -138,7 +214,8 @@ TEST_F(Aging, AnOpenTermBesideWhichAnEarlierOneWentOnMayHavePublishedMore) {
   store(0, 0, 1, 0);
   end();
   ASSERT_TRUE(write_note(data, NoteKind::kOpen, number_at(kShowBegins - kAgo + 1s, 2), 2));
-  EXPECT_FALSE(open().holes().empty());
+  for (const std::string event : {"", "1", "last"})
+    EXPECT_FALSE(open({.event = event}).holes().empty()) << event;
 }
 
 TEST_F(Aging, AShowThatIsKeptWhileAHigherOneGoesIsStillOwed) {

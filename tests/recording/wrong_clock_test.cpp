@@ -49,6 +49,21 @@ TEST_F(WrongClock, TheNextDayItIsAnotherEvent) {
   EXPECT_THAT(holes({}), IsEmpty());
 }
 
+// These are the very bytes of a second showing.
+TEST_F(WrongClock, AWholeVideoThatBothHaveAnHourApartComesOnce) {
+  show_on_both(1h);
+  known_issue([&] { EXPECT_TRUE(exports(join({before.stream, show.stream})) || !holes({}).empty()); });
+}
+
+// And these of a standby whose clock is a day ahead.
+TEST_F(WrongClock, AnEncoderThatStoodStillForADayIsNoDoubt) {
+  publish(show, 0, 200, 0);
+  publish(show, 200, 400, last, 24h);
+  ASSERT_TRUE(exports(show.frames(0, 200), {.event = "1"}));
+  ASSERT_TRUE(exports(show.frames(200, 400), {.event = "2"}));
+  known_issue([&] { EXPECT_THAT(holes({.event = "1"}), IsEmpty()); });
+}
+
 TEST_F(WrongClock, AShowThatRanAtTheTakeoverIsJoined) {
   publish(show, 75, 300, publish(show, 0, 200, 0) + 49, 10min);
   EXPECT_TRUE(exports(show.frames(0, 300)));
