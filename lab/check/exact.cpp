@@ -6,19 +6,38 @@
 namespace mixcast::lab {
 namespace {
 
+// The longest that an origin waits for a partner's disk.
+constexpr Duration kBeingCopied = 500ms;
+
 void origin_broke(Violations& violations, Duration at, std::string cause) {
   violations.add(Promise::kExact, {.at = at, .cause = std::move(cause)});
 }
 
-void check_segment(const Publication& segment, const Publication* before, Violations& violations) {
+// A segment is on both disks before its `published` line, and a successor cannot tell whether that came. So
+// the stream may go on after those that a fault caught in between.
+std::size_t end_at_takeover(const Record& record, const Publication& last) {
+  std::size_t end = last.offset + last.size;
+  for (SegmentId id = last.segment + 1; record.unannounced.contains(id); ++id) {
+    const Publication& stored = record.unannounced.at(id);
+    const auto caught_it = [&](const TakeoverCost& fault) {
+      return fault.cause != "origin_handover" && std::chrono::abs(fault.at - stored.born) <= kBeingCopied;
+    };
+    if (stored.offset != end || std::ranges::none_of(record.takeovers, caught_it)) break;
+    end += stored.size;
+  }
+  return end;
+}
+
+void check_segment(const Record& record, const Publication& segment, const Publication* before,
+                   Violations& violations) {
   const auto broke = [&](std::string_view how) {
     origin_broke(violations, segment.published, fmt::format("segment {} {}", segment.segment, how));
   };
   if (!segment.is_input) return broke("is not the input");
   if (!before || !before->is_input) return;
   // A successor may publish again what it did not know to have been published.
-  const std::size_t end = before->offset + before->size;
-  if (is_new_term(before->segment, segment.segment) ? segment.offset > end : segment.offset != end) {
+  if (is_new_term(before->segment, segment.segment) ? segment.offset > end_at_takeover(record, *before)
+                                                    : segment.offset != before->offset + before->size) {
     broke("does not begin where the one before it ended");
   }
 }
@@ -39,7 +58,7 @@ void check_run(const Record& record, Span run, Violations& violations) {
     if (!before && tracker_up > run.from && segment.published > excused_until) {
       origin_broke(violations, segment.published, "waited on after a tracker was back");
     }
-    check_segment(segment, before, violations);
+    check_segment(record, segment, before, violations);
     before = &segment;
     excused_until = segment.filled + kOriginGrace;
   }

@@ -48,6 +48,8 @@ struct Record {
   Publications publications;
   // What a replaced origin went on to publish. It is owed to nobody, but a viewer may get some.
   std::map<SegmentId, Publication> superseded;
+  // What both archives of a pair hold just after an origin's last `published` line, and is the input there.
+  std::map<SegmentId, Publication> unannounced;
   std::vector<Tally> tallies;  // One for each thread.
   std::vector<ArchiveListing> archives;
   std::vector<std::string> archive_faults;  // Of an origin and its standby.

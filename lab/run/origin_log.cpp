@@ -1,6 +1,7 @@
 #include "lab/run/origin_log.h"
 
 #include "base/segment.h"
+#include "base/term.h"
 #include "lab/record/fingerprint.h"
 
 namespace mixcast::lab {
@@ -27,7 +28,29 @@ void place(Publication& segment, std::size_t offset, const SourceStream& source)
   segment.fingerprint = fingerprint_of(ByteView{source.bytes}.subspan(offset, segment.size));
 }
 
+bool is_source_at(const Listed& segment, std::size_t offset, const SourceStream& source) {
+  return segment.size > 0 && offset + segment.size <= source.bytes.size() &&
+         sha256_of(ByteView{source.bytes}.subspan(offset, segment.size)) == segment.sha256;
+}
+
 }  // namespace
+
+std::map<SegmentId, Publication> find_unannounced(std::span<const Publication> announced, const Listing& one,
+                                                  const Listing& other, const SourceStream& source) {
+  std::map<SegmentId, Publication> found;
+  for (std::size_t i = 1; i < announced.size(); ++i) {
+    const Publication& last = announced[i - 1];
+    if (!is_new_term(last.segment, announced[i].segment)) continue;
+    std::size_t offset = last.offset + last.size;
+    for (SegmentId id = last.segment + 1; one.contains(id) && other.contains(id); ++id) {
+      if (one.at(id) != other.at(id) || !is_source_at(one.at(id), offset, source)) break;
+      Publication& segment = found[id] = {.segment = id, .size = one.at(id).size};
+      place(segment, offset, source);
+      offset += segment.size;
+    }
+  }
+  return found;
+}
 
 void OriginLog::add_event(Duration at, const Event& event) {
   if (event.value("event", "") == "source_late")
@@ -57,21 +80,18 @@ void OriginLog::publish_into(Publications& publications, const SourceStream& sou
   }
 }
 
-std::optional<SegmentId> OriginLog::first_missing_from(
-    const std::map<SegmentId, std::string>& digests) const {
+std::optional<SegmentId> OriginLog::first_missing_from(const Listing& archive) const {
   for (const Line& line : lines_) {
-    const auto found = digests.find(line.segment);
-    if (found == digests.end() || found->second != line.sha256) return line.segment;
+    const auto found = archive.find(line.segment);
+    if (found == archive.end() || found->second.sha256 != line.sha256) return line.segment;
   }
   return std::nullopt;
 }
 
 std::optional<std::size_t> OriginLog::locate(const Line& line, std::size_t expected,
                                              const SourceStream& source) const {
-  const auto lies_at = [&](std::size_t offset) {
-    return line.size > 0 && offset + line.size <= source.bytes.size() &&
-           sha256_of(ByteView{source.bytes}.subspan(offset, line.size)) == line.sha256;
-  };
+  const Listed listed{line.size, line.sha256};
+  const auto lies_at = [&](std::size_t offset) { return is_source_at(listed, offset, source); };
   if (lies_at(expected)) return expected;
   const Span searched{std::max(life_.from, line.at - kSearchedPast), line.at};
   for (const Frame& frame : source.frames) {

@@ -10,6 +10,20 @@
 
 namespace mixcast::lab {
 
+// A segment in an archive.
+struct Listed {
+  std::size_t size = 0;
+  std::string sha256;
+
+  bool operator==(const Listed&) const = default;
+};
+using Listing = std::map<SegmentId, Listed>;
+
+// The segments in both listings that nobody has announced, as far as they go on from the last one that was
+// announced in a term with the next numbers, and with the source's next bytes.
+std::map<SegmentId, Publication> find_unannounced(std::span<const Publication> announced, const Listing& one,
+                                                  const Listing& other, const SourceStream& source);
+
 // What one process of the origin said that it published.
 class OriginLog {
  public:
@@ -20,9 +34,7 @@ class OriginLog {
   void add_event(Duration at, const Event& event);
   // Finds each segment in the source by its SHA-256, which tells when it was born.
   void publish_into(Publications& publications, const SourceStream& source) const;
-  // `digests` has the SHA-256 of each segment in an archive.
-  [[nodiscard]] std::optional<SegmentId> first_missing_from(
-      const std::map<SegmentId, std::string>& digests) const;
+  [[nodiscard]] std::optional<SegmentId> first_missing_from(const Listing& archive) const;
 
  private:
   struct Line {

@@ -49,14 +49,16 @@ std::map<SegmentId, Publication> take_superseded(std::vector<Publication>& all) 
   return superseded;
 }
 
-std::map<SegmentId, std::string> digests_in(const std::string& listing) {
-  std::map<SegmentId, std::string> digests;
-  std::istringstream lines{listing};
+Listing parse_listing(const std::string& text) {
+  Listing listing;
+  std::istringstream lines{text};
   for (std::string line; std::getline(lines, line);) {
     const auto entry = Event::parse(line, nullptr, false);
-    if (entry.is_object()) digests[entry.value("segment", SegmentId{-1})] = entry.value("sha256", "");
+    if (entry.is_object())
+      listing[entry.value("segment", SegmentId{-1})] = {entry.value("bytes", std::size_t{0}),
+                                                        entry.value("sha256", "")};
   }
-  return digests;
+  return listing;
 }
 
 }  // namespace
@@ -147,13 +149,15 @@ void Pair::judge_archives(const std::deque<OriginLog>& logs, const SourceStream&
   const auto archive = [&](const char* verb, HostId id) {
     return output_of(commands_.archive(verb, data(id))).value_or("");
   };
+  std::vector<Listing> listings;
   for (const HostId id : {kOriginHost, standby_}) {
-    const auto digests = digests_in(archive("list", id));
+    const Listing& listing = listings.emplace_back(parse_listing(archive("list", id)));
     for (const OriginLog& log : logs) {
-      if (const auto lost = log.first_missing_from(digests))
+      if (const auto lost = log.first_missing_from(listing))
         record.archive_faults.push_back(fmt::format("the archive of host {} lacks segment {}", id, *lost));
     }
   }
+  record.unannounced = find_unannounced(record.publications.all(), listings[0], listings[1], source);
   const std::string exported = archive("export", kOriginHost);
   if (exported != archive("export", standby_))
     record.archive_faults.emplace_back("the two archives export different streams");
