@@ -1,6 +1,5 @@
 // What a successor notes of the origin that it has replaced.
 
-#include "archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 
@@ -59,26 +58,122 @@ TEST(Terms, AnOriginThatHearsOfAnEndInMidRunBeginsNoEvent) {
   EXPECT_EQ(next.joint, Joint::kUnsaid);
 }
 
-// Nothing tells it from an origin that dies just as the input of both ends.
-TEST(KnownIssue, ASuccessorWhoseInputClosesDoesNotDoubtAnOriginThatWasOrderedOn) {
-  Show show;
-  replace_unseen(show);
-  show.machine(kB).server->partnership().end_input();
+// Ends the event on B, whose input is silent.
+void end_on_b(Show& show, bool by_order) {
+  ASSERT_TRUE(show.acts(kB));
+  Partnership& server = show.machine(kB).server->partnership();
+  if (by_order) server.member().wish_end();
+  server.end_input();
   show.run_for(5s);
-  known_issue([&] { EXPECT_TRUE(doubts_a(show)); });
+  ASSERT_TRUE(server.may_end());
+  show.end_event(kB);
+  server.member().copier().note_end(server.member().state().stored.number);
+  show.run_for(1s);
 }
 
-TEST(KnownIssue, NorDoesOneThatIsRestartedBeforeEnd) {
-  Show show;
-  replace_unseen(show);
+void restart_b(Show& show) {
   show.kill(kB);
   show.start(kB);
   show.run_for(10s);
-  ASSERT_TRUE(show.acts(kB));
-  show.machine(kB).server->partnership().member().wish_end();
-  show.machine(kB).server->partnership().end_input();
+}
+
+TEST(Terms, ASuccessorWhoseSilentInputClosesDoubtsAnOriginThatWasOrderedOn) {
+  Show show;
+  replace_unseen(show);
+  end_on_b(show, false);
+  EXPECT_TRUE(doubts_a(show) && has_holes(show.machine(kB).disk));
+}
+
+TEST(Terms, SoDoesOneThatIsRestartedBeforeTheEndUntilThatOriginIsBack) {
+  for (const bool by_order : {true, false}) {
+    Show show;
+    replace_unseen(show);
+    restart_b(show);
+    EXPECT_LT(show.machine(kB).disk.vouched_until, show.agenda.now());
+    end_on_b(show, by_order);
+    EXPECT_TRUE(doubts_a(show) && has_holes(show.machine(kB).disk));
+    show.paths = {};
+    show.run_for(15s);
+    EXPECT_FALSE(has_holes(show.machine(kB).disk));
+  }
+}
+
+TEST(Terms, ARestartBringsNoDoubtAboutOneThatIsClosed) {
+  Show show;
+  show.open();
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.kill(kA);
+  show.run_for(10s);
+  show.start(kA);
+  show.run_for(5s);
+  show.kill(kA);
+  restart_b(show);
+  end_on_b(show, true);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+}
+
+// The origin dies, and its successor finishes the show.
+void outlive_a(Show& show) {
+  show.open();
+  show.kill(kA);
+  show.run_for(5s);
+  show.machine(kB).unfed = 1;
   show.run_for(2s);
-  known_issue([&] { EXPECT_TRUE(doubts_a(show)); });
+}
+
+TEST(Terms, AnInputThatWentOnAndThenClosesLeavesNoDoubt) {
+  Show show;
+  outlive_a(show);
+  end_on_b(show, false);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+}
+
+TEST(Terms, OneThatWasOpenInAnEarlierEventDoesNotKeepASuccessorFromVouching) {
+  Show show;
+  outlive_a(show);
+  end_on_b(show, true);
+  restart_b(show);
+  ASSERT_TRUE(show.acts(kB));
+  EXPECT_GT(show.machine(kB).disk.vouched_until, show.agenda.now());
+}
+
+// Nothing tells it from a successor that was killed while the show went on.
+TEST(KnownIssue, ASuccessorThatIsRestartedAfterTheShowDoubtsAnOriginThatIsDead) {
+  Show show;
+  outlive_a(show);
+  restart_b(show);
+  end_on_b(show, true);
+  known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
+}
+
+// Nothing tells it from an origin that dies just as the input of both ends.
+TEST(KnownIssue, ASuccessorWhoseInputClosesAtOnceDoesNotDoubtAnOriginThatWasOrderedOn) {
+  Show show;
+  show.open();
+  show.machine(kB).unfed = 1;
+  show.machine(kB).server->partnership().end_input();
+  show.cut(kA, {kB, kEtcd, kAudience});
+  show.run_for(2s);
+  show.ask(kA, standby::Request::kForce);
+  show.run_for(10s);
+  ASSERT_TRUE(show.status(kA).one_disk);
+  end_on_b(show, false);
+  known_issue([&] { EXPECT_TRUE(has_holes(show.machine(kB).disk)); });
+}
+
+TEST(Terms, AServerThatMissedAllOfOneAndIsNotOrderedOnLeavesNoDoubtIfAWitnessShowsIt) {
+  Show show;
+  show.start(kB);
+  show.run_for(5s);
+  show.kill(kB);
+  show.restore_etcd({});
+  show.run_for(3s);
+  show.start(kA);
+  show.run_for(10s);
+  show.start(kB);
+  show.run_for(10s);
+  ASSERT_EQ(show.checkers.destroyed(), 0);
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
 }
 
 }  // namespace

@@ -2,12 +2,23 @@
 
 #include <gmock/gmock.h>
 
+#include "archive/chain.h"
 #include "lab/failover/stage.h"
 
 namespace mixcast::lab::failover {
 
 inline constexpr Host kA = 0;
 inline constexpr Host kB = 1;
+
+inline bool has_holes(const Disk& disk) {
+  Editor editor;
+  Chain chain;
+  for (const auto& [id, segment] : disk.segments) {
+    editor.add(segment);
+    chain.add(segment);
+  }
+  return !chain.holes(editor.finish(), disk.notes).empty();
+}
 
 struct Show : Stage {
   explicit Show(const failover::Setup& setup = {}) : Stage(setup) {}

@@ -7,16 +7,6 @@
 namespace mixcast::lab::failover {
 namespace {
 
-bool has_holes(const Disk& disk) {
-  Editor editor;
-  Chain chain;
-  for (const auto& [id, segment] : disk.segments) {
-    editor.add(segment);
-    chain.add(segment);
-  }
-  return !chain.holes(editor.finish(), disk.notes).empty();
-}
-
 // A publishes for 5 s while B and etcd are down. Returns A's disk from just before.
 Disk publish_unseen(Show& show, bool has_audience = true) {
   show.open();
@@ -456,6 +446,7 @@ bool doubts_a_missed_term(bool has_witness) {
   EXPECT_TRUE(show.acts(kA));
   show.start(kB);
   show.run_for(10s);
+  EXPECT_EQ(show.checkers.destroyed(), 0);
   return has_holes(show.machine(kA).disk);
 }
 
