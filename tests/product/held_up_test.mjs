@@ -33,11 +33,12 @@ test("an origin says Ended only once it has what only its standby had kept", () 
     const pair = new Pair(show);
     pair.startEtcd();
     await show.makeClip("clip.ts", 30);
-    await show.makeClip("tail.ts", 6, 15, "-b:v 2500k");
+    await show.makeClip("tail.ts", 5, 15, "-b:v 2500k");
     for (const index of [0, 1]) await pair.start(index);
     pair.feed(pair.hosts);
     const [acting, standby] = await pair.settled();
     await Promise.all([pair.etcd.stop("SIGKILL"), pair.encoder.stop("SIGKILL")]); // So that the standby cannot take over.
+    await standby.says(/has stopped publishing/);
     await succeeds(show.ffmpeg(`-re -i tail.ts -c copy -f mpegts udp://${pair.hosts[standby.index]}:5000?pkt_size=1316`));
     await fetch(`${acting.control}end`, { method: "POST" });
     await until("it says so", async () => (await acting.room().catch(() => ({ state: "ended" }))).state === "ended");
