@@ -141,4 +141,4 @@ Of the objections above, the forger now has a story, and `neighbors_max` an expe
   Both have been put back, and pass.
 - `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. Its author has since given those runs a restart's joint and a lone origin's numbers,
   and it passes; that change has not been reviewed. With a restart's joint and a pair's numbers, which no origin writes, it fails. `Looping.*` has only pairs.
-- The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test.
+- The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test. Both have been put back, and pass.

@@ -235,7 +235,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A stopped or cut-off standby exported half the event](standby-exported-half.md)
 - [A standby answered 200 before it had caught up, or while etcd refused its writes](standby-healthy-too-soon.md)
 - [A standby without the end's time exported without what had been published with leave](standby-lacked-the-ends-time.md)
-- [The standby scenario reports one break of promise 1 (open)](standby-scenario-breaks-once.md)
+- [The standby scenario reported one break of promise 1](standby-scenario-breaks-once.md)
 - [Frames that only the standby got were thrown away](standbys-frames-thrown-away.md)
 - [One neighbor's statuses silenced the origin](statuses-silence-origin.md)
 - [Story tests passed by luck](stories-passed-by-luck.md)

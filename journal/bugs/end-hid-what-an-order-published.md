@@ -12,10 +12,13 @@ the encoder stops and End is pressed. That is the one fault that a standby is fo
 We tried a doubt after every such End: it mended the rest, and failed that export (`Terms.AnEndAfterTheEncoderHasStopped...`).
 
 A tester got round the fix in three ways. **One is mended:** where etcd was quicker than the last segment, the end was stored before the note (6 of 6 runs on a slow disk; now 0 of 3). An ordered end now waits for it.
-**Two are open.** A successor whose input closes looks like one whose origin died just as the show ended, whose export must succeed. And one that is restarted has forgotten the origin's last word; no fix was tried for that.
+**So is a restart of the successor.** It had forgotten whom it replaced, and so also vouched for its archive before any End. Each new term now takes the event's open terms from the disk.
+A server that has had no input since it started, and has never heard that origin, cannot know why its stream stops, and so notes the doubt.
+**An input that closes is mended in part.** If it had been silent for a second by then, that counts as End does. The tester's two cases, which had failed 4 of 4 runs each, then held in one run each.
+No fix is possible for an input that closes as it runs: that is just how an origin looks that dies as the show ends, whose export must succeed (`KnownIssue.ASuccessorWhoseInputCloses...`).
 
 **Test.** Those in `replaced_test.cpp`, `Terms.AnEndOnASuccessorWithLaterInput...`, `Terms.SoDoesOneOnASuccessor...`, `Terms.AnEndAfterTheEncoderHasStopped...`, and `KnownIssue.AnEndDoesNotWait...`.
 
 **Found by** a review of the tests.
 
-**Cost.** In those two cases the export also fails if the origin is really dead (`KnownIssue.AnEndOnASuccessor...`). One more kind of note, and one sync before such an End.
+**Cost.** In all those cases the export also fails if the origin is really dead (`KnownIssue.AnEndOnASuccessor...`, `KnownIssue.ASuccessorThatIsRestarted...`). One more kind of note, and one sync before such an End.
