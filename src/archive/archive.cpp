@@ -127,8 +127,12 @@ void Archive::note_long_break(const Segment& next) const {
     const auto take = [&](const Segment& segment) { return before = segment.born, Result<>{}; };
     std::ignore = read_archive(root_, take, {next.previous, next.previous});
   }
-  if (before && next.born - *before > kLongestBreak &&
-      longest_lull(root_, *before, next.born) > kLongestBreak)
+  if (!before || next.born - *before <= kLongestBreak) return;
+  // A server that has missed most of an event may name a segment from its middle.
+  const std::set<SegmentId> ends = read_notes(root_).value_or(Notes{}).ends;
+  const auto end = ends.lower_bound(next.previous);
+  if (end != ends.end() && next.previous < *end && *end < next.id) return;
+  if (longest_lull(root_, *before, next.born) > kLongestBreak)
     write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
 }
 

@@ -24,6 +24,11 @@ Result<> LonePast::note_loss(const Path& folder) {
 void LonePast::link(Segment& first) const {
   first.known.number = told;
   first.previous = last();
+  if (first.previous >= first.id) {
+    const std::set<SegmentId> owed = notes.owed();
+    const auto above = owed.lower_bound(first.id);
+    first.previous = std::max({stored, marked, told, above == owed.begin() ? 0 : *std::prev(above)});
+  }
   first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
                 : stored == 0 && notes.floor() == 0                        ? Joint::kBeginsArchive
                                                                            : Joint::kRestarts;

@@ -42,6 +42,7 @@ void Copier::handle(Instant now, WasRead read) {
   Numbers missing{from_to(read.read.first, read.read.last)};
   for (const Segment& segment : read.segments) missing.subtract(segment.id);
   shelf_.add_pruned(read.pruned);
+  for (const SegmentId last : read.breaks) shelf_.add_note({NoteKind::kBreak, last});
   if (!read.failed) shelf_.withdraw(missing);
   if (const auto lender = lenders_.find(read.read.link); lender != lenders_.end())
     lender->second.handle_read(now, std::move(read));

@@ -39,8 +39,9 @@ struct Read {
 struct WasRead {
   Read read;
   std::vector<Segment> segments;
-  Numbers pruned;       // Of the archive, as it is now.
-  bool failed = false;  // The disk refused a read, so the others may still be there.
+  Numbers pruned;              // Of the archive, as it is now.
+  bool failed = false;         // The disk refused a read, so the others may still be there.
+  std::set<SegmentId> breaks;  // They come with `pruned`: whoever lacks those segments cannot find them.
 };
 
 // Its numbers are consecutive.

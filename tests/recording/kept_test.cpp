@@ -191,6 +191,19 @@ TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk)
   EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
+TEST_F(Kept, WhatAServerThatMissedTheEndHasKeptGoesToThePartnerToo) {
+  start(false);
+  store(0, 100);
+  read(show, 0, 300);
+  sweep();
+  start(false);
+  sweep();
+  ASSERT_THAT(keeper->settle(), IsEmpty());
+  end_at(300);
+  sweep();
+  EXPECT_EQ(keeper->settle(), files());
+}
+
 TEST_F(Kept, AnotherEncoderThatBeginsALittleEarlierAddsNothingAndFailsNoExport) {
   start(false);
   store(0, 104);

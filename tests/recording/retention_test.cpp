@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive.h"
+#include "archive/lone_past.h"
 #include "recording/recording.h"
 #include "tests/support/footage.h"
 #include "tests/support/known_issue.h"
@@ -167,6 +168,43 @@ TEST_F(Aging, AndAnswersForAllOfItself) {
     fs::remove(chunks.at(lost));
     EXPECT_FALSE(open({.event = event}).holes().empty()) << lost;
   }
+}
+
+// It was still up when its partner began the next show, in a later term.
+TEST_F(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf) {
+  store(0, 0, 1, 0);
+  const SegmentId before = end();
+  ASSERT_TRUE(write_note(data, NoteKind::kReached, number_at(kShowBegins - kAgo + 1h, 2)));
+  const LonePast past{read_notes(data).value(), before};
+  store(100, 2, 1, before, Joint::kBeginsEvent);
+  Segment first{.id = last - 49};
+  past.link(first);
+  EXPECT_EQ(first.previous, before);
+  EXPECT_EQ(first.joint, Joint::kBeginsEvent);
+  EXPECT_EQ(past.end_after(last), last);
+  end();
+  EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
+  known_issue([&] { EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty()); });
+}
+
+TEST_F(Aging, NorIsThatNumberABreakInAShowThatWasEnded) {
+  const SegmentId heard = first_in_chunk(store(0, 0, 2, 0));
+  end();
+  store(100, 7 * 24, 1, heard, Joint::kRestarts);
+  EXPECT_THAT(read_notes(data)->breaks, IsEmpty());
+}
+
+TEST_F(Aging, AnEndThatWasTakenBackMovesNoNumberAfterAPrune) {
+  store(0, 0, 1, 0);
+  end_with_time();
+  store(50, 0, 2, last, Joint::kExact);
+  end_with_time();
+  store(200, 1, 3, last, Joint::kFollowsEnd);
+  end_with_time();
+  ASSERT_EQ(open().events().back().name, "2");
+  ASSERT_TRUE(prune_recording(data, 1));
+  ASSERT_EQ(open().events().size(), 1);
+  known_issue([&] { EXPECT_EQ(open().events().back().name, "2"); });
 }
 
 // The open term had gone on in the numbers of term 2.

@@ -153,6 +153,15 @@ TEST(Notes, TheServerThatEndsAnEventStaysUntilBothArchivesAreComplete) {
   EXPECT_FALSE(show.machine(kA).disk.incomplete || show.machine(kB).disk.incomplete);
 }
 
+TEST(Notes, ABreakIsOfferedOnceWhatItFollowsIsPruned) {
+  using namespace standby;
+  Copier copier{{}, {}};
+  copier.handle(kStart, Stock{Numbers{from_to(10, 20)}});
+  copier.handle(kStart,
+                WasRead{.read{.first = 10, .last = 15}, .pruned = Numbers{from_to(0, 15)}, .breaks{15}});
+  EXPECT_TRUE(copier.shelf().notes().breaks.contains(15));
+}
+
 TEST(Notes, WhatTheDiskRefusedToReadIsLentLater) {
   using namespace standby;
   Copier copier{{}, {}};

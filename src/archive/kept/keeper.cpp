@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "archive/events.h"
 #include "media/alignment.h"
 
 namespace mixcast {
@@ -75,7 +76,19 @@ Result<> Keeper::sweep(Instant due) {
   live_.backlog.strike_off(stored_, offset_, settled);
   for (StoredFrames* frames : {&stored_, &stored_earlier_}) frames->forget();
   remove_needless();
+  look_for_end();
   return write_due(due.time_since_epoch());
+}
+
+// A server that missed an event's end hears of it from its partner, and no segment may follow for weeks.
+void Keeper::look_for_end() {
+  const auto waits = [&](const Stretch& stretch) {
+    return stretch.files.back().last_born >=
+           std::max(ended_before_, config_.stored.time.value_or(ended_before_));
+  };
+  if (config_.alone || std::ranges::none_of(found_, waits)) return;
+  const std::set<EventTime> times = read_notes(config_.data).value_or(Notes{}).times_of_ends();
+  if (!times.empty()) ended_before_ = *times.rbegin() + kLongestBreak;
 }
 
 std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const {
@@ -93,18 +106,18 @@ std::map<SegmentId, Bytes> Keeper::fetch(SegmentId first, SegmentId count) const
 
 std::vector<Path> Keeper::settle(bool over) {
   std::vector<Path> settled{damaged_.begin(), damaged_.end()};
-  const auto add = [&](Stretch& stretch, Duration wait) {
+  const auto add = [&](Stretch& stretch, Duration wait, EventTime ended_before) {
     for (File& file : stretch.files) {
-      if (!over && !stretch.backlog.is_passed(file.frames.last) &&
+      if (!over && file.last_born >= ended_before && !stretch.backlog.is_passed(file.frames.last) &&
           config_.stored.time <= file.last_born + wait)
         continue;
       file.next = 0;
       settled.push_back(file.path);
     }
   };
-  for (Stretch& stretch : found_) add(stretch, 0s);
+  for (Stretch& stretch : found_) add(stretch, 0s, ended_before_);
   // By then another encoder's have been removed.
-  add(live_, 3 * kMostSkew);
+  add(live_, 3 * kMostSkew, EventTime::min());
   return settled;
 }
 

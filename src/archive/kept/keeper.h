@@ -80,6 +80,7 @@ class Keeper {
 
   void adopt(const Path& file, std::span<const Segment> cuts, bool continues);
   void remove_needless();
+  void look_for_end();
   Result<> write_due(Duration due);
   [[nodiscard]] std::size_t bytes_before(SegmentId cut) const;
   Result<> append(std::span<const Segment> cuts, Frames frames);
@@ -96,7 +97,8 @@ class Keeper {
   std::deque<Stretch> found_;
   std::set<Path> damaged_;  // Nobody can tell whether all of such a file has been published.
   Past past_;
-  Stretch live_;  // Its births are by the host's clock.
+  EventTime ended_before_ = EventTime::min();  // Found input from before this may be an ended event's.
+  Stretch live_;                               // Its births are by the host's clock.
   std::deque<std::pair<Segment, Frames>> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   SegmentId next_cut_;

@@ -38,8 +38,11 @@ void Library::carry_out(const Read& read) {
       return Result<>{};
     };
     if (!stop.stop_requested()) outcome.failed = !read_intact(data_, collect, {read.first, read.last});
-    if (std::ssize(outcome.segments) <= read.last - read.first)
-      outcome.pruned = read_notes(data_).value_or(Notes{}).pruned;
+    if (std::ssize(outcome.segments) <= read.last - read.first) {
+      const Notes notes = read_notes(data_).value_or(Notes{});
+      outcome.pruned = notes.pruned;
+      outcome.breaks = notes.breaks;
+    }
     mailbox_.put(std::move(outcome));
   });
 }
