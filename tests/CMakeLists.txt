@@ -51,10 +51,12 @@ foreach(script IN LISTS scripts)
   add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
   set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 4 COST 500 SKIP_RETURN_CODE 77)
 endforeach()
-set_tests_properties(product.safety_net product.true_picture product.standby product.watch_page PROPERTIES COST 600)
+set_tests_properties(product.safety_net product.true_picture product.standby PROPERTIES COST 600)
 # Twenty-six of our programs, none of which may skip.
 set_tests_properties(product.relay PROPERTIES RUN_SERIAL ON COST 0)
 # Seven attackers, a browser and seven of our programs, whose viewers must still play on time.
 set_tests_properties(product.strangers PROPERTIES RUN_SERIAL ON COST 0)
 # Eleven of our programs, an encoder and a browser, whose decoder must never be a second behind.
 set_tests_properties(product.source_to_screen PROPERTIES RUN_SERIAL ON COST 0)
+# Three browsers with slow lines, which take over four cores and must carry the stream for each other.
+set_tests_properties(product.watch_page PROPERTIES RUN_SERIAL ON COST 0)

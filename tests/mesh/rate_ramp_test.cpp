@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
+
 namespace mixcast {
 namespace {
 
@@ -79,6 +81,17 @@ TEST(RateRamp, AQueueThatItDidNotMakeCostsNothing) {
   const Rate before = browser.ramp.rate();
   browser.run_for(20s);
   EXPECT_EQ(browser.ramp.rate(), before);
+}
+
+TEST(RateRamp, NorDoesOneLateEchoWhileLittleIsAskedOfIt) {
+  Browser browser{.line = Rate::kbps(8'000), .share = 0.4};
+  browser.run_for(5s);
+  const Rate before = browser.ramp.rate();
+  browser.foreign_queue = 40ms;
+  browser.run_for(120ms);
+  browser.foreign_queue = 0ms;
+  browser.run_for(10s);
+  known_issue([&] { EXPECT_GT(browser.ramp.rate(), before * 0.8); });
 }
 
 }  // namespace
