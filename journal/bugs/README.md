@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
 - [A server that had missed all of a term left a doubt for good](blind-server-named-nothing.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
+- [A standby that came after a prune numbered the events differently](break-not-copied.md)
 - [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
 - [Held channels and a flood of handshakes together keep some browsers out](channels-and-handshakes.md)
 - [`check` passed settings that could not start](check-passes-bad-settings.md)
@@ -37,6 +38,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [End threw away input that had arrived before it](end-dropped-unread-input.md)
 - [End made an export succeed without what an origin that was ordered on had published](end-hid-what-an-order-published.md)
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
+- [A lone origin stored its End at its partner's number](end-stored-at-a-partners-number.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
 - [An end was not stored if no run could begin](end-without-a-run-is-not-stored.md)
 - ["Ended" was shown while kept input was still being copied](ended-before-kept-input-came.md)
@@ -76,8 +78,9 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A pair with full disks never went on with `--keep-mb`](full-pair-ignored-keep-mb.md)
 - [A gang that came first kept everyone else out](gang-keeps-the-origin.md)
 - [An export was out of order after a takeover by a server whose input had a gap](gap-at-an-exact-splice.md)
+- [Kept input left a torn frame at a gap](gap-tore-a-frame.md)
 - [A glutton got a fresh start with each new link](glutton-fresh-start.md)
-- [Half a keyframe came twice after kept input and a long silence (open)](half-a-frame-twice.md)
+- [Half a keyframe came twice after a long silence](half-a-frame-twice.md)
 - [After a handover from late input, viewers played frames over 6 s old](handover-dates-old-input-live.md)
 - [A refused handover could be replayed](handover-replayed.md)
 - [A handover was taken back within a second](handover-was-taken-back.md)
@@ -91,8 +94,10 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [One IPv6 /48 shut the watch page](ipv6-customer-shuts-page.md)
 - [`--keep-mb` cut a silent hole in kept input](keep-mb-cut-a-silent-hole.md)
 - [An export that ended in kept input could stop short, and succeed](kept-end-cut-in-silence.md)
+- [What a server that missed End had kept stayed on its disk](kept-end-of-a-server-that-missed-end.md)
 - [Kept input that was lost with its `.held` file left a silent hole](kept-file-lost-with-its-mark.md)
 - [A test of kept input failed now and then](kept-file-sizes-went-by-timing.md)
+- [Kept input does not count towards `--keep-mb` (open)](kept-input-beside-keep-mb.md)
 - [An event's kept tail went to the next event](kept-input-in-wrong-event.md)
 - [What only the standby got near the end was not in its partner's export](kept-input-left-on-one-disk.md)
 - [An export left out what was kept in a new folder](kept-input-outside-events.md)
@@ -152,6 +157,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [One ticket admitted fifty addresses](one-ticket-many-addresses.md)
 - [With open GOPs, browsers had no picture and the control room stayed green](open-gop-stays-green.md)
 - [An origin's death today failed the export of last week's event](open-term-failed-an-earlier-event.md)
+- [An open term was dated a day early after a handover](open-term-misdated.md)
 - [A rehearsal held the final's kept opening](opening-went-to-the-rehearsal.md)
 - [The page played Opus without sound](opus-not-heard.md)
 - [`origin` had no metric of its failover](origin-lacks-failover-metric.md)
@@ -179,6 +185,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A prune did not free kept input](prune-left-kept-input.md)
 - [After a prune, `--event` and `--from` gave another part](prune-moved-events.md)
 - [A prune took a hole for a break](prune-notes-a-false-break.md)
+- [A prune revives an end that was taken back (open)](prune-revives-an-end.md)
 - [A prune removed the newer show first](prune-takes-the-newer-show.md)
 - [The partner undid a prune](prune-undone.md)
 - [An event's middle passed for pruned](pruned-middle-exported-well.md)
@@ -231,6 +238,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Anyone could publish by SRT, without the passphrase](srt-without-passphrase.md)
 - [A standby that lacked 10 s said 200 and went on air](stale-record-made-a-server-fit.md)
 - [A standby never warned that its disk was filling](standby-disk-never-warns.md)
+- [At End, a standby dropped the last of a backlog that it had read](standby-dropped-the-end-of-a-backlog.md)
 - [A standby without `--tickets` opened the event to all](standby-dropped-the-tickets.md)
 - [A stopped or cut-off standby exported half the event](standby-exported-half.md)
 - [A standby answered 200 before it had caught up, or while etcd refused its writes](standby-healthy-too-soon.md)
@@ -261,6 +269,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Two origins that began within a second made honest viewers ban each other](twin-origins-ban-viewers.md)
 - [Two lone origins that had waited for their tracker published the same numbers](twins-that-waited.md)
 - [With two encoders a moment came twice, for viewers and in an export that succeeded](two-encoders-repeat.md)
+- [With two muxers, a takeover lost or repeated sound](two-muxers-sound.md)
 - [An uneven source that had lost time was never played again](uneven-source-never-plays-again.md)
 - [An upgrade after a handover failed the event's export](upgrade-after-a-handover.md)
 - [After an upgrade, a whole event in a new folder fails its export](upgrade-then-new-folder.md)

@@ -169,7 +169,9 @@ void append(EditList& list, const Part& part) {
 
 Segment cut_out(const Segment& segment, const Clip& clip) {
   const ByteView media = ByteView{segment.media}.subspan(clip.offset, clip.size);
-  return {segment.id, segment.born, clip.keyframe, clip.size, {media.begin(), media.end()}};
+  Segment cut{segment.id, segment.born, clip.keyframe, clip.size, {media.begin(), media.end()}};
+  if (clip.offset == 0) cut.joint = segment.joint;
+  return cut;
 }
 
 void Editor::add(const Segment& segment) {
@@ -320,7 +322,27 @@ EditList Editor::finish() const {
   for (const auto& [at, hole] : holes)
     at == 0 ? void(list.begins_after = hole.last_missing) : list.holes.push_back(hole);
   list.replaced = left_out_of(list.clips);
+  list.two_muxers = shows_two_muxers();
   return list;
+}
+
+// Lost packets spoil only a few of the frames that two versions share.
+bool Editor::shows_two_muxers() const {
+  constexpr int kFewestUnlike = 3;
+  std::unordered_map<std::uint64_t, const VideoFrame*> seen;
+  for (const auto* all : {&runs_, &stretches_}) {
+    for (const Run& run : *all) {
+      int unlike = 0;  // Less those that are alike.
+      for (const VideoFrame& frame : run.index.frames()) {
+        const VideoFrame& twin = *seen.emplace(frame.picture, &frame).first->second;
+        if (&twin != &frame && ticks_between(twin.dts, frame.dts) == 0 &&
+            (twin.sound != 0 || frame.sound != 0))
+          unlike += twin.sound != frame.sound ? 1 : -1;
+      }
+      if (unlike >= kFewestUnlike) return true;
+    }
+  }
+  return false;
 }
 
 bool Editor::holds(SegmentId id) const {

@@ -64,6 +64,7 @@ struct EditList {
   std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.
+  bool two_muxers = false;  // Versions have the same pictures, with the sound spread differently among them.
 };
 
 // Works out the edit list. It keeps no media, and owns no file or clock.
@@ -92,6 +93,7 @@ class Editor {
   };
 
   [[nodiscard]] std::deque<Run> on_one_clock(std::vector<Guess>& guesses) const;
+  [[nodiscard]] bool shows_two_muxers() const;
   [[nodiscard]] bool holds(SegmentId id) const;
   // Of the nearest stored segment before a missing one, if there is any.
   [[nodiscard]] std::optional<EventTime> birth_before(SegmentId missing) const;

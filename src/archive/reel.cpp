@@ -84,8 +84,11 @@ std::optional<Fit> fit(const Shot& shot, const Shot& older_shot, const Recurring
           .confirmed = alignment->confirmed,
           .certain = alignment->telling || same_timeline,
           .skew = alignment->skew};
-  if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found)
-    fit.begin = older[index].video_begin + shot.parts.front().position - shot.take.front().video_begin;
+  if (const auto [index, found] = find_frame(older, shot.take.front().dts - fit.offset); found) {
+    const std::int64_t lead = shot.take.front().video_begin - shot.parts.front().position;
+    // Another muxer need not have tables before that picture.
+    fit.begin = std::max(older[index].begin, older[index].video_begin - lead);
+  }
   if (const auto [index, found] = find_frame(older, shot.take.back().dts - fit.offset); found)
     fit.end = end_of(shot.take.back(), older[index], true);
   return fit;

@@ -44,6 +44,7 @@ class Recording {
   void name_overrun(const Borders& borders);
   Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);
+  Result<> play_stored(const SegmentVisitor& visit);
   Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
 
   Path folder_;
@@ -56,6 +57,7 @@ class Recording {
   std::set<EventTime> input_gaps_;
   std::vector<Event> events_;
   std::vector<SegmentRange> replaced_;
+  bool two_muxers_ = false;
 };
 
 // Removes the oldest segments, and keeps the numbers of the events that are left.

@@ -15,7 +15,8 @@ namespace mixcast::standby {
 //
 // The splice is at the packet where the published stream ends, found by the encoder's timestamps
 // (media/alignment.h). Of several versions, the one that has come furthest counts. Where our input lacks that
-// packet, or is another encoder's, the splice is at its next keyframe.
+// packet, or is another encoder's, the splice is at its next keyframe. If our muxer was further with the
+// sound than theirs, that sound comes first.
 //
 // It owns no socket, clock or thread.
 class Reserve {
@@ -49,7 +50,9 @@ class Reserve {
   // Whether the published stream has gone on beyond all of our input.
   [[nodiscard]] bool is_outrun(Duration offset) const;
 
-  [[nodiscard]] const Cut* next() const { return next_ < cuts_.size() ? &cuts_[next_].cut : nullptr; }
+  [[nodiscard]] const Cut* next() const {
+    return sound_ahead_ ? &*sound_ahead_ : next_ < cuts_.size() ? &cuts_[next_].cut : nullptr;
+  }
   // Its birth, or when it is to be expected if the input goes on.
   [[nodiscard]] Instant next_keyframe_after(Instant time) const;
   // The longest of late.
@@ -82,10 +85,12 @@ class Reserve {
   [[nodiscard]] Duration lateness_against(std::span<const Take> theirs) const;
   [[nodiscard]] Reach reach_of(const Segment& last, Duration offset) const;
   [[nodiscard]] std::int64_t first_born_after(Instant time) const;
+  [[nodiscard]] std::optional<Cut> find_sound_ahead() const;
   void split_at(std::int64_t position);
 
   std::deque<Held> cuts_;
   std::size_t next_ = 0;
+  std::optional<Cut> sound_ahead_;  // From before that cut, and not yet published.
   FrameIndex index_;
   Continuity continuity_;
   std::map<SegmentId, Segment> published_;

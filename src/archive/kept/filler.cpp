@@ -2,6 +2,7 @@
 
 #include <boost/icl/interval_set.hpp>
 #include <map>
+#include <set>
 
 #include "archive/events.h"
 #include "archive/kept/rounds.h"
@@ -46,6 +47,22 @@ class Filler {
     return std::move(merged_);
   }
 
+  // A gap in an origin's input may begin and end inside a frame. The last frame before it then lacks its own
+  // end, and has that of another. Returns those of which the kept input has a version without that gap.
+  [[nodiscard]] std::set<const VideoFrame*> torn_frames() const {
+    std::set<const VideoFrame*> torn;
+    for (std::size_t next = 1; after_ == 0 && next < reel_.size(); ++next) {
+      const VideoFrame *twin = twin_at(next - 1), *next_twin = twin_at(next);
+      if (twin == nullptr || next_twin == nullptr || next_twin - twin < 2) continue;
+      const VideoFrame& frame = *reel_[next - 1].frame;
+      if (reel_[next].frame != &frame + 1 || reel_[next].shot->kept) continue;
+      const bool differs = frame.picture != twin->picture || frame.sound != twin->sound ||
+                           frame.end - frame.video_begin != twin->end - twin->video_begin;
+      if (differs && follows_its_own(next - 1) && is_amid(*twin) && is_amid(*next_twin)) torn.insert(&frame);
+    }
+    return torn;
+  }
+
   [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
 
  private:
@@ -54,6 +71,28 @@ class Filler {
     std::int64_t offset = 0;
     Duration skew;
   };
+
+  [[nodiscard]] const VideoFrame* twin_at(std::size_t index) const {
+    return places_[index] ? places_[index]->twin : nullptr;
+  }
+
+  // Whether the frame that ends with that part follows the one before it, of the same shot.
+  [[nodiscard]] bool follows_its_own(std::size_t last) const {
+    std::size_t before = last;
+    while (before > 0 && reel_[before].frame == reel_[last].frame) --before;
+    return reel_[before].shot == reel_[last].shot && twin_at(before) == twin_at(last) - 1;
+  }
+
+  // Whether the kept input has the frame before that one and the next, without a skip.
+  [[nodiscard]] bool is_amid(const VideoFrame& twin) const {
+    return std::ranges::any_of(kept_, [&](const Shot* shot) {
+      const auto [at, found] = find_frame(shot->take, twin.dts);
+      if (!found || &shot->take[at] != &twin || at == 0 || at + 1 == shot->take.size()) return false;
+      const auto [least, most] =
+          std::minmax({twin.dts - shot->take[at - 1].dts, shot->take[at + 1].dts - twin.dts});
+      return 2 * most < 3 * least;
+    });
+  }
 
   // The first run of numbers after the segment that a lone origin's input names.
   [[nodiscard]] std::span<const Part> next_run() const {
@@ -345,9 +384,13 @@ class Filler {
 std::vector<Guess> fill_in(std::vector<Part>& reel, std::span<const Shot* const> kept, SegmentId after,
                            bool remuxed) {
   if (kept.empty()) return {};
-  Filler filler{reel, kept, after, remuxed};
-  reel = filler.merge();
-  return filler.guesses();
+  std::optional<Filler> filler{std::in_place, reel, kept, after, remuxed};
+  if (const std::set<const VideoFrame*> torn = filler->torn_frames(); !torn.empty()) {
+    std::erase_if(reel, [&](const Part& part) { return torn.contains(part.frame); });
+    filler.emplace(reel, kept, after, remuxed);
+  }
+  reel = filler->merge();
+  return filler->guesses();
 }
 
 }  // namespace mixcast

@@ -4,7 +4,8 @@
 
 namespace mixcast {
 
-// Puts into the reel's breaks what one stretch of kept input has and the reel lacks. It removes nothing.
+// Puts into the reel's breaks what one stretch of kept input has and the reel lacks. It removes only a
+// frame that a gap has torn, and puts its own version there.
 //
 // Where the pictures show which moments the stretch shares with the reel, it fills a break to the very
 // packet. Otherwise it goes from a keyframe, by the timestamps unless they are `remuxed` or far apart, and

@@ -1,0 +1,14 @@
+# Kept input left a torn frame at a gap
+
+**How it showed.** The origin's input had a gap that began and ended inside frames, as at a constant rate. The standby had kept all. The export succeeded with a spoiled picture and with sound missing or out of order:
+of 135 gaps of 21 to 203 packets, 98 were not filled exactly (simulated).
+
+**Cause.** What comes after such a gap passes for the rest of the last frame before it. The kept input went on after as many bytes.
+
+**Fix.** That frame is taken from the kept input too, if the two differ, and the kept input has no skip at either end of the gap. Now 3 of those 135 are not exact.
+
+**Still open.** Those three, and packets that are lost inside one frame: nothing is replaced there, since the index does not say which of two versions is the damaged one. No fix has been built.
+
+**Test.** `KeptSound.AGapThatBegins...` and `KeptSound.SoIsOne...` fail without it. `KeptSound.PacketsThatAreLost...` is expected to fail.
+
+**Found by** an independent tester, and by a test of [another fix](two-muxers-sound.md). **Cost.** An export searches such a stretch twice.

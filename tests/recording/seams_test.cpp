@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "media/aac_packets.h"
+#include "recording/recording.h"
+#include "standby/reserve.h"
+#include "tests/recording/kept.h"
+#include "tests/support/known_issue.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr int kPictures = 100;
+constexpr std::int64_t kSoundTicks = 1920;  // 1024 samples at 48 kHz.
+
+// How a muxer packs one encoder's sound.
+struct Muxer {
+  int group = 1;      // Frames in a PES packet.
+  int phase = 0;      // The first packet lacks so many.
+  Duration lag = 0s;  // Behind the pictures.
+  Scene scene;
+  bool adts = true;
+  std::int64_t stray = 0;  // Every other packet's timestamp is later by so many ticks.
+
+  [[nodiscard]] AacFrame sound_frame(int index) const {
+    constexpr int kSize = 250;
+    const Bytes header{0xff, std::uint8_t(adts ? 0xf1 : 0xfd), 0x4c, 0x80, kSize >> 3, (kSize & 7) << 5, 0};
+    return {scene.first_stamp * kTsTicksPerSecond / 1s + index * kSoundTicks +
+                (index + phase) / group % 2 * stray,
+            kSoundTicks, join({header, noise(kSize - header.size(), scene.silent ? 0 : index)})};
+  }
+
+  [[nodiscard]] Footage mux() const {
+    const Footage pictures = film(scene, kPictures);
+    const Bytes model = sound();
+    Footage footage;
+    for (int i = 0, next = 0; i < kPictures; ++i) {
+      Bytes bytes = pictures.bytes(pictures.starts[i], pictures.starts[i + 1] - kTsPacketBytes);
+      const std::int64_t due = (i * kFrameTime - lag) * kTsTicksPerSecond / 1s / kSoundTicks;
+      for (int end; (end = next + group - (next + phase) % group) <= due;) {
+        std::vector<AacFrame> frames;
+        while (next < end) frames.push_back(sound_frame(next++));
+        bytes = join({bytes, AacPacket{{TsPacket{model}}}.with_only(frames)});
+      }
+      footage.add(bytes);
+    }
+    return footage;
+  }
+};
+
+// All that the PID carries, without the PES headers.
+Bytes track(ByteView media, int pid) {
+  Bytes all;
+  for (; !media.empty(); media = media.subspan(kTsPacketBytes)) {
+    const TsPacket packet{media.first(kTsPacketBytes)};
+    if (packet.pid() == pid) std::ranges::copy(packet.elementary_bytes(), std::back_inserter(all));
+  }
+  return all;
+}
+
+class TwoMuxers : public ::testing::Test {
+ protected:
+  // The standby knows of so many bytes. The origin has stored `more` pictures.
+  void take_over(const Footage& first, const Footage& second, std::size_t known, int more = 0) {
+    std::vector<Cut> cuts = first.cuts(0, known);
+    const std::size_t copied = cuts.size();
+    if (more > 0)
+      std::ranges::copy(first.cuts(known, first.starts[first.frame_at(known) + more]),
+                        std::back_inserter(cuts));
+    const std::vector<Segment> origins = numbered(cuts, 1);
+    standby::Reserve reserve;
+    for (const Segment& segment : std::span{origins}.first(copied)) reserve.note_published(segment);
+    for (const Cut& cut : second.cuts(0, second.stream.size())) reserve.add(cut);
+    ASSERT_EQ(reserve.splice(0s, kLongAgo, false), standby::Reserve::Splice::kExact);
+    reserve.step_back(200ms);
+    for (cuts.clear(); const auto cut = reserve.poll_cut();) cuts.push_back(*cut);
+    record(origins, numbered(cuts, 2, reserve.spliced_after()));
+  }
+
+  void record(const std::vector<Segment>& origins, std::vector<Segment> successors) {
+    const Scratch scratch;
+    Disk disk;
+    successors.front().joint = Joint::kExact;
+    successors.insert(successors.begin(), origins.begin(), origins.end());
+    ASSERT_TRUE(Archive::open(scratch / "archive", disk)->commit(successors));
+    Recording recording = Recording::open(scratch / "archive").value();
+    exported.clear();
+    ASSERT_TRUE(recording.play([&](const Segment& clip) {
+      return std::ranges::copy(clip.media, std::back_inserter(exported)), Result<>{};
+    }));
+    holes = recording.holes();
+  }
+
+  // At each picture for the length of a PES packet, and inside the sound that follows it.
+  void expect_all_once(const Muxer& one, const Muxer& other) {
+    const Footage first = one.mux(), second = other.mux();
+    for (int picture = 48; picture < 54; ++picture) {
+      const std::size_t begin = first.starts[picture], end = first.starts[picture + 1];
+      for (const std::size_t known : {begin + 4 * kTsPacketBytes, end - 3 * kTsPacketBytes, end}) {
+        SCOPED_TRACE(known / kTsPacketBytes);
+        take_over(first, second, known, picture % 2 * 8);
+        EXPECT_THAT(holes, IsEmpty());
+        EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
+        EXPECT_EQ(track(exported, kVideoPid).size(), track(second.stream, kVideoPid).size());
+        EXPECT_TRUE(first.stream != second.stream || exported == first.stream);
+      }
+    }
+  }
+
+  Bytes exported;
+  std::set<std::string> holes;
+};
+
+TEST_F(TwoMuxers, ATakeoverLosesNoSoundThatTheOriginsMuxerHeldBack) {
+  expect_all_once({.group = 10, .lag = 200ms}, {.group = 1});
+}
+
+TEST_F(TwoMuxers, NorDoesItRepeatAnyThatItsOwnHeldBack) {
+  expect_all_once({.group = 1}, {.group = 10, .lag = 200ms});
+}
+
+TEST_F(TwoMuxers, TheirPacketsNeedNeverEndTogether) {
+  for (const bool silent : {false, true})
+    expect_all_once({.group = 10, .scene{.silent = silent}},
+                    {.group = 10, .phase = 5, .scene{.silent = silent}});
+}
+
+TEST_F(TwoMuxers, OneMuxersStreamIsExportedAsItCame) {
+  for (const Muxer& muxer :
+       {Muxer{.group = 10}, Muxer{.scene{.silent = true}}, Muxer{.group = 4, .stray = 1500}})
+    expect_all_once(muxer, muxer);
+}
+
+TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
+  for (const auto& [one, other] : {std::pair{0ms, 3ms}, {3ms, 0ms}}) {
+    for (const Duration start : {300ms, 1700ms})
+      expect_all_once({.lag = one, .scene{.remuxed = true}},
+                      {.lag = other, .scene{.first_stamp = start, .remuxed = true}});
+  }
+}
+
+TEST_F(TwoMuxers, SoundThatIsNotAacIsJoinedToo) {
+  const Footage first = Muxer{.group = 10, .lag = 200ms, .adts = false}.mux();
+  const Footage second = Muxer{.adts = false}.mux();
+  take_over(first, second, first.starts[52]);
+  known_issue(
+      [&] { EXPECT_TRUE(!holes.empty() || track(exported, kSoundPid) == track(second.stream, kSoundPid)); });
+}
+
+// The origin's input stops or has a gap, and the standby has kept its own.
+class KeptSound : public Kept {
+ protected:
+  void record(const std::vector<Cut>& origins, const std::vector<Cut>& standbys) {
+    start(false);
+    store(origins);
+    for (const Cut& cut : standbys) keeper->add_cut(cut);
+    sweep();
+  }
+  static std::vector<Cut> without(const Footage& input, std::size_t from, std::size_t to) {
+    std::vector<Cut> cuts = input.cuts(0, from);
+    std::ranges::copy(input.cuts(to, input.stream.size()), std::back_inserter(cuts));
+    return cuts;
+  }
+  static std::vector<Cut> all_of(const Footage& input) { return input.cuts(0, input.stream.size()); }
+  [[nodiscard]] Bytes exported_sound() const {
+    Bytes all;
+    EXPECT_TRUE(Recording::open(folder)->play([&](const Segment& clip) {
+      return std::ranges::copy(clip.media, std::back_inserter(all)), Result<>{};
+    }));
+    return track(all, kSoundPid);
+  }
+
+  static constexpr std::size_t kInside = 3 * kTsPacketBytes;
+  Footage prompt = Muxer{}.mux();
+  Footage tardy = Muxer{.group = 10, .lag = 200ms}.mux();
+};
+
+TEST_F(KeptSound, AGapThatBeginsAndEndsInsideFramesIsFilledToThePacket) {
+  record(without(prompt, prompt.starts[32] + kInside, prompt.starts[40] + kInside), all_of(prompt));
+  EXPECT_TRUE(exports(prompt.stream));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(KeptSound, SoIsOneOfOverASecond) {
+  record(without(prompt, prompt.starts[32] + kInside, prompt.starts[70] + kInside), all_of(prompt));
+  EXPECT_TRUE(exports(prompt.stream));
+}
+
+TEST_F(KeptSound, WhatNeitherServerGotFailsNoExport) {
+  const std::size_t sound = prompt.starts[33] - 2 * kTsPacketBytes;
+  record(prompt.cuts(0, sound), without(prompt, sound, prompt.starts[33]));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(KeptSound, AnotherMuxerRepeatsNothing) {
+  record(prompt.cuts(0, prompt.starts[52]), all_of(tardy));
+  EXPECT_TRUE(exported_sound() == track(tardy.stream, kSoundPid));
+  EXPECT_THAT(holes({}), IsEmpty());
+}
+
+TEST_F(KeptSound, NorDoesItLoseAny) {
+  record(tardy.cuts(0, tardy.starts[52]), all_of(prompt));
+  EXPECT_THAT(holes({}), ElementsAre(HasSubstr("sound is missing")));
+  known_issue([&] { EXPECT_TRUE(exported_sound() == track(prompt.stream, kSoundPid)); });
+}
+
+TEST_F(KeptSound, PacketsThatAreLostInsideOneFrameAreFilledInToo) {
+  record(without(prompt, prompt.starts[32] + kInside, prompt.starts[32] + 2 * kInside), all_of(prompt));
+  known_issue([&] { EXPECT_TRUE(exports(prompt.stream)); });
+}
+
+}  // namespace
+}  // namespace mixcast::testing
