@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [End made an export succeed without what an origin that was ordered on had published](end-hid-what-an-order-published.md)
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
 - [A lone origin stored its End at its partner's number](end-stored-at-a-partners-number.md)
+- [An End that no server could store was lost](end-that-nobody-could-store.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
 - [An end was not stored if no run could begin](end-without-a-run-is-not-stored.md)
 - ["Ended" was shown while kept input was still being copied](ended-before-kept-input-came.md)

@@ -31,6 +31,15 @@ struct Fitness {
       false;  // All its input is published, no more comes, and no partner is known to have any.
   Term noted_term = kLastTerm;  // It stands for no higher one, until its disk has taken a note of that.
   std::uint64_t gate = 0;       // As in State.
+  Progress known;               // The newest that anybody is known to have stored.
+  SegmentId last_end = 0;       // The highest that is known to be on a disk.
+  EventTime clock;              // Zero if it has none.
+};
+
+// An End that reached etcd, and perhaps no disk. Whoever begins the next event stores it first.
+struct OwedEnd {
+  SegmentId last = 0;
+  EventTime time;  // Zero if that is not known.
 };
 
 struct Takeover {
@@ -43,6 +52,7 @@ struct Takeover {
   bool accounted = false;      // etcd said that its holder has ended the event.
   SegmentId ended_at = 0;      // As in Record.
   bool follows_order = false;  // etcd said that the organizer has ended the event, and this begins the next.
+  std::optional<OwedEnd> owed_end;
 };
 
 // Decides when this member stands for election, and what role follows from the outcome.
@@ -164,6 +174,7 @@ class Election {
   bool missed_end_ = false;
   Instant doubting_since_ = kNever;
   std::optional<Term> wished_in_;  // The highest term when it came to want the end.
+  EventTime ordered_at_;
   bool is_outlived_ = false;
   bool end_is_safe_ = false;
 
@@ -182,6 +193,7 @@ class Election {
   bool accounted_ = false;
   SegmentId ended_at_ = 0;
   bool follows_order_ = false;
+  std::optional<OwedEnd> owed_end_;
   bool filling_vacancy_ = false;
   bool ordered_ = false;
   bool appointed_ = false;  // By the organizer or the holder, and so before etcd has heard of it.

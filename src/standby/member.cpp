@@ -82,7 +82,10 @@ void Member::advance(Instant now, const Health& health) {
                      .has_viewers_elsewhere = health.has_viewers_elsewhere,
                      .has_finished = health.has_finished,
                      .noted_term = is_noted ? next_term : 0,
-                     .gate = health.gate});
+                     .gate = health.gate,
+                     .known = {std::max(known().number, stored.number), std::max(known().born, stored.born)},
+                     .last_end = std::max(copier_.shelf().notes().last_end(), last_end_),
+                     .clock = health.clock.value_or(EventTime{})});
   hear_of_end(now);
   note_terms(health.clock);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
@@ -126,6 +129,16 @@ void Member::note_open(Term term, bool fenced) {
   }
 }
 
+// Our input is the next event's, so it does not show how far the others' went.
+void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
+  for (const Term term : open) {
+    if (!Rank{state().rank, state().servers}.owns(term))
+      copier_.note_term({NoteKind::kAhead, end.last, term});
+  }
+  if (end.time != EventTime{}) copier_.note_term({NoteKind::kTime, end.time.time_since_epoch() / 1ms});
+  copier_.note_end(last_owed_ = end.last);
+}
+
 // No disk can close the term against that, not even a snapshot of the one that stood for it.
 void Member::note_witnessed(SegmentId number, Term term) {
   const Shelf& shelf = copier_.shelf();
@@ -144,7 +157,8 @@ void Member::note_forgotten(Instant now, SegmentId number, Term term) {
 // An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
 bool Member::knows_end_at(SegmentId last) const {
   const Shelf& shelf = copier_.shelf();
-  return shelf.notes().ends.contains(last) || (shelf.stored().number == 0 && last != 0 && last == last_end_);
+  return shelf.notes().ends.contains(last) ||
+         (last != 0 && (last == last_owed_ || (shelf.stored().number == 0 && last == last_end_)));
 }
 
 void Member::note_terms(std::optional<EventTime> clock) {

@@ -58,6 +58,8 @@ class Member {
   void note_break() { completeness_.note_hole(); }
   // For a term that we have replaced, and whose holder has not said where it stopped.
   void note_open(Term term, bool fenced);
+  // `open`: the terms of that event that are.
+  void note_owed_end(const OwedEnd& end, const std::set<Term>& open);
   // For a segment that trackers or viewers show to have been published, in `term` or before.
   void note_witnessed(SegmentId number, Term term);
   // The same while nobody acts, if etcd has forgotten that term.
@@ -115,6 +117,7 @@ class Member {
   Instant may_vouch_ = kLongAgo;
   bool marked_incomplete_;
   SegmentId last_end_;  // By the key's mark or by etcd.
+  SegmentId last_owed_ = 0;
   int marks_under_way_ = 0;
   bool wants_end_ = false;
   bool end_is_ordered_ = false;

@@ -59,6 +59,8 @@ struct Record {
   Ending ending = Ending::kSeen;
   // The last number of an earlier event that is known to have ended. `first_term` may be a blind guess.
   SegmentId ended_at = 0;
+  // When the organizer pressed End. It outlasts `ended` while that may be on no disk, and nothing follows it.
+  EventTime end_time;
 
   bool operator==(const Record&) const = default;
 };

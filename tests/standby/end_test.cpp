@@ -328,6 +328,91 @@ TEST(End, LeavesTheNextEventUnmarkedThoughOnlyOneServerIsStartedForIt) {
   EXPECT_FALSE(show.machine(kA).disk.incomplete);
 }
 
+// B has replaced A, and is down too. End is pressed at A, which is back but lacks B's part.
+SegmentId end_at_an_unfit_server(Show& show) {
+  show.open();
+  show.kill(kA);
+  show.run_for(5s);
+  show.kill(kB);
+  show.machine(kA).unfed = 1;
+  show.start(kA);
+  show.run_for(3s);
+  press_end(show, kA);
+  EXPECT_FALSE(tend_end(show, kA, 3s));
+  return show.machine(kB).disk.segments.rbegin()->first;
+}
+
+TEST(End, ThatNobodyCouldStoreIsStoredByTheServerThatBeginsTheNextEvent) {
+  for (const Host first : {kA, kB}) {
+    Show show;
+    const SegmentId last = end_at_an_unfit_server(show);
+    show.kill(kA);
+    show.machine(kA).unfed = 0;
+    show.machine(1 - first).unfed = 1;
+    for (const Host host : {kA, kB}) show.start(host);
+    show.run_for(15s);
+    ASSERT_TRUE(show.acts(first));
+    for (const Host host : {kA, kB}) {
+      const Disk& disk = show.machine(host).disk;
+      EXPECT_EQ(disk.notes.ends, std::set{last});
+      EXPECT_EQ(disk.segments.upper_bound(last)->second.joint, Joint::kFollowsEnd);
+      EXPECT_FALSE(has_holes(disk));
+    }
+  }
+}
+
+TEST(End, ThatIsOwedOutlastsAWinnerThatDiesAndIsNotThatOfTheNextEvent) {
+  for (const Duration life : {0ms, 100ms, 300ms, 1000ms, 5000ms}) {
+    Show show;
+    const SegmentId last = end_at_an_unfit_server(show);
+    const EventTime pressed = show.etcd.record.end_time;
+    show.kill(kA);
+    show.machine(kA).unfed = 0;
+    show.start(kB);
+    for (int i = 0; i < 10'000 && show.etcd.record.ended; ++i) show.run_for(kStep);
+    show.run_for(life);
+    show.restart(kB, show.machine(kB).disk);
+    show.start(kA);
+    show.run_for(15s);
+    for (const Host host : {kA, kB}) {
+      EXPECT_EQ(show.machine(host).disk.notes.ends, std::set{last});
+      EXPECT_EQ(show.machine(host).disk.notes.times_of_ends(), std::set{pressed});
+    }
+  }
+}
+
+TEST(End, ThatTheOriginWroteToEtcdAsItDiedIsStoredAtItsNextStart) {
+  Show show;
+  show.open();
+  press_end(show, kA);
+  show.run_for(500ms);
+  for (const Host host : {kA, kB}) show.kill(host);
+  const SegmentId last = show.machine(kA).disk.segments.rbegin()->first;
+  show.start(kA);
+  show.run_for(10s);
+  EXPECT_EQ(show.machine(kA).disk.notes.ends, std::set{last});
+  EXPECT_FALSE(has_holes(show.machine(kA).disk));
+}
+
+TEST(End, ThatIsStoredSoLateDoubtsAnOriginThatIsStillAway) {
+  Show show;
+  show.open();
+  show.kill(kA);
+  show.run_for(5s);
+  show.kill(kB);
+  standby::Record record = show.etcd.record;
+  record.ended = true;
+  record.ending = standby::Ending::kUnseen;
+  show.restore_etcd(record);
+  show.start(kB);
+  show.run_for(10s);
+  ASSERT_EQ(show.machine(kB).disk.notes.ends.size(), 1);
+  EXPECT_TRUE(has_holes(show.machine(kB).disk));
+  show.start(kA);
+  show.run_for(10s);
+  EXPECT_FALSE(has_holes(show.machine(kB).disk));
+}
+
 TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   standby::Copier copier{{}, {}};
   copier.note_end(100);
