@@ -6,7 +6,8 @@
 
 **Fix.** A successor first publishes those of its own PES packets that have sound which the origin had not reached. An export leaves out frames that come again with the same bytes for the same time.
 If the archive shows two muxers, and the sound's timestamps still do not go on, the export fails. With one muxer, a gap there was in the input, and fails nothing.
-Tables that only the successor's muxer has before a picture no longer hide the origin's last packets.
+Tables that only the successor's muxer has before a picture no longer hide the origin's last packets, nor do the origin's last tables move the splice into the next picture.
+Our first fix let the origin's kept input in just after the splice, which failed 4 of 8 real runs; the rest of a frame that a successor completes is no break now.
 
 **Still open.** Where kept input joins in, sound that one muxer had written early is left out, and the export fails; over RTMP it succeeds. To mend that, the edit list would need a cut for each track, which was not built.
 Only AAC in ADTS is joined or checked, since each other codec needs a parser of its own.

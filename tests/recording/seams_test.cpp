@@ -78,15 +78,20 @@ class TwoMuxers : public ::testing::Test {
     ASSERT_EQ(reserve.splice(0s, kLongAgo, false), standby::Reserve::Splice::kExact);
     reserve.step_back(200ms);
     for (cuts.clear(); const auto cut = reserve.poll_cut();) cuts.push_back(*cut);
-    record(origins, numbered(cuts, 2, reserve.spliced_after()));
+    record(origins, numbered(cuts, 2, reserve.spliced_after()), first);
   }
 
-  void record(const std::vector<Segment>& origins, std::vector<Segment> successors) {
+  void record(const std::vector<Segment>& origins, std::vector<Segment> successors, const Footage& input) {
     const Scratch scratch;
     Disk disk;
     successors.front().joint = Joint::kExact;
     successors.insert(successors.begin(), origins.begin(), origins.end());
     ASSERT_TRUE(Archive::open(scratch / "archive", disk)->commit(successors));
+    if (keeps) {
+      Keeper keeper{{.data = scratch / "archive"}, disk};
+      for (const Cut& cut : input.cuts(0, input.stream.size())) keeper.add_cut(cut);
+      ASSERT_TRUE(keeper.sweep(kNever));
+    }
     Recording recording = Recording::open(scratch / "archive").value();
     exported.clear();
     ASSERT_TRUE(recording.play([&](const Segment& clip) {
@@ -111,6 +116,7 @@ class TwoMuxers : public ::testing::Test {
     }
   }
 
+  bool keeps = false;  // The origin's input, as it does where the archive has other sound at a picture.
   Bytes exported;
   std::set<std::string> holes;
 };
@@ -127,6 +133,25 @@ TEST_F(TwoMuxers, TheirPacketsNeedNeverEndTogether) {
   for (const bool silent : {false, true})
     expect_all_once({.group = 10, .scene{.silent = silent}},
                     {.group = 10, .phase = 5, .scene{.silent = silent}});
+}
+
+TEST_F(TwoMuxers, KeptInputAddsNothingAtTheSplice) {
+  const Footage first = Muxer{.group = 20, .phase = 9}.mux();
+  Footage second = Muxer{.group = 10, .phase = 9}.mux();
+  // At a constant rate, the tables may come inside a PES packet.
+  const auto lead = second.stream.begin() + std::ptrdiff_t(second.starts[50]);
+  std::rotate(lead - 5 * kTsPacketBytes, lead, lead + std::ssize(tables()));
+  keeps = true;
+  take_over(first, second, first.starts[49] + 4 * kTsPacketBytes);
+  EXPECT_THAT(holes, IsEmpty());
+  EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
+}
+
+TEST_F(TwoMuxers, MoreSoundBeforeTheLastTablesCostsNoPicture) {
+  const Footage first = Muxer{.group = 10, .phase = 9}.mux(), second = Muxer{}.mux();
+  take_over(first, second, first.starts[50] + tables().size());
+  EXPECT_TRUE(track(exported, kVideoPid) == track(second.stream, kVideoPid));
+  EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
 }
 
 TEST_F(TwoMuxers, OneMuxersStreamIsExportedAsItCame) {

@@ -245,8 +245,11 @@ class Filler {
   // other leave no room, whatever their sizes say.
   [[nodiscard]] bool is_break(std::size_t next) const {
     if (next == 0 || next == reel_.size()) return true;
-    const Shot& shot = *reel_[next].shot;
-    if (&shot != reel_[next - 1].shot)
+    const Shot &shot = *reel_[next].shot, &last = *reel_[next - 1].shot;
+    // A successor's run goes on from the rest of a frame that another began.
+    const bool same_run = last.take.data() != last.timeline.data() && last.previous == shot.previous &&
+                          last.term == shot.term && end_of(reel_[next - 1]) == reel_[next].position;
+    if (&shot != &last && !same_run)
       return shot.joint != Joint::kExact || shot.previous != reel_[next - 1].clip.segment;
     const auto &before = places_[next - 1], &after = places_[next];
     if (!before || !after) return false;
