@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
 - [A server that had missed all of a term left a doubt for good](blind-server-named-nothing.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
+- [A server that had left a show noted a break inside it, and events' numbers moved](break-inside-an-ended-show.md)
 - [A standby that came after a prune numbered the events differently](break-not-copied.md)
 - [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
 - [Held channels and a flood of handshakes together keep some browsers out](channels-and-handshakes.md)
@@ -33,6 +34,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A pause or a stop just at the end](edges-of-the-end.md)
 - [A wrong folder passed for an empty archive](empty-folder-exports-well.md)
 - [A first start on a full disk blocked every later one](empty-key-blocked-starts.md)
+- [End after a restart was stored inside a partner's show](end-after-a-restart-at-a-partners-number.md)
 - [A server that was out of touch ended the wrong thing](end-by-a-server-that-was-away.md)
 - ["The event has ended", when it had not](end-claimed-before-done.md)
 - [End threw away input that had arrived before it](end-dropped-unread-input.md)
@@ -249,6 +251,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [One neighbor's statuses silenced the origin](statuses-silence-origin.md)
 - [Story tests passed by luck](stories-passed-by-luck.md)
 - [At a restart a stranger could move the clock by a day](stranger-moves-clock.md)
+- [After a lone show in lower numbers, an export succeeded with half of the show before](stray-show-hid-a-hole.md)
 - [`view` was healthy while its player got nothing](stuck-player-healthy.md)
 - [Subjects that were not UTF-8 shared a seat](subjects-share-a-seat.md)
 - [With tables on a timer, players began without them](tables-on-a-timer.md)

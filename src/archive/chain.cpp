@@ -114,6 +114,7 @@ void Chain::add(const Segment& segment) {
     const Duration apart = segment.born - recent_.back().born;
     if (apart < -kTermSpan * 1ms / 2 || (apart > kTermSpan * 1ms / 2 && segment.previous != last_))
       overlaps_.push_back(last_);
+    if (apart > kLongestBreak) lulls_.insert(last_);
   }
   if (recent_.size() == kRecent) recent_.pop_front();
   recent_.push_back(segment);
@@ -155,11 +156,13 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
   const auto add = [&](std::size_t before_clip, SegmentId id) {
     if (std::ranges::count(holes, id, &Hole::last_missing) == 0) holes.push_back({before_clip, id});
   };
-  const Borders order{.strays = strays()};
-  for (const SegmentId id : notes.owed()) {
-    if (contains(held_, id)) continue;
+  const Borders order{.strays = strays(notes)};
+  const std::set<SegmentId> owed = notes.owed();
+  for (const SegmentId id : missing(notes)) {
     const std::size_t by_number = clip_after(list.clips, id);
-    add(by_number, id);
+    // The segment that names an end may lie behind another show.
+    if (notes.ends.contains(id)) holes.push_back({by_number, id});
+    if (owed.contains(id)) add(by_number, id);
     const auto is_later = [&](const Clip& clip) { return order.turn_of(clip.segment) > order.turn_of(id); };
     const std::size_t by_turn = std::ranges::find_if(list.clips, is_later) - list.clips.begin();
     if (by_turn != by_number) holes.push_back({by_turn, id});
@@ -181,7 +184,10 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
 }
 
 bool Chain::was_published_alone(SegmentId id) const {
-  const Joint joint = std::prev(std::ranges::upper_bound(links_, id, {}, &Link::id))->joint;
+  return std::prev(std::ranges::upper_bound(links_, id, {}, &Link::id))->is_alone();
+}
+
+bool Chain::Link::is_alone() const {
   return joint == Joint::kBeginsEvent || joint == Joint::kRestarts || joint == Joint::kBeginsArchive;
 }
 
@@ -201,31 +207,87 @@ bool Chain::end_is_in_doubt(const Evidence& evidence) const {
           (evidence.notes.inside_event(last_) && !borders(evidence.notes).ends.contains(last_)));
 }
 
+// By its number it may be of a term that took over from the last run with partners, which nobody ended.
+std::optional<EventTime> Chain::date_lost(SegmentId id) const {
+  const auto above = std::make_reverse_iterator(std::ranges::upper_bound(links_, id, {}, &Link::id));
+  const auto left = std::find_if_not(above, links_.rend(), std::mem_fn(&Link::is_alone));
+  if (left == above || left == links_.rend() || left[-1].joint != Joint::kRestarts) return std::nullopt;
+  const Term ours = term_of(left->id, left->born), theirs = term_of(id, left->last_born);
+  const EventTime used = time_of(id, theirs);
+  if (ours == 0 || theirs <= ours || used < left->born - kMostSkew) return std::nullopt;
+  return std::min(used, left->last_born);
+}
+
+// It is older than the lone run below it, unless an event was ended between that and the next run.
+std::optional<EventTime> Chain::date_pruned(SegmentId id, const std::set<EventTime>& ends) const {
+  const auto above = std::ranges::upper_bound(links_, id, {}, &Link::id);
+  if (above == links_.begin() || !above[-1].is_alone() || id <= above[-1].last) return std::nullopt;
+  const auto next = ends.lower_bound(above[-1].born);
+  if (next == ends.begin() || (next != ends.end() && (above == links_.end() || *next < above->born)))
+    return std::nullopt;
+  return *std::prev(next);
+}
+
+// A run stays a stray when the higher one is lost or pruned, so a link without segments stands in for that.
+std::vector<Chain::Link> Chain::links_with_absent(const Notes& notes) const {
+  std::vector<Link> links = links_;
+  const auto add = [&](SegmentId id, std::optional<EventTime> born) {
+    if (born) links.push_back({.id = id, .born = *born, .last = id, .last_born = *born});
+  };
+  for (const SegmentId id : missing(notes)) add(id, date_lost(id));
+  const std::set<EventTime> times = notes.times_of_ends();
+  for (const SegmentId id : notes.ends) {
+    if (notes.is_pruned(id)) add(id, date_pruned(id, times));
+  }
+  std::ranges::sort(links, {}, &Link::id);
+  return links;
+}
+
 // A higher run had begun without knowing of it, and all such were over when it began. A replaced origin
 // beside a successor whose clock is behind looks like that too, so it must have run alone, or come after a
 // break.
-std::vector<Stray> Chain::strays() const {
+std::vector<Stray> Chain::strays(const Notes& notes) const {
+  const std::vector<Link> links = links_with_absent(notes);
   std::vector<Stray> strays;
   EventTime oldest = EventTime::max();  // Of the higher ones.
-  for (auto link = links_.rbegin(); link != links_.rend(); oldest = std::min(oldest, link++->born)) {
-    if (oldest >= link->born || term_of(link->id, link->born) == 0) continue;
+  for (auto link = links.rbegin(); link != links.rend(); oldest = std::min(oldest, link++->born)) {
+    if (oldest >= link->born || term_of(link->id, link->born) == 0 || !contains(held_, link->id)) continue;
     const auto top =
-        std::find_if(links_.rbegin(), link, [&](const Link& each) { return each.born < link->born; });
-    const EventTime over = link->born - (was_published_alone(link->id) ? 0s : kLongestBreak);
-    if (std::none_of(top, link, [&](const Link& each) { return each.previous < link->id; }) ||
-        std::any_of(top, link,
-                    [&](const Link& each) { return each.born < link->born && each.last_born >= over; }))
+        std::find_if(links.rbegin(), link, [&](const Link& each) { return each.born < link->born; });
+    const EventTime over = link->born - (link->is_alone() ? 0s : kLongestBreak);
+    const auto passes_it = [&](const Link& each) {
+      return each.previous < link->id || (link->is_alone() && notes.is_pruned(each.previous));
+    };
+    if (std::none_of(top, link, passes_it) || std::any_of(top, link, [&](const Link& each) {
+          return each.born < link->born && each.last_born >= over;
+        }))
       continue;
     strays.push_back(
-        {{link->id, link[-1].id - 1}, (top == links_.rbegin() ? SegmentRange{}.last : top[-1].id) - 1});
+        {{link->id, link[-1].id - 1}, (top == links.rbegin() ? SegmentRange{}.last : top[-1].id) - 1});
   }
   return strays;
+}
+
+// A server that had left in mid-event has noted it when it came back. But another had gone on from there.
+bool Chain::is_bridged(SegmentId last) const {
+  if (contains(held_, from_to(last, last + 1))) return !lulls_.contains(last);
+  const auto above = std::ranges::upper_bound(links_, last, {}, &Link::id);
+  const std::span later{above, links_.end()};
+  return std::ranges::any_of(later, [&](const Link& bridge) {
+    const auto came_back = [&](const Link& each) { return each.previous == last && each.born > bridge.born; };
+    if (bridge.previous == 0 || bridge.previous > last || std::ranges::none_of(later, came_back))
+      return false;
+    if (contains(held_, last)) return bridge.born - above[-1].last_born <= kLongestBreak;
+    const bool is_dated = bridge.known.number == last && bridge.known.born != EventTime{};
+    return !is_dated || bridge.born - bridge.known.born <= kLongestBreak;
+  });
 }
 
 // A run belongs to the event in which it began, also if a partner that lacked the rest of it has ended that.
 Borders Chain::borders(const Notes& notes) const {
   Borders borders{notes.ends, notes.breaks, notes.times_of_ends()};
-  borders.strays = strays();
+  borders.strays = strays(notes);
+  std::erase_if(borders.breaks, [&](SegmentId last) { return is_bridged(last); });
   std::set<SegmentId>& ends = borders.ends;
   for (const Link& link : links_) {
     const bool follows_end = link.joint == Joint::kBeginsEvent || link.joint == Joint::kFollowsEnd;

@@ -46,6 +46,8 @@ class Chain {
     EventTime born;
     SegmentId last = 0;  // Of those that simply follow it.
     EventTime last_born;
+
+    [[nodiscard]] bool is_alone() const;
   };
   // A term began when a segment was known to have been published that we lack. That costs no moment if the
   // term goes on exactly from one that we have, and without a break until well after the other's birth.
@@ -58,7 +60,13 @@ class Chain {
   };
 
   [[nodiscard]] bool is_closed(const Note& open, const Notes& notes) const;
-  [[nodiscard]] std::vector<Stray> strays() const;
+  // About when a segment that is not here was born, if that was before a lone run with lower numbers.
+  [[nodiscard]] std::optional<EventTime> date_lost(SegmentId id) const;
+  [[nodiscard]] std::optional<EventTime> date_pruned(SegmentId id, const std::set<EventTime>& ends) const;
+  [[nodiscard]] std::vector<Link> links_with_absent(const Notes& notes) const;
+  [[nodiscard]] std::vector<Stray> strays(const Notes& notes) const;
+  // Whether the break after that segment is none.
+  [[nodiscard]] bool is_bridged(SegmentId last) const;
   void follow(Doubt& doubt, const Segment& segment) const;
 
   boost::icl::interval_set<SegmentId> held_;
@@ -69,6 +77,7 @@ class Chain {
   std::vector<Doubt> doubts_;
   // After these a show of another day goes on in the same numbers, so each hides a part of the other.
   std::vector<SegmentId> overlaps_;
+  std::set<SegmentId> lulls_;  // The next number was born after a break.
 };
 
 }  // namespace mixcast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "archive/archive.h"
+#include "recording/recording.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+
+class Aging : public ::testing::Test {
+ protected:
+  // Stores 50 frames of a show that was held in that hour, long before this machine's clock.
+  Path store(int from, int hour, Term term, SegmentId previous, Joint joint = Joint::kUnsaid) {
+    return store(from, hour * 1h, term, previous, joint);
+  }
+  Path store(int from, Duration time, Term term, SegmentId previous, Joint joint) {
+    std::vector<Segment> segments = numbered(show.cuts(show.starts[from], show.starts[from + 50]), term);
+    for (last = number_at(kShowBegins - kAgo + time, term) + from; Segment & segment : segments) {
+      segment.born += time - kAgo;
+      segment.id = ++last;
+      segment.previous = std::exchange(previous, last);
+    }
+    segments.front().joint = joint;
+    last_born = segments.back().born;
+    Archive copies = Archive::open_copies(data, disk).value();
+    copies.end_chunk();
+    EXPECT_TRUE(copies.commit(segments));
+    const auto chunks = list_chunks(copies_in(data));
+    return *std::ranges::find(*chunks, segments.front().id, first_in_chunk);
+  }
+  SegmentId end() {
+    EXPECT_TRUE(write_note(data, NoteKind::kEnd, last));
+    return last;
+  }
+  void end_with_time() {
+    end();
+    EXPECT_TRUE(write_note(data, NoteKind::kTime, last_born.time_since_epoch() / 1ms + 100));
+  }
+  [[nodiscard]] bool give_way() const { return Retention{.oldest_gives_way = true}.give_way(data, 1); }
+  [[nodiscard]] Recording open(const Excerpt& excerpt = {}) const {
+    return Recording::open(data, excerpt).value();
+  }
+
+  [[nodiscard]] bool lists() const {
+    return list_segments(data, [](const Segment&) { return Result<>{}; })->empty();
+  }
+
+  static constexpr Duration kAgo = 3000 * 24h;
+  Footage show = film({}, 500);
+  Scratch scratch;
+  Path data = scratch / "data";
+  Disk disk;
+  SegmentId last = 0;
+  EventTime last_born;
+};
+
+}  // namespace mixcast::testing

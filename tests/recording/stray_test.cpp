@@ -1,0 +1,136 @@
+// A server leaves in the first show, which its partner takes over. It runs the second alone, in lower
+// numbers.
+
+#include "archive/lone_past.h"
+#include "tests/recording/aging.h"
+#include "tests/support/known_issue.h"
+
+namespace mixcast::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+namespace fs = std::filesystem;
+
+class Straying : public Aging {
+ protected:
+  void hold_first(Joint joint) {
+    fs::remove_all(data);
+    chunks = {store(0, 0, 1, 0)};
+    left_at = last;
+    chunks.push_back(store(50, 0, 2, left_at, joint));
+    chunks.push_back(store(100, 0, 2, last));
+    first_end = last;
+    end_with_time();
+  }
+  void hold_rest(Duration later, bool ends_second = true) {
+    chunks.push_back(store(200, later, 1, left_at, Joint::kRestarts));
+    if (ends_second) end_with_time();
+    EXPECT_TRUE(ends_second || write_note(data, NoteKind::kBreak, last));
+    store(300, later + 2h, 3, first_end, Joint::kFollowsEnd);
+    end_with_time();
+  }
+  // As an older version did, and as a server does that prunes before it has caught up.
+  void note_false_break() const { ASSERT_TRUE(write_note(data, NoteKind::kBreak, left_at)); }
+  [[nodiscard]] std::vector<std::string> names() const {
+    std::vector<std::string> names;
+    const Recording all = open();
+    for (const Event& event : all.events()) names.push_back(event.name);
+    return names;
+  }
+
+  static constexpr std::array<Duration, 4> kLater{5min, 1h, 20h, 7 * 24h};
+  std::vector<Path> chunks;
+  SegmentId left_at = 0;
+  SegmentId first_end = 0;
+};
+
+TEST_F(Straying, TheFirstShowAnswersForAllOfItself) {
+  for (const Duration later : kLater) {
+    for (const Joint joint : {Joint::kExact, Joint::kLoose}) {
+      for (const auto& lost : std::vector<std::vector<int>>{{0}, {1}, {2}, {1, 2}}) {
+        SCOPED_TRACE(fmt::format("{} {} {} {}", later / 1s, static_cast<int>(joint), lost[0], lost.size()));
+        hold_first(joint);
+        hold_rest(later);
+        if (later > kLongestBreak) note_false_break();
+        ASSERT_THAT(open({.event = "1"}).holes(), IsEmpty());
+        for (const int each : lost) fs::remove(chunks.at(each));
+        EXPECT_FALSE(open({.event = open().events().front().name}).holes().empty());
+        EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty());
+      }
+    }
+  }
+}
+
+TEST_F(Straying, NoTimeCountsFromWhatAPruneHasLeftOfIt) {
+  hold_first(Joint::kExact);
+  hold_rest(1h);
+  ASSERT_TRUE(give_way());
+  EXPECT_FALSE(Recording::open(data, {.event = open().events().front().name, .from = "0:01"}));
+}
+
+TEST_F(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
+  for (const Duration later : kLater) {
+    for (const bool ends_second : {true, false}) {
+      hold_first(Joint::kLoose);
+      hold_rest(later, ends_second);
+      for (const std::string oldest : {"1", "1", "1", "2", "3"}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", later / 1s, ends_second, list_archive(data)->size()));
+        EXPECT_EQ(names().front(), oldest);
+        EXPECT_EQ(names().back(), "3");
+        for (const std::string& name : names()) EXPECT_THAT(open({.event = name}).holes(), IsEmpty()) << name;
+        std::ignore = give_way();
+      }
+    }
+  }
+}
+
+TEST_F(Straying, ABreakFromWhichAnotherServerWentOnIsNone) {
+  hold_first(Joint::kLoose);
+  hold_rest(1h);
+  note_false_break();
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
+  ASSERT_TRUE(give_way());
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
+  ASSERT_TRUE(prune_archive(data, 0));
+  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3")); });
+}
+
+// After a handover the partner goes on in the same numbers, so nothing is a stray.
+TEST_F(Straying, NorDoesAShowThatWasHandedOverLoseItsEndOrItsNumber) {
+  store(0, 0, 1, 0);
+  left_at = last - 10;
+  const Path tail = store(50, 0, 1, last);
+  first_end = end();
+  hold_rest(1h);
+  note_false_break();
+  EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
+  fs::remove(tail);
+  EXPECT_FALSE(open({.event = "1"}).holes().empty());
+}
+
+TEST_F(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
+  store(0, 0, 1, 0);
+  store(100, 1, 1, last, Joint::kRestarts);
+  ASSERT_TRUE(give_way());
+  EXPECT_THAT(names(), ElementsAre("2"));
+  EXPECT_TRUE(Recording::open(data, {.event = "2", .from = "0:01"}));
+}
+
+TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
+  const SegmentId heard = number_at(kShowBegins - kAgo + 1h, 2);
+  const auto end_at = [&](int hour) {
+    return LonePast{read_notes(data).value(), last}.end_before(number_at(kShowBegins - kAgo + hour * 1h, 1),
+                                                               data);
+  };
+  store(0, 0, 1, 0);
+  ASSERT_TRUE(write_note(data, NoteKind::kReached, heard));
+  EXPECT_EQ(end_at(2), heard) << "a partner may have gone on with this one";
+  end();
+  EXPECT_EQ(end_at(2), last);
+  store(100, 2, 1, last, Joint::kBeginsEvent);
+  EXPECT_EQ(end_at(3), last);
+}
+
+}  // namespace
+}  // namespace mixcast::testing
