@@ -21,6 +21,8 @@ let route = null;
 let hls = null; // Its player, while that is on the screen. The route goes on beside it.
 let endedAt = null; // When the end was last heard of.
 let playedOutAt = -Infinity; // When a viewer last told of it.
+let videoAt = -Infinity; // When video last came.
+let siteIsBehind = false; // Video has begun since it said "ended".
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
 function sharesByDefault() {
@@ -80,11 +82,15 @@ async function considerHls() {
   if (isLastResort() && answers.some(({ url }) => url)) startHls();
 }
 
-function end() {
-  leave();
+function sayEnded() {
   stopHls();
   endedAt = performance.now();
   screen.update({ state: "ended" });
+}
+
+function end() {
+  leave();
+  sayEnded();
 }
 
 function handleStatus(status) {
@@ -93,12 +99,19 @@ function handleStatus(status) {
     return end();
   }
   if (status.state === "live") {
-    endedAt = null;
+    if (endedAt !== null) siteIsBehind = Boolean(screen.event.ended);
+    [videoAt, endedAt] = [performance.now(), null];
     stopHls();
   }
   if (hls || endedAt !== null) return;
   screen.showWay(route.relay ? "tunneled" : "mesh");
   screen.update(status);
+}
+
+function followHls() {
+  if (hls.status.state === "ended") return end();
+  if (hls.status.state === "live") videoAt = performance.now();
+  screen.update(hls.status);
 }
 
 // The viewer that was left may run on, and its stream would then never end.
@@ -112,11 +125,17 @@ function join() {
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
+// The site's "ended" speaks for one server, which may be done before its partner, or miss the next event. So it stops no viewer.
 function handleEvent(event) {
+  const now = performance.now();
   screen.describe(event);
-  if (event.ended) return end();
-  if (["open", "full"].includes(event.tunnel) && performance.now() - endedAt > FRESH_ANSWER_MS) endedAt = null;
-  if (!route && canRun() && performance.now() - playedOutAt > LAST_VIDEO_MS) join();
+  if (["open", "full"].includes(event.tunnel)) {
+    siteIsBehind = false;
+    if (now - endedAt > FRESH_ANSWER_MS) endedAt = null;
+  }
+  if (event.ended && !siteIsBehind && now - videoAt > LAST_VIDEO_MS) sayEnded();
+  const mayGoOn = !event.ended || link.trackers.length > 1;
+  if (!route && mayGoOn && canRun() && now - playedOutAt > LAST_VIDEO_MS) join();
   route?.setSiteTunnel(event.tunnel === "open" ? new URL(".", location).href : null);
   if (canRun() || hls || endedAt !== null) return;
   if (hlsSites().length > 0) startHls();
@@ -139,4 +158,4 @@ if (link && canRun()) {
   join();
 }
 if (link) followEvent(link.id, handleEvent);
-setInterval(() => hls && (hls.status.state === "ended" ? end() : screen.update(hls.status)), 100);
+setInterval(() => hls && followHls(), 100);

@@ -79,9 +79,10 @@ struct WatchPage::Site {
   json event;
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
+  bool has_origin = true;
 
   http::Response respond(const http::Request& request) {
-    if (request.path == "/socket" && event["ended"] == false) return sockets.accept(request, next_guest());
+    if (request.path == "/socket" && has_origin) return sockets.accept(request, next_guest());
     if (request.path == folder + "poster") return poster;
     if (request.path == folder + "event.json") {
       sockets.note_visit(request);
@@ -97,7 +98,9 @@ struct WatchPage::Site {
     event["viewers"] = news.viewers;
     event["starts_at"] = news.on_air ? "" : starts_at;  // An event may begin early.
     event["tunnel"] = news.ended || news.closing ? "closed" : news.tunnels_full ? "full" : "open";
-    event["ended"] = news.ended;
+    if (news.next_is_on) event["tunnel"] = "full";
+    event["ended"] = news.ended && !news.next_is_on;
+    has_origin = !news.ended;
   }
 
   Address next_guest() {

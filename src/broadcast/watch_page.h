@@ -30,6 +30,7 @@ class WatchPage {
     bool tunnels_full = false;
     bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
     bool ended = false;
+    bool next_is_on = false;  // Since then, at another server. This one has no tunnels to it.
   };
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.

@@ -5,7 +5,7 @@ import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { MIXCAST, Show, until } from "./harness.mjs";
+import { getJson, MIXCAST, Show, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
 test("an origin that loses its standby and etcd keeps its input, says why it is off the air, and obeys an order", () =>
@@ -168,6 +168,11 @@ test("a server that only tells latecomers does not take its own last event for t
     await until("it has heard of the next event", () => readdirSync(join(show.folder, "data1")).some((name) => name.endsWith(".reached")));
     assert.equal(await exports("last"), 1);
     assert.equal(await exports("1"), 0);
+
+    const site = () => getJson(`http://${pair.hosts[1]}:7700/${show.link.slice(-64)}/event.json`);
+    await until("its page is told that an event is on", async () => (await site()).ended === false);
+    await show.endEvent();
+    await until("and that this has ended too", async () => (await site()).ended);
   }));
 
 test("a server that would drop the event's tickets is not ready to take over", () =>
