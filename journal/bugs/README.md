@@ -40,6 +40,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [End threw away input that had arrived before it](end-dropped-unread-input.md)
 - [End made an export succeed without what an origin that was ordered on had published](end-hid-what-an-order-published.md)
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
+- [An End or a stop that waited for a paused server lost what had arrived in the pause](end-in-a-pause-lost-input.md)
 - [A lone origin stored its End at its partner's number](end-stored-at-a-partners-number.md)
 - [An End that no server could store was lost](end-that-nobody-could-store.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
@@ -71,6 +72,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A file with open GOPs gave joiners no picture](file-open-gop.md)
 - [A file played twice after a crash of mixcast-ingest](file-plays-twice.md)
 - [A read error in a file ended the event](file-read-error-ends-event.md)
+- [A server's first input passed for live if it came in a pause](first-input-in-a-pause-passed-for-live.md)
 - [A restarted x264's first keyframe was taken for a repeat](first-keyframe-taken-for-a-repeat.md)
 - [A server that had pruned never copied a later show](floor-swallowed-a-later-show.md)
 - [Two knocks made a viewer behind a NAT pass for open](forged-knocks.md)
@@ -94,6 +96,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A constant-rate input made honest viewers ban each other](honest-viewers-banned.md)
 - [A huge disk was called nearly full](huge-disk-reads-as-full.md)
 - [A server that was not restarted gave the rehearsal as the last event](idle-partner-exported-the-rehearsal.md)
+- [A script's sleep was added to the event](input-dated-from-a-scripts-start.md)
 - [One IPv6 /48 shut the watch page](ipv6-customer-shuts-page.md)
 - [`--keep-mb` cut a silent hole in kept input](keep-mb-cut-a-silent-hole.md)
 - [An export that ended in kept input could stop short, and succeed](kept-end-cut-in-silence.md)
@@ -169,6 +172,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A viewer had over 20 neighbors](over-twenty-neighbors.md)
 - [What a cut-off origin published after End became an event](overrun-became-an-event.md)
 - [Packets that only the dead origin had were missing from an export that succeeded](packets-lost-at-a-takeover.md)
+- [The page took one server's word for the end](page-believed-one-server.md)
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
 - [The page said "ended" through the next event, and "Live" without a picture](page-false-words.md)
 - [The page jumped once a second if sound came in batches](page-jumped-with-batched-sound.md)

@@ -19,6 +19,8 @@ class Intake {
                               const std::string& stream_id);
 
   [[nodiscard]] int fd() const { return video_.reading.get(); }
+  [[nodiscard]] Instant opened() const { return opened_; }
+  [[nodiscard]] bool is_paused() const { return ingest_ && ingest_->is_paused(); }
   // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
   Result<std::vector<std::string>> tend();
   // What waits behind the pipe is dropped.
@@ -32,6 +34,7 @@ class Intake {
   Pipe video_;
   Pipe news_;
   Command command_;
+  Instant opened_ = kLongAgo;  // Of stdin that is not known.
   bool plays_file_ = false;
   std::optional<Child> ingest_;
 };

@@ -60,6 +60,11 @@ std::optional<Child::Exit> Child::poll() { return reap(WNOHANG); }
 
 Child::Exit Child::wait() { return reap(0).value_or(Exit{.crashed = true}); }
 
+bool Child::is_paused() const {
+  siginfo_t info{};
+  return pid_ != 0 && waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
+}
+
 std::optional<Child::Exit> Child::reap(int options) {
   int status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid_, &status, options)) != pid_) return std::nullopt;

@@ -36,6 +36,8 @@ class Child {
   // Once either has returned an Exit, neither may be called again.
   [[nodiscard]] std::optional<Exit> poll();
   Exit wait();
+  // By a signal.
+  [[nodiscard]] bool is_paused() const;
 
  private:
   explicit Child(pid_t pid) : pid_(pid) {}

@@ -17,12 +17,17 @@ namespace mixcast {
 // none: when it holds too many, it stops reading.
 class Ingest {
  public:
-  // `on_cut` sees each cut as soon as it is made.
-  Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut = {});
+  // `on_cut` sees each cut as soon as it is made. `writer_is_paused` is for a writer that can be asked.
+  Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut = {},
+         std::function<bool()> writer_is_paused = {});
 
   // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
   // or cannot be read.
   Result<> advance(Instant now, bool readable);
+  // After a sleep that advance() does not follow.
+  void note_awake(Instant now);
+  // Whether we or the writer were paused until a moment ago. Then an empty pipe shows nothing.
+  [[nodiscard]] bool is_waking(Instant now) const { return !ended_ && now < awake_by_; }
   // As if the input had ended. A backlog that this leaves unread is warned of.
   void close(Instant now);
   // The same, for a stop, once it has read the pipe, and what follows a backlog within half a second.
@@ -51,6 +56,7 @@ class Ingest {
   };
 
   [[nodiscard]] bool reading() const;
+  [[nodiscard]] bool writer_is_paused() const { return writer_is_paused_ && writer_is_paused_(); }
   [[nodiscard]] bool has_backlog() const;
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
@@ -66,6 +72,9 @@ class Ingest {
 
   int fd_;
   std::function<void(const Cut&)> on_cut_;
+  std::function<bool()> writer_is_paused_;
+  Instant last_awake_;
+  Instant awake_by_ = kLongAgo;
   Bytes buffer_;
   InputDater dater_;
   TsFramer framer_;

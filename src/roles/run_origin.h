@@ -23,8 +23,9 @@ struct OriginOptions {
   Path data;
   Path key_file;
   Retention retention;
-  int input = STDIN_FILENO;  // MPEG-TS. Its end is the end of the event.
-  Path events;               // Empty is nowhere.
+  int input = STDIN_FILENO;         // MPEG-TS. Its end is the end of the event.
+  Instant input_opened = kLongAgo;  // If known. None of it is older.
+  Path events;                      // Empty is nowhere.
   // Runs a tracker too, on the same port. This is that port as viewers reach it.
   std::optional<Address> own_tracker;
   TunnelMail* tunnels = nullptr;  // Needed with `own_tracker`.
@@ -37,6 +38,7 @@ struct OriginOptions {
   std::function<void()> on_ended;                          // The event's end is stored.
   std::function<bool()> end_requested;                     // By the organizer, for the partners.
   std::function<standby::Request()> take_request;          // Likewise.
+  std::function<bool()> input_is_paused;                   // The program that writes it.
   std::function<void()> end_input;                         // After End, once no backlog waits.
   std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
   std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.

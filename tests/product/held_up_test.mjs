@@ -46,3 +46,23 @@ test("an origin says Ended only once it has what only its standby had kept", () 
     await succeeds(show.mixcast("archive", "export", "--data", `data${acting.index}`, "--event", "last", "--out", "all.mkv"));
     assert.ok((await show.decode("all.mkv")).video.includes((await show.decode("tail.ts")).video.at(-45)));
   }));
+
+test("input is no older than its source, though a script slept before it became mixcast", () =>
+  Show.of(async (show) => {
+    const slowStart = show.preload(`int ppoll(void* fds, long count, long* limit, void* mask) {
+      static int calls;
+      if (!calls++) sleep(2);
+      return syscall(SYS_ppoll, fds, count, limit ? (long[]){limit[0], limit[1]} : 0, mask, 8);
+    }`);
+    show.enter = ["sh", "-c", 'sleep 5; exec env "$@"', "sh", slowStart, "ASAN_OPTIONS=verify_asan_link_order=0"];
+    const earliest = Date.now() + 3000;
+    const origin = await show.broadcast("--input", "test");
+    await origin.says(/video is coming in/);
+    await show.endEvent();
+    assert.equal(await origin.exited, 0);
+    show.enter = ["env", "TZ=UTC"];
+    const list = show.mixcast("archive", "events", "--data", show.data);
+    await list.exited;
+    const [, day, time] = list.out.match(/(\d+-\d+-\d+) (\S+)/);
+    assert.ok(Date.parse(`${day}T${time}Z`) >= earliest, list.out);
+  }));

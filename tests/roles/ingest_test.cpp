@@ -43,16 +43,23 @@ TEST_F(Ingesting, AMinuteOfInputWaitsForTheOrigin) {
 }
 
 TEST_F(Ingesting, AStopWaitsForWhatIsQueuedBehindABacklog) {
-  Ingest stopping{host_now(), source.reading.get()};
-  write_all(source.writing.get(), keyframe(300));
-  const std::jthread queue{[&] {
-    std::this_thread::sleep_for(30ms);
-    write_all(source.writing.get(), frame(1));
-  }};
-  stopping.catch_up_and_close();
-  std::size_t read = 0;
-  while (const auto cut = stopping.poll_cut()) read += cut->size;
-  EXPECT_EQ(read, keyframe(300).size() + frame(1).size());
+  // A stop owes nothing to a writer that this machine has held up. Only the writer's own time decides that.
+  for (Duration took = 1h; took > 400ms;) {
+    source = Pipe::open();
+    const Instant began = host_now();
+    Ingest stopping{began, source.reading.get()};
+    write_all(source.writing.get(), keyframe(300));
+    std::jthread queue{[&] {
+      std::this_thread::sleep_for(30ms);
+      write_all(source.writing.get(), frame(1));
+      took = host_now() - began;
+    }};
+    stopping.catch_up_and_close();
+    queue.join();
+    std::size_t read = 0;
+    while (const auto cut = stopping.poll_cut()) read += cut->size;
+    EXPECT_TRUE(took > 400ms || read == keyframe(300).size() + frame(1).size()) << read;
+  }
 }
 
 TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
@@ -101,6 +108,33 @@ TEST_F(Ingesting, AnEndWaitsForABacklogThoughThePipeIsEmptyAtEachLook) {
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
 }
 
+TEST_F(Ingesting, AnEndJustAfterAPauseWaitsForTheWriterToWake) {
+  write(keyframe(3));
+  EXPECT_TRUE(ingest.owes_backlog(now += 3s));
+  ingest.close_once_read(now);
+  ASSERT_FALSE(ingest.ended());
+  const Instant came = now;
+  for (int i = 0; i < 5; ++i) write(frame(1));
+  EXPECT_GT(ingest.caught_up_at(), came);
+  EXPECT_FALSE(ingest.owes_backlog(now));
+  ingest.close_once_read(now);
+  EXPECT_TRUE(ingest.ended());
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+}
+
+TEST_F(Ingesting, AnEndWaitsForAPausedWriterAndNamesOneThatStaysSo) {
+  Ingest ending{now, source.reading.get(), {}, [] { return true; }};
+  for (int i = 0; i < 90; ++i) ASSERT_TRUE(ending.owes_backlog(now += 100ms));
+  EXPECT_FALSE(ending.owes_backlog(now + 2s));
+  EXPECT_THAT(ending.poll_warning().value_or(""), HasSubstr("lost input"));
+}
+
+TEST_F(Ingesting, AStopJustAfterAPauseWaitsForTheWriterToWake) {
+  const Instant began = host_now();
+  Ingest{began - 3s, source.reading.get()}.catch_up_and_close();
+  EXPECT_GE(host_now() - began, 400ms);
+}
+
 TEST_F(Ingesting, AnEndNamesABacklogThatNeverComes) {
   announce_backlog(source.writing.get(), true);
   EXPECT_TRUE(ingest.owes_backlog(now));
@@ -118,8 +152,9 @@ TEST_F(Ingesting, ALoneEndWaitsForAnOriginThatHasNoRoomHoweverLong) {
 TEST_F(Ingesting, AllOfABacklogIsBornBeforeItHasCaughtUp) {
   write(keyframe(3));
   EXPECT_EQ(ingest.caught_up_at(), kLongAgo);
-  write(frame(2000));
+  write_all(source.writing.get(), frame(2000));
   ASSERT_TRUE(ingest.advance(now, true));
+  ASSERT_TRUE(ingest.advance(now += 100ms, true));
   ingest.close(now);
   while (const auto cut = ingest.poll_cut()) EXPECT_LT(cut->born, ingest.caught_up_at());
   EXPECT_GT(ingest.caught_up_at(), now);
@@ -188,6 +223,15 @@ TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
     media = join({media, cut->media});
   }
   EXPECT_EQ(media, backlog);
+}
+
+TEST_F(Ingesting, TheFirstInputIsOldThoughItCameInAPauseJustAfterASleep) {
+  const Instant paused = now;
+  write_all(source.writing.get(), join({keyframe(3), frame(1)}));
+  ASSERT_TRUE(ingest.advance(now += 10s, false));  // As that sleep had found.
+  ingest.close_once_read(now);
+  close();
+  EXPECT_LT(ingest.poll_cut().value().born, paused + 1s);
 }
 
 // Without its tables it would be no place to begin, and a pair would record nothing until the next.
