@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [One lost datagram of sound spoiled the export](lost-sound-spoiled-export.md)
 - [One member froze all below it with made-up numbers or rows](made-up-numbers.md)
 - [A mark as incomplete failed every later export](mark-failed-later-events.md)
+- [A takeover just after a break in the input fails whole exports](marked-after-a-break.md)
 - [Viewers played a moment twice with a late standby or a second origin](moment-plays-twice.md)
 - [A component that was moved lost `muted`](moved-component-unmuted.md)
 - [A folder that is moved after a stop with leave fails the export (open)](moved-folder-fails-the-export.md)

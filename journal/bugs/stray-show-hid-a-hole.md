@@ -7,7 +7,8 @@ After a prune of its beginning, `--event 2` gave that show, and a time into it c
 After a handover, a lost end was named only before the segment that follows it, which may lie behind another show.
 
 **Fix.** Ends and breaks bound and count events in the order of time. A lost or pruned run keeps its place in that order, by the time in its number or that of its end. A lost end is a hole at its own event.
+What follows a hole in a lone run counts as lone too, or it would join the lone show before (found by random histories, simulated).
 
-**Test.** `Straying.TheFirstShowAnswers...`, `Straying.NoTimeCounts...` and `Straying.NorDoesAShowThatWasHandedOver...` fail without the fix.
+**Test.** `Straying.TheFirstShowAnswers...`, `Straying.NoTimeCounts...`, `Straying.ALoneShowThatHasLost...` and `Straying.NorDoesAShowThatWasHandedOver...` fail without the fix.
 
 **Found by** an independent tester. **Cost.** A number tells a time only up to whole terms. So a wholly lost later show may pass for the rest of one that nobody ended, whose export then fails too.

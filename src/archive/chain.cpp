@@ -231,6 +231,13 @@ std::optional<EventTime> Chain::date_pruned(SegmentId id, const std::set<EventTi
 // A run stays a stray when the higher one is lost or pruned, so a link without segments stands in for that.
 std::vector<Chain::Link> Chain::links_with_absent(const Notes& notes) const {
   std::vector<Link> links = links_;
+  // What follows a hole in a lone run's numbers was published alone too.
+  for (std::size_t i = 1; i < links.size(); ++i) {
+    const Link& before = links[i - 1];
+    if (links[i].joint == Joint::kUnsaid && before.is_alone() && links[i].previous > before.last &&
+        term_of(links[i].id, links[i].born) == term_of(before.id, before.born))
+      links[i].joint = Joint::kRestarts;
+  }
   const auto add = [&](SegmentId id, std::optional<EventTime> born) {
     if (born) links.push_back({.id = id, .born = *born, .last = id, .last_born = *born});
   };

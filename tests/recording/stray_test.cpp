@@ -62,6 +62,53 @@ TEST_F(Straying, TheFirstShowAnswersForAllOfItself) {
   }
 }
 
+TEST_F(Straying, ALoneShowThatHasLostItsBeginningDoesNotJoinTheOneBefore) {
+  hold_first(Joint::kExact);
+  store(200, 5min, 1, left_at, Joint::kRestarts);
+  const SegmentId second = last;
+  end_with_time();
+  const Path lost = store(300, 10min, 1, second, Joint::kBeginsEvent);
+  store(350, 10min, 1, last, Joint::kUnsaid);
+  end_with_time();
+  fs::remove(lost);
+  EXPECT_EQ(open({.event = "2"}).clips().back().segment, second);
+  EXPECT_FALSE(open({.event = "last"}).holes().empty());
+}
+
+TEST_F(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
+  hold_first(Joint::kExact);
+  store(200, 1, 1, left_at, Joint::kRestarts);
+  store(300, 3, 3, first_end, Joint::kFollowsEnd);
+  end_with_time();
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
+  EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
+  ASSERT_TRUE(give_way());
+  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3")); });
+}
+
+TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
+  for (const int hour : {1, 7 * 24}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    left_at = last;
+    store(50, 0, 2, left_at, Joint::kExact);
+    const SegmentId rest = last;
+    store(200, hour, 1, left_at, Joint::kRestarts);
+    store(300, hour + 1, 3, std::max(rest, last), Joint::kLoose);
+    for (int i = 0; i < 2; ++i) ASSERT_TRUE(give_way());
+    EXPECT_EQ(names().front(), "2") << hour;
+  }
+}
+
+// The chunk with the highest numbers stays, though the first lone show is later.
+TEST_F(Straying, WhatIsLeftOfTheFirstShowKeepsItsNumber) {
+  hold_first(Joint::kExact);
+  store(200, 1, 1, left_at, Joint::kRestarts);
+  store(300, 2, 1, end(), Joint::kBeginsEvent);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
+  known_issue([&] { EXPECT_THAT(names(), ElementsAre("1", "3")); });
+}
+
 TEST_F(Straying, NoTimeCountsFromWhatAPruneHasLeftOfIt) {
   hold_first(Joint::kExact);
   hold_rest(1h);

@@ -305,6 +305,22 @@ TEST(KnownIssue, AFrameThatTheEncoderSkipsWhileThePartnerIsDownMarksTheArchive) 
   known_issue([&] { EXPECT_FALSE(show.machine(kA).disk.incomplete); });
 }
 
+TEST(KnownIssue, ATakeoverJustAfterABreakInTheInputLeavesTheMark) {
+  Show show;
+  show.open();
+  for (const Host host : {kA, kB}) show.machine(host).unfed = 1;
+  show.run_for(20s);
+  for (const Host host : {kA, kB}) show.machine(host).unfed = 0;
+  show.run_for(3s);
+  show.kill(kA);
+  show.run_for(12s);
+  ASSERT_TRUE(show.acts(kB));
+  known_issue([&] { EXPECT_FALSE(show.machine(kB).disk.incomplete); });
+  show.start(kA);
+  show.run_for(12s);
+  EXPECT_FALSE(show.machine(kB).disk.incomplete);
+}
+
 // Viewers cannot tell one encoder's pictures in the other's, so the model takes all that is pushed.
 TEST(Failover, AnotherEncoderThatIsLateRepeatsNoMomentAndItsExportSaysThatItMay) {
   for (const auto& [interval, lag] : {std::pair{1000ms, 1400ms}, {2000ms, 480ms}}) {
