@@ -34,7 +34,9 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A pause or a stop just at the end](edges-of-the-end.md)
 - [A wrong folder passed for an empty archive](empty-folder-exports-well.md)
 - [A first start on a full disk blocked every later one](empty-key-blocked-starts.md)
+- [An origin that came back with an empty disk lifted the doubt about what it had published](empty-origin-lifted-the-doubt.md)
 - [End after a restart was stored inside a partner's show](end-after-a-restart-at-a-partners-number.md)
+- ["Ended" was shown beside an ended partner, and no end was stored](end-beside-an-ended-partner.md)
 - [A server that was out of touch ended the wrong thing](end-by-a-server-that-was-away.md)
 - ["The event has ended", when it had not](end-claimed-before-done.md)
 - [End threw away input that had arrived before it](end-dropped-unread-input.md)
@@ -168,6 +170,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [An open term was dated a day early after a handover](open-term-misdated.md)
 - [A rehearsal held the final's kept opening](opening-went-to-the-rehearsal.md)
 - [The page played Opus without sound](opus-not-heard.md)
+- [If the origin dies before the show, the standby's export fails](origin-dead-before-the-show.md)
 - [`origin` had no metric of its failover](origin-lacks-failover-metric.md)
 - [`mixcast origin` counted itself as a partner, and `handover` reported what had not happened](origin-named-itself.md)
 - [Two dozen sites could keep every viewer from the origin](origins-links-filled.md)

@@ -86,6 +86,7 @@ void Member::advance(Instant now, const Health& health) {
                      .known = {std::max(known().number, stored.number), std::max(known().born, stored.born)},
                      .last_end = std::max(copier_.shelf().notes().last_end(), last_end_),
                      .clock = health.clock.value_or(EventTime{})});
+  remember_words();
   hear_of_end(now);
   note_terms(health.clock);
   detour_.advance(now, election_.clearance().waiting(), partners_.all());
@@ -223,9 +224,24 @@ Instant Member::last_heard_owner(Instant now, Term term) const {
   return heard;
 }
 
-const State* Member::last_word_of_owner(Term term) const {
+// A term belongs to one process. What its server says after a restart tells nothing of it.
+void Member::remember_words() {
+  for (const Partner& each : partners_.all()) {
+    if (each.answered == kLongAgo) continue;
+    const Term next = Rank{each.state.rank, state().servers}.first_after(state().highest_term);
+    holders_.insert_or_assign(next, each);
+    if (each.state.term != 0) holders_.insert_or_assign(each.state.term, each);
+    for (auto& [term, holder] : holders_) {
+      if (holder.id == each.id) holder = each;
+    }
+  }
+}
+
+const State* Member::last_word_of_holder(Term term) const {
+  if (const auto holder = holders_.find(term); holder != holders_.end()) return &holder->second.state;
+  // Another process can only add to a doubt.
   const auto owner = std::ranges::find_if(partners_.all(), [&](const Partner& each) {
-    return each.answered != kLongAgo && Rank{each.state.rank, state().servers}.owns(term);
+    return each.state.has_input && !each.state.wants_end && Rank{each.state.rank, state().servers}.owns(term);
   });
   return owner != partners_.all().end() ? &owner->state : nullptr;
 }

@@ -77,8 +77,8 @@ class Member {
   [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
   // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
   [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
-  // What the partner that `term` belongs to has last said, or null.
-  [[nodiscard]] const State* last_word_of_owner(Term term) const;
+  // What the partner that held `term` has last said, or null.
+  [[nodiscard]] const State* last_word_of_holder(Term term) const;
   // From etcd or a partner, to a question that was put since then.
   [[nodiscard]] bool has_heard_since(Instant time) const;
   [[nodiscard]] bool has_heard_all_since(Instant time) const;
@@ -100,6 +100,7 @@ class Member {
   [[nodiscard]] Copier& copier() { return copier_; }
 
  private:
+  void remember_words();
   void hear_of_end(Instant now);
   void note_terms(std::optional<EventTime> clock);
   [[nodiscard]] bool has_the_newest(Instant now) const;
@@ -113,6 +114,7 @@ class Member {
   Detour detour_;
   Completeness completeness_;
   TermNotes term_notes_;
+  std::map<Term, Partner> holders_;  // As last heard. Also those that may win their next term.
   Rate copy_rate_;
   Instant may_vouch_ = kLongAgo;
   bool marked_incomplete_;

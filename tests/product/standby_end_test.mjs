@@ -1,5 +1,7 @@
 // An End that no server can store at once.
 import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { Show, until } from "./harness.mjs";
@@ -43,4 +45,27 @@ test("an End at a server that is unfit still parts the event from the next", () 
         assert.deepEqual([has(earlier), has(later)], [event === "1", event === "last"], name);
       }
     }
+  }));
+
+test("an End on a server that has just started beside an ended partner is stored", () =>
+  Show.of(async (show) => {
+    show.atEventEnd = [];
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [acting, standby] = await pair.settled();
+    await fetch(`${acting.control}end`, { method: "POST" });
+    await standby.says(/tells latecomers/);
+    await standby.stop();
+    const server = await pair.start(standby.index);
+    const files = () => readdirSync(join(show.folder, `data${server.index}`));
+    const times = () => files().filter((name) => name.endsWith(".time")).length;
+    await until("it has the time of the first end", () => times() > 0);
+    const before = times();
+    await until("it has input", async () => {
+      const { acting, no_failover } = (await server.room()).standby;
+      return acting ? server.err.includes("video is coming in") : !no_failover;
+    });
+    await fetch(`${server.control}end`, { method: "POST" });
+    await until("it has the time of this one", () => times() > before);
   }));

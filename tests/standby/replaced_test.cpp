@@ -98,6 +98,22 @@ TEST(Terms, SoDoesOneThatIsRestartedBeforeTheEndUntilThatOriginIsBack) {
   }
 }
 
+TEST(Terms, AnOriginThatIsBackWithAnEmptyDiskDoesNotLiftThatDoubt) {
+  for (const bool restarts_b : {false, true}) {
+    for (const bool by_order : {true, false}) {
+      Show show;
+      replace_unseen(show);
+      if (restarts_b) restart_b(show);
+      show.machine(kA).unfed = 1;
+      show.restart(kA, {});
+      show.paths = {};
+      show.run_for(10s);
+      end_on_b(show, by_order);
+      EXPECT_TRUE(doubts_a(show) && has_holes(show.machine(kB).disk));
+    }
+  }
+}
+
 TEST(Terms, ARestartBringsNoDoubtAboutOneThatIsClosed) {
   Show show;
   show.open();
@@ -144,6 +160,27 @@ TEST(KnownIssue, ASuccessorThatIsRestartedAfterTheShowDoubtsAnOriginThatIsDead) 
   restart_b(show);
   end_on_b(show, true);
   known_issue([&] { EXPECT_FALSE(has_holes(show.machine(kB).disk)); });
+}
+
+// Nothing tells it from an origin that is cut off, gets the show first, and is ordered on.
+TEST(KnownIssue, AnOriginThatDiesBeforeTheShowIsDoubted) {
+  Show show;
+  show.machine(kA).unfed = show.machine(kB).unfed = 1;
+  show.start(kA);
+  show.run_for(3s);
+  show.start(kB);
+  show.run_for(5s);
+  ASSERT_TRUE(show.acts(kA));
+  show.kill(kA);
+  show.run_for(8s);
+  show.machine(kB).unfed = 0;
+  show.run_for(10s);
+  show.machine(kB).unfed = 1;
+  show.run_for(2s);
+  end_on_b(show, true);
+  const Disk& disk = show.machine(kB).disk;
+  ASSERT_FALSE(disk.segments.empty());
+  known_issue([&] { EXPECT_FALSE(has_holes(disk) || disk.incomplete); });
 }
 
 // Nothing tells it from an origin that dies just as the input of both ends.
