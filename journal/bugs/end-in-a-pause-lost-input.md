@@ -7,7 +7,7 @@
 **Fix.** For 400 ms after a pause of its own, the origin takes it that more waits. So it does while `mixcast-ingest` alone is stopped, and for 400 ms after. Then 30 of 30 runs were whole.
 If that stays stopped, End gives up after 10 s and a stop after half a second, and the log says so.
 
-**Still open.** It is a wait, and no proof: a `mixcast-ingest` that gets no turn for 400 ms, though the origin does, is still taken to have nothing. We have not seen that.
+**Still open.** It is a wait, and no proof: a `mixcast-ingest` that gets no turn for 400 ms, though the origin does, is still taken to have nothing. We have not seen that. `Ingesting.NorDoesItEndBefore...` is expected to fail.
 
 **Test.** `Ingesting.AnEndJustAfterAPause...`, `Ingesting.AStopJustAfterAPause...` and `Ingesting.AnEndWaitsForAPausedWriter...`.
 

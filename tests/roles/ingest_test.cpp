@@ -122,6 +122,13 @@ TEST_F(Ingesting, AnEndJustAfterAPauseWaitsForTheWriterToWake) {
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
 }
 
+TEST_F(Ingesting, NorDoesItEndBeforeAWriterThatGetsNoCpuForASecond) {
+  write(keyframe(3));
+  ingest.close_once_read(now += 3s);
+  for (int i = 0; i < 10 && !ingest.ended(); ++i) ingest.close_once_read(now += 100ms);
+  known_issue([&] { EXPECT_FALSE(ingest.ended()); });
+}
+
 TEST_F(Ingesting, AnEndWaitsForAPausedWriterAndNamesOneThatStaysSo) {
   Ingest ending{now, source.reading.get(), {}, [] { return true; }};
   for (int i = 0; i < 90; ++i) ASSERT_TRUE(ending.owes_backlog(now += 100ms));
