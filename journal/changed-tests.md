@@ -142,3 +142,23 @@ Of the objections above, the forger now has a story, and `neighbors_max` an expe
 - `Rerun.OneRoundOfAShortLoop...` gives a lone origin the joint of a takeover, which it never records. Its author has since given those runs a restart's joint and a lone origin's numbers,
   and it passes; that change has not been reviewed. With a restart's joint and a pair's numbers, which no origin writes, it fails. `Looping.*` has only pairs.
 - The test of a missed term no longer checks that nothing was destroyed, and its first case, without an order, is in no test. Both have been put back, and pass.
+
+## From f8ef31a to 1e3625f6
+
+By a reviewer who wrote none of it. No seed was dropped, and no limit widened but in the first row.
+
+| Test or checker | Change | Was the old one wrong, or its bug mended? | As strict? |
+| --- | --- | --- | --- |
+| The lab's check of promise 1 | A successor may go on after segments that have no `published` line | Wrong: a fault can fall between the second disk and that line | Nearly. They must be the next input, on both disks, and born within 500 ms of a fault that is no handover. `AtATakeover.*` shows each limit. Nothing checks that viewers get them |
+| `product.watch_page`, `ASmallMesh...`, `SharedUplink` | Run alone, or with more cores | They time real processes, and claimed too few | The same checks, with less load beside them |
+| `Ingesting.AStopWaitsForWhatIsQueued...` | A try counts only if its writer wrote within 400 ms | Wrong: it failed if the machine held the writer up | Yes: the outcome never decides a retry |
+| `Ingesting.AStopLeavesNoBacklog...` | Its last frame comes after a minute, not 2 s | Wrong: a stop that was held up could pass | Still expected to fail, but only a stop that waits a minute turns it red |
+| `Ingesting.AllOfABacklogIsBorn...` | New in this range; one read less | That read would now block | The same checks |
+| `Kept.AFrameThatIsDatedBefore...` | Removed | Wrong: it modeled a guess. Two plain tests have the cause | Yes, but neither looks at an export |
+| `Hls.NorDoesOneWhoseLastFrame...`, `Aging.ALaterShowOfAServer...` | Now plain | Mended | Yes, or stricter |
+| `KnownIssue.ASuccessorWhoseInputCloses...`, `NorDoesOneThatIsRestarted...` | Plain in `Terms`, and go on to the end. An input that closes at once is expected to fail | Mended in part | Stricter: the archive must show a hole |
+| `product.held_up`, `product.standby_health`, `Aging.AnOpenTermBeside...`, the missed term | More pictures, or more checks | No | Stricter |
+| `Aging`, `has_holes` | Moved to headers; a joint that is off by default | No | Yes |
+
+We found no new test that fails by chance. `product.held_up` and `product.standby_end` passed three times each, and the changed story of `product.standby_health` twice, all at once on three cores.
+The others were only read, and none was run under the sanitizers.
