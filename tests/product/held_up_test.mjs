@@ -47,6 +47,31 @@ test("an origin says Ended only once it has what only its standby had kept", () 
     assert.ok((await show.decode("all.mkv")).video.includes((await show.decode("tail.ts")).video.at(-45)));
   }));
 
+for (const paused of ["origin", "standby"])
+  test(`a pause of the ${paused} just after End does not cut off the copy of kept input`, () =>
+    Show.of(async (show) => {
+      const pair = new Pair(show);
+      pair.startEtcd();
+      await show.makeClip("clip.ts", 30);
+      await show.makeClip("tail.ts", 5, 15, "-b:v 2500k");
+      for (const index of [0, 1]) await pair.start(index);
+      pair.feed(pair.hosts);
+      const [acting, standby] = await pair.settled();
+      await Promise.all([pair.etcd.stop("SIGKILL"), pair.encoder.stop("SIGKILL")]);
+      await standby.says(/has stopped publishing/);
+      await succeeds(show.ffmpeg(`-re -i tail.ts -c copy -f mpegts udp://${pair.hosts[standby.index]}:5000?pkt_size=1316`));
+      await fetch(`${acting.control}end`, { method: "POST" });
+      await sleep(1000);
+      const { child } = paused === "origin" ? acting : standby;
+      child.kill("SIGSTOP");
+      await sleep(2000);
+      child.kill("SIGCONT");
+      await until("it says so", async () => (await acting.room().catch(() => ({ state: "ended" }))).state === "ended");
+      await acting.stop("SIGKILL");
+      await succeeds(show.mixcast("archive", "export", "--data", `data${acting.index}`, "--event", "last", "--out", "all.mkv"));
+      assert.ok((await show.decode("all.mkv")).video.includes((await show.decode("tail.ts")).video.at(-45)));
+    }));
+
 test("input is no older than its source, though a script slept before it became mixcast", () =>
   Show.of(async (show) => {
     const slowStart = show.preload(`int ppoll(void* fds, long count, long* limit, void* mask) {

@@ -7,23 +7,32 @@ namespace {
 constexpr Duration kAskingPeriod = 125ms;
 // What a slow disk has no time for is asked for again.
 constexpr int kMostJobs = 16;
-// A partner that has not asked or answered for this long has all, or is gone.
-constexpr Duration kLull = 1s;
-// A partner that cannot store what it is sent asks for it again for ever.
-constexpr Duration kLongestStay = 2min;
+// An empty piece answers a question when the asker has all, and nothing more will be kept.
+const Bytes kNoMore{'P'};
 
 }  // namespace
 
 bool KeptPost::takes(Input& input, bool incomplete) {
   if (const auto* hang_up = std::get_if<HangUp>(&input)) note(*hang_up);
   auto* message = std::get_if<LinkMessage>(&input);
-  if (message == nullptr || !Courier::is_ours(message->bytes)) return false;
-  post([this, incomplete, message = std::move(*message)] {
-    auto answer = courier_.handle(message.bytes, incomplete ? std::vector<Path>{} : keeper_.settled());
-    if (answer || Courier::is_piece(message.bytes)) last_piece_ = host_now();
-    if (answer) links_.carry_out(LinkMessage{message.link, std::move(*answer)});
-  });
+  if (message == nullptr) return false;
+  const std::lock_guard lock{mutex_};
+  parting_.note_heard(host_now(), message->link);
+  if (!Courier::is_ours(message->bytes)) return false;
+  post([this, incomplete, message = std::move(*message)] { handle(message, incomplete); });
   return true;
+}
+
+void KeptPost::handle(const LinkMessage& message, bool incomplete) {
+  const bool is_final = keeper_.has_settled_all();
+  auto answer = courier_.handle(message.bytes, incomplete ? std::vector<Path>{} : keeper_.settled());
+  const bool is_question = !Courier::is_piece(message.bytes);
+  if (is_question && !answer && !is_final) return;
+  const Bytes piece = is_question ? std::move(answer).value_or(kNoMore) : message.bytes;
+  if (is_question) links_.carry_out(LinkMessage{message.link, piece});
+  const std::lock_guard lock{mutex_};
+  piece == kNoMore ? parting_.note_no_more(host_now(), message.link)
+                   : parting_.note_piece(host_now(), message.link);
 }
 
 void KeptPost::ask(Instant now) {
@@ -38,14 +47,11 @@ void KeptPost::ask(Instant now) {
 }
 
 bool KeptPost::is_done(Instant now) {
-  if (!leaving_since_) {
-    leaving_since_ = now;
-    keeper_.settle_all();
-  }
+  if (!std::exchange(is_leaving_, true)) keeper_.settle_all();
   // A fellow standby offers its input only now. The acting origin's has been published.
   const bool expects_none = dialed_.size() < 2 && keeper_.has_settled_all() && keeper_.settled().empty();
-  const Instant busy = expects_none ? last_piece_.load() : std::max<Instant>(last_piece_, *leaving_since_);
-  return now > std::min(busy + kLull, *leaving_since_ + kLongestStay);
+  const std::lock_guard lock{mutex_};
+  return parting_.is_done(now, expects_none);
 }
 
 void KeptPost::post(std::function<void()> job) {

@@ -6,6 +6,7 @@
 #include "archive/kept/keeper_thread.h"
 #include "standby/host/links.h"
 #include "standby/host/worker.h"
+#include "standby/parting.h"
 
 namespace mixcast::standby {
 
@@ -27,14 +28,16 @@ class KeptPost {
   [[nodiscard]] bool is_done(Instant now);
 
  private:
+  void handle(const LinkMessage& message, bool incomplete);
   void post(std::function<void()> job);
 
   KeeperThread& keeper_;
   Links& links_;
   std::set<LinkId> dialed_;
   Instant next_ask_ = kLongAgo;
-  std::optional<Instant> leaving_since_;
-  std::atomic<Instant> last_piece_ = kLongAgo;  // Sent or received.
+  bool is_leaving_ = false;
+  std::mutex mutex_;
+  Parting parting_;  // Under the mutex.
   std::atomic<int> waiting_jobs_ = 0;
   // The worker's own.
   Disk disk_;
