@@ -14,3 +14,4 @@ If that stays stopped, End gives up after 10 s and a stop after half a second, a
 **Found by** an independent tester.
 
 **Cost.** Just after a pause, End takes up to a second longer, and a stop half a second. One more system call in each turn of the origin's loop.
+So a stop within 150 ms of such an End can leave one server of a pair not ended (5 of 5 runs). It says so, and its export fails.

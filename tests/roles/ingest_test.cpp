@@ -122,6 +122,14 @@ TEST_F(Ingesting, AnEndJustAfterAPauseWaitsForTheWriterToWake) {
   EXPECT_EQ(ingest.poll_warning(), std::nullopt);
 }
 
+TEST_F(Ingesting, PausesAfterAnEndPutItOffOnlyByTheirLength) {
+  write(keyframe(3));
+  int pauses = 0;
+  for (; pauses < 20 && ingest.owes_backlog(now += 3s); ++pauses) write(frame(1));
+  EXPECT_EQ(pauses, 4);
+  EXPECT_EQ(ingest.poll_warning().value_or("").find("lost input"), std::string::npos);
+}
+
 TEST_F(Ingesting, NorDoesItEndBeforeAWriterThatGetsNoCpuForASecond) {
   write(keyframe(3));
   ingest.close_once_read(now += 3s);
