@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Kept input that was lost with its `.held` file left a silent hole](kept-file-lost-with-its-mark.md)
 - [A test of kept input failed now and then](kept-file-sizes-went-by-timing.md)
 - [Kept input does not count towards `--keep-mb` (open)](kept-input-beside-keep-mb.md)
+- [A deposed origin's kept input put later packets into the export](kept-input-had-the-torn-frame.md)
 - [An event's kept tail went to the next event](kept-input-in-wrong-event.md)
 - [What only the standby got near the end was not in its partner's export](kept-input-left-on-one-disk.md)
 - [An export left out what was kept in a new folder](kept-input-outside-events.md)
@@ -224,6 +225,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [RTMP turned some surround sound into garbage](rtmp-garbles-sound.md)
 - [RTMP lost the end of a stalled stream](rtmp-tail-lost.md)
 - [A rehearsal and a show with the same video became one event](same-video-merges-events.md)
+- [After a takeover, an export deleted seconds of a loop's sound](seam-deleted-a-loops-sound.md)
 - [While a tracker was down, two unaltered viewers played on one ticket](seat-shared-beside-a-dead-tracker.md)
 - [A refused second start closed the running show's port](second-start-closes-port.md)
 - [One stranger could take every turn at a seed](seed-turns.md)

@@ -13,6 +13,25 @@ constexpr std::size_t kContextClips = 128;
 constexpr std::size_t kMostHeld = 16 * kContextClips;
 // The pictures on either side that show the frame rate.
 constexpr std::ptrdiff_t kContextPictures = 16;
+// In ticks. No seam repeats more.
+constexpr std::int64_t kLongestRepeat = 3 * kTsTicksPerSecond / 2;
+
+bool is_near(const AacFrame& one, const AacFrame& other) {
+  return std::abs(ticks_between(one.pts, other.pts)) <= kLongestRepeat;
+}
+
+// By more than timestamps stray.
+bool steps_back(const AacFrame& frame, const AacFrame& next) {
+  return frame.gap_to(next, 0) < -4 * frame.ticks;
+}
+
+// The last frames, which a seam may repeat. Never those of an earlier round of a loop, nor the first of this
+// one, with which the next round begins.
+std::span<const AacFrame> repeatable(std::span<const AacFrame> played) {
+  std::size_t i = played.size() - 1;
+  while (i > 0 && is_near(played[i], played.back()) && !steps_back(played[i - 1], played[i])) --i;
+  return played.subspan(i + 1);
+}
 
 bool is_seam(const Segment& before, const Segment& clip) {
   return clip.joint != Joint::kUnsaid || clip.id != before.id + 1;
@@ -21,7 +40,7 @@ bool is_seam(const Segment& before, const Segment& clip) {
 // Clips laid end to end. Between two seams lies a *piece*.
 class Window {
  public:
-  explicit Window(std::deque<Segment>& clips) : clips_(clips) {
+  Window(std::deque<Segment>& clips, bool two_muxers) : clips_(clips), two_muxers_(two_muxers) {
     FrameIndex index;
     for (const Segment* before = nullptr; const Segment& clip : clips) {
       if (before == nullptr || is_seam(*before, clip)) pieces_.push_back({index.size(), &clip});
@@ -96,7 +115,8 @@ class Window {
     jitter_ = 0;
     for (const AacPacket& packet : packets) {
       Sound sound = sound_of(packet);
-      if (!sounds.empty() && sounds.back().piece == sound.piece && sounds.back().whole && sound.whole)
+      if (!sounds.empty() && sounds.back().piece == sound.piece && sounds.back().whole && sound.whole &&
+          !begins_again(sounds.back(), sound))
         jitter_ = std::max(jitter_, std::abs(sounds.back().frames.back().gap_to(sound.frames.front(), 0)));
       sounds.push_back(std::move(sound));
     }
@@ -114,33 +134,68 @@ class Window {
     const auto offset = offset_of(before.piece + 1);
     const bool is_silent = played.size() > 1 && played.end()[-2].bytes == last.bytes;
     if (!offset || (remuxed_ && is_silent)) return 0;
+    const std::span<const AacFrame> recent = repeatable(played);
     const auto is_new = [&](const AacFrame& frame) {
-      return std::ranges::none_of(std::views::reverse(played),
-                                  [&](const AacFrame& each) { return each.is_same(frame, *offset); });
+      return std::ranges::none_of(recent, [&](const AacFrame& each) { return each.is_same(frame, *offset); });
     };
+    const auto give_up = [&](const Sound& sound) {
+      flaws_.insert(pieces_[sound.piece].first->born);
+      return 0;
+    };
+    std::vector<AacFrame> surplus;
     for (std::size_t skipped = 0; skipped < after.size(); ++skipped) {
       Sound& sound = after[skipped];
+      if (skipped > 0 && begins_again(after[skipped - 1], sound)) return give_up(sound);
       const auto first = std::ranges::find_if(sound.frames, is_new);
+      surplus.insert(surplus.end(), sound.frames.begin(), first);
       if (first == sound.frames.end()) continue;
       const std::int64_t gap = std::abs(last.gap_to(*first, *offset));
       if (2 * gap < last.ticks) {
+        if (before.whole && skipped == 0 && surplus.empty()) return 0;
+        std::vector<AacFrame> staying{recent.begin(), recent.end()};
+        staying.insert(staying.end(), first, sound.frames.end());
+        for (const Sound& each : after.subspan(skipped + 1)) {
+          if (each.frames.empty() || !is_near(*first, each.frames.front())) break;
+          std::ranges::copy(each.frames, std::back_inserter(staying));
+        }
+        if (!is_repeat(surplus, staying)) return give_up(sound);
         if (!before.whole) replace(before);
         for (Sound& each : after.first(skipped)) each.frames.clear(), replace(each);
         if (first != sound.frames.begin()) sound.frames.erase(sound.frames.begin(), first), replace(sound);
         return skipped;
       }
       // The rest of one picture's sound may lie between two pieces of another version, which has it too.
-      if (sound.piece + 1 < pieces_.size() &&
-          first_picture_from(sound.piece) == first_picture_from(sound.piece + 1))
-        continue;
-      if (2 * (gap - jitter_) >= last.ticks) flaws_.insert(pieces_[sound.piece].first->born);
-      return 0;
+      if (sound.piece + 1 == pieces_.size() ||
+          first_picture_from(sound.piece) != first_picture_from(sound.piece + 1))
+        return 2 * (gap - jitter_) >= last.ticks ? give_up(sound) : 0;
+      surplus.insert(surplus.end(), first, sound.frames.end());
     }
+    // The sound ends here.
+    if (surplus.empty() || std::ranges::any_of(surplus, is_new)) return 0;
+    if (!two_muxers_ || !is_repeat(surplus, recent)) return give_up(after.front());
     for (Sound& each : after) {
-      if (!each.frames.empty() && std::ranges::none_of(each.frames, is_new))
-        each.frames.clear(), replace(each);
+      if (!each.frames.empty()) each.frames.clear(), replace(each);
     }
     return 0;
+  }
+
+  // As a loop does. No seam is to blame for that.
+  static bool begins_again(const Sound& before, const Sound& sound) {
+    return before.piece == sound.piece && !before.frames.empty() && !sound.frames.empty() &&
+           steps_back(before.frames.back(), sound.frames.front());
+  }
+
+  // Whether `staying` has all of that sound, and the likeness can be no chance. Frames of silence or of a
+  // tone are all alike. Only timestamps tell those apart, and not if they stray, as they may by a frame.
+  [[nodiscard]] bool is_repeat(std::span<const AacFrame> surplus, std::span<const AacFrame> staying) const {
+    bool telling = false;
+    for (const AacFrame& frame : surplus) {
+      const auto twins = std::ranges::count(staying, frame.bytes, &AacFrame::bytes);
+      if (twins == 0) return false;
+      telling |= twins == 1;
+    }
+    if (surplus.empty()) return two_muxers_ || jitter_ <= kRounding;  // Only scraps of frames go.
+    return telling || (jitter_ <= kRounding && (two_muxers_ || surplus.size() > 1));
   }
 
   void replace(const Sound& sound) {
@@ -161,6 +216,7 @@ class Window {
   }
 
   std::deque<Segment>& clips_;
+  bool two_muxers_;
   Bytes media_;
   std::vector<Piece> pieces_;
   std::vector<VideoFrame> pictures_;
@@ -181,7 +237,7 @@ Result<> Seams::add(Segment clip) {
 }
 
 Result<> Seams::pass_on(std::size_t keep) {
-  if (since_seam_) flaws_.merge(Window{held_}.join());
+  if (since_seam_) flaws_.merge(Window{held_, two_muxers_}.join());
   if (since_seam_ >= keep) since_seam_.reset();
   for (; held_.size() > keep; held_.pop_front()) {
     if (auto visited = visit_(held_.front()); !visited) return visited;

@@ -3,6 +3,7 @@
 #include "archive/archive.h"
 #include "media/aac_packets.h"
 #include "recording/recording.h"
+#include "recording/seams.h"
 #include "standby/reserve.h"
 #include "tests/recording/kept.h"
 #include "tests/support/known_issue.h"
@@ -168,6 +169,66 @@ TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
   }
 }
 
+TEST_F(TwoMuxers, SilenceWhoseTimestampsStrayIsNoRepeat) {
+  for (const std::int64_t stray : {1500, 1920, 2700}) {
+    const Muxer muxer{.group = 4, .scene{.silent = true}, .stray = stray};
+    expect_all_once(muxer, muxer);
+  }
+}
+
+// A clip is played again and again, with timestamps that begin again.
+class LoopedSound : public ::testing::Test {
+ protected:
+  static constexpr int kRounds = 8;
+
+  // One muxer's pictures up to the seam, and the other's from there.
+  void join_at(const Footage& first, const Footage& second, int length, int seam) {
+    Seams seams{[&](const Segment& clip) {
+                  return std::ranges::copy(clip.media, std::back_inserter(exported)), Result<>{};
+                },
+                first.stream != second.stream};
+    exported.clear(), given.clear();
+    for (int i = 0; i < kRounds * length; ++i) {
+      Segment clip;
+      clip.id = 1 + i;
+      clip.joint = i == seam ? Joint::kExact : Joint::kUnsaid;
+      clip.media = (i < seam ? first : second).frames(i % length, i % length + 1);
+      std::ranges::copy(clip.media, std::back_inserter(given));
+      ASSERT_TRUE(seams.add(clip));
+    }
+    ASSERT_TRUE(seams.finish());
+  }
+
+  Bytes given, exported;
+};
+
+TEST_F(LoopedSound, OneMuxersRoundsAreNoRepeats) {
+  for (const bool remuxed : {false, true}) {
+    const Footage clip = Muxer{.group = 5, .lag = 100ms, .scene{.remuxed = remuxed}}.mux();
+    for (const int length : {15, 50}) {
+      for (int seam = 3 * length; seam < 4 * length; ++seam) {
+        join_at(clip, clip, length, seam);
+        EXPECT_TRUE(exported == given) << remuxed << " " << length << " " << seam;
+      }
+    }
+  }
+}
+
+TEST_F(LoopedSound, WithTwoMuxersOnlyWhatTheSeamRepeatsIsLeftOut) {
+  constexpr int kLength = 50;
+  for (const bool remuxed : {false, true}) {
+    const Footage prompt = Muxer{.scene{.remuxed = remuxed}}.mux();
+    const Footage tardy = Muxer{.group = 5, .lag = 200ms, .scene{.remuxed = remuxed}}.mux();
+    const auto sound = [](const Footage& clip) { return track(clip.frames(0, kLength), kSoundPid).size(); };
+    for (int seam = 3 * kLength + 1; seam < 4 * kLength; ++seam) {
+      join_at(prompt, tardy, kLength, seam);
+      const std::size_t once = 3 * sound(prompt) + (kRounds - 3) * sound(tardy);
+      EXPECT_GE(track(exported, kSoundPid).size(), once) << remuxed << " " << seam;
+      EXPECT_TRUE(seam != 3 * kLength + 25 || track(exported, kSoundPid).size() == once) << remuxed;
+    }
+  }
+}
+
 TEST_F(TwoMuxers, SoundThatIsNotAacIsJoinedToo) {
   const Footage first = Muxer{.group = 10, .lag = 200ms, .adts = false}.mux();
   const Footage second = Muxer{.adts = false}.mux();
@@ -212,6 +273,23 @@ TEST_F(KeptSound, AGapThatBeginsAndEndsInsideFramesIsFilledToThePacket) {
 
 TEST_F(KeptSound, SoIsOneOfOverASecond) {
   record(without(prompt, prompt.starts[32] + kInside, prompt.starts[70] + kInside), all_of(prompt));
+  EXPECT_TRUE(exports(prompt.stream));
+}
+
+TEST_F(KeptSound, AFrameThatAGapHasTornInTheKeptInputAddsNothing) {
+  record(all_of(prompt), without(prompt, prompt.starts[33] - kInside, prompt.starts[70] + kInside));
+  ASSERT_THAT(files(), ::testing::Not(IsEmpty()));
+  EXPECT_TRUE(exports(prompt.stream));
+}
+
+TEST_F(KeptSound, NorDoesItIfTheSuccessorCompletesThatFrame) {
+  const std::size_t splice = prompt.starts[32] + kInside;
+  start(false);
+  store(prompt.cuts(0, splice));
+  store(prompt.cuts(splice, prompt.stream.size()), Joint::kExact);
+  for (const Cut& cut : without(prompt, prompt.starts[33] - kInside, prompt.starts[70] + kInside))
+    keeper->add_cut(cut);
+  sweep();
   EXPECT_TRUE(exports(prompt.stream));
 }
 

@@ -253,7 +253,21 @@ class Filler {
       return shot.joint != Joint::kExact || shot.previous != reel_[next - 1].clip.segment;
     const auto &before = places_[next - 1], &after = places_[next];
     if (!before || !after) return false;
+    // Only the kept input has a gap here, so what more it has of that frame belongs to a later one.
+    if (before->twin && !after->twin && after->begin == before->twin->end && is_next_in_time(next))
+      return false;
     return before->twin == nullptr || after->twin == nullptr || after->twin - before->twin > 1;
+  }
+
+  // Whether the reel has skipped no frame just before that part, to judge by the frame after it.
+  [[nodiscard]] bool is_next_in_time(std::size_t next) const {
+    const Part &before = reel_[next - 1], &part = reel_[next];
+    // Over RTMP the timestamps have another start after a splice.
+    if (remuxed_ && before.shot != part.shot) return before.shot->joint == Joint::kExact;
+    const Take take = part.shot->take;
+    const std::size_t after = find_frame(take, part.frame->dts).index + 1;
+    const std::int64_t step = ticks_between(before.frame->dts, part.frame->dts);
+    return after < take.size() && step > 0 && 2 * step < 3 * (take[after].dts - part.frame->dts);
   }
 
   [[nodiscard]] std::int64_t begin_before(std::size_t next) const {
