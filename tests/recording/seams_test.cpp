@@ -229,6 +229,16 @@ TEST_F(LoopedSound, WithTwoMuxersOnlyWhatTheSeamRepeatsIsLeftOut) {
   }
 }
 
+TEST_F(LoopedSound, SoItIsAtTheBeginningOfARound) {
+  constexpr int kLength = 50;
+  const Footage prompt = Muxer{}.mux(), tardy = Muxer{.group = 5, .lag = 200ms}.mux();
+  const auto sound = [](const Footage& clip) { return track(clip.frames(0, kLength), kSoundPid).size(); };
+  join_at(prompt, tardy, kLength, 3 * kLength + 4);
+  known_issue([&] {
+    EXPECT_EQ(track(exported, kSoundPid).size(), 3 * sound(prompt) + (kRounds - 3) * sound(tardy));
+  });
+}
+
 TEST_F(TwoMuxers, SoundThatIsNotAacIsJoinedToo) {
   const Footage first = Muxer{.group = 10, .lag = 200ms, .adts = false}.mux();
   const Footage second = Muxer{.adts = false}.mux();
