@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
 - [A server that had missed all of a term left a doubt for good](blind-server-named-nothing.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
+- [Lone shows on alternating servers lose a number (open)](break-between-two-servers-shows.md)
 - [A server that had left a show noted a break inside it, and events' numbers moved](break-inside-an-ended-show.md)
 - [A standby that came after a prune numbered the events differently](break-not-copied.md)
 - [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
@@ -178,6 +179,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Two dozen sites could keep every viewer from the origin](origins-links-filled.md)
 - [A viewer had over 20 neighbors](over-twenty-neighbors.md)
 - [What a cut-off origin published after End became an event](overrun-became-an-event.md)
+- [An End that only etcd had was stored inside a later show](owed-end-split-a-later-show.md)
 - [Packets that only the dead origin had were missing from an export that succeeded](packets-lost-at-a-takeover.md)
 - [The page took one server's word for the end](page-believed-one-server.md)
 - [Being offline stopped the page for good, and the safety net could fill its memory](page-dead-ends.md)
@@ -280,6 +282,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [Times counted from the first published frame](times-skipped-a-kept-opening.md)
 - [The tracker's answers stopped the stream](tracker-answers-stop-stream.md)
 - [A tracker that missed the rehearsal's end made early viewers of the show exit](tracker-missed-end.md)
+- [True breaks were not counted, and `--event N` gave the show after](true-breaks-were-not-counted.md)
 - [Trackers, relays and etcd must be trusted](trusted-servers.md)
 - [A page on a server's WebSocket stayed with the standby](tunnel-after-handover.md)
 - [Two origins that began within a second made honest viewers ban each other](twin-origins-ban-viewers.md)

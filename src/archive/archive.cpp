@@ -121,8 +121,6 @@ bool Archive::with_room(const std::function<bool()>& attempt) {
 void Archive::note_long_break(const Segment& next) const {
   std::optional<EventTime> before = high_water_.time;
   if (next.previous == 0 || (before && next.born - *before <= kLongestBreak)) return;
-  // A partner may have gone on from there. Retention notes that break, when more may be known.
-  if (next.joint == Joint::kRestarts && term_of(next.id, next.born) != 0) return;
   // The other writer has that one.
   if (next.previous != high_water_.number) {
     before.reset();

@@ -285,8 +285,8 @@ bool Chain::is_bridged(SegmentId last) const {
     if (bridge.previous == 0 || bridge.previous > last || std::ranges::none_of(later, came_back))
       return false;
     if (contains(held_, last)) return bridge.born - above[-1].last_born <= kLongestBreak;
-    const bool is_dated = bridge.known.number == last && bridge.known.born != EventTime{};
-    return !is_dated || bridge.born - bridge.known.born <= kLongestBreak;
+    // Without a date it may be a later show.
+    return bridge.known.number <= last && bridge.born - bridge.known.born <= kLongestBreak;
   });
 }
 

@@ -22,6 +22,7 @@ class Aging : public ::testing::Test {
       segment.previous = std::exchange(previous, last);
     }
     segments.front().joint = joint;
+    segments.front().known = std::exchange(known, {});
     last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
@@ -53,6 +54,7 @@ class Aging : public ::testing::Test {
   Disk disk;
   SegmentId last = 0;
   EventTime last_born;
+  Witness known;  // To the next run that is stored.
 };
 
 }  // namespace mixcast::testing

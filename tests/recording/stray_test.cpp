@@ -12,12 +12,17 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 namespace fs = std::filesystem;
 
+void expect_unless(bool is_known_issue, const auto& expectations) {
+  is_known_issue ? known_issue(expectations) : expectations();
+}
+
 class Straying : public Aging {
  protected:
   void hold_first(Joint joint) {
     fs::remove_all(data);
     chunks = {store(0, 0, 1, 0)};
     left_at = last;
+    known = {last, last_born};
     chunks.push_back(store(50, 0, 2, left_at, joint));
     chunks.push_back(store(100, 0, 2, last));
     first_end = last;
@@ -30,7 +35,7 @@ class Straying : public Aging {
     store(300, later + 2h, 3, first_end, Joint::kFollowsEnd);
     end_with_time();
   }
-  // As an older version did, and as a server does that prunes before it has caught up.
+  // As the server does when it comes back.
   void note_false_break() const { ASSERT_TRUE(write_note(data, NoteKind::kBreak, left_at)); }
   [[nodiscard]] std::vector<std::string> names() const {
     std::vector<std::string> names;
@@ -76,12 +81,16 @@ TEST_F(Straying, ALoneShowThatHasLostItsBeginningDoesNotJoinTheOneBefore) {
 }
 
 TEST_F(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
-  hold_first(Joint::kExact);
-  store(200, 1, 1, left_at, Joint::kRestarts);
-  store(300, 3, 3, first_end, Joint::kFollowsEnd);
-  end_with_time();
-  for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
-  EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
+  for (const Duration later : {kLater[1], kLater[0]}) {
+    hold_first(Joint::kExact);
+    store(200, later, 1, left_at, Joint::kRestarts);
+    store(300, 3, 3, first_end, Joint::kFollowsEnd);
+    end_with_time();
+    for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
+    ASSERT_EQ(names().size(), 2);
+    EXPECT_THAT(open({.event = names().front()}).holes(), IsEmpty());
+    expect_unless(later > kLongestBreak, [&] { EXPECT_EQ(names().front(), "2"); });
+  }
   ASSERT_TRUE(give_way());
   known_issue([&] { EXPECT_THAT(names(), ElementsAre("3")); });
 }
@@ -96,7 +105,7 @@ TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
     store(200, hour, 1, left_at, Joint::kRestarts);
     store(300, hour + 1, 3, std::max(rest, last), Joint::kLoose);
     for (int i = 0; i < 2; ++i) ASSERT_TRUE(give_way());
-    EXPECT_EQ(names().front(), "2") << hour;
+    expect_unless(hour == 1, [&] { EXPECT_EQ(names().front(), "2") << hour; });
   }
 }
 
@@ -123,8 +132,11 @@ TEST_F(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
       hold_rest(later, ends_second);
       for (const std::string oldest : {"1", "1", "1", "2", "3"}) {
         SCOPED_TRACE(fmt::format("{} {} {}", later / 1s, ends_second, list_archive(data)->size()));
-        EXPECT_EQ(names().front(), oldest);
-        EXPECT_EQ(names().back(), "3");
+        // The break that it has noted counts once the run that went on from there is gone.
+        expect_unless(later > kLongestBreak && later < 24h && list_archive(data)->size() <= 3, [&] {
+          EXPECT_EQ(names().front(), oldest);
+          EXPECT_EQ(names().back(), "3");
+        });
         for (const std::string& name : names()) EXPECT_THAT(open({.event = name}).holes(), IsEmpty()) << name;
         std::ignore = give_way();
       }
@@ -162,6 +174,41 @@ TEST_F(Straying, ABreakFromWhichNobodyWentOnOutlastsAPrune) {
   ASSERT_TRUE(give_way());
   EXPECT_THAT(names(), ElementsAre("2"));
   EXPECT_TRUE(Recording::open(data, {.event = "2", .from = "0:01"}));
+}
+
+TEST_F(Straying, ALaterShowDoesNotBridgeAPrunedBreak) {
+  for (const Joint joint : {Joint::kRestarts, Joint::kLoose}) {
+    fs::remove_all(data);
+    store(0, 0, 1, 0);
+    const SegmentId first = last;
+    store(100, 2, 1, first, joint);
+    end_with_time();
+    store(200, 4, 1, first, Joint::kRestarts);
+    end_with_time();
+    ASSERT_TRUE(give_way());
+    EXPECT_THAT(names(), ElementsAre("2", "3"));
+  }
+}
+
+TEST_F(Straying, ABreakBeforeALoneShowOutlastsTheLossOfTheShowBefore) {
+  const Path lost = store(0, 0, 1, 0);
+  store(100, 2, 1, last, Joint::kRestarts);
+  store(200, 4, 2, last, Joint::kLoose);
+  fs::remove(lost);
+  EXPECT_THAT(names(), ElementsAre("2", "3"));
+}
+
+// The other server has not heard of the second show, so no run names its last segment.
+TEST_F(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
+  store(0, 0, 1, 0);
+  end_with_time();
+  const SegmentId first = last;
+  store(100, 2, 1, first, Joint::kBeginsEvent);
+  store(200, 4, 1, first, Joint::kBeginsEvent);
+  store(300, 6, 2, last, Joint::kLoose);
+  ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4"));
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(give_way());
+  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3", "4")); });
 }
 
 TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {

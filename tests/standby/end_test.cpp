@@ -413,6 +413,36 @@ TEST(End, ThatIsStoredSoLateDoubtsAnOriginThatIsStillAway) {
   EXPECT_FALSE(has_holes(show.machine(kB).disk));
 }
 
+// B begins the next show without its partner, in the last term's numbers, and is then restarted with it.
+Disk after_a_lone_start(Duration later) {
+  Show show;
+  end_at_an_unfit_server(show);
+  show.kill(kA);
+  show.run_for(later);
+  Disk disk = show.machine(kB).disk;
+  const Segment last = disk.segments.rbegin()->second;
+  Segment lone = last;
+  lone.born = show.etcd.record.end_time + later;
+  lone.id = number_at(lone.born, term_of(last.id, last.born));
+  lone.previous = last.id;
+  lone.joint = Joint::kRestarts;
+  disk.segments.emplace(lone.id, lone);
+  show.swap_disk(kB, disk);
+  show.start(kB);
+  show.run_for(10s);
+  EXPECT_TRUE(show.acts(kB));
+  return show.machine(kB).disk;
+}
+
+TEST(End, ThatIsOwedIsNotStoredInsideALaterShow) {
+  const Disk disk = after_a_lone_start(70s);
+  const auto lone =
+      std::ranges::find(disk.segments, Joint::kRestarts, [](const auto& each) { return each.second.joint; });
+  ASSERT_NE(lone, disk.segments.end());
+  EXPECT_EQ(disk.notes.ends.lower_bound(lone->first), disk.notes.ends.end());
+  known_issue([&] { EXPECT_EQ(disk.notes.ends, std::set{lone->second.previous}); });
+}
+
 TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   standby::Copier copier{{}, {}};
   copier.note_end(100);
