@@ -162,3 +162,15 @@ By a reviewer who wrote none of it. No seed was dropped, and no limit widened bu
 
 We found no new test that fails by chance. `product.held_up` and `product.standby_end` passed three times each, and the changed story of `product.standby_health` twice, all at once on three cores.
 The others were only read, and none was run under the sanitizers.
+
+## From 1e3625f6 to 2e2f7a65
+
+By a reviewer who wrote none of it, by reading. Only `Straying` lost or changed lines. **Three tests are less strict, and none was wrong.**
+They showed a fix, part of which was [taken back](bugs/true-breaks-were-not-counted.md). That bug is open again, and in the README's known issues.
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| `EventsKeepTheirNumbers...` | With the lone show 1 or 20 hours later, the numbers are expected to be wrong in the last three of five steps | No: in 12 of 40 steps any wrong number passes. Holes are checked as before |
+| `ItKeepsItsNumberAlso...` | The case of one hour is expected to fail | No. That of a week is unchanged |
+| `ALoneShowThatNobodyEnded...` | At one hour the number is expected to be wrong, and holes are checked under whatever number it has. Five minutes is new, and plain | No. And its last check, an expected failure, now runs at five minutes and not at one hour |
+| `hold_first` | The takeover records its witness, as a real one does | The same demands on an easier archive: a takeover without a date no longer bridges a pruned break, and no test shows that |
