@@ -1,10 +1,10 @@
-// An End that no server can store at once.
+// An End that a server cannot finish at once.
 import assert from "node:assert/strict";
 import { readdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Show, until } from "./harness.mjs";
+import { Show, sleep, until } from "./harness.mjs";
 import { Pair, succeeds } from "./pair.mjs";
 
 test("an End at a server that is unfit still parts the event from the next", () =>
@@ -68,4 +68,23 @@ test("an End on a server that has just started beside an ended partner is stored
     });
     await fetch(`${server.control}end`, { method: "POST" });
     await until("it has the time of this one", () => times() > before);
+  }));
+
+test("a standby that is stopped while it waits to part has ended the event", () =>
+  Show.of(async (show) => {
+    const pair = new Pair(show);
+    pair.startEtcd();
+    await pair.open();
+    const [, { child }] = await pair.settled();
+    child.kill("SIGSTOP"); // This breaks a link, for which it then waits 10 s.
+    await sleep(2000);
+    child.kill("SIGCONT");
+    await sleep(1000);
+    const [acting, standby] = await pair.settled();
+    await fetch(`${acting.control}end`, { method: "POST" });
+    const files = () => readdirSync(join(show.folder, `data${standby.index}`), { recursive: true });
+    await until("the end is on the standby's disk", () => files().some((name) => name.endsWith(".end")));
+    await sleep(2500);
+    await standby.stop();
+    assert.match(standby.err, /the event has ended/);
   }));
