@@ -1,4 +1,4 @@
-# A hiccup just after End cut off the copy of kept input (open beyond 10 s)
+# A hiccup just after End cut off the copy of kept input (open if it never began)
 
 **How it showed.** Only the standby had the last 5 s. While they were copied after End, a server was paused or the link cut for 1 to 2 s.
 Both said that the event had ended, and the origin's export succeeded with 126 of 276 frames.
@@ -13,5 +13,11 @@ Both said that the event had ended, and the origin's export succeeded with 126 o
 
 **Cost.** A new message. After a plain End the standby leaves in 0.25 s instead of 0.08 s, and the origin as before. If a partner or a link was lost in the 10 s before End, "Ended" waits for the rest of those.
 
-**Open.** After a pause of 13 s the origin had left, and its export succeeded without the frames. The standby's was whole. A longer wait only moves the limit, and delays "Ended" whenever a partner has died.
-The origin could note that a copy broke off, so that its export fails. That has not been tried. (`PartingTest.ACopyThatStops...`)
+**Beyond 10 s.** After a pause of 13 s the origin had left, and its export succeeded without the frames. Now a server that is leaving sends the `.held` marks of all its files
+before any of their bytes, so the partner's export names what has not come as missing. The file itself lifts the mark, or a word that it has since been published.
+(`Kept.ACopyThatBreaksOff...`) On real processes, once each, the standby was paused 0.3 s and 1 s after End, killed, or cut off: the origin's export failed, and both were whole after a restart of both.
+That costs 125 ms for each file of up to 1 MB. If the standby is lost for good in mid-copy, the export needs `--accept-holes`.
+
+**Open.** A server that is away from End on, for over 10 s, sends no mark. To its partner it looks like one that died with nothing kept, after which the export is whole and must succeed.
+A longer wait only moves the limit, and delays "Ended" whenever a partner has died. Marks sent before End would cover the time in which both were in touch, but input is often kept
+for a moment and then published, so a standby that simply died would fail whole exports. That has not been tried. (`PartingTest.APartnerThatIsSilent...`)

@@ -210,6 +210,35 @@ TEST_F(Kept, APartnerLearnsOfWhatWasLostBeforeItGotItsCopy) {
   }
 }
 
+TEST_F(Kept, ACopyThatBreaksOffAtTheEndFailsTheExportUntilTheRestComesOrIsNeedless) {
+  const Path own = folder, partner = scratch / "partner";
+  for (const bool is_needless : {false, true}) {
+    for (const Path& each : {own, partner}) std::filesystem::remove_all(each);
+    folder = own;
+    last = 0;
+    start(false);
+    store(0, 100);
+    std::filesystem::copy(own, partner, std::filesystem::copy_options::recursive);
+    for (const int from : {125, 200}) {
+      start(false);
+      read(show, from, from + 50);
+      sweep();
+    }
+    std::vector<Path> settled = files();
+    ASSERT_EQ(settled.size(), 2);
+    folder = partner;
+    std::ignore = Courier{partner, disk}.handle(
+        Courier{own, disk}.handle(Courier{partner, disk}.ask(), settled, true).value(), {});
+    EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input")));
+
+    if (is_needless) std::ranges::for_each(std::exchange(settled, {}), remove_kept);
+    Courier ours{own, disk}, theirs{partner, disk};
+    while (const auto piece = ours.handle(theirs.ask(), settled)) std::ignore = theirs.handle(*piece, {});
+    EXPECT_THAT(holes({}), IsEmpty());
+    EXPECT_EQ(files().size(), settled.size());
+  }
+}
+
 TEST_F(Kept, NoTimeCountsFromAnOpeningThatIsLost) {
   for (const int from : {0, 100}) {
     start(true);

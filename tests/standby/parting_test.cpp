@@ -37,8 +37,7 @@ TEST_F(PartingTest, SilenceInMidCopyDoesNotPassForItsEnd) {
   EXPECT_TRUE(parting.is_done(kEnd + 18500ms, false));
 }
 
-TEST_F(PartingTest, ACopyThatStopsForOverTenSecondsDoesNotPassForWhole) {
-  parting.note_piece(kEnd + 1s, kDialed);
+TEST_F(PartingTest, APartnerThatIsSilentFromTheEndOnDoesNotPassForHavingNothing) {
   known_issue([&] { EXPECT_FALSE(parting.is_done(kEnd + 14s, true)); });
 }
 

@@ -11,6 +11,7 @@ constexpr std::size_t kPieceBytes = 64 << 10;
 constexpr std::size_t kEntryBytes = 12;
 constexpr std::size_t kMostEntries = 50'000;
 constexpr std::uint32_t kWhole = UINT32_MAX;
+constexpr std::uint64_t kLacksSome = 0;
 // Segments come first.
 constexpr std::uint64_t kLeastRoom = 8 << 20;
 
@@ -44,6 +45,7 @@ Bytes Courier::ask() const {
   for (const Path& file : *files) {
     const Path there = ::access(file.c_str(), F_OK) == 0 ? file : held_beside(file);
     held[digest_of(there.filename().string())] = kWhole;
+    if (there != file) held[kLacksSome] = kWhole;
   }
   for (const std::string& name : refused_) held[digest_of(name)] = kWhole;
   Bytes message(1 + kEntryBytes * held.size());
@@ -56,18 +58,24 @@ Bytes Courier::ask() const {
   return message;
 }
 
-std::optional<Bytes> Courier::handle(ByteView message, std::span<const Path> settled) {
+std::optional<Bytes> Courier::handle(ByteView message, std::span<const Path> settled, bool is_leaving) {
   Reader in{message};
-  if (in.u8() == 'A') return answer(in, settled);
+  if (in.u8() == 'A') return answer(in, settled, is_leaving);
   take(in);
   return std::nullopt;
 }
 
-std::optional<Bytes> Courier::answer(Reader& in, std::span<const Path> settled) const {
+std::optional<Bytes> Courier::answer(Reader& in, std::span<const Path> settled, bool is_leaving) const {
   std::map<std::uint64_t, std::uint32_t> theirs;
   while (in.remaining() >= kEntryBytes) {
     const std::uint64_t digest = in.u64();
     theirs[digest] = in.u32();
+  }
+  const auto has = [&](const Path& file) { return theirs[digest_of(file.filename().string())] == kWhole; };
+  for (const Path& file : settled) {
+    if (!is_leaving || has(file) || has(held_beside(file))) continue;
+    if (const Bytes mark = read_mark(file); !mark.empty())
+      return piece_of(held_beside(file.filename()), mark, 0);
   }
   for (const std::span<const Path> files : {settled, std::span<const Path>{received_}}) {
     for (const Path& file : files) {
@@ -82,6 +90,10 @@ std::optional<Bytes> Courier::answer(Reader& in, std::span<const Path> settled) 
       if (offset < bytes.size()) return piece_of(name, bytes, offset);
     }
   }
+  if (!theirs.contains(kLacksSome)) return std::nullopt;
+  for (const Path& name : list_needless(data_)) {
+    if (has(held_beside(name)) && !has(name)) return piece_of(name, {}, 0);
+  }
   return std::nullopt;
 }
 
@@ -95,6 +107,10 @@ void Courier::take(Reader& in) {
   if (!in.ok() || !plain || size > kChunkBytes || ::access((kept_in(data_) / name).c_str(), F_OK) == 0)
     return;
   if (was_pruned_on_request(kept_in(data_) / name)) return void(refused_.insert(name));
+  if (size == 0) {
+    partial_.erase(name);
+    return remove_kept(kept_in(data_) / name);
+  }
   Bytes& bytes = partial_[name];
   if (offset != bytes.size()) return;
   std::ranges::copy(in.bytes(in.remaining()), std::back_inserter(bytes));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <map>
+#include <sstream>
 
 #include "archive/disk.h"
 
@@ -137,6 +138,14 @@ void remove_kept(const Path& file) {
   const std::string line = file.filename().string() + '\n';
   std::ignore = ::write(names.get(), line.data(), line.size());
   remove_with_marks(file);
+}
+
+std::vector<Path> list_needless(const Path& data) {
+  const Bytes bytes = read_file(needless_in(data), SIZE_MAX).value_or(Bytes{});
+  std::istringstream lines{std::string{bytes.begin(), bytes.end()}};
+  std::vector<Path> names;
+  for (std::string line; std::getline(lines, line);) names.emplace_back(line);
+  return names;
 }
 
 void prune_kept_before(const Path& data, const Held::Edge& bound) {

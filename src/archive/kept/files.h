@@ -44,6 +44,7 @@ void note_held(const Path& file, const Held& held);
 void note_copy(const Path& file);
 // Once it has been published. Its name is listed, so that a mark which a backup still has tells of no loss.
 void remove_kept(const Path& file);
+[[nodiscard]] std::vector<Path> list_needless(const Path& data);
 // On request: all that was read before that segment, with its marks. A pair's leave an empty .pruned file, so
 // that no partner sends them back.
 void prune_kept_before(const Path& data, const Held::Edge& bound);

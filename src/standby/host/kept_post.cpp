@@ -25,7 +25,8 @@ bool KeptPost::takes(Input& input, bool incomplete) {
 
 void KeptPost::handle(const LinkMessage& message, bool incomplete) {
   const bool is_final = keeper_.has_settled_all();
-  auto answer = courier_.handle(message.bytes, incomplete ? std::vector<Path>{} : keeper_.settled());
+  auto answer =
+      courier_.handle(message.bytes, incomplete ? std::vector<Path>{} : keeper_.settled(), is_final);
   const bool is_question = !Courier::is_piece(message.bytes);
   if (is_question && !answer && !is_final) return;
   const Bytes piece = is_question ? std::move(answer).value_or(kNoMore) : message.bytes;
