@@ -18,6 +18,7 @@ before any of their bytes, so the partner's export names what has not come as mi
 (`Kept.ACopyThatBreaksOff...`) On real processes, once each, the standby was paused 0.3 s and 1 s after End, killed, or cut off: the origin's export failed, and both were whole after a restart of both.
 That costs 125 ms for each file of up to 1 MB. If the standby is lost for good in mid-copy, the export needs `--accept-holes`.
 
-**Open.** A server that is away from End on, for over 10 s, sends no mark. To its partner it looks like one that died with nothing kept, after which the export is whole and must succeed.
+**Open.** A server that is away from End on, for over 10 s, sends no mark. That follows from the code; in one run with etcd down and a pause of 14 s from just before End, the origin waited, and its export was whole.
+To its partner such a server looks like one that died with nothing kept, after which the export is whole and must succeed.
 A longer wait only moves the limit, and delays "Ended" whenever a partner has died. Marks sent before End would cover the time in which both were in touch, but input is often kept
 for a moment and then published, so a standby that simply died would fail whole exports. That has not been tried. (`PartingTest.APartnerThatIsSilent...`)
