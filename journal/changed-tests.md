@@ -174,3 +174,11 @@ They showed a fix, part of which was [taken back](bugs/true-breaks-were-not-coun
 | `ItKeepsItsNumberAlso...` | The case of one hour is expected to fail | No. That of a week is unchanged |
 | `ALoneShowThatNobodyEnded...` | At one hour the number is expected to be wrong, and holes are checked under whatever number it has. Five minutes is new, and plain | No. And its last check, an expected failure, now runs at five minutes and not at one hour |
 | `hold_first` | The takeover records its witness, as a real one does | The same demands on an easier archive: a takeover without a date no longer bridges a pruned break, and no test shows that |
+
+## 24fec39b
+
+By a reviewer who wrote none of it, by reading.
+
+| Test | Change | As strict? |
+| --- | --- | --- |
+| `PartingTest.ACopyThatStops...`, now `APartnerThatIsSilent...` | No piece comes before the silence. It is still expected to fail | Yes: the same demand and time, for the case that is still open. The old case is now met by a failing export, not by a longer wait, so the old test could not show its fix. `Kept.ACopyThatBreaksOff...` does, for the courier only: it does not cover that a server sends marks first at End |
