@@ -136,6 +136,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A lone origin's restart after 14 hours passed for a takeover](lone-restart-passed-for-a-takeover.md)
 - [A server that missed a term, and runs a later show alone, confuses the events](lone-show-in-a-missed-term.md)
 - [A show with lower numbers was merged with the one before](lone-show-merged-with-the-last.md)
+- [Lone shows after a missed takeover change their numbers, or are not missed](lone-shows-after-a-takeover.md)
 - [A lone viewer found a restarted origin late while the trackers were down](lone-viewer-missed-a-restart.md)
 - [After a long cut a viewer skipped what it was owed](long-cut-skips.md)
 - [A long kept stretch moved later events' numbers](long-kept-stretch-moved-numbers.md)

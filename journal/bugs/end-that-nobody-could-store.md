@@ -8,7 +8,7 @@
 **Fix.** A winner that finds the organizer's End in the record, and on no disk, stores it before its first segment. The record now has the time of that End, which places kept input.
 It keeps that until something follows, in case the winner dies too. The winner's input says nothing of the old event, so its partners' open terms are noted as ahead.
 
-**Open.** The End is [not stored](owed-end-split-a-later-show.md) if anything was published over a minute after it, as by a server without partners. Shows that are under 30 minutes apart then stay one event.
+**Open.** The End is [not stored](owed-end-split-a-later-show.md) if anything was published over 2 s after it, as by a server without partners. Shows that are under 30 minutes apart then stay one event.
 The winner knows only the newest number, and not where the ended show stopped. The last check of `End.ThatIsOwedIsNotStoredInside...` is expected to fail.
 
 **Test.** `End.ThatNobodyCouldStore...`, `End.ThatIsOwed...`, `End.ThatTheOriginWrote...`, `End.ThatIsStoredSoLate...`, and `product.standby_end` on real processes.

@@ -4,8 +4,8 @@
 
 **Cause.** [Storing such an End](end-that-nobody-could-store.md) took every segment in the record's term for the ended show's. But a lone run numbers in that term too.
 
-**Fix.** The End is stored only if the newest segment was born at most a minute after it.
+**Fix.** The End is stored only if the newest segment was born at most 2 s after it. At first that was a minute, and a lone run that was restarted so soon was still split.
 
-**Test.** `End.ThatIsOwedIsNotStoredInsideALaterShow` fails without the fix.
+**Test.** `End.ThatIsOwedIsNotStoredInsideALaterShow` and `End.NorInsideOneThatBegan...` fail without the fix.
 
-**Found by** an independent tester. **Cost.** In that case the End is lost again, which is a known issue. A lone run that begins and is stopped within that minute counts as the ended show's.
+**Found by** an independent tester. **Cost.** In that case the End is lost again, which is a known issue. A lone run that its server's clock puts wholly before the end of those 2 s still counts as the ended show's.

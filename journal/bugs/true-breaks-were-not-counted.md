@@ -10,4 +10,4 @@ And where the segment before a break was gone, any run that named it passed for 
 
 **Test.** `Straying.ABreakBeforeALoneShowOutlasts...` and `Straying.ALaterShowDoesNotBridge...` fail without the fix.
 
-**Found by** an independent tester. **Cost.** Part of the older bug is open again: if a server left a show and ran a later one alone, numbers rise by one when the first is pruned. That takes a takeover, and these did not.
+**Found by** an independent tester. **Cost.** Part of the older bug is open again: if a server left a show and ran a later one alone, numbers rise by one when the first is pruned. That needs no takeover: a standby that was killed and later runs alone is enough. [Other cases](lone-shows-after-a-takeover.md) are open too.

@@ -211,6 +211,56 @@ TEST_F(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
   known_issue([&] { EXPECT_THAT(names(), ElementsAre("3", "4")); });
 }
 
+TEST_F(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
+  hold_first(Joint::kExact);
+  store(200, 2, 1, left_at, Joint::kRestarts);
+  const Path lost = store(250, 4, 1, last, Joint::kRestarts);
+  store(300, 6, 1, last, Joint::kRestarts);
+  store(350, 8, 3, first_end, Joint::kLoose);
+  ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4", "5"));
+  fs::remove(lost);
+  known_issue([&] { EXPECT_EQ(names().back(), "5"); });
+}
+
+TEST_F(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
+  hold_first(Joint::kExact);
+  store(200, 2, 1, left_at, Joint::kRestarts);
+  note_false_break();
+  store(250, 4, 1, last, Joint::kRestarts);
+  store(300, 6, 1, last, Joint::kRestarts);
+  store(350, 8, 3, first_end, Joint::kLoose);
+  ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4", "5"));
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
+  known_issue([&] { EXPECT_THAT(names(), ElementsAre("2", "3", "4", "5")); });
+}
+
+TEST_F(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
+  hold_first(Joint::kExact);
+  store(200, 2, 1, left_at, Joint::kRestarts);
+  note_false_break();
+  const SegmentId second = last;
+  store(250, 4, 2, first_end, Joint::kBeginsEvent);
+  end_with_time();
+  const SegmentId third = last;
+  store(300, 6, 1, second, Joint::kRestarts);
+  end_with_time();
+  store(350, 8, 3, third, Joint::kFollowsEnd);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
+  known_issue([&] {
+    const auto recording = Recording::open(data, {.event = "2"});
+    EXPECT_TRUE(recording && recording->holes().empty());
+  });
+}
+
+TEST_F(Straying, AShowThatBeganAloneMissesThatHalf) {
+  hold_first(Joint::kExact);
+  const Path lost = store(200, 2, 1, left_at, Joint::kRestarts);
+  store(250, 2, 3, first_end, Joint::kFollowsEnd);
+  end_with_time();
+  fs::remove(lost);
+  known_issue([&] { EXPECT_FALSE(open({.event = "last"}).holes().empty()); });
+}
+
 TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {
   const SegmentId heard = number_at(kShowBegins - kAgo + 1h, 2);
   const auto end_at = [&](int hour) {

@@ -443,6 +443,8 @@ TEST(End, ThatIsOwedIsNotStoredInsideALaterShow) {
   known_issue([&] { EXPECT_EQ(disk.notes.ends, std::set{lone->second.previous}); });
 }
 
+TEST(End, NorInsideOneThatBeganWithinSeconds) { EXPECT_TRUE(after_a_lone_start(5s).notes.ends.empty()); }
+
 TEST(End, IsStoredAfterTheNotesThatItIsJudgedBy) {
   standby::Copier copier{{}, {}};
   copier.note_end(100);
