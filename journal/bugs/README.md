@@ -16,7 +16,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A read error spun for ever, and a little junk stopped the show](bad-input-stops-or-spins.md)
 - [A server that had missed all of a term left a doubt for good](blind-server-named-nothing.md)
 - [After an end near a takeover, no export succeeded](both-archives-stayed-marked.md)
-- [Lone shows on alternating servers lose a number (open)](break-between-two-servers-shows.md)
+- [Lone shows on alternating servers lose a number](break-between-two-servers-shows.md)
 - [A server that had left a show noted a break inside it, and events' numbers moved](break-inside-an-ended-show.md)
 - [A standby that came after a prune numbered the events differently](break-not-copied.md)
 - [A crowd of browsers overflowed the trackers' lines](browser-crowd.md)
@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [End made an export succeed without what an origin that was ordered on had published](end-hid-what-an-order-published.md)
 - [End made an export succeed without what a replaced origin had published](end-hid-what-leave-published.md)
 - [An End or a stop that waited for a paused server lost what had arrived in the pause](end-in-a-pause-lost-input.md)
+- [End never took effect on a server that was held up again and again](end-put-off-by-pauses.md)
 - [A lone origin stored its End at its partner's number](end-stored-at-a-partners-number.md)
 - [An End that no server could store was lost](end-that-nobody-could-store.md)
 - [A viewer that came between two events exited in the second](end-timer-ends-the-next-event.md)
@@ -145,6 +146,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [On a pair, a lost end note merged two events](lost-end-merges-a-pairs-events.md)
 - [Lost kept input left a silent hole](lost-kept-input-exports-well.md)
 - [A viewer played nothing more after its only neighbor's address changed](lost-neighbor-old-address.md)
+- [A lost packet made a successor publish sound again](lost-packet-repeats-sound.md)
 - [One lost datagram of sound spoiled the export](lost-sound-spoiled-export.md)
 - [One member froze all below it with made-up numbers or rows](made-up-numbers.md)
 - [A mark as incomplete failed every later export](mark-failed-later-events.md)
@@ -156,6 +158,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A prune deleted the next day's show, and kept the older one](next-days-show-pruned.md)
 - [A new encoder's input passed for a backlog](next-encoder-dated-old.md)
 - [The next event's export failed if only one server was started for it](next-event-marked.md)
+- [A standby that was stopped while it waited to part had not ended the event](not-ended-while-parting.md)
 - [Numbers fell on a new machine, and two lone origins used the same ones](numbers-fell-or-came-twice.md)
 - [Flags took "nan", and 010 for eight](numbers-that-are-not-decimal.md)
 - [With etcd wiped, an old disk went on air](old-disk-acted.md)

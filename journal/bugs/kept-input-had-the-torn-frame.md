@@ -8,4 +8,4 @@
 
 **Test.** `KeptSound.AFrameThatAGapHasTorn...` and `KeptSound.NorDoesItIf...` fail without it. The archives that showed it now export each picture and sound once.
 
-**Found by** an independent tester. **Cost.** None known.
+**Found by** an independent tester. **Cost.** If both inputs have a gap at once, 0.3 s of sound that only the standby got can be left out with that surplus. The tester saw it once in about 60 gaps. It is open, and has no test.

@@ -31,13 +31,99 @@ std::optional<std::size_t> stated_size(const TsPacket& first) {
   return length < 3U + pes[8] ? std::nullopt : std::optional{length - 3 - pes[8]};
 }
 
-std::optional<std::int64_t> last_picture_in(ByteView media) {
-  for (; media.size() >= kTsPacketBytes; media = media.first(media.size() - kTsPacketBytes)) {
-    const TsPacket packet{media.last(kTsPacketBytes)};
-    if ((packet.pes_stream().value_or(0) & 0xf0) == 0xe0 && packet.dts()) return packet.dts();
+// The timestamps of a stream's pictures, by where they begin.
+using Pictures = std::map<const std::uint8_t*, std::int64_t>;
+
+Pictures pictures_in(ByteView media) {
+  Pictures pictures;
+  for (; media.size() >= kTsPacketBytes; media = media.subspan(kTsPacketBytes)) {
+    const TsPacket packet{media.first(kTsPacketBytes)};
+    if ((packet.pes_stream().value_or(0) & 0xf0) == 0xe0 && packet.dts())
+      pictures[media.data()] = *packet.dts();
   }
-  return std::nullopt;
+  return pictures;
 }
+
+bool has_skip(const AacPacket& packet) {
+  const auto skips = [](const TsPacket& one, const TsPacket& next) {
+    return (one.counter() + 1) % 16 != next.counter();
+  };
+  return std::ranges::adjacent_find(packet.packets, skips) != packet.packets.end();
+}
+
+bool is_intact(const AacPacket& packet) { return !has_skip(packet) && packet.is_whole(); }
+
+bool may_go_on(const AacPacket& packet) {
+  return !has_skip(packet) &&
+         sound_in(packet.packets).size() < stated_size(packet.packets.front()).value_or(SIZE_MAX);
+}
+
+// One server's sound on one PID, and its pictures. Times count from the last picture.
+class Track {
+ public:
+  Track(std::span<const AacPacket> packets, const Pictures& pictures)
+      : packets_(packets), pictures_(pictures) {}
+
+  // Whether two muxers must have made these. No loss of packets can make one muxer's stream look so.
+  [[nodiscard]] bool is_muxed_unlike(const Track& other) const {
+    for (const AacPacket& packet : packets_) {
+      if (!is_intact(packet)) continue;
+      const AacPacket* twin = other.find(time_of(packet), stated_size(packet.packets.front()));
+      if (twin == nullptr ? is_grouped_unlike(packet, other) : is_placed_unlike(packet, other, *twin))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  // In ticks. RTMP rounds the times of sound and picture to milliseconds.
+  static bool is_close(std::int64_t one, std::int64_t other) { return std::abs(one - other) <= 270; }
+
+  [[nodiscard]] std::int64_t end() const { return pictures_.rbegin()->second; }
+  [[nodiscard]] std::int64_t time_of(const AacPacket& packet) const {
+    return ticks_between(end(), *packet.packets.front().dts());
+  }
+  [[nodiscard]] const AacPacket* find(std::int64_t time, std::optional<std::size_t> size) const {
+    const auto found = std::ranges::find_if(packets_, [&](const AacPacket& each) {
+      return is_close(time_of(each), time) && stated_size(each.packets.front()) == size;
+    });
+    return found == packets_.end() ? nullptr : &*found;
+  }
+  [[nodiscard]] std::optional<std::int64_t> picture_before(const AacPacket& packet) const {
+    const auto next = pictures_.lower_bound(packet.packets.front().bytes().data());
+    if (next == pictures_.begin()) return std::nullopt;
+    return ticks_between(end(), std::prev(next)->second);
+  }
+  [[nodiscard]] bool has_picture(std::int64_t time) const {
+    return std::ranges::any_of(
+        pictures_, [&](const auto& each) { return is_close(ticks_between(end(), each.second), time); });
+  }
+
+  // The other has one of its frames in a packet that we lack.
+  [[nodiscard]] bool is_grouped_unlike(const AacPacket& packet, const Track& other) const {
+    const std::vector<AacFrame> frames = packet.frames();
+    const auto is_same = [&](const AacFrame& theirs, const AacFrame& ours) {
+      return theirs.is_same(ours, end() - other.end());
+    };
+    return std::ranges::any_of(other.packets_, [&](const AacPacket& each) {
+      if (find(other.time_of(each), stated_size(each.packets.front())) != nullptr || !is_intact(each))
+        return false;
+      const std::vector<AacFrame> theirs = each.frames();
+      return std::ranges::find_first_of(theirs, frames, is_same) != theirs.end();
+    });
+  }
+
+  // They follow different pictures, and neither server has lost one of those.
+  [[nodiscard]] bool is_placed_unlike(const AacPacket& packet, const Track& other,
+                                      const AacPacket& twin) const {
+    const auto ours = picture_before(packet), theirs = other.picture_before(twin);
+    return ours && theirs && !is_close(*ours, *theirs) && has_picture(*theirs) && other.has_picture(*ours) &&
+           sound_in(packet.packets) == sound_in(twin.packets);
+  }
+
+  std::span<const AacPacket> packets_;
+  const Pictures& pictures_;
+};
 
 std::vector<AacFrame> frames_in(std::span<const AacPacket> packets) {
   std::vector<AacFrame> frames;
@@ -53,16 +139,20 @@ std::span<const AacPacket> packets_ahead(std::span<const AacPacket> theirs, std:
     return std::ranges::any_of(published, [&](const AacFrame& each) { return each.is_same(frame, offset); });
   };
   if (std::ranges::none_of(frames_in(ours), is_shared)) return {};
+  if (std::ranges::any_of(theirs.last(std::min<std::size_t>(2, theirs.size())), has_skip)) return {};
   const AacFrame& last = published.back();
   const TsPacket &their_last = theirs.back().packets.front(), &our_last = ours.back().packets.front();
   if (2 * std::abs(ticks_between(*their_last.dts() + offset, *our_last.dts())) < last.ticks &&
       stated_size(their_last) == stated_size(our_last) &&
-      sound_in(theirs.back().packets) == sound_in(ours.back().packets))
+      (theirs.back().is_whole() || sound_in(theirs.back().packets) == sound_in(ours.back().packets)))
     return {};
   std::size_t count = ours.back().is_whole() ? 0 : 1;
+  if (count > 0 && !may_go_on(ours.back())) return {};
   for (; count < ours.size(); ++count) {
-    const std::vector<AacFrame> frames = ours[ours.size() - 1 - count].frames();
+    const AacPacket& packet = ours[ours.size() - 1 - count];
+    const std::vector<AacFrame> frames = packet.frames();
     if (frames.empty() || 2 * last.gap_to(frames.back(), offset) < -last.ticks) break;
+    if (!is_intact(packet)) return {};
   }
   return ours.last(count);
 }
@@ -138,12 +228,14 @@ std::map<int, std::vector<AacPacket>> find_aac(ByteView media) {
 }
 
 Bytes sound_ahead(ByteView theirs, ByteView ours) {
-  const auto their_picture = last_picture_in(theirs), our_picture = last_picture_in(ours);
-  if (!their_picture || !our_picture) return {};
+  const Pictures their_pictures = pictures_in(theirs), our_pictures = pictures_in(ours);
+  if (their_pictures.empty() || our_pictures.empty()) return {};
+  const std::int64_t offset = our_pictures.rbegin()->second - their_pictures.rbegin()->second;
   auto published = find_aac(theirs);
   Bytes ahead;
   for (const auto& [pid, all] : find_aac(ours)) {
-    for (const AacPacket& each : packets_ahead(published[pid], all, *our_picture - *their_picture)) {
+    if (!Track{all, our_pictures}.is_muxed_unlike({published[pid], their_pictures})) continue;
+    for (const AacPacket& each : packets_ahead(published[pid], all, offset)) {
       for (const TsPacket& packet : each.packets)
         std::ranges::copy(packet.bytes(), std::back_inserter(ahead));
     }

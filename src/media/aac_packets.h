@@ -40,7 +40,7 @@ struct AacPacket {
 
 // For a splice at the picture with which both streams end: the TS packets of `ours` with sound that `theirs`
 // lacks. They are whole PES packets, of which the last may go on, so they may also repeat some. Nothing if
-// the two are equally far, or share no sound.
+// the two are equally far, if one muxer may have made both, or if packets of that sound were lost.
 [[nodiscard]] Bytes sound_ahead(ByteView theirs, ByteView ours);
 
 }  // namespace mixcast

@@ -26,6 +26,7 @@ struct Muxer {
   Scene scene;
   bool adts = true;
   std::int64_t stray = 0;  // Every other packet's timestamp is later by so many ticks.
+  bool straddles = false;  // Every other packet ends inside a frame.
 
   [[nodiscard]] AacFrame sound_frame(int index) const {
     constexpr int kSize = 250;
@@ -45,6 +46,12 @@ struct Muxer {
       for (int end; (end = next + group - (next + phase) % group) <= due;) {
         std::vector<AacFrame> frames;
         while (next < end) frames.push_back(sound_frame(next++));
+        if (straddles && next / group % 2 == 1) {
+          frames.push_back(sound_frame(next));
+          frames.back().bytes.resize(5);
+        } else if (straddles) {
+          frames.front().bytes.erase(frames.front().bytes.begin(), frames.front().bytes.begin() + 5);
+        }
         bytes = join({bytes, AacPacket{{TsPacket{model}}}.with_only(frames)});
       }
       footage.add(bytes);
@@ -161,6 +168,37 @@ TEST_F(TwoMuxers, OneMuxersStreamIsExportedAsItCame) {
     expect_all_once(muxer, muxer);
 }
 
+// The stream up to that picture, without so many packets before the last `spared` ones.
+Bytes with_loss(const Footage& input, int picture, std::size_t lost, std::size_t spared) {
+  const std::size_t end = input.starts[picture], rest = end - spared * kTsPacketBytes;
+  return join({input.bytes(0, rest - lost * kTsPacketBytes), input.bytes(rest, end),
+               input.bytes(end, end + 4 * kTsPacketBytes)});
+}
+
+TEST(SoundAhead, NoLossMakesOneMuxerPassForTwo) {
+  for (const Muxer& muxer :
+       {Muxer{}, Muxer{.group = 10}, Muxer{.group = 4, .scene{.silent = true}, .stray = 1920}}) {
+    const Footage input = muxer.mux();
+    for (int picture = 18; picture < 24; ++picture) {
+      const Bytes whole = with_loss(input, picture, 0, 0);
+      for (const std::size_t lost : {1, 7, 21}) {
+        for (std::size_t spared = 0; spared < 16; ++spared) {
+          const Bytes torn = with_loss(input, picture, lost, spared);
+          ASSERT_EQ(sound_ahead(whole, torn).size(), 0) << picture << " " << lost << " " << spared;
+          ASSERT_EQ(sound_ahead(torn, whole).size(), 0) << picture << " " << lost << " " << spared;
+        }
+      }
+    }
+  }
+}
+
+TEST(SoundAhead, TwoMuxersSendNoneBesideADamagedPacket) {
+  const Footage first = Muxer{.group = 10, .lag = 200ms}.mux(), second = Muxer{.group = 10, .phase = 7}.mux();
+  EXPECT_THAT(sound_ahead(with_loss(first, 51, 0, 0), with_loss(second, 51, 0, 0)),
+              ::testing::Not(IsEmpty()));
+  EXPECT_EQ(sound_ahead(with_loss(first, 51, 0, 0), with_loss(second, 51, 1, 5)).size(), 0);
+}
+
 TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
   for (const auto& [one, other] : {std::pair{0ms, 3ms}, {3ms, 0ms}}) {
     for (const Duration start : {300ms, 1700ms})
@@ -247,6 +285,17 @@ TEST_F(TwoMuxers, SoundThatIsNotAacIsJoinedToo) {
       [&] { EXPECT_TRUE(!holes.empty() || track(exported, kSoundPid) == track(second.stream, kSoundPid)); });
 }
 
+TEST_F(TwoMuxers, SoAreFramesThatStraddlePackets) {
+  const Footage first = Muxer{.group = 3, .lag = 80ms, .straddles = true}.mux();
+  const Footage second = Muxer{.group = 3, .straddles = true}.mux();
+  known_issue([&] {
+    for (int picture = 48; picture < 54; ++picture) {
+      take_over(first, second, first.starts[picture] + 4 * kTsPacketBytes);
+      EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
+    }
+  });
+}
+
 // The origin's input stops or has a gap, and the standby has kept its own.
 class KeptSound : public Kept {
  protected:
@@ -284,6 +333,15 @@ TEST_F(KeptSound, AGapThatBeginsAndEndsInsideFramesIsFilledToThePacket) {
 TEST_F(KeptSound, SoIsOneOfOverASecond) {
   record(without(prompt, prompt.starts[32] + kInside, prompt.starts[70] + kInside), all_of(prompt));
   EXPECT_TRUE(exports(prompt.stream));
+}
+
+TEST_F(KeptSound, AtAVariableFrameRateATornFrameIsReplacedToo) {
+  Footage uneven;
+  for (int i = 0; i < kPictures; ++i) {
+    if (i % 5 != 2 && i % 5 != 3) uneven.add(prompt.frames(i, i + 1));
+  }
+  record(without(uneven, uneven.starts[31] + kInside, uneven.starts[40] + kInside), all_of(uneven));
+  known_issue([&] { EXPECT_TRUE(exports(uneven.stream)); });
 }
 
 TEST_F(KeptSound, AFrameThatAGapHasTornInTheKeptInputAddsNothing) {
