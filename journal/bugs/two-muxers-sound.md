@@ -12,6 +12,7 @@ Our first fix let the origin's kept input in just after the splice, which failed
 **Still open.** Where kept input joins in, sound that one muxer had written early is left out, and the export fails; over RTMP it succeeds. To mend that, the edit list would need a cut for each track, which was not built.
 Only AAC in ADTS is joined or checked, since each other codec needs a parser of its own.
 Frames that straddle PES packets are not joined: an independent tester saw sound lost or repeated at takeovers, and the export usually failed. No fix has been built.
+Where two muxers put sound between the packets of a picture, that picture's last bytes were wrong in 4 of 22 handovers, and the export succeeded. The cause was not traced.
 Nothing is sent ahead [beside lost packets](lost-packet-repeats-sound.md).
 
 **Test.** `TwoMuxers.*` and `KeptSound.*`; three of them are expected to fail for the above. On real processes, the same 12 takeovers and handovers now leave every frame once, on stdout and in an mp4.
