@@ -19,6 +19,7 @@ before any of their bytes, so the partner's export names what has not come as mi
 That costs 125 ms for each file of up to 1 MB. If the standby is lost for good in mid-copy, the export needs `--accept-holes`.
 
 **Open.** A server that is away from End on, for over 10 s, sends no mark. That follows from the code; in one run with etcd down and a pause of 14 s from just before End, the origin waited, and its export was whole.
+Nor does a standby while it is marked as incomplete: with etcd down and the origin's input late, one that was killed 1 to 2.2 s after End cost the origin's export 30 frames, in 9 of 9 runs.
 To its partner such a server looks like one that died with nothing kept, after which the export is whole and must succeed.
 A longer wait only moves the limit, and delays "Ended" whenever a partner has died. Marks sent before End would cover the time in which both were in touch, but input is often kept
 for a moment and then published, so a standby that simply died would fail whole exports. That has not been tried. (`PartingTest.APartnerThatIsSilent...`)

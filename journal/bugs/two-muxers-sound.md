@@ -12,9 +12,10 @@ Our first fix let the origin's kept input in just after the splice, which failed
 **Still open.** Where kept input joins in, sound that one muxer had written early is left out, and the export fails; over RTMP it succeeds. To mend that, the edit list would need a cut for each track, which was not built.
 Only AAC in ADTS is joined or checked, since each other codec needs a parser of its own.
 Frames that straddle PES packets are not joined: an independent tester saw sound lost or repeated at takeovers, and the export usually failed. No fix has been built.
-Where two muxers put sound between the packets of a picture, that picture's last bytes were wrong in 4 of 22 handovers, and the export succeeded. The cause was not traced.
+Where two muxers put sound between the packets of a picture, that picture's last bytes were wrong in 4 of 22 handovers, and the export succeeded.
+A splice inside a picture counts all bytes since that began, and not only its own. No fix has been built.
 Nothing is sent ahead [beside lost packets](lost-packet-repeats-sound.md).
 
-**Test.** `TwoMuxers.*` and `KeptSound.*`; three of them are expected to fail for the above. On real processes, the same 12 takeovers and handovers now leave every frame once, on stdout and in an mp4.
+**Test.** `TwoMuxers.*` and `KeptSound.*`; some of them are expected to fail for the above. On real processes, the same 12 takeovers and handovers now leave every frame once, on stdout and in an mp4.
 
 **Found by** an independent tester. **Cost.** Viewers may hear part of one PES packet again. An export writes a new header for a packet that it trims, and holds 128 clips in memory, or up to 2,048 near splices.

@@ -296,6 +296,17 @@ TEST_F(TwoMuxers, SoAreFramesThatStraddlePackets) {
   });
 }
 
+TEST_F(TwoMuxers, APictureIsWholeThoughOneHasPutSoundBetweenItsPackets) {
+  const Footage first = Muxer{}.mux();
+  Footage second = first;
+  const auto at = [&](std::size_t position) { return second.stream.begin() + std::ptrdiff_t(position); };
+  std::rotate(at(second.starts[51] + 2 * kTsPacketBytes), at(second.starts[52] - 2 * kTsPacketBytes),
+              at(second.starts[52]));
+  ASSERT_TRUE(track(second.stream, kVideoPid) == track(first.stream, kVideoPid));
+  take_over(first, second, first.starts[51] + 4 * kTsPacketBytes);
+  known_issue([&] { EXPECT_EQ(track(exported, kVideoPid).size(), track(first.stream, kVideoPid).size()); });
+}
+
 // The origin's input stops or has a gap, and the standby has kept its own.
 class KeptSound : public Kept {
  protected:
