@@ -17,6 +17,7 @@ sent and got against each promise. It does not cover browsers, floods or hostile
 | 62c8bc4 | 44 | 2 | 8 | the export of a whole archive fails. Two of the eight starved stories also lost picture |
 | f8ef31a | 49 | 2 | 3 | the export of a whole archive fails |
 | d4de0bb | 48 | 2 | 4 | the same. One starved story also lost 5 s of picture; all four held when they were run again |
+| 55f5ce0 | 52 | 2 | 0 | the same, on a quiet machine, after the last fix |
 
 **Two of the checker's verdicts are wrong,** as readers agree who wrote neither the checker nor the fixes. We count them as broken all the same.
 
