@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [A partner's copy of damaged kept input passed for whole](kept-losses-that-went-unnamed.md)
 - [A second of kept input was left out between two servers' parts](kept-second-lost-between-two-servers.md)
 - [A show that was only kept had no number](kept-show-had-no-number.md)
+- [After a pause, the page could show an old keyframe for a moment](keyframe-flashed-after-a-pause.md)
 - [A keyframe was parted from its tables, and a pair lost a second of input](keyframe-parted-from-its-tables.md)
 - [At a constant rate, playback began without the tables](keyframe-without-tables.md)
 - [Forged knocks made any viewer ask its trackers twelve times a second](knocks-in-the-origins-name.md)

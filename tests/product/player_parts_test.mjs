@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { PlayoutClock } from "../../web/player/clock.js";
 import { Demuxer, stampsIn, TablesFirst, UnsupportedStream } from "../../web/player/demuxer.js";
+import { MsePlayer } from "../../web/player/mse_player.js";
 import { stretch } from "../../web/player/stretch.js";
 
 function encode(options) {
@@ -127,4 +128,44 @@ test("stretching keeps the pitch and both ends, and makes no click", () => {
     assert.ok(wave.every((sample, i) => Math.abs(sample - tone(i)) < 1e-5));
     assert.equal(wave.at(-1), Math.fround(tone(1023)));
   }
+});
+
+test("a <video> stays hidden after a seek until it has the picture that was sought", async () => {
+  const [heard, frames, refreshes] = [{}, [], []];
+  const video = {
+    style: {},
+    currentTime: 0,
+    buffered: { length: 1, start: () => 0, end: () => 3 },
+    addEventListener: (type, listener) => (heard[type] = listener),
+    requestVideoFrameCallback: (callback) => frames.push(callback),
+    play: async () => {},
+    pause() {},
+  };
+  let loader;
+  const source = { on() {}, attachMediaElement() {}, load() {} };
+  globalThis.document = { createElement: () => video };
+  globalThis.requestAnimationFrame = (callback) => refreshes.push(callback);
+  globalThis.mpegts = {
+    BaseLoader: class {
+      isWorking = () => true;
+      _onDataArrival() {}
+      _onComplete() {}
+    },
+    LoaderStatus: {},
+    LoggingControl: {},
+    Events: {},
+    createPlayer: (_, { customLoader }) => ((loader = new customLoader()), source),
+  };
+  const repeated = Object.assign(new Uint8Array(encode("-bf 2")), { repeated: true, bornAt: Infinity });
+  new MsePlayer(async () => new ReadableStream({ start: (stream) => (stream.enqueue(repeated), stream.close()) })).steer();
+  await loader.open();
+  heard.loadeddata();
+  assert.ok(video.currentTime > 2);
+  heard.seeked();
+  for (const refresh of refreshes.splice(0)) refresh();
+  assert.equal(video.style.visibility, "hidden");
+  frames.pop()(0, { mediaTime: 0 });
+  assert.equal(video.style.visibility, "hidden");
+  frames.pop()(0, { mediaTime: video.currentTime });
+  assert.equal(video.style.visibility, "");
 });

@@ -14,6 +14,7 @@ const DAWDLE_RATE = 0.95; // While the fan's reserve is built up.
 const STUCK_MS = 1500;
 const HELD_BACK_S = 0.1; // mpegts.js keeps the newest frames until the next ones come.
 const FRAME_S = 0.02;
+const SURELY_WOUND_S = 0.3; // For a browser that does not say which picture it has.
 // The buffer ends where the sound does, and a muxer may send that in batches. So only what is left between two is spare.
 const LONGEST_BATCH_S = 1;
 
@@ -23,6 +24,7 @@ class Run {
   #leastMs = 0; // From there to the earliest, which mpegts.js makes the timeline's zero.
   #spentMs = null; // From there to the last of what is repeated or too old.
   over = false;
+  soughtS = 0; // Where the last seek went.
   bornAt = Infinity; // Of the newest segment.
   delayMs = 0; // Its age when it came.
 
@@ -125,13 +127,26 @@ export class MsePlayer extends VideoPlayer {
     if (this.started || !this.#run || video.seeking || !video.buffered.length) return;
     const { showFromS } = this.#run;
     if (video.currentTime >= showFromS && video.currentTime >= video.buffered.start(0) - FRAME_S && !this.#overdue) {
-      video.style.visibility = "";
+      this.#showOnceWound(this.#run);
       this.start();
       return this.#watchAge(this.#run);
     }
     const endS = video.buffered.end(video.buffered.length - 1);
     const aimS = Math.max(showFromS + FRAME_S, video.buffered.start(0), endS - this.reserveS - TARGET_BUFFER_S * this.#scale);
     if (aimS > video.currentTime && aimS < endS) video.currentTime = aimS;
+  }
+
+  // A seek can end before its picture is there, and until then the <video> still holds the keyframe.
+  #showOnceWound(run) {
+    const video = this.element;
+    const { showFromS } = run;
+    const show = () => run === this.#run && (video.style.visibility = "");
+    if (showFromS === 0) return show();
+    run.soughtS = video.currentTime;
+    const look = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => run === this.#run && (mediaTime >= showFromS - FRAME_S ? show() : look()));
+    const wait = () => run === this.#run && (video.currentTime > run.soughtS + SURELY_WOUND_S ? show() : requestAnimationFrame(wait));
+    look();
+    wait();
   }
 
   // At each refresh, since a browser that wakes plays on at once.
@@ -164,7 +179,7 @@ export class MsePlayer extends VideoPlayer {
   }
 
   #jump(seconds) {
-    this.element.currentTime += seconds;
+    this.#run.soughtS = this.element.currentTime += seconds;
     for (const level of this.#levels) level.s -= seconds;
   }
 
