@@ -5,7 +5,7 @@
 **Cause.** The player showed its `<video>` as soon as the seek past the repeated part had ended. On a busy machine, Chromium still held an old picture at that moment in 1 of 304 seeks.
 
 **Fix.** It stays hidden until the browser says that it has the picture that was sought, or has played 0.3 s since the last seek.
-Our first version took a further jump for playing, and an old picture was still there at the end of 3 of 301 seeks.
+With a first version, in which a further jump counted as playing, an old picture was still visible at the end of 3 of 301 seeks. That this was the reason is a guess.
 
 **Test.** `product.player_parts`: "a <video> stays hidden after a seek..." fails without it.
 
