@@ -107,7 +107,7 @@ format-check:
 tidy: | packages
 	@tools/install-packages tidy
 	cmake -B $(BUILD)-tidy -G Ninja -DCMAKE_CXX_COMPILER=clang++-16
-	find src lab -name '*.cpp' -not -path 'src/wasm/*' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
+	find src lab -name '*.cpp' -not -path 'src/viewer/wasm/*' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
 
 clean:
 	rm -rf build-wasm $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-tidy

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "archive/archive.h"
+#include "origin/archive/archive.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast {

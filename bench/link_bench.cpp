@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "lab/stand_in_crypto.h"
-#include "link/links.h"
+#include "protocol/link/links.h"
 
 namespace mixcast {
 namespace {

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/random.h"
-#include "schedule/repair_plan.h"
+#include "protocol/schedule/repair_plan.h"
 
 namespace {
 

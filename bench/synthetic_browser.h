@@ -4,11 +4,11 @@
 
 #include <memory>
 
-#include "os/system.h"
-#include "rtc/signals.h"
-#include "rtc/stun.h"
+#include "platform/os/system.h"
+#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/webrtc/signals.h"
+#include "protocol/webrtc/stun.h"
 #include "tests/rtc/packets.h"
-#include "tracker/tracker_client.h"
 
 namespace mixcast {
 

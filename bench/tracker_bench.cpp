@@ -8,7 +8,7 @@
 #include <queue>
 
 #include "bench/tracker_rig.h"
-#include "tracker/tracker_client.h"
+#include "protocol/tracking/client/tracker_client.h"
 
 namespace mixcast {
 namespace {

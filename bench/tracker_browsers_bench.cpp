@@ -14,7 +14,7 @@
 
 #include "bench/synthetic_browser.h"
 #include "bench/tracker_rig.h"
-#include "tracker/load.h"
+#include "edge/tracker/load.h"
 
 namespace mixcast {
 namespace {

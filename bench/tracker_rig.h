@@ -7,9 +7,9 @@
 #include <cstring>
 #include <thread>
 
-#include "net/udp_socket.h"
-#include "roles/run_tracker.h"
-#include "tracker/announcer.h"
+#include "edge/run_tracker.h"
+#include "platform/net/udp_socket.h"
+#include "protocol/tracking/announcer/announcer.h"
 
 // What the benchmarks of a tracker share.
 namespace mixcast {

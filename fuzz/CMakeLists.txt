@@ -1,6 +1,6 @@
 file(GLOB harness CONFIGURE_DEPENDS harness/*.cpp)
 add_library(mixcast_fuzz_harness STATIC EXCLUDE_FROM_ALL ${harness} ${PROJECT_SOURCE_DIR}/lab/stand_in_crypto.cpp)
-target_link_libraries(mixcast_fuzz_harness PUBLIC mixcast_relay mixcast_ingest mixcast_browser)
+target_link_libraries(mixcast_fuzz_harness PUBLIC mixcast_origin mixcast_ingest)
 # Coverage of the harness would only slow the search and lead it astray.
 target_compile_options(mixcast_fuzz_harness PRIVATE -fno-sanitize=fuzzer-no-link)
 # It is linked but never run, and clang takes many minutes to instrument Beast.

@@ -2,8 +2,8 @@
 // lies before the damage is lost.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "archive/archive_chunk.h"
 #include "base/random.h"
+#include "origin/archive/archive_chunk.h"
 
 using namespace mixcast;
 

@@ -1,9 +1,9 @@
 // Records after a real handshake, against OpenSSL's: what the caller sealed arrives once and is answered, and
 // nothing else arrives or ends the session.
-#include "rtc/dtls.h"
+#include "protocol/webrtc/dtls.h"
 
 #include "fuzz/harness/pieces.h"
-#include "rtc/sctp.h"
+#include "protocol/webrtc/sctp.h"
 #include "tests/rtc/caller.h"
 
 using namespace mixcast;

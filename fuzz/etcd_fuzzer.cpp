@@ -1,7 +1,7 @@
 // The body of etcd's answer to a swap.
 #include <nlohmann/json.hpp>
 
-#include "standby/host/etcd.h"
+#include "origin/failover/host/etcd.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using mixcast::standby::Etcd;

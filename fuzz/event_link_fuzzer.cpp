@@ -1,5 +1,5 @@
 // A link that parses prints as text that parses to the same.
-#include "roles/event_link.h"
+#include "host/event_link.h"
 
 #include "base/check.h"
 

@@ -1,6 +1,6 @@
 // Whatever media an encoder sends over RTMP, only whole TS packets come out.
-#include "ingest/flv_remuxer.h"
 #include "media/ts_packet.h"
+#include "origin/ingest/flv_remuxer.h"
 
 using namespace mixcast;
 using ingest::RtmpMessage;

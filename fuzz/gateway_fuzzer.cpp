@@ -1,9 +1,9 @@
 // STUN and DTLS from an address that never proves itself: it leaves no state, and draws no more than it
 // sends.
-#include "rtc/gateway.h"
+#include "protocol/webrtc/gateway.h"
 
+#include "edge/tracker/tracker.h"
 #include "fuzz/harness/pieces.h"
-#include "tracker/tracker.h"
 
 using namespace mixcast;
 

@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "archive/kept/courier.h"
-#include "archive/notes.h"
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
+#include "origin/archive/kept/courier.h"
+#include "origin/archive/notes.h"
 
 using namespace mixcast;
 namespace fs = std::filesystem;

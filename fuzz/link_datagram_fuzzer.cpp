@@ -1,6 +1,6 @@
 // Whatever parses as a handshake or a probe is written back byte for byte.
 #include "base/node.h"
-#include "link/datagrams.h"
+#include "protocol/link/datagrams.h"
 
 using namespace mixcast;
 using namespace mixcast::linking;

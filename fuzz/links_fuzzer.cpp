@@ -3,7 +3,7 @@
 
 #include "fuzz/harness/network.h"
 #include "lab/stand_in_crypto.h"
-#include "link/links.h"
+#include "protocol/link/links.h"
 
 using namespace mixcast;
 using fuzz::Network;

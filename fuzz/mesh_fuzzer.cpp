@@ -3,12 +3,12 @@
 // gap that was not reported.
 #include <map>
 
+#include "edge/tracker/tracker.h"
 #include "fuzz/harness/network.h"
 #include "lab/stand_in_crypto.h"
-#include "mesh/origin.h"
-#include "mesh/viewer.h"
-#include "tracker/tracker.h"
-#include "wire/codec.h"
+#include "protocol/mesh/origin.h"
+#include "protocol/mesh/viewer.h"
+#include "protocol/wire/codec.h"
 
 using namespace mixcast;
 using fuzz::Network;

@@ -1,8 +1,8 @@
 // Whatever a caller without the stream key sends after the handshake, the session ends and frees all it took.
 #include <sys/socket.h>
 
-#include "ingest/rtmp_session.h"
-#include "os/pipe.h"
+#include "origin/ingest/rtmp_session.h"
+#include "platform/os/pipe.h"
 
 using namespace mixcast;
 

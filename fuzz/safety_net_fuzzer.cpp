@@ -1,7 +1,7 @@
 // No name crashes a relay, and no answer a browser, even where every signature holds.
 #include "lab/stand_in_crypto.h"
-#include "mesh/segments/layout.h"
-#include "safety/names.h"
+#include "protocol/cdn/names.h"
+#include "protocol/mesh/segments/layout.h"
 
 using namespace mixcast;
 

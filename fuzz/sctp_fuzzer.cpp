@@ -1,5 +1,5 @@
 // What a browser sends inside DTLS. Whatever comes out fits a datagram, and a packet draws at most two.
-#include "rtc/sctp.h"
+#include "protocol/webrtc/sctp.h"
 
 #include "fuzz/harness/pieces.h"
 #include "tests/rtc/packets.h"

@@ -2,10 +2,10 @@
 // request that the fuzzer can make gets video.
 #include <sstream>
 
-#include "crypto/hex.h"
+#include "base/crypto/hex.h"
+#include "edge/http/hls_site.h"
+#include "edge/http/net_site.h"
 #include "lab/stand_in_crypto.h"
-#include "relay/hls_site.h"
-#include "relay/net_site.h"
 
 using namespace mixcast;
 

@@ -2,7 +2,7 @@
 // and a member takes any sequence of it without a crash.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "standby/member.h"
+#include "origin/failover/member.h"
 
 using namespace mixcast;
 using namespace mixcast::standby;

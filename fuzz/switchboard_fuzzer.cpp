@@ -1,6 +1,6 @@
 // A browser's neighbors send it any signals. It uses only connections that it has, and writes no line of
 // theirs.
-#include "browser/switchboard.h"
+#include "protocol/webrtc/switchboard.h"
 
 #include <set>
 

@@ -1,8 +1,8 @@
 // No text crashes the reader of tickets or of issuers' keys, even where every signature holds.
-#include "crypto/base64.h"
+#include "base/crypto/base64.h"
 #include "lab/stand_in_crypto.h"
-#include "ticket/jwt.h"
-#include "ticket/keys.h"
+#include "protocol/ticket/jwt.h"
+#include "protocol/ticket/keys.h"
 
 using namespace mixcast;
 

@@ -1,11 +1,11 @@
 // A tracker, the origin's announcer and a few clients, each of which sees the others turn hostile.
-#include "tracker/tracker.h"
+#include "edge/tracker/tracker.h"
 
 #include "fuzz/harness/network.h"
 #include "lab/scenario/tickets.h"
 #include "lab/stand_in_crypto.h"
-#include "tracker/announcer.h"
-#include "tracker/tracker_client.h"
+#include "protocol/tracking/announcer/announcer.h"
+#include "protocol/tracking/client/tracker_client.h"
 
 using namespace mixcast;
 using fuzz::Driven;

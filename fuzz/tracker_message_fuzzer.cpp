@@ -1,5 +1,5 @@
 // Whatever decodes as a tracker message can be encoded, and then stays the same.
-#include "tracker/messages.h"
+#include "protocol/tracking/messages.h"
 
 using namespace mixcast;
 using namespace mixcast::tracking;

@@ -1,10 +1,10 @@
 // What guests say in `broadcast`'s WebSockets, to its tracker and its origin. Each piece of the input is one
 // message, led by a byte that picks the guest and the kind.
+#include "edge/shared_port.h"
+#include "edge/websocket/origin_tunnels.h"
 #include "fuzz/harness/pieces.h"
 #include "lab/stand_in_crypto.h"
-#include "mesh/origin.h"
-#include "roles/origin_tunnels.h"
-#include "roles/shared_port.h"
+#include "protocol/mesh/origin.h"
 
 using namespace mixcast;
 

@@ -1,6 +1,6 @@
 // Whatever parses as a neighbor's packet can be written, and then stays the same.
 #include "base/node.h"
-#include "wire/codec.h"
+#include "protocol/wire/codec.h"
 
 using namespace mixcast;
 

@@ -11,7 +11,7 @@
 #include "lab/strategy/strategy.h"
 #include "lab/sweep/random_scenario.h"
 #include "lab/sweep/sweep.h"
-#include "mesh/rules.h"
+#include "protocol/mesh/rules.h"
 
 // jemalloc's settings. A simulation walks through gigabytes, which huge pages make cheaper.
 [[gnu::used]] const char* malloc_conf = "thp:always,metadata_thp:auto";

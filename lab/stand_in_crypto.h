@@ -1,6 +1,6 @@
 #pragma once
 
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 
 namespace mixcast::lab {
 

@@ -51,7 +51,7 @@ foreach(path IN LISTS page_files)
 endforeach()
 
 file(CONFIGURE OUTPUT assets.cpp @ONLY CONTENT [[
-#include "http/assets.h"
+#include "platform/http/assets.h"
 
 @blobs@
 std::span<const mixcast::http::Asset> mixcast::http::assets() {

@@ -1,8 +1,8 @@
-// Fetches from the safety net what src/safety asks for.
+// Fetches from the safety net what src/protocol/cdn asks for.
 
 import { join } from "./player/segments.js";
 
-const MOST_BYTES = 300_000; // As in src/safety/names.h.
+const MOST_BYTES = 300_000; // As in src/protocol/cdn/names.h.
 const LIMIT_MS = 3000; // A relay holds a request for half of this.
 const FRESH_MS = 1500; // A start that has waited longer for the viewer is too old to play.
 

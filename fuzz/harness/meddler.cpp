@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "link/links.h"
-#include "wire/codec.h"
+#include "protocol/link/links.h"
+#include "protocol/wire/codec.h"
 
 namespace mixcast::fuzz {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <ranges>
 
-#include "archive/chain.h"
-#include "archive/kept/backlog.h"
 #include "lab/failover/server.h"
 #include "lab/stand_in_crypto.h"
+#include "origin/archive/chain.h"
+#include "origin/archive/kept/backlog.h"
 
 namespace mixcast::lab::failover {
 namespace {

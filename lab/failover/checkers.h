@@ -3,7 +3,7 @@
 #include <string>
 
 #include "lab/failover/footage.h"
-#include "mesh/playback/repeat_filter.h"
+#include "protocol/mesh/playback/repeat_filter.h"
 
 namespace mixcast::lab::failover {
 

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "edge/shared_port.h"
 #include "lab/failover/world.h"
 #include "media/gatherer.h"
-#include "roles/partnership.h"
-#include "roles/shared_port.h"
+#include "origin/failover/partnership.h"
 
 namespace mixcast::lab::failover {
 

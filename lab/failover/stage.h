@@ -2,7 +2,7 @@
 
 #include "lab/failover/checkers.h"
 #include "lab/failover/streams.h"
-#include "tracker/tracker_client.h"
+#include "protocol/tracking/client/tracker_client.h"
 
 namespace mixcast::lab::failover {
 

@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
-#include "archive/high_water.h"
 #include "base/random.h"
 #include "lab/source/frames.h"
-#include "standby/io.h"
+#include "origin/archive/high_water.h"
+#include "origin/failover/io.h"
 
 // A simulation of an event's origins with their real election, takeover, copying, numbering and trackers.
 // The network, etcd, the disks, the encoder and the audience are models. docs/standby.md lists the checks.

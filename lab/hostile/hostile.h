@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/hostile/behavior.h"
-#include "mesh/viewer_types.h"
+#include "protocol/mesh/viewer_types.h"
 
 // Hostile viewers are the shipped Viewer with a Conduct, so they know the protocol as well as anyone.
 namespace mixcast::lab {

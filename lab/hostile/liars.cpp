@@ -1,8 +1,8 @@
 #include "lab/hostile/liars.h"
 
 #include "base/node.h"
-#include "link/noise.h"
-#include "wire/codec.h"
+#include "protocol/link/noise.h"
+#include "protocol/wire/codec.h"
 
 namespace mixcast::lab {
 namespace {

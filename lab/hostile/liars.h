@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "mesh/supply/conduct.h"
+#include "protocol/mesh/supply/conduct.h"
 
 namespace mixcast::lab {
 

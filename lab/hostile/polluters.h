@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "mesh/supply/conduct.h"
+#include "protocol/mesh/supply/conduct.h"
 
 namespace mixcast::lab {
 

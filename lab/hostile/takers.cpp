@@ -1,6 +1,6 @@
 #include "lab/hostile/takers.h"
 
-#include "link/noise.h"
+#include "protocol/link/noise.h"
 
 namespace mixcast::lab {
 namespace {

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "lab/run/clock.h"
-#include "net/udp_socket.h"
+#include "platform/net/udp_socket.h"
 
 // One machine keeps the checker's time, and the others set their steady clocks by it once. Wall clocks play
 // no part, so a test may do to them what it likes.

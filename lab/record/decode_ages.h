@@ -7,7 +7,7 @@
 #include "lab/record/facts.h"
 #include "lab/record/histogram.h"
 #include "lab/record/publications.h"
-#include "wire/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace mixcast::lab {
 

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 #include "lab/record/publications.h"
 
 namespace mixcast::lab {

@@ -3,7 +3,7 @@
 #include <variant>
 
 #include "lab/record/publications.h"
-#include "mesh/viewer_types.h"
+#include "protocol/mesh/viewer_types.h"
 
 namespace mixcast::lab {
 

@@ -1,9 +1,9 @@
 #include "lab/run/commands.h"
 
-#include "archive/key_file.h"
 #include "lab/network/nat.h"
 #include "lab/run/addresses.h"
 #include "lab/scenario/tickets.h"
+#include "origin/archive/key_file.h"
 
 namespace mixcast::lab {
 namespace {

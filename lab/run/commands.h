@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/address.h"
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 #include "lab/run/process.h"
 #include "lab/scenario/hosts.h"
 #include "lab/scenario/options.h"

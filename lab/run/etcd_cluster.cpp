@@ -6,7 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "http/client.h"
+#include "platform/http/client.h"
 
 namespace mixcast::lab {
 namespace {

@@ -6,7 +6,7 @@
 #include "lab/run/clock.h"
 #include "lab/run/transcript.h"
 #include "lab/scenario/scenario.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast::lab {
 

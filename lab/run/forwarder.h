@@ -9,7 +9,7 @@
 #include "lab/run/clock.h"
 #include "lab/run/due_queue.h"
 #include "lab/run/ip_packet.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast::lab {
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast::lab {
 

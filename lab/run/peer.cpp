@@ -3,12 +3,12 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "archive/key_file.h"
-#include "crypto/hex.h"
+#include "base/crypto/hex.h"
 #include "lab/hostile/hostile.h"
 #include "lab/strategy/hosts.h"
-#include "os/stop.h"
-#include "roles/run_viewer.h"
+#include "origin/archive/key_file.h"
+#include "platform/os/stop.h"
+#include "viewer/run_viewer.h"
 
 namespace mixcast::lab {
 

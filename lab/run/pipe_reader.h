@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "lab/run/clock.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast::lab {
 

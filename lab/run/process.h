@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "os/pipe.h"
+#include "platform/os/pipe.h"
 
 namespace mixcast::lab {
 

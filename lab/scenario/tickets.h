@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ticket/jwt.h"
-#include "ticket/keys.h"
+#include "protocol/ticket/jwt.h"
+#include "protocol/ticket/keys.h"
 
 namespace mixcast::lab {
 

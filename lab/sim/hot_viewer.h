@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/record/hot_memory.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 
 namespace mixcast::lab {
 

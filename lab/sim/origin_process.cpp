@@ -1,12 +1,12 @@
 #include <deque>
 
+#include "edge/shared_port.h"
 #include "lab/record/fingerprint.h"
 #include "lab/sim/launch.h"
 #include "lab/strategy/recut.h"
 #include "lab/strategy/rival.h"
 #include "media/gatherer.h"
-#include "mesh/origin.h"
-#include "roles/shared_port.h"
+#include "protocol/mesh/origin.h"
 
 namespace mixcast::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/sim/stuffers.h"
 
-#include "tracker/messages.h"
+#include "protocol/tracking/messages.h"
 
 namespace mixcast::lab {
 namespace {

@@ -1,5 +1,5 @@
+#include "edge/tracker/tracker.h"
 #include "lab/sim/launch.h"
-#include "tracker/tracker.h"
 
 namespace mixcast::lab {
 namespace {

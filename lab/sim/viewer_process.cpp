@@ -8,7 +8,7 @@
 #include "lab/sim/webrtc/tab.h"
 #include "lab/strategy/ablations.h"
 #include "lab/strategy/rival.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 
 namespace mixcast::lab {
 namespace {

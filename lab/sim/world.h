@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 #include "lab/network/network.h"
 #include "lab/record/record.h"
 #include "lab/scenario/options.h"

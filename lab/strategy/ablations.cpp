@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "mesh/segments/layout.h"
+#include "protocol/mesh/segments/layout.h"
 
 namespace mixcast::lab {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "lab/scenario/scenario.h"
-#include "mesh/supply/conduct.h"
+#include "protocol/mesh/supply/conduct.h"
 
 // The product with one of its two ideas taken out, to see what that idea is worth. Simulated only.
 //

@@ -1,11 +1,11 @@
 #include "lab/strategy/hosts.h"
 
-#include "archive/archive_thread.h"
 #include "lab/strategy/recut.h"
 #include "lab/strategy/rival.h"
-#include "net/loop.h"
-#include "roles/ingest.h"
-#include "roles/playout.h"
+#include "origin/archive/archive_thread.h"
+#include "origin/ingest.h"
+#include "platform/net/loop.h"
+#include "viewer/playout.h"
 
 namespace mixcast::lab {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "lab/strategy/strategy.h"
-#include "roles/run_origin.h"
-#include "roles/run_viewer.h"
+#include "origin/run_origin.h"
+#include "viewer/run_viewer.h"
 
 // The rivals as real processes.
 namespace mixcast::lab {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "mesh/neighbors/neighbor.h"
+#include "protocol/mesh/neighbors/neighbor.h"
 
 namespace mixcast::lab {
 

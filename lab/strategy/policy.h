@@ -2,7 +2,7 @@
 
 #include "lab/strategy/mate.h"
 #include "lab/strategy/strategy.h"
-#include "mesh/segments/held_segment.h"
+#include "protocol/mesh/segments/held_segment.h"
 
 namespace mixcast::lab {
 

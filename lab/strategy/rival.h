@@ -1,8 +1,8 @@
 #pragma once
 
 #include "lab/strategy/swarm.h"
-#include "mesh/origin.h"
-#include "mesh/playback/playback.h"
+#include "protocol/mesh/origin.h"
+#include "protocol/mesh/playback/playback.h"
 
 namespace mixcast::lab {
 

@@ -3,9 +3,9 @@
 #include <list>
 
 #include "lab/strategy/policy.h"
-#include "mesh/segments/store.h"
-#include "mesh/uplink/uplink.h"
-#include "mesh/viewer_types.h"
+#include "protocol/mesh/segments/store.h"
+#include "protocol/mesh/uplink/uplink.h"
+#include "protocol/mesh/viewer_types.h"
 
 namespace mixcast::lab {
 

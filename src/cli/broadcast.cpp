@@ -1,13 +1,13 @@
-#include "broadcast/broadcast.h"
+#include "origin/control/broadcast.h"
 
 #include <fmt/format.h>
 
 #include <regex>
 
-#include "archive/key_file.h"
-#include "broadcast/identity.h"
 #include "cli/role.h"
 #include "cli/web.h"
+#include "origin/archive/key_file.h"
+#include "origin/control/identity.h"
 
 namespace mixcast {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <charconv>
 
-#include "crypto/hex.h"
-#include "net/resolve.h"
-#include "os/system.h"
+#include "base/crypto/hex.h"
+#include "platform/net/resolve.h"
+#include "platform/os/system.h"
 
 namespace mixcast {
 namespace {

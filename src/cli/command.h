@@ -8,7 +8,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "roles/run_origin.h"
+#include "origin/run_origin.h"
 
 namespace mixcast {
 

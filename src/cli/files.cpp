@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "archive/kept/files.h"
-#include "archive/key_file.h"
-#include "archive/retention.h"
+#include "base/crypto/hex.h"
 #include "cli/command.h"
 #include "cli/settings.h"
-#include "crypto/hex.h"
-#include "recording/export.h"
+#include "origin/archive/kept/files.h"
+#include "origin/archive/key_file.h"
+#include "origin/archive/retention.h"
+#include "origin/export/export.h"
 
 namespace mixcast {
 namespace {

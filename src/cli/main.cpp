@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/role.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace {
 

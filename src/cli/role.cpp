@@ -4,9 +4,9 @@
 
 #include "cli/service.h"
 #include "cli/settings.h"
-#include "monitor/monitor.h"
-#include "os/stop.h"
-#include "os/trace_file.h"
+#include "host/metrics/monitor.h"
+#include "platform/os/stop.h"
+#include "platform/os/trace_file.h"
 
 namespace mixcast {
 namespace {

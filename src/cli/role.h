@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "monitor/gauges.h"
+#include "origin/status/gauges.h"
 
 namespace mixcast {
 

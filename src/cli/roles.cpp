@@ -1,15 +1,15 @@
 // The commands that run a node: tracker, origin and view.
 
-#include "archive/key_file.h"
 #include "cli/command.h"
 #include "cli/give_up.h"
 #include "cli/role.h"
-#include "monitor/gauges.h"
-#include "net/udp_socket.h"
-#include "roles/run_origin.h"
-#include "roles/run_tracker.h"
-#include "roles/run_viewer.h"
-#include "router/port_mapper.h"
+#include "edge/run_tracker.h"
+#include "origin/archive/key_file.h"
+#include "origin/run_origin.h"
+#include "origin/status/gauges.h"
+#include "platform/net/udp_socket.h"
+#include "platform/portmap/port_mapper.h"
+#include "viewer/run_viewer.h"
 
 namespace mixcast {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "os/system.h"
+#include "platform/os/system.h"
 
 // Root runs `check`, `archive` and `ticket` with the package's settings. But those are for the units in
 // packaging/, which run as a user of their own, see less of the machine, and keep their files elsewhere.

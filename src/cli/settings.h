@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace CLI {
 class App;

@@ -1,10 +1,10 @@
 // The flags that give an origin a standby, and the command that hands over to it.
 
-#include "archive/key_file.h"
 #include "cli/command.h"
 #include "cli/settings.h"
-#include "roles/event_link.h"
-#include "standby/host/handover.h"
+#include "host/event_link.h"
+#include "origin/archive/key_file.h"
+#include "origin/failover/host/handover.h"
 
 namespace mixcast {
 namespace {

@@ -1,12 +1,12 @@
 // The command that issues tickets, and the flags that ask for one or bring one.
 
-#include "archive/key_file.h"
+#include "base/crypto/base64.h"
 #include "cli/command.h"
 #include "cli/settings.h"
-#include "crypto/base64.h"
-#include "roles/event_link.h"
-#include "ticket/jwt.h"
-#include "ticket/keys.h"
+#include "host/event_link.h"
+#include "origin/archive/key_file.h"
+#include "protocol/ticket/jwt.h"
+#include "protocol/ticket/keys.h"
 
 namespace mixcast {
 namespace {

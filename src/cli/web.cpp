@@ -1,6 +1,6 @@
 #include "cli/web.h"
 
-#include "roles/event_link.h"
+#include "host/event_link.h"
 
 namespace mixcast {
 

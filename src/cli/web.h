@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "http/server.h"
+#include "platform/http/server.h"
 
 namespace mixcast {
 

@@ -1,13 +1,13 @@
-#include "archive/archive.h"
+#include "origin/archive/archive.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 #include <set>
 
-#include "archive/archive_chunk.h"
-#include "archive/archive_reader.h"
-#include "archive/archive_thread.h"
+#include "origin/archive/archive_chunk.h"
+#include "origin/archive/archive_reader.h"
+#include "origin/archive/archive_thread.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/archive_reader.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/archive_reader.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {

@@ -1,4 +1,4 @@
-#include "archive/kept/cut_queue.h"
+#include "origin/archive/kept/cut_queue.h"
 
 #include <gmock/gmock.h>
 

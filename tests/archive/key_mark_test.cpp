@@ -1,4 +1,4 @@
-#include "archive/key_mark.h"
+#include "origin/archive/key_mark.h"
 
 #include <gmock/gmock.h>
 

@@ -4,10 +4,10 @@
 
 #include <future>
 
-#include "archive/archive.h"
-#include "archive/archive_reader.h"
-#include "archive/key_file.h"
-#include "archive/notes.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/archive_reader.h"
+#include "origin/archive/key_file.h"
+#include "origin/archive/notes.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {

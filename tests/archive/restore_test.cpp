@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "archive/archive.h"
-#include "archive/evidence.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/evidence.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {

@@ -1,8 +1,8 @@
-#include "broadcast/advice.h"
+#include "origin/control/advice.h"
 
 #include <gmock/gmock.h>
 
-#include "monitor/input_meter.h"
+#include "origin/status/input_meter.h"
 
 namespace mixcast {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "monitor/input_format.h"
+#include "media/input_format.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {

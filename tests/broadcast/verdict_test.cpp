@@ -1,4 +1,4 @@
-#include "broadcast/verdict.h"
+#include "origin/control/verdict.h"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "browser/switchboard.h"
+#include "protocol/webrtc/switchboard.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 
 namespace mixcast::browser {
 namespace {

@@ -1,4 +1,4 @@
-#include "coding/generation.h"
+#include "protocol/coding/generation.h"
 
 #include <gtest/gtest.h>
 

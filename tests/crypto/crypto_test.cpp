@@ -1,8 +1,8 @@
-#include "crypto/crypto.h"
+#include "base/crypto/crypto.h"
 
 #include <gtest/gtest.h>
 
-#include "crypto/aes_gcm.h"
+#include "base/crypto/aes_gcm.h"
 #include "lab/stand_in_crypto.h"
 
 namespace mixcast {

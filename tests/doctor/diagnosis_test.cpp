@@ -1,4 +1,4 @@
-#include "doctor/diagnosis.h"
+#include "viewer/doctor/diagnosis.h"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
-#include "http/client.h"
+#include "platform/http/client.h"
 
 #include <gtest/gtest.h>
 
 #include <atomic>
 #include <future>
 
-#include "http/server.h"
+#include "platform/http/server.h"
 
 namespace mixcast::http {
 namespace {

@@ -1,4 +1,4 @@
-#include "http/guard.h"
+#include "platform/http/guard.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "http/server.h"
+#include "platform/http/server.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -7,8 +7,8 @@
 
 #include <future>
 
-#include "net/socket_address.h"
-#include "os/system.h"
+#include "platform/net/socket_address.h"
+#include "platform/os/system.h"
 
 namespace mixcast::http {
 namespace {

@@ -1,5 +1,5 @@
 // That real decoders get real frames back is shown in tests/product/ingest_test.mjs.
-#include "ingest/flv_remuxer.h"
+#include "origin/ingest/flv_remuxer.h"
 
 #include <gmock/gmock.h>
 

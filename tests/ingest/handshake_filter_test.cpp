@@ -1,9 +1,9 @@
-#include "ingest/handshake_filter.h"
+#include "origin/ingest/handshake_filter.h"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
-#include "ingest/socket.h"
+#include "origin/ingest/socket.h"
 
 namespace mixcast::ingest {
 namespace {

@@ -1,4 +1,4 @@
-#include "ingest/rtmp_chunks.h"
+#include "origin/ingest/rtmp_chunks.h"
 
 #include <gmock/gmock.h>
 

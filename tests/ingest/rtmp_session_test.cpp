@@ -1,11 +1,11 @@
-#include "ingest/rtmp_session.h"
+#include "origin/ingest/rtmp_session.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
 #include <thread>
 
-#include "os/pipe.h"
+#include "platform/os/pipe.h"
 
 namespace mixcast::ingest {
 namespace {

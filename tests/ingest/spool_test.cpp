@@ -1,11 +1,11 @@
-#include "ingest/spool.h"
+#include "origin/ingest/spool.h"
 
 #include <gmock/gmock.h>
 
 #include <csignal>
 
-#include "os/backlog.h"
-#include "os/pipe.h"
+#include "platform/os/backlog.h"
+#include "platform/os/pipe.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 

@@ -1,10 +1,10 @@
-#include "ingest/stage.h"
+#include "origin/ingest/stage.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "os/pipe.h"
+#include "platform/os/pipe.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::ingest {

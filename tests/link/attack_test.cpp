@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "link/site.h"
+#include "protocol/link/site.h"
 #include "tests/link/harness.h"
 
 namespace mixcast::link_test {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "link/links.h"
+#include "protocol/link/links.h"
 
 namespace mixcast::link_test {
 

@@ -3,7 +3,7 @@
 
 #include "base/guest.h"
 #include "lab/stand_in_crypto.h"
-#include "link/site.h"
+#include "protocol/link/site.h"
 #include "tests/link/harness.h"
 
 namespace mixcast::link_test {

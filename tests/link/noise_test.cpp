@@ -1,8 +1,8 @@
-#include "link/noise.h"
+#include "protocol/link/noise.h"
 
 #include <gtest/gtest.h>
 
-#include "crypto/hex.h"
+#include "base/crypto/hex.h"
 
 namespace mixcast::linking {
 namespace {

@@ -1,8 +1,8 @@
-#include "mesh/demand/admission.h"
+#include "protocol/mesh/demand/admission.h"
 
 #include <gtest/gtest.h>
 
-#include "mesh/tuning.h"
+#include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {

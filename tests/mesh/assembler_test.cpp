@@ -1,4 +1,4 @@
-#include "mesh/poison/assembler.h"
+#include "protocol/mesh/poison/assembler.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "mesh/supply/audit.h"
+#include "protocol/mesh/supply/audit.h"
 
 #include <gmock/gmock.h>
 

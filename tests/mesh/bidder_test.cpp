@@ -1,4 +1,4 @@
-#include "mesh/demand/bidder.h"
+#include "protocol/mesh/demand/bidder.h"
 
 #include <gtest/gtest.h>
 

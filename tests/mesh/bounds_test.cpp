@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/neighbors/neighborhood.h"
-#include "mesh/supply/push_queue.h"
+#include "protocol/mesh/neighbors/neighborhood.h"
+#include "protocol/mesh/supply/push_queue.h"
 #include "tests/mesh/stranger.h"
 
 namespace mixcast {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "lab/stand_in_crypto.h"
-#include "link/site.h"
-#include "mesh/neighbors/neighborhood.h"
+#include "protocol/link/site.h"
+#include "protocol/mesh/neighbors/neighborhood.h"
 
 namespace mixcast {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 
 namespace mixcast {
 namespace {

@@ -1,8 +1,8 @@
-#include "mesh/neighbors/lag.h"
+#include "protocol/mesh/neighbors/lag.h"
 
 #include <gtest/gtest.h>
 
-#include "mesh/uplink/uplink.h"
+#include "protocol/mesh/uplink/uplink.h"
 
 namespace mixcast {
 namespace {

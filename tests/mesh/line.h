@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "mesh/supply/exchange.h"
-#include "mesh/supply/viewer_policy.h"
+#include "protocol/mesh/supply/exchange.h"
+#include "protocol/mesh/supply/viewer_policy.h"
 
 namespace mixcast {
 

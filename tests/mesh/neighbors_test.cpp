@@ -3,10 +3,10 @@
 #include <cmath>
 
 #include "base/random.h"
-#include "mesh/neighbors/failure_detector.h"
-#include "mesh/neighbors/loss_detector.h"
-#include "mesh/neighbors/receive_clock.h"
-#include "mesh/neighbors/seats.h"
+#include "protocol/mesh/neighbors/failure_detector.h"
+#include "protocol/mesh/neighbors/loss_detector.h"
+#include "protocol/mesh/neighbors/receive_clock.h"
+#include "protocol/mesh/neighbors/seats.h"
 
 namespace mixcast {
 namespace {

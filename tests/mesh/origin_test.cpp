@@ -1,9 +1,9 @@
-#include "mesh/origin.h"
+#include "protocol/mesh/origin.h"
 
 #include <gtest/gtest.h>
 
+#include "edge/tracker/tracker.h"
 #include "lab/stand_in_crypto.h"
-#include "tracker/tracker.h"
 
 namespace mixcast {
 namespace {

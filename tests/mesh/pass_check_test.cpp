@@ -1,4 +1,4 @@
-#include "mesh/neighbors/pass_check.h"
+#include "protocol/mesh/neighbors/pass_check.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mesh/neighbors/poll.h"
+#include "protocol/mesh/neighbors/poll.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "mesh/supply/push_queue.h"
+#include "protocol/mesh/supply/push_queue.h"
 
 #include <gtest/gtest.h>
 
-#include "mesh/supply/allowance.h"
+#include "protocol/mesh/supply/allowance.h"
 
 namespace mixcast {
 namespace {

@@ -1,9 +1,9 @@
-#include "mesh/supply/pusher.h"
+#include "protocol/mesh/supply/pusher.h"
 
 #include <gmock/gmock.h>
 
-#include "mesh/supply/origin_policy.h"
-#include "mesh/supply/viewer_policy.h"
+#include "protocol/mesh/supply/origin_policy.h"
+#include "protocol/mesh/supply/viewer_policy.h"
 #include "tests/mesh/stranger.h"
 
 namespace mixcast {

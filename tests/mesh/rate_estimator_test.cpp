@@ -1,8 +1,8 @@
-#include "mesh/uplink/rate_estimator.h"
+#include "protocol/mesh/uplink/rate_estimator.h"
 
 #include <gtest/gtest.h>
 
-#include "mesh/uplink/uplink.h"
+#include "protocol/mesh/uplink/uplink.h"
 
 namespace mixcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "mesh/uplink/rate_ramp.h"
+#include "protocol/mesh/uplink/rate_ramp.h"
 
 #include <gtest/gtest.h>
 

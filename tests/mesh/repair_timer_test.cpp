@@ -1,4 +1,4 @@
-#include "mesh/demand/repair_timer.h"
+#include "protocol/mesh/demand/repair_timer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mesh/demand/scout.h"
+#include "protocol/mesh/demand/scout.h"
 
 #include <gtest/gtest.h>
 

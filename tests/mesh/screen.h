@@ -4,7 +4,7 @@
 
 #include "lab/check/pace.h"
 #include "lab/stand_in_crypto.h"
-#include "mesh/playback/joiner.h"
+#include "protocol/mesh/playback/joiner.h"
 
 namespace mixcast {
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "mesh/uplink/uplink.h"
+#include "protocol/mesh/uplink/uplink.h"
 
 namespace mixcast {
 namespace {

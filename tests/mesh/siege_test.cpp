@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/supply/exchange.h"
-#include "mesh/supply/viewer_policy.h"
-#include "mesh/tuning.h"
+#include "protocol/mesh/supply/exchange.h"
+#include "protocol/mesh/supply/viewer_policy.h"
+#include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {

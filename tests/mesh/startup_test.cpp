@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 
 namespace mixcast {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/segments/store.h"
+#include "protocol/mesh/segments/store.h"
 
 namespace mixcast {
 namespace {

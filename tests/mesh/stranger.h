@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/neighbors/neighborhood.h"
+#include "protocol/mesh/neighbors/neighborhood.h"
 
 namespace mixcast {
 

@@ -1,4 +1,4 @@
-#include "mesh/demand/subscription.h"
+#include "protocol/mesh/demand/subscription.h"
 
 #include <gtest/gtest.h>
 

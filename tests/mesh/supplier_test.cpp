@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "lab/stand_in_crypto.h"
-#include "mesh/supply/exchange.h"
-#include "mesh/supply/origin_policy.h"
-#include "mesh/supply/viewer_policy.h"
+#include "protocol/mesh/supply/exchange.h"
+#include "protocol/mesh/supply/origin_policy.h"
+#include "protocol/mesh/supply/viewer_policy.h"
 #include "tests/mesh/stranger.h"
 
 namespace mixcast {

@@ -1,4 +1,4 @@
-#include "mesh/supply/surplus.h"
+#include "protocol/mesh/supply/surplus.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "net/batcher.h"
+#include "platform/net/batcher.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "net/loop.h"
+#include "platform/net/loop.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "net/resolve.h"
+#include "platform/net/resolve.h"
 
 #include <gmock/gmock.h>
 

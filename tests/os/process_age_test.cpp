@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "os/trace_file.h"
+#include "platform/os/trace_file.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

@@ -10,7 +10,7 @@
 #include <deque>
 
 #include "base/bytes.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 using namespace mixcast;
 

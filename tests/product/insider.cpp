@@ -11,17 +11,17 @@
 #include <map>
 #include <thread>
 
-#include "crypto/hex.h"
-#include "link/links.h"
-#include "link/site.h"
-#include "link/timing.h"
-#include "net/socket_address.h"
-#include "os/system.h"
-#include "rtc/dtls.h"
-#include "rtc/signals.h"
+#include "base/crypto/hex.h"
+#include "platform/net/socket_address.h"
+#include "platform/os/system.h"
+#include "protocol/link/links.h"
+#include "protocol/link/site.h"
+#include "protocol/link/timing.h"
+#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/webrtc/dtls.h"
+#include "protocol/webrtc/signals.h"
+#include "protocol/wire/codec.h"
 #include "tests/rtc/caller.h"
-#include "tracker/tracker_client.h"
-#include "wire/codec.h"
 
 namespace mixcast {
 namespace {

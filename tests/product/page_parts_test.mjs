@@ -165,7 +165,7 @@ test("the words stand still while the viewer's reasons take turns", () => {
 test("each phrase that the page looks for is still in a reason that the viewer gives", () => {
   const read = (path) => readFileSync(new URL(`../../${path}`, import.meta.url), "utf8");
   const sources = (area) => readdirSync(new URL(`../../src/${area}`, import.meta.url), { recursive: true }).map((name) => `src/${area}/${name}`);
-  const texts = ["mesh", "tracker"].flatMap(sources).filter((path) => /\.(cpp|h)$/.test(path)).flatMap((path) => read(path).match(/"[^"\n]* [^"\n]*"/g) ?? []);
+  const texts = ["protocol/mesh", "protocol/tracking", "edge/tracker"].flatMap(sources).filter((path) => /\.(cpp|h)$/.test(path)).flatMap((path) => read(path).match(/"[^"\n]* [^"\n]*"/g) ?? []);
   const phrases = [...read("web/story.js").matchAll(/\/([a-z |]+)\/\.test\(\w+\.reason\)/g)].flatMap((found) => found[1].split("|"));
   assert.ok(phrases.length > 0);
   for (const phrase of phrases) assert.ok(texts.some((text) => text.includes(phrase)), phrase);

@@ -1,4 +1,4 @@
-#include "recording/draft_file.h"
+#include "origin/export/draft_file.h"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "recording/excerpt.h"
+#include "origin/export/excerpt.h"
 
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/notes.h"
-#include "recording/recording.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/notes.h"
+#include "origin/export/recording.h"
 #include "tests/support/scratch.h"
 
 namespace mixcast::testing {

@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/lone_past.h"
-#include "recording/recording.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/lone_past.h"
+#include "origin/export/recording.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {

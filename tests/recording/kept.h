@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/kept/courier.h"
-#include "archive/kept/keeper.h"
-#include "archive/lone_past.h"
-#include "archive/notes.h"
-#include "recording/recording.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/kept/courier.h"
+#include "origin/archive/kept/keeper.h"
+#include "origin/archive/lone_past.h"
+#include "origin/archive/notes.h"
+#include "origin/export/recording.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {

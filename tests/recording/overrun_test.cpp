@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "recording/recording.h"
+#include "origin/archive/archive.h"
+#include "origin/export/recording.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {

@@ -4,13 +4,13 @@
 
 #include <thread>
 
-#include "archive/archive.h"
-#include "archive/incomplete.h"
-#include "archive/key_file.h"
-#include "archive/key_mark.h"
-#include "archive/lone_past.h"
-#include "crypto/hex.h"
-#include "recording/recording.h"
+#include "base/crypto/hex.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/incomplete.h"
+#include "origin/archive/key_file.h"
+#include "origin/archive/key_mark.h"
+#include "origin/archive/lone_past.h"
+#include "origin/export/recording.h"
 #include "tests/support/footage.h"
 #include "tests/support/known_issue.h"
 

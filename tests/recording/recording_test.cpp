@@ -1,10 +1,10 @@
-#include "recording/recording.h"
+#include "origin/export/recording.h"
 
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/incomplete.h"
-#include "archive/notes.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/incomplete.h"
+#include "origin/archive/notes.h"
 #include "tests/support/footage.h"
 
 namespace mixcast::testing {

@@ -1,6 +1,6 @@
 // Retention goes by age, though a server that has missed a term numbers its show below an earlier one.
 
-#include "archive/lone_past.h"
+#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 #include "tests/support/known_issue.h"
 

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
 #include "media/aac_packets.h"
-#include "recording/recording.h"
-#include "recording/seams.h"
-#include "standby/reserve.h"
+#include "origin/archive/archive.h"
+#include "origin/export/recording.h"
+#include "origin/export/seams.h"
+#include "origin/failover/reserve.h"
 #include "tests/recording/kept.h"
 #include "tests/support/known_issue.h"
 

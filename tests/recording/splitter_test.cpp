@@ -1,4 +1,4 @@
-#include "recording/splitter.h"
+#include "origin/export/splitter.h"
 
 #include <gtest/gtest.h>
 

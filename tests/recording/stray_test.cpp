@@ -1,7 +1,7 @@
 // A server leaves in the first show, which its partner takes over. It runs the second alone, in lower
 // numbers.
 
-#include "archive/lone_past.h"
+#include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
 #include "tests/support/known_issue.h"
 

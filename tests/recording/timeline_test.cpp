@@ -1,4 +1,4 @@
-#include "recording/timeline.h"
+#include "origin/export/timeline.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "base/term.h"
-#include "relay/hls_site.h"
+#include "edge/http/hls_site.h"
+#include "protocol/ticket/jwt.h"
 #include "tests/support/packets.h"
-#include "ticket/jwt.h"
 
 namespace mixcast {
 namespace {

@@ -1,8 +1,8 @@
-#include "relay/net_site.h"
+#include "edge/http/net_site.h"
 
 #include <gmock/gmock.h>
 
-#include "crypto/hex.h"
+#include "base/crypto/hex.h"
 
 namespace mixcast {
 namespace {

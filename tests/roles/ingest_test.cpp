@@ -1,12 +1,12 @@
-#include "roles/ingest.h"
+#include "origin/ingest.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <condition_variable>
 
-#include "archive/kept/cut_queue.h"
-#include "os/backlog.h"
+#include "origin/archive/kept/cut_queue.h"
+#include "platform/os/backlog.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"

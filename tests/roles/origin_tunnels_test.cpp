@@ -1,10 +1,10 @@
-#include "roles/origin_tunnels.h"
+#include "edge/websocket/origin_tunnels.h"
 
 #include <gmock/gmock.h>
 
 #include <deque>
 
-#include "mesh/tuning.h"
+#include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {

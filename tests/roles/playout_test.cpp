@@ -1,4 +1,4 @@
-#include "roles/playout.h"
+#include "viewer/playout.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "roles/rival_guard.h"
+#include "origin/failover/rival_guard.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/shared_port.h"
+#include "edge/shared_port.h"
 
 #include <gtest/gtest.h>
 

@@ -2,12 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include "rtc/gateway.h"
+#include "edge/tracker/tracker.h"
+#include "protocol/tracking/announcer/announcer.h"
+#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/webrtc/gateway.h"
 #include "tests/rtc/caller.h"
 #include "tests/support/known_issue.h"
-#include "tracker/announcer.h"
-#include "tracker/tracker.h"
-#include "tracker/tracker_client.h"
 
 namespace mixcast::rtc {
 namespace {

@@ -1,4 +1,4 @@
-#include "rtc/gateway.h"
+#include "protocol/webrtc/gateway.h"
 
 #include <gmock/gmock.h>
 #include <malloc.h>
@@ -7,8 +7,8 @@
 
 #include <fstream>
 
-#include "rtc/host_identity.h"
-#include "rtc/signals.h"
+#include "protocol/webrtc/host_identity.h"
+#include "protocol/webrtc/signals.h"
 #include "tests/rtc/caller.h"
 
 namespace mixcast::rtc {

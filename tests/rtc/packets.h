@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "rtc/network_order.h"
+#include "protocol/webrtc/network_order.h"
 
 // SCTP packets as a browser writes and reads them.
 namespace mixcast::rtc {

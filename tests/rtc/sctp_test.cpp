@@ -1,4 +1,4 @@
-#include "rtc/sctp.h"
+#include "protocol/webrtc/sctp.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "safety/policy.h"
+#include "protocol/cdn/policy.h"
 
 #include <gmock/gmock.h>
 

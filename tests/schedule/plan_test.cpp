@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "schedule/lane_plan.h"
-#include "schedule/repair_plan.h"
+#include "protocol/schedule/lane_plan.h"
+#include "protocol/schedule/repair_plan.h"
 
 namespace mixcast::schedule {
 namespace {

@@ -1,4 +1,4 @@
-#include "standby/election.h"
+#include "origin/failover/election.h"
 
 #include <gtest/gtest.h>
 

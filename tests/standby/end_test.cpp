@@ -1,6 +1,6 @@
 // When an event is over for all its servers, and when it is not.
 
-#include "archive/chain.h"
+#include "origin/archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 

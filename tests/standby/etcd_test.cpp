@@ -1,12 +1,12 @@
-#include "standby/host/etcd.h"
+#include "origin/failover/host/etcd.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
 #include <thread>
 
-#include "net/socket_address.h"
-#include "os/system.h"
+#include "platform/net/socket_address.h"
+#include "platform/os/system.h"
 
 namespace mixcast::standby {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/edit_list.h"
+#include "origin/archive/edit_list.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {

@@ -1,6 +1,6 @@
 // What a standby tells its monitoring, on the simulator's stage.
 
-#include "monitor/gauges.h"
+#include "origin/status/gauges.h"
 #include "tests/standby/show.h"
 #include "tests/support/scratch.h"
 

@@ -1,12 +1,12 @@
-#include "standby/host/links.h"
+#include "origin/failover/host/links.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
 
 #include <thread>
 
-#include "net/socket_address.h"
-#include "os/system.h"
+#include "platform/net/socket_address.h"
+#include "platform/os/system.h"
 
 namespace mixcast::standby {
 namespace {

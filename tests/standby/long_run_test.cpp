@@ -1,8 +1,8 @@
 // Numbers rise far slower than the clock, so after a day they would pass for an earlier term's.
 
+#include "protocol/tracking/announcer/run_start.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
-#include "tracker/run_start.h"
 
 namespace mixcast::lab::failover {
 namespace {

@@ -1,6 +1,6 @@
 // When an archive is marked as incomplete, on the simulator's stage.
 
-#include "archive/edit_list.h"
+#include "origin/archive/edit_list.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 

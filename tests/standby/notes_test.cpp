@@ -1,7 +1,7 @@
 // Ends, floors and refused reads between partners, on the simulator's stage.
 
-#include "archive/chain.h"
-#include "standby/scrubber.h"
+#include "origin/archive/chain.h"
+#include "origin/failover/scrubber.h"
 #include "tests/standby/show.h"
 
 namespace mixcast::lab::failover {

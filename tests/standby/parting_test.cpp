@@ -1,4 +1,4 @@
-#include "standby/parting.h"
+#include "origin/failover/parting.h"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "net/udp_socket.h"
-#include "standby/host/handover.h"
-#include "standby/partners.h"
+#include "origin/failover/host/handover.h"
+#include "origin/failover/partners.h"
+#include "platform/net/udp_socket.h"
 
 namespace mixcast::standby {
 namespace {

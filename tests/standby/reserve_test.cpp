@@ -1,8 +1,8 @@
-#include "standby/reserve.h"
+#include "origin/failover/reserve.h"
 
 #include <gtest/gtest.h>
 
-#include "os/child.h"
+#include "platform/os/child.h"
 #include "tests/support/footage.h"
 #include "tests/support/known_issue.h"
 

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/chain.h"
 #include "lab/failover/stage.h"
+#include "origin/archive/chain.h"
 
 namespace mixcast::lab::failover {
 

@@ -1,6 +1,6 @@
 // A replaced origin may have published more than anybody knows of, until its own disk says otherwise.
 
-#include "archive/chain.h"
+#include "origin/archive/chain.h"
 #include "tests/standby/show.h"
 #include "tests/support/known_issue.h"
 

@@ -1,5 +1,5 @@
 #include "lab/sim/launch.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {

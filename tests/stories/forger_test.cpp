@@ -1,7 +1,7 @@
 // A member that makes up both headers and rows is not banned, since a rival origin's would look the same.
 
 #include "lab/sim/launch.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {

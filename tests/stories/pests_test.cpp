@@ -2,11 +2,11 @@
 #include <atomic>
 #include <map>
 
-#include "link/links.h"
+#include "protocol/link/links.h"
+#include "protocol/tracking/client/tracker_client.h"
+#include "protocol/wire/codec.h"
 #include "tests/stories/harness.h"
 #include "tests/support/known_issue.h"
-#include "tracker/tracker_client.h"
-#include "wire/codec.h"
 
 namespace mixcast::lab {
 namespace {

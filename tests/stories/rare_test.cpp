@@ -1,4 +1,4 @@
-#include "mesh/uplink/control_load.h"
+#include "protocol/mesh/uplink/control_load.h"
 #include "tests/stories/harness.h"
 
 // What random scenarios found: see journal/sweep.md.

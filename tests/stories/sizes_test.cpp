@@ -1,4 +1,4 @@
-#include "mesh/segments/layout.h"
+#include "protocol/mesh/segments/layout.h"
 #include "tests/stories/harness.h"
 #include "tests/support/known_issue.h"
 

@@ -1,4 +1,4 @@
-#include "link/datagrams.h"
+#include "protocol/link/datagrams.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {

@@ -1,4 +1,4 @@
-#include "mesh/rules.h"
+#include "protocol/mesh/rules.h"
 #include "tests/stories/harness.h"
 
 namespace mixcast::lab {

@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/segment.h"
-#include "os/pipe.h"
+#include "platform/os/pipe.h"
 
 namespace mixcast::testing {
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "archive/archive.h"
-#include "archive/incomplete.h"
-#include "archive/notes.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/incomplete.h"
+#include "origin/archive/notes.h"
 #include "tests/support/footage.h"
 #include "tests/system/program.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/units.h"
-#include "os/system.h"
+#include "platform/os/system.h"
 
 namespace mixcast::testing {
 

@@ -1,8 +1,8 @@
 #include <csignal>
 #include <thread>
 
-#include "net/udp_socket.h"
-#include "recording/recording.h"
+#include "origin/export/recording.h"
+#include "platform/net/udp_socket.h"
 #include "tests/system/stage.h"
 
 namespace mixcast::testing {

@@ -1,4 +1,4 @@
-#include "router/port_mapper.h"
+#include "platform/portmap/port_mapper.h"
 #include "tests/system/miniupnpd.h"
 
 namespace mixcast::testing {

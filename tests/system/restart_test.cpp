@@ -2,11 +2,11 @@
 
 #include <csignal>
 
-#include "archive/archive_chunk.h"
-#include "archive/high_water.h"
-#include "archive/kept/files.h"
-#include "archive/notes.h"
 #include "lab/source/transport_stream.h"
+#include "origin/archive/archive_chunk.h"
+#include "origin/archive/high_water.h"
+#include "origin/archive/kept/files.h"
+#include "origin/archive/notes.h"
 #include "tests/system/fake_clock.h"
 #include "tests/system/stage.h"
 

@@ -3,9 +3,9 @@
 
 #include <fstream>
 
-#include "archive/archive.h"
-#include "archive/evidence.h"
-#include "archive/key_file.h"
+#include "origin/archive/archive.h"
+#include "origin/archive/evidence.h"
+#include "origin/archive/key_file.h"
 #include "tests/support/footage.h"
 #include "tests/system/program.h"
 

@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "archive/key_file.h"
+#include "origin/archive/key_file.h"
 #include "tests/system/program.h"
 
 namespace mixcast::testing {

@@ -1,7 +1,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "net/socket_address.h"
+#include "platform/net/socket_address.h"
 #include "tests/system/homes.h"
 
 namespace mixcast::testing {

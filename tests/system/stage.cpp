@@ -3,10 +3,10 @@
 #include <csignal>
 #include <thread>
 
-#include "crypto/hex.h"
+#include "base/crypto/hex.h"
 #include "lab/source/transport_stream.h"
 #include "media/ts_packet.h"
-#include "net/udp_socket.h"
+#include "platform/net/udp_socket.h"
 
 namespace mixcast::testing {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "archive/key_file.h"
+#include "origin/archive/key_file.h"
 #include "tests/system/program.h"
 
 namespace mixcast::testing {

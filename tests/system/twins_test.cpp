@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "os/pipe.h"
+#include "platform/os/pipe.h"
 #include "tests/system/stage.h"
 
 namespace mixcast::testing {

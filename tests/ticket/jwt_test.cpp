@@ -1,9 +1,9 @@
-#include "ticket/jwt.h"
+#include "protocol/ticket/jwt.h"
 
 #include <gtest/gtest.h>
 
-#include "crypto/base64.h"
-#include "crypto/hex.h"
+#include "base/crypto/base64.h"
+#include "base/crypto/hex.h"
 
 namespace mixcast::ticket {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -12,45 +13,52 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What each folder of src/ may include, besides itself.
-const std::map<std::string, std::set<std::string>> kLayers = {
+using Folders = std::set<std::string>;
+
+// What each group of src/ may include, besides itself.
+const std::map<std::string, Folders> kGroups = {
     {"base", {}},
-    {"coding", {"base"}},
-    {"crypto", {"base"}},
     {"media", {"base"}},
-    {"schedule", {"base"}},
-    {"wire", {"base"}},
-    {"link", {"base", "crypto"}},
-    {"ticket", {"base", "crypto"}},
-    {"tracker", {"base", "crypto", "ticket"}},
-    {"mesh", {"base", "coding", "crypto", "link", "media", "schedule", "ticket", "tracker", "wire"}},
-    {"safety", {"base", "mesh"}},
-    {"rtc", {"base", "crypto"}},
-    {"browser", {"base", "crypto", "rtc"}},
-    {"wasm", {"base", "browser", "mesh", "rtc", "safety", "watch"}},
-    {"os", {"base"}},
-    {"net", {"base", "os"}},
-    {"router", {"base", "net", "os"}},
-    {"archive", {"base", "crypto", "media", "os"}},
-    {"recording", {"archive", "base", "media", "os"}},
-    {"standby", {"archive", "base", "crypto", "http", "media", "net", "os"}},
-    {"roles",
-     {"archive", "base", "crypto", "media", "mesh", "net", "os", "router", "rtc", "standby", "tracker"}},
-    {"http", {"base"}},
-    {"ingest", {"base", "media", "net", "os"}},
-    {"monitor", {"archive", "media", "base", "crypto", "http", "mesh", "net", "os", "roles", "tracker"}},
-    {"relay", {"base", "crypto", "media", "mesh", "ticket", "http", "os", "roles", "safety"}},
-    {"doctor", {"base", "mesh", "net", "os", "roles", "tracker"}},
-    {"watch", {"base", "http", "media", "mesh", "monitor", "os", "roles"}},
-    {"broadcast",
-     {"archive", "base", "crypto", "http", "monitor", "net", "os", "relay", "router", "roles", "standby",
-      "watch"}},
-    {"cli",
-     {"http", "relay", "archive", "base", "broadcast", "crypto", "doctor", "monitor", "net", "os", "router",
-      "recording", "roles", "standby", "ticket", "watch"}},
+    {"protocol", {"base", "media"}},
+    {"platform", {"base"}},
+    {"host", {"base", "media", "protocol", "platform"}},
+    {"viewer", {"base", "media", "protocol", "platform", "host"}},
+    {"edge", {"base", "media", "protocol", "platform", "host", "viewer"}},
+    {"origin", {"base", "media", "protocol", "platform", "host", "viewer", "edge"}},
+    {"cli", {"base", "media", "protocol", "platform", "host", "viewer", "edge", "origin"}},
 };
-const std::set<std::string> kProtocol = {"base", "ticket",  "coding", "crypto", "media",   "schedule", "wire",
-                                         "link", "tracker", "mesh",   "rtc",    "browser", "safety"};
+
+// These parts of a group may include only what is listed, besides themselves and base.
+const std::map<std::string, Folders> kParts = {
+    {"protocol/coding", {}},
+    {"protocol/schedule", {}},
+    {"protocol/wire", {}},
+    {"protocol/link", {}},
+    {"protocol/ticket", {}},
+    {"protocol/webrtc", {}},
+    {"protocol/tracking", {"protocol/ticket"}},
+    {"protocol/mesh",
+     {"media", "protocol/coding", "protocol/link", "protocol/schedule", "protocol/ticket",
+      "protocol/tracking", "protocol/wire"}},
+    {"protocol/cdn", {"protocol/mesh"}},
+    {"platform/os", {}},
+    {"platform/http", {}},
+    {"platform/net", {"platform/os"}},
+    {"platform/portmap", {"platform/net", "platform/os"}},
+    {"viewer/wasm", {"protocol", "viewer/player"}},
+    {"edge/tracker", {"protocol/ticket", "protocol/tracking"}},
+    {"origin/ingest", {"media", "platform/net", "platform/os"}},
+    {"origin/archive", {"media", "platform/os"}},
+    {"origin/export", {"media", "origin/archive", "platform/os"}},
+    {"origin/failover", {"media", "origin/archive", "platform", "protocol/mesh"}},
+};
+
+const Folders kWithoutIo = {"base", "media", "protocol", "edge/tracker", "origin/failover"};
+
+bool lies_in(const std::string& path, const Folders& folders) {
+  return std::ranges::any_of(folders,
+                             [&](const std::string& folder) { return path.starts_with(folder + "/"); });
+}
 
 struct Line {
   std::string layer;
@@ -81,9 +89,16 @@ std::vector<Line> lines_of_src() {
 }
 
 bool is_protocol(const Line& line) {
-  if (line.layer == "standby") return !line.place.starts_with("standby/host/");
-  return line.place.starts_with("roles/partnership") ||
-         (kProtocol.contains(line.layer) && !line.place.starts_with("base/check.h"));
+  return lies_in(line.place, kWithoutIo) && !line.place.starts_with("origin/failover/host/") &&
+         !line.place.starts_with("base/check.h");
+}
+
+bool may_include(const Line& line, const std::string& header) {
+  for (const auto& [part, allowed] : kParts) {
+    if (lies_in(line.place, {part}) && !lies_in(header, {part, "base"}) && !lies_in(header, allowed))
+      return false;
+  }
+  return lies_in(header, {line.layer}) || lies_in(header, kGroups.at(line.layer));
 }
 
 void expect_none_in_protocol(const char* pattern) {
@@ -95,13 +110,13 @@ void expect_none_in_protocol(const char* pattern) {
 }
 
 TEST(Tidy, IncludesPointOnlyDown) {
-  const std::regex include{R"(#include "(\w+)/)"};
+  const std::regex include{R"(#include "([^"]+))"};
   int includes = 0;
   for (const Line& line : lines_of_src()) {
-    ASSERT_TRUE(kLayers.contains(line.layer)) << "src/" << line.layer << " has no place among the layers";
+    ASSERT_TRUE(kGroups.contains(line.layer)) << "src/" << line.layer << " has no place among the layers";
     std::smatch match;
-    if (!std::regex_search(line.code, match, include) || match[1] == line.layer) continue;
-    EXPECT_TRUE(kLayers.at(line.layer).contains(match[1])) << line.place << ": " << line.code;
+    if (!std::regex_search(line.code, match, include)) continue;
+    EXPECT_TRUE(may_include(line, match[1])) << line.place << ": " << line.code;
     ++includes;
   }
   EXPECT_GT(includes, 50);

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/guest.h"
+#include "edge/tracker/roster.h"
 #include "tests/tracker/harness.h"
-#include "tracker/roster.h"
 
 namespace mixcast::tracker_test {
 namespace {

@@ -5,10 +5,10 @@
 #include <map>
 #include <memory>
 
+#include "edge/tracker/tracker.h"
 #include "lab/network/nat.h"
-#include "tracker/announcer.h"
-#include "tracker/tracker.h"
-#include "tracker/tracker_client.h"
+#include "protocol/tracking/announcer/announcer.h"
+#include "protocol/tracking/client/tracker_client.h"
 
 namespace mixcast::tracker_test {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/tracking/announcer/run_start.h"
 #include "tests/tracker/harness.h"
-#include "tracker/run_start.h"
 
 namespace mixcast::tracker_test {
 namespace {

@@ -1,4 +1,4 @@
-#include "tracker/ledger.h"
+#include "edge/tracker/ledger.h"
 
 #include <gtest/gtest.h>
 

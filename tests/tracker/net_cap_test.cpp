@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "edge/tracker/roster.h"
 #include "tests/tracker/harness.h"
-#include "tracker/roster.h"
 
 namespace mixcast::tracker_test {
 namespace {

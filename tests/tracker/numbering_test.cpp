@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "protocol/tracking/announcer/run_start.h"
 #include "tests/tracker/harness.h"
-#include "tracker/run_start.h"
 
 namespace mixcast::tracker_test {
 namespace {

@@ -1,8 +1,8 @@
-#include "tracker/ticket_desk.h"
+#include "edge/tracker/ticket_desk.h"
 
 #include <gtest/gtest.h>
 
-#include "ticket/jwt.h"
+#include "protocol/ticket/jwt.h"
 
 namespace mixcast::tracking {
 namespace {

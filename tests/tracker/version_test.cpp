@@ -1,4 +1,4 @@
-#include "tracker/version.h"
+#include "protocol/tracking/version.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/event_link.h"
+#include "host/event_link.h"
 
 #include <gmock/gmock.h>
 

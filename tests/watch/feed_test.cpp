@@ -1,10 +1,10 @@
-#include "watch/feed.h"
+#include "viewer/player/feed.h"
 
 #include <gmock/gmock.h>
 
 #include "tests/support/footage.h"
-#include "watch/progress.h"
-#include "watch/showing.h"
+#include "viewer/player/progress.h"
+#include "viewer/player/showing.h"
 
 namespace mixcast {
 namespace {

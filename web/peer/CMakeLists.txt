@@ -8,12 +8,15 @@ set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
 project(mixcast_peer LANGUAGES CXX)
 
 get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
-set(patterns base coding crypto schedule wire link ticket tracker mesh safety browser wasm)
+set(patterns base protocol viewer/wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
-add_executable(viewer.wasm ${sources}
-  ${root}/src/media/latest_tables.cpp ${root}/src/media/program.cpp
-  ${root}/src/watch/feed.cpp ${root}/src/watch/progress.cpp ${root}/src/watch/showing.cpp)
+# A browser brings its own DTLS and SCTP.
+list(FILTER sources EXCLUDE REGEX /src/protocol/webrtc/)
+set(others media/latest_tables media/program protocol/webrtc/endpoint protocol/webrtc/switchboard
+  viewer/player/feed viewer/player/progress viewer/player/showing)
+list(TRANSFORM others REPLACE "(.+)" "${root}/src/\\1.cpp")
+add_executable(viewer.wasm ${sources} ${others})
 
 # The system's LEMON is configured for threads.
 file(CONFIGURE OUTPUT include/lemon/config.h CONTENT "#define LEMON_HAVE_LONG_LONG 1\n")

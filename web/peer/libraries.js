@@ -1,4 +1,4 @@
-// What src/crypto calls in libsodium and Nettle, under the same names, so that it compiles unchanged.
+// What src/base/crypto calls in libsodium and Nettle, under the same names, so that it compiles unchanged.
 // libsodium's own WebAssembly build does all of it but AES-GCM, which that build lacks.
 
 import { gcm } from "@noble/ciphers/aes.js";

@@ -1,4 +1,4 @@
-// Reads what a viewer sends its page (src/watch/feed.h): MPEG-TS, with a label before each segment.
+// Reads what a viewer sends its page (src/viewer/player/feed.h): MPEG-TS, with a label before each segment.
 
 const LABEL_BYTES = 24;
 

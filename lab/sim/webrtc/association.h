@@ -5,8 +5,8 @@
 
 namespace mixcast::lab::webrtc {
 
-// One end of an open data channel: Chromium's, or that of src/rtc/sctp.h, which has no window and hides
-// losses.
+// One end of an open data channel: Chromium's, or that of src/protocol/webrtc/sctp.h, which has no window and
+// hides losses.
 class Association {
  public:
   enum class End { kBrowser, kNativeHost };

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "rtc/signals.h"
+#include "protocol/webrtc/signals.h"
 
 namespace mixcast::lab::webrtc {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "browser/switchboard.h"
 #include "lab/sim/webrtc/association.h"
-#include "mesh/viewer.h"
+#include "protocol/mesh/viewer.h"
+#include "protocol/webrtc/switchboard.h"
 
 namespace mixcast::lab::webrtc {
 

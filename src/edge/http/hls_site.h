@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "base/fair_share.h"
+#include "edge/http/hls.h"
+#include "platform/http/message.h"
+#include "protocol/mesh/viewer_types.h"
+
+namespace mixcast {
+
+// Serves /live.m3u8 and its chunks. In an event with tickets, /live.m3u8?ticket=JWT leads to the same under a
+// secret folder, which is that seat's *session*. A seat has one session, and another site gets it only once
+// it is idle.
+class HlsSite {
+ public:
+  HlsSite(const ChannelId& channel, const Seed& seed) : channel_(channel), seed_(seed) {}
+
+  void show(const ViewerEvent& event);
+  // Until this is known, nobody is served.
+  void set_entry(const EntryRule& entry) { entry_ = entry; }
+  [[nodiscard]] http::Response respond(Instant host_time, EventTime now, const http::Request& request);
+  // How long players may go on asking for what is there now. They are some chunks behind.
+  [[nodiscard]] Duration still_wanted(Instant host_time) const;
+
+ private:
+  struct Session {
+    std::string seat;
+    Address opener;
+    Address site;
+    EventTime next_move;
+    EventTime used;
+    EventTime expires;
+
+    [[nodiscard]] bool is_open_to(EventTime now, const Address& from) const;
+    [[nodiscard]] bool follow(EventTime now, const Address& from);
+  };
+
+  [[nodiscard]] http::Response route(Instant host_time, EventTime now, const http::Request& request);
+  [[nodiscard]] http::Response open_session(EventTime now, const http::Request& request);
+  [[nodiscard]] http::Response serve(std::string_view name) const;
+
+  ChannelId channel_;
+  Seed seed_;
+  Hls hls_;
+  Instant last_served_ = kLongAgo;
+  EntryRule entry_;
+  std::map<std::string, Session, std::less<>> sessions_;  // By folder.
+  FairRate checks_{1000, 100ms, 100};  // Of tickets. They take a tenth of the server's thread.
+};
+
+}  // namespace mixcast

@@ -1,0 +1,102 @@
+#include "edge/http/net_site.h"
+
+#include "base/crypto/hex.h"
+
+namespace mixcast {
+namespace {
+
+// A pass is renewed within 90 s of its issue, and another period is to spare.
+constexpr int kOldFolders = 3;
+// A request for what is about to come waits for it, so that no cache keeps a refusal that is soon wrong.
+constexpr Duration kHold = 1500ms;
+// Only this near the newest segment, so that made-up names cannot take all of a cache's connections.
+constexpr SegmentId kHeldWithin = 64;
+constexpr Duration kStalled = 1s;
+// A joiner plays once it holds a keyframe and a cushion, and not from one that is too old.
+constexpr Duration kYoungestStart = 300ms;
+constexpr Duration kOldestStart = 3500ms;
+constexpr Duration kStartShared = 250ms;
+
+constexpr std::string_view kBriefly = "public, max-age=1";
+
+void append(std::string& text, ByteView bytes) { text.append(bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+void NetSite::add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets) {
+  if (std::next(segments_.insert_or_assign(body.header().id, body).first) != segments_.end()) return;
+  last_new_ = now;
+  while (body.born() - segments_.begin()->second.born() > kMaxDelay) segments_.erase(segments_.begin());
+  secret_folders_.clear();
+  for (int ago = -1; secrets && ago <= kOldFolders; ++ago)
+    secret_folders_.push_back(
+        to_hex(secrets->net_folder(real_crypto(), body.born() - ago * ticket::kFolderPeriod)));
+}
+
+http::Response NetSite::respond(Instant now, std::string_view path) {
+  path.remove_prefix(kRoot.size());
+  const std::size_t slash = path.find('/');
+  const auto object = safety::Object::parse(path.substr(slash + 1));
+  const std::string_view folder = path.substr(0, slash);
+  // A cache may take a misspelled name for a true one, and must not keep the refusal under that.
+  if (!object || folder.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+    return {.status = 403, .cache = "no-store"};
+  if (!knows_folder(folder)) return {.status = 403, .cache = std::string{kBriefly}};
+
+  const auto body =
+      object->is_start() ? shared_start(now) : std::make_shared<const std::string>(run_of(*object));
+  if (!body->empty()) {
+    return {.type = "application/octet-stream",
+            .shared_body = http::SharedBody{*body, body},
+            .cache = std::string{object->is_start() ? kBriefly : "public, max-age=10, immutable"}};
+  }
+  const SegmentId newest = segments_.empty() ? 0 : segments_.rbegin()->first;
+  const SegmentId ahead = object->is_start() ? 0 : object->first + object->count - 1 - newest;
+  // No viewer asks far ahead of a stream that flows. Someone who did could leave a refusal in the cache.
+  const bool premature = now - last_new_ < kStalled && ahead > 0;
+  const bool gone = !object->is_start() && segments_.upper_bound(object->first) == segments_.begin();
+  return {.status = 404,
+          .cache = std::string{premature ? "no-store" : kBriefly},
+          .hold = !gone && std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
+}
+
+bool NetSite::knows_folder(std::string_view folder) const {
+  return open_ ? folder == to_hex(channel_) : std::ranges::count(secret_folders_, folder) > 0;
+}
+
+// It is large, so slow readers must not each make us hold a copy.
+std::shared_ptr<const std::string> NetSite::shared_start(Instant now) {
+  if (now - start_made_ > kStartShared || start_->empty()) {
+    start_ = std::make_shared<const std::string>(start(now));
+    start_made_ = now;
+  }
+  return start_;
+}
+
+std::string NetSite::start(Instant now) const {
+  if (now - last_new_ > kStalled) return {};
+  const EventTime edge = segments_.rbegin()->second.born();
+  const auto keyframe = std::find_if(segments_.rbegin(), segments_.rend(), [&](const auto& entry) {
+    return entry.second.header().keyframe && edge - entry.second.born() >= kYoungestStart;
+  });
+  if (keyframe == segments_.rend() || edge - keyframe->second.born() > kOldestStart) return {};
+  std::string body;
+  for (auto each = std::prev(keyframe.base()); each != segments_.end(); ++each) {
+    if (body.size() + each->second.whole().size() > safety::kMaxAnswerBytes) break;
+    append(body, each->second.whole());
+  }
+  return body;
+}
+
+// All of it, or nothing.
+std::string NetSite::run_of(const safety::Object& object) const {
+  std::string body;
+  for (SegmentId id = object.first; object.has(id); ++id) {
+    const auto found = segments_.find(id);
+    if (found == segments_.end()) return {};
+    append(body, found->second.whole());
+  }
+  return body;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "platform/http/message.h"
+#include "protocol/cdn/names.h"
+#include "protocol/mesh/segments/layout.h"
+#include "protocol/ticket/keys.h"
+
+namespace mixcast {
+
+// Serves the safety net: the last seconds' signed segments, under the names in protocol/cdn/names.h. It keeps
+// nothing about its clients, and any cache may keep its answers.
+//
+// The folder is the channel's id. In an event with tickets it is a secret that trackers give with each pass.
+class NetSite {
+ public:
+  static constexpr std::string_view kRoot = "/net/";
+
+  explicit NetSite(const ChannelId& channel) : channel_(channel) {}
+
+  void set_open(bool open) { open_ = open; }
+  void add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets);
+  [[nodiscard]] http::Response respond(Instant now, std::string_view path);
+
+ private:
+  [[nodiscard]] bool knows_folder(std::string_view folder) const;
+  [[nodiscard]] std::shared_ptr<const std::string> shared_start(Instant now);
+  [[nodiscard]] std::string start(Instant now) const;
+  [[nodiscard]] std::string run_of(const safety::Object& object) const;
+
+  ChannelId channel_;
+  bool open_ = false;
+  std::vector<std::string> secret_folders_;
+  std::map<SegmentId, Body> segments_;
+  Instant last_new_ = kLongAgo;
+  std::shared_ptr<const std::string> start_;
+  Instant start_made_ = kLongAgo;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "protocol/tracking/presence.h"
+
+namespace mixcast::tracking {
+
+// Running totals of the viewers' latest reports. Each viewer has one vote and every figure is
+// capped, so a liar moves a percentile by one place and a total by one fast home line, or by one server's if
+// it poses as a relay.
+class Census {
+ public:
+  void add(const Presence& presence) { count(presence, +1); }
+  void remove(const Presence& presence) { count(presence, -1); }
+
+  // Both include relays.
+  [[nodiscard]] int size() const { return size_; }
+  [[nodiscard]] int receiving() const { return receiving_; }
+  [[nodiscard]] AudienceSummary summary(int viewers, int relays) const;
+
+ private:
+  static constexpr Duration kAgeStep = 10ms;
+  static constexpr Duration kOldestAge = 6s;
+  static constexpr int kUploadStepKbps = 50;
+  static constexpr int kUploadSteps = 2000;
+
+  void count(const Presence& presence, int sign);
+  // The step that so many of the receiving viewers are at or below.
+  [[nodiscard]] int percentile(std::span<const int> histogram, double share) const;
+
+  int size_ = 0;
+  int receiving_ = 0;
+  int receiving_viewers_ = 0;
+  std::array<int, kOldestAge / kAgeStep + 1> ages_{};
+  std::array<int, kUploadSteps + 1> uploads_{};
+  Rate capacity_;
+  Rate used_;
+};
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,172 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "base/address_hash.h"
+#include "edge/tracker/census.h"
+#include "edge/tracker/ledger.h"
+#include "edge/tracker/votes.h"
+#include "protocol/tracking/messages.h"
+
+namespace mixcast::tracking {
+
+struct Member {
+  Address address;  // Where its requests come from.
+  Contact contact;  // Where others are sent: the same, unless its router has opened another port.
+  // Where it was first heard. A browser has a new port at each tracker, and is still the same witness.
+  Address first_address;
+  std::optional<Address> sibling;  // The tracker that has this browser's channel, unless we do.
+  std::uint32_t token = 0;
+  Reach reach = Reach::kGuarded;
+  Presence presence;
+  Instant overdue;  // It is not offered after this, and forgotten at `expires`.
+  Instant expires;
+  Instant last_batch = kLongAgo;  // When it last got candidates.
+  int offers_left = 0;            // Until it counts as full, or reports again.
+  Ledger::Voter voter;
+};
+
+inline Reach reach_of(const Address& from, const Request& request) {
+  return from.browser ? Reach::kBrowser : std::max(request.reach, Reach::kOpen);
+}
+
+// A browser that has found that it cannot reach others, and so they cannot reach it.
+inline bool is_secluded(const Address& from, const Request& request) {
+  return from.browser && request.reach == Reach::kSymmetric;
+}
+
+// Who wants candidates.
+struct Asker {
+  Address address;
+  std::optional<Duration> round_trip;  // To the tracker. Hosts with like round trips tend to be near.
+  Reach lowest = Reach::kOpen;         // Candidates have a reach from `lowest` to `highest`.
+  Reach highest = Reach::kOpen;
+};
+
+// The viewers that have proved their address. Every operation takes constant time.
+//
+// They stand in pools by what they can give, reach and round trip, to be drawn at random.
+// A site may be a carrier's NAT or one liar. So many of its members are listed, but only a few are offered
+// in one batch, or counted in the census.
+class Roster {
+ public:
+  Roster(Random random, int capacity);
+
+  [[nodiscard]] Member* find(const Address& address);
+  // A guest counts for the site that its WebSocket comes from.
+  void note_caller(const Address& guest, const Address& caller) { callers_[guest] = caller; }
+  // Whether the address's site may have one more member.
+  [[nodiscard]] bool has_room_at(const Address& address) const;
+  // Adds or updates a member, which is to be heard again within `heartbeat`.
+  Member& hear(Instant now, const Address& from, const Request& request, Duration heartbeat,
+               const std::optional<Address>& sibling = {});
+  // If a browser with this token is known at another port of the same host, it is known by `from` now.
+  void follow(const Address& from, std::uint32_t token);
+  void remove(const Address& address);
+  // Looks at the next `count` members in turn, and forgets the expired ones.
+  void sweep(Instant now, int count);
+
+  // Up to `count` different members. The pointers last until the next hear(), remove() or sweep().
+  [[nodiscard]] std::vector<Member*> draw(Instant now, const Asker& asker, std::size_t count);
+  // Counts a drawn member's spare upload down, so that askers do not all flock to it.
+  void note_offered(Member& member);
+
+  // How many share its site, itself included.
+  [[nodiscard]] static int site_members(const Member& member);
+
+  [[nodiscard]] int size() const { return static_cast<int>(entries_.size()); }
+  // Of those in the census.
+  [[nodiscard]] double open_share() const { return open_ / std::max<double>(census_.size(), 1); }
+  [[nodiscard]] int browsers() const { return browsers_; }
+  // Those of them that a sibling has.
+  [[nodiscard]] int elsewhere() const { return elsewhere_; }
+  [[nodiscard]] int relays() const { return relays_; }
+  // The port does not count.
+  [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
+  // As in the census, only a few of a site count.
+  [[nodiscard]] int shed() const { return shed_; }
+  // What members take from the safety net. One that does not fit under the cap is entered with nothing.
+  [[nodiscard]] Rate net_rate() const { return net_rate_; }
+  void set_net_cap(Rate cap) { net_cap_ = cap; }
+  [[nodiscard]] const Census& census() const { return census_; }
+  [[nodiscard]] const Votes& votes() const { return votes_; }
+
+ private:
+  static constexpr int kBands = 16;
+  static constexpr int kReaches = 4;
+  static constexpr int kNoPool = -1;
+  using Index = std::uint32_t;
+  enum class Supply { kWaiting, kFull, kSpare };
+  static constexpr int kSupplies = 3;
+
+  struct Site {
+    Address address;
+    int members = 0;
+    int listed = 0;
+    int counted = 0;
+    int shed = 0;
+    Votes::Ballot ballot;
+    Rate net_rate;
+  };
+  struct Entry : Member {
+    Site* site = nullptr;
+    bool secluded = false;  // It is counted, but never offered.
+    bool listed = false;
+    bool counted = false;
+    int band = 0;
+    int pool = kNoPool;
+    Index place = 0;  // In its pool.
+  };
+  // A box of pools.
+  struct Choice {
+    Supply supply = Supply::kFull;
+    int lowest_reach = 0;
+    int highest_reach = 0;
+    int first_band = 0;
+    int last_band = kBands - 1;
+  };
+
+  [[nodiscard]] Address site_for(const Address& member) const;
+  static int band_of(Duration round_trip);
+  static int pool_of(Supply supply, int reach, int band) {
+    return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
+  }
+  [[nodiscard]] Rate book_net(const Site& site, Rate claim) const;
+  [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
+  void count_in(const Entry& entry, int sign);
+  void list(Index index);
+  void unlist(Entry& entry);
+  void join_pool(Index index);
+  void leave_pool(Entry& entry);
+  void remove_at(Index index);
+  [[nodiscard]] std::size_t population(const Choice& choice) const;
+  [[nodiscard]] Choice narrowed(Choice choice, const Asker& asker) const;
+  [[nodiscard]] Entry& member_at(const Choice& choice, std::size_t position);
+  [[nodiscard]] Entry& ours_for(Entry& drawn, const Choice& choice, std::size_t size);
+  [[nodiscard]] static bool may_add(const Entry& entry, const std::vector<Member*>& drawn);
+  void draw_from(Instant now, const Choice& choice, const Asker& asker, std::size_t total,
+                 std::vector<Member*>& drawn);
+
+  Random random_;
+  std::vector<Entry> entries_;
+  std::unordered_map<Address, Index, AddressHash> index_;
+  std::unordered_map<Address, Site, AddressHash> sites_;
+  std::unordered_map<std::uint64_t, Address> browsers_by_name_;
+  std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
+  Census census_;
+  Votes votes_;
+  Rate net_rate_;
+  std::map<Address, Address> callers_;  // By guest, whose numbers have 16 bits.
+  Rate net_cap_;
+  int relays_ = 0;
+  std::map<decltype(Address::ip), int> relays_by_ip_;
+  int open_ = 0;
+  int browsers_ = 0;
+  int elsewhere_ = 0;
+  int shed_ = 0;
+  Index sweep_cursor_ = 0;
+};
+
+}  // namespace mixcast::tracking

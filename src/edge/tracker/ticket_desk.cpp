@@ -1,0 +1,169 @@
+#include "edge/tracker/ticket_desk.h"
+
+#include "protocol/ticket/jwt.h"
+#include "protocol/tracking/client/tracker_session.h"
+
+namespace mixcast::tracking {
+namespace {
+
+using ticket::Flaw;
+
+// A check is one key agreement, one verification and one signature. These take about half of a core.
+constexpr double kChecksPerSecond = 5000;
+// Room for a carrier's address, while one attacker takes only a fiftieth.
+constexpr double kChecksPerSecondOfSite = 100;
+
+// A page may be reloaded a few times in a row, and then once a minute.
+constexpr Duration kHandoverPeriod = 1min;
+constexpr int kHandoverBurst = 5;
+
+bool take_handover(Instant now, TokenBucket& handovers) {
+  return handovers.take(now, 1, 1 / to_seconds(kHandoverPeriod), kHandoverBurst * kHandoverPeriod);
+}
+
+}  // namespace
+
+TicketDesk::TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers)
+    : crypto_(crypto),
+      channel_(channel),
+      secret_(seed),
+      capacity_(2 * static_cast<std::size_t>(most_viewers)),
+      checks_(kChecksPerSecond, 100ms, kChecksPerSecondOfSite) {}
+
+void TicketDesk::take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope) {
+  if (has_secrets(keys)) return;
+  if (const auto secrets = ticket::Secrets::unwrap(crypto_, secret_, envelope, keys)) set_secrets(*secrets);
+}
+
+void TicketDesk::set_secrets(const ticket::Secrets& secrets) {
+  if (has_secrets(secrets.public_keys())) return;
+  secrets_ = secrets;
+  by_address_.clear();
+  seats_.clear();
+}
+
+Refusal TicketDesk::admit(Instant now, const Event& event, const Address& from, const Request& request,
+                          Reply& reply) {
+  if (!event.keys) return Refusal::kNone;
+  if (!has_secrets(event.keys) || !event.time) return Refusal::kNoOrigin;
+  Found seat = find(now, from, request.id);
+  if (!seat && request.ticket) {
+    if (seats_.size() >= capacity_ || !checks_.take(now, from)) return Refusal::kBusy;
+    seat = check(now, event.wall_clock, from, request);
+  }
+  if (!seat) {
+    reply.flaw = seat.error();
+    return Refusal::kTicket;
+  }
+  (*seat)->second.held_until = now + kSeatHeartbeats * reply.heartbeat;
+  if (!request.wants_pass) return Refusal::kNone;
+  reply.pass = pass_for(now, event, *seat);
+  reply.net_folder =
+      ticket::mask_folder(crypto_, (*seat)->second.ticket, *reply.pass,
+                          secrets_->net_folder(crypto_, ticket::read_pass(*reply.pass).issued));
+  if (const auto& relay = (*seat)->second.relay) reply.secrets = secrets_->wrap(crypto_, *relay);
+  return Refusal::kNone;
+}
+
+void TicketDesk::release(const Address& from) {
+  const auto found = by_address_.find(from);
+  if (found != by_address_.end()) found->second->second.held_until = kLongAgo;
+}
+
+std::optional<std::uint64_t> TicketDesk::seat_of(const Address& from) const {
+  const auto found = by_address_.find(from);
+  return found == by_address_.end() ? std::nullopt : std::optional{found->second->first};
+}
+
+void TicketDesk::note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat) {
+  if (seats_.size() >= capacity_) return;
+  const auto found = seats_.try_emplace(tag).first;
+  Seat& seat = found->second;
+  if (now < seat.held_until && seat.address.browser && seat.holder < browser.id) return;
+  vacate(found);
+  if (seat.holder != browser.id) {
+    take_handover(now, seat.handovers);
+    seat = {.holder = browser.id, .handovers = seat.handovers};
+  }
+  seat.address = browser.address;
+  seat.held_until = now + kSeatHeartbeats * heartbeat;
+  by_address_[browser.address] = found;
+}
+
+void TicketDesk::sweep(Instant now, double share) {
+  auto seat = seats_.lower_bound(sweep_cursor_);
+  for (auto left = static_cast<int>(share * static_cast<double>(seats_.size())) + 1;
+       left > 0 && seat != seats_.end(); --left) {
+    const auto current = seat++;
+    if (now < current->second.held_until || current->second.handovers.level(now) < 1) continue;
+    vacate(current);
+    seats_.erase(current);
+  }
+  sweep_cursor_ = seat == seats_.end() ? 0 : seat->first;
+}
+
+bool TicketDesk::has_secrets(const std::optional<ticket::PublicKeys>& keys) const {
+  return secrets_ && secrets_->public_keys() == keys;
+}
+
+TicketDesk::Found TicketDesk::find(Instant now, const Address& from, PeerId viewer) {
+  const auto found = by_address_.find(from);
+  if (found == by_address_.end() || found->second->second.holder != viewer ||
+      found->second->second.expires == kLongAgo)
+    return tl::unexpected{Flaw::kMissing};
+  if (now >= found->second->second.expires) return tl::unexpected{Flaw::kExpired};
+  return found->second;
+}
+
+// The cookie is the envelope's nonce, so a copy of it is no good from another address.
+TicketDesk::Found TicketDesk::check(Instant now, EventTime wall_clock, const Address& from,
+                                    const Request& request) {
+  const auto text = ticket::open(crypto_, secrets_->envelopes(), request.cookie.mac, *request.ticket);
+  if (!text) return tl::unexpected{Flaw::kMissing};
+  const auto valid = ticket::read_ticket(crypto_, secrets_->issuer(), channel_,
+                                         std::string{text->begin(), text->end()}, wall_clock);
+  if (!valid) return tl::unexpected{valid.error()};
+
+  const auto found = seats_.try_emplace(secrets_->tag_of(crypto_, valid->seat)).first;
+  Seat& seat = found->second;
+  const bool taken = now < seat.held_until && seat.address != from;
+  if (seat.holder != request.id && (taken || !take_handover(now, seat.handovers)))
+    return tl::unexpected{Flaw::kInUse};
+  // Ids can be shared too, and a pass outlasts a goodbye. So a holder may move, but not without end. Going
+  // back is free: a page falls back to the WebSocket and returns, and a phone to its carrier.
+  const Address left = site_of({seat.address.ip});
+  const Address site = site_of({from.ip});
+  const bool moves = seat.holder == request.id && left != site;
+  if (moves && site != seat.former_site && !take_handover(now, seat.handovers))
+    return tl::unexpected{Flaw::kInUse};
+  const Address former_site = moves ? left : seat.holder == request.id ? seat.former_site : Address{};
+  vacate(found);
+  release(from);
+  seat = {.holder = request.id,
+          .address = from,
+          .former_site = former_site,
+          .expires = now + (valid->expires - wall_clock),
+          .ticket = crypto_.hash(*text, {}),
+          .handovers = seat.handovers};
+  if (valid->relay) seat.relay = request.ticket->sender;
+  by_address_[from] = found;
+  return found;
+}
+
+void TicketDesk::vacate(Seats::iterator seat) {
+  const auto found = by_address_.find(seat->second.address);
+  if (found != by_address_.end() && found->second == seat) by_address_.erase(found);
+}
+
+const ticket::SignedPass& TicketDesk::pass_for(Instant now, const Event& event, Seats::iterator found) {
+  auto& [tag, seat] = *found;
+  if (now - seat.signed_at >= ticket::kRenewal / 2) {
+    seat.pass = ticket::sign_pass(
+        crypto_, secrets_->passes(), seat.holder,
+        {tag, std::min(*event.time, event.latest_issue), *event.time + (seat.expires - now)});
+    seat.signed_at = now;
+  }
+  return seat.pass;
+}
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "base/fair_share.h"
+#include "protocol/tracking/messages.h"
+
+namespace mixcast::tracking {
+
+// Where a tracker, or a relay that stands in for one, checks tickets and issues passes.
+//
+// A ticket's *seat* belongs to the first viewer that shows it, until that one leaves or misses three
+// heartbeats. A pass cannot be called back, so a seat changes hands only a few times in a pass's life. A
+// viewer shows its ticket once, from a proven address, and after that its heartbeats renew its pass.
+class TicketDesk {
+ public:
+  // What its owner knows at this moment.
+  struct Event {
+    std::optional<ticket::PublicKeys> keys;
+    std::optional<EventTime> time;
+    EventTime wall_clock;
+    // A relay dates no pass later than its own. A newer one would tell of trackers that may be down.
+    EventTime latest_issue = ticket::kForever;
+  };
+
+  TicketDesk(const Crypto& crypto, const ChannelId& channel, const Seed& seed, int most_viewers);
+
+  // To which the origin seals the secrets.
+  [[nodiscard]] Key public_key() const { return crypto_.public_key(secret_); }
+  // From an announcement that was accepted.
+  void take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope);
+  void set_secrets(const ticket::Secrets& secrets);
+
+  // For a proven request. It lets everyone into an event without tickets.
+  [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
+                              Reply& reply);
+  void release(const Address& from);
+  [[nodiscard]] std::optional<std::uint64_t> seat_of(const Address& from) const;
+  // A sibling has admitted that browser to the seat. If two trackers have each given it away, all of them
+  // side with the same viewer.
+  void note_taken(Instant now, std::uint64_t tag, const Contact& browser, Duration heartbeat);
+  // Looks at a share of the seats, in turn, and forgets those that no pass is left for.
+  void sweep(Instant now, double share);
+
+ private:
+  struct Seat {
+    PeerId holder{};
+    Address address;
+    Address former_site;
+    Instant held_until = kLongAgo;
+    Instant expires = kLongAgo;  // Until the holder has shown its ticket here.
+    Instant signed_at = kLongAgo;
+    ticket::SignedPass pass{};
+    Digest ticket{};
+    TokenBucket handovers;
+    std::optional<Key> relay;  // To seal the secrets to.
+  };
+  using Seats = std::map<std::uint64_t, Seat>;
+  using Found = tl::expected<Seats::iterator, ticket::Flaw>;
+
+  [[nodiscard]] bool has_secrets(const std::optional<ticket::PublicKeys>& keys) const;
+  [[nodiscard]] Found find(Instant now, const Address& from, PeerId viewer);
+  [[nodiscard]] Found check(Instant now, EventTime wall_clock, const Address& from, const Request& request);
+  void vacate(Seats::iterator seat);
+  [[nodiscard]] const ticket::SignedPass& pass_for(Instant now, const Event& event, Seats::iterator seat);
+
+  const Crypto& crypto_;
+  ChannelId channel_;
+  Key secret_;
+  std::size_t capacity_;
+  std::optional<ticket::Secrets> secrets_;
+  Seats seats_;
+  std::map<Address, Seats::iterator> by_address_;
+  std::uint64_t sweep_cursor_ = 0;
+  FairRate checks_;
+};
+
+}  // namespace mixcast::tracking

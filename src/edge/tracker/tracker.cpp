@@ -1,0 +1,474 @@
+#include "edge/tracker/tracker.h"
+
+#include <cmath>
+
+#include "base/guest.h"
+
+namespace mixcast {
+namespace {
+
+using namespace tracking;
+
+// While fewer viewers than this have the stream, everybody is sent to the origin too.
+constexpr int kSmallAudience = 30;
+constexpr std::size_t kLeastOpenHosts = 2;
+constexpr Duration kSweepInterval = 100ms;
+constexpr int kSweepsPerRound = 20;
+constexpr Duration kLedgerRound = 30s;
+// A member that asks faster than any client does gets no candidates, and so causes no introductions.
+constexpr Duration kLeastBatchGap = 100ms;
+// After a pause, its old requests would tell the siblings that it is still here.
+constexpr Duration kBrowserMayHaveMoved = 1s;
+// Each goes to all siblings, so a flood would be multiplied. A browser causes less than one a second.
+constexpr double kCopiesPerSecond = 50'000;
+constexpr double kCopiesPerSecondOfSite = 1000;
+
+// About, as an IPv4 packet.
+std::size_t reply_bytes(std::size_t candidates) { return 90 + 15 * candidates; }
+
+Reach lowest_reachable_from(Reach reach) { return reach <= Reach::kOpen ? Reach::kBrowser : Reach::kOpen; }
+
+Reach highest_reachable_from(Reach reach) {
+  return reach == Reach::kOpen      ? Reach::kSymmetric
+         : reach == Reach::kGuarded ? Reach::kGuarded
+                                    : Reach::kOpen;
+}
+
+// Only what a request reports.
+Request bare(Request request) {
+  request.padded = false;
+  request.retelling.reset();
+  request.receipt.reset();
+  request.ticket.reset();
+  return request;
+}
+
+}  // namespace
+
+Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed)
+    : config_(config),
+      random_(derive_random(crypto, seed, "tracker")),
+      cookies_(crypto, crypto.derive(seed, "tracker cookies")),
+      origin_(now, crypto, config.channel, config.wall_clock),
+      desk_(crypto, config.channel, crypto.derive(seed, "ticket desk"), config.max_viewers),
+      roster_(derive_random(crypto, seed, "tracker roster"), config.max_viewers),
+      ledger_(derive_random(crypto, seed, "tracker ledger"), config.max_viewers),
+      outbox_(config.channel),
+      load_(config.joins_per_second),
+      copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
+      next_sweep_(now + kSweepInterval) {}
+
+void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
+  if (datagram.from.browser && now - datagram.arrived > kBrowserMayHaveMoved) return;
+  const std::optional<Message> message = decode(config_.channel, datagram.bytes);
+  // A sibling's copy draws no answer.
+  if (!config_.budget || datagram.from == config_.public_address ||
+      (message && std::holds_alternative<Copy>(*message)))
+    return serve(now, datagram, message);
+  const bool proven = message && is_proven(now, datagram.from, *message);
+  const auto* request = message ? std::get_if<Request>(&*message) : nullptr;
+  const std::uint64_t sent_before = stats_.bytes_sent;
+  if (config_.budget->allows(now, datagram.from, proven)) {
+    serve(now, datagram, message);
+    config_.budget->charge(now, datagram.from, proven, stats_.bytes_sent - sent_before);
+  } else if (!proven && request && request->padded && config_.budget->reserve_allows(now, datagram.from)) {
+    // Without its padding, it draws only a cookie.
+    handle_request(now, datagram.from, bare(*request));
+    config_.budget->charge_reserve(now, datagram.from, stats_.bytes_sent - sent_before);
+  } else {
+    ++stats_.dropped;
+  }
+}
+
+// Statements and errands draw nothing unless they hold a secret.
+bool Tracker::is_proven(Instant now, const Address& from, const Message& message) {
+  if (from.browser) return true;  // By its channel's handshake.
+  if (const auto* request = std::get_if<Request>(&message))
+    return cookies_.check(now, from, request->cookie).has_value();
+  const auto* announce = std::get_if<Announce>(&message);
+  return announce == nullptr ||
+         (announce->signed_claim && cookies_.check(now, from, announce->signed_claim->claim.cookie));
+}
+
+void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<Message>& message) {
+  const auto* copy = message ? std::get_if<Copy>(&*message) : nullptr;
+  const auto* errand = message ? std::get_if<Errand>(&*message) : nullptr;
+  if (message && std::holds_alternative<Request>(*message)) {
+    load_.note_request(now, now - datagram.arrived + outbox_.lag(now));
+    handle_request(now, datagram.from, std::get<Request>(*message));
+  } else if (message && std::holds_alternative<Announce>(*message)) {
+    handle_announce(now, datagram, std::get<Announce>(*message));
+  } else if (message && std::holds_alternative<Statement>(*message)) {
+    handle_statement(now, datagram.from, std::get<Statement>(*message));
+  } else if (copy && is_sibling(copy->secret) && copy->browser.browser) {
+    handle_copy(now, datagram.from, *copy);
+  } else if (errand && is_sibling(errand->secret) && errand->browser.browser && !errand->message.empty()) {
+    stats_.bytes_sent += outbox_.push(now, errand->browser, errand->message);
+    ++stats_.errands;
+  } else if (const auto other = other_version(config_.channel, datagram.bytes); other && other->asks) {
+    ++stats_.other_versions;
+    send(now, datagram.from, VersionNotice{other->token});
+  } else {
+    ++stats_.dropped;
+  }
+}
+
+void Tracker::handle_wakeup(Instant now) {
+  if (now < next_sweep_) return;
+  roster_.sweep(now, roster_.size() / kSweepsPerRound + kSmallAudience);
+  desk_.sweep(now, 0.01);
+  ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
+  next_sweep_ = now + kSweepInterval;
+}
+
+void Tracker::note_overhead(Instant now, std::size_t bytes) {
+  if (2 * roster_.browsers() > roster_.size()) load_.note_sent(now, bytes, roster_.size());
+}
+
+void Tracker::handle_stop(Instant) { stopped_ = true; }
+
+void Tracker::forward(Instant now, const Address& browser, ByteView message) {
+  const Member* member = roster_.find(browser);
+  if (member != nullptr && member->sibling && origin_.run() && message.size() <= kMaxErrand)
+    send(now, *member->sibling,
+         Errand{origin_.run()->siblings.secret, browser, {message.begin(), message.end()}});
+}
+
+std::optional<Transmit> Tracker::poll_transmit(Instant now, ByteSpan buffer) {
+  const auto transmit = outbox_.poll(buffer);
+  if (transmit) note_overhead(now, transmit->size + transmit->to.header_bytes());
+  return transmit;
+}
+
+Instant Tracker::next_wakeup() const { return next_sweep_; }
+
+bool Tracker::finished() const { return stopped_; }
+
+AudienceSummary Tracker::audience() const {
+  AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
+  summary.shed = roster_.shed();
+  summary.browsers = roster_.browsers();
+  summary.net_rate = roster_.net_rate();
+  summary.playing_share = roster_.votes().playing_share();
+  summary.on_time_share = roster_.votes().on_time_share();
+  return summary;
+}
+
+TrackerStats Tracker::stats() const {
+  TrackerStats stats = stats_;
+  stats.browsers = roster_.browsers();
+  stats.browsers_elsewhere = roster_.elsewhere();
+  stats.knows_origin = origin_.run().has_value();
+  return stats;
+}
+
+void Tracker::handle_announce(Instant now, const Datagram& datagram, const Announce& announce) {
+  bool accepted = false;
+  if (const auto& held = announce.signed_claim) {
+    const std::optional<Instant> issued = cookies_.check(now, datagram.from, held->claim.cookie);
+    accepted = issued && origin_.accept(datagram, *held, *issued);
+    if (!accepted) ++stats_.dropped;
+    if (accepted) first_announced_ = std::min(first_announced_, now);
+    if (accepted) roster_.set_net_cap(held->claim.net_cap);
+    if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
+      desk_.take_secrets(*keys, *announce.secrets);
+  }
+  Status status = origin_.status(now, datagram.from);
+  status.token = announce.token;
+  status.sent_us = announce.sent_us;
+  status.cookie = cookies_.issue(now, datagram.from);
+  status.accepted = accepted;
+  if (announce.signed_claim) status.receipt = origin_.earlier_receipt();
+  if (announce.has_tickets) status.key = desk_.public_key();
+  if (accepted) status.audience = audience();
+  send(now, datagram.from, status);
+}
+
+void Tracker::handle_request(Instant now, const Address& from, const Request& request) {
+  ++stats_.requests;
+  const std::optional<Instant> issued = cookies_.check(now, from, request.cookie);
+  const bool proven = issued.has_value();
+  if (proven && (!is_inside(from) || config_.public_address->is_loopback()))
+    viewer_reached_ = std::max(viewer_reached_, *issued);
+  if (proven && !is_inside(from))
+    stats_.last_from_outside = {now, request.leaving, std::max(roster_.size() - roster_.elsewhere(), 1),
+                                from.browser};
+  if (proven) roster_.follow(from, request.token);
+  if (request.leaving) {
+    if (proven && roster_.find(from)) tell_siblings(now, {.browser = from, .request = bare(request)});
+    if (proven) dismiss(from);
+    return;
+  }
+  if (proven && request.retelling) origin_.hear_retelling(now, from, *request.retelling);
+  if (proven && request.receipt) origin_.hear_receipt(now, from, *request.receipt);
+
+  Reply reply{.token = request.token,
+              .sent_us = request.sent_us,
+              .cookie = cookies_.issue(now, from),
+              .edition = edition_of(origin_.beacon()),
+              .proven = proven,
+              .heartbeat = (from.browser ? Load::browser_heartbeat : Load::heartbeat)(roster_.size())};
+  if (from.browser && request.presence.receiving) reply.heartbeat = load_.stretched(now, reply.heartbeat);
+  if (!origin_.on_air(now) && request.edition == 0) {
+    refuse(Refusal::kNoOrigin, reply);
+  } else if (proven) {
+    serve_member(now, from, request, reply);
+  } else if (request.padded) {
+    serve_stranger(now, from, request, reply);
+  }
+  if (is_inside(from)) show_origin_from_inside(reply);
+  send(now, from, std::move(reply));
+}
+
+// The token proves the sender, and the answer is shorter than the statement. Joiners come first.
+void Tracker::handle_statement(Instant now, const Address& from, const Statement& statement) {
+  const auto& run = origin_.run();
+  if (run && run->address == from && run->token == statement.token)
+    return send(now, from, ledger_.hear_origin(now, from, statement, statement_period(now)));
+  if (const auto verdicts = hear_member(now, from, statement)) {
+    send(now, from, *verdicts);
+    if (!load_.line_is_short(now)) tell_siblings(now, {.browser = from, .statement = statement});
+  }
+}
+
+std::optional<Verdicts> Tracker::hear_member(Instant now, const Address& from, const Statement& statement) {
+  Member* member = roster_.find(from);
+  if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return std::nullopt;
+  const Ledger::Witness witness{
+      {member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
+  return ledger_.hear(now, witness, statement, statement_period(now));
+}
+
+// The sibling has proved the browser's address, checked its ticket and admitted it.
+void Tracker::handle_copy(Instant now, const Address& sibling, const Copy& copy) {
+  const Address& from = copy.browser;
+  if (copy.statement) std::ignore = hear_member(now, from, *copy.statement);
+  if (!copy.request) return;
+  roster_.follow(from, copy.request->token);
+  if (copy.request->leaving) return dismiss(from);
+  if (copy.seat) desk_.note_taken(now, *copy.seat, {from, copy.request->id}, copy.heartbeat);
+  if (!roster_.find(from) && !has_room_for(from)) return;
+  count_report(roster_.hear(now, from, *copy.request, copy.heartbeat, sibling).presence);
+}
+
+void Tracker::count_report(const Presence& report) {
+  if (!report.receiving || report.waiting || report.relay) return;
+  stats_.decode_ages.add(report.decode_age);
+  stats_.play_ages.add(report.play_age);
+}
+
+void Tracker::dismiss(const Address& member) {
+  roster_.remove(member);
+  desk_.release(member);
+}
+
+// A guest's address means something only here.
+void Tracker::tell_siblings(Instant now, Copy copy) {
+  if (!copy.browser.browser || is_guest(copy.browser) || !origin_.run() || !copies_.take(now, copy.browser))
+    return;
+  copy.secret = origin_.run()->siblings.secret;
+  const Message message{std::move(copy)};
+  for (const Address& sibling : origin_.run()->siblings.addresses) send(now, sibling, message);
+}
+
+bool Tracker::is_sibling(std::uint64_t secret) const {
+  return origin_.run() && origin_.run()->siblings.secret == secret;
+}
+
+// A browser asks no other tracker, and the siblings take our word. So we must have heard from every holder.
+bool Tracker::is_learning_seats(Instant now) const {
+  return origin_.ticket_keys() && origin_.run() && !origin_.run()->siblings.addresses.empty() &&
+         now - first_announced_ < Load::browser_heartbeat(roster_.size()) + 1s;
+}
+
+// The address may be forged, so this changes nothing and troubles nobody else.
+void Tracker::serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if (!request.presence.receiving && !(load_.welcomes(now) && has_room_for(from))) {
+    return refuse(Refusal::kBusy, reply);
+  }
+  if (request.wants_candidates) reply.batch = first_batch(now, from, request);
+  describe_event(now, from, request, reply);
+  // A beacon with ticket keys leaves no room for a full batch of IPv6 addresses.
+  std::array<std::uint8_t, kMaxDatagram> draft;
+  while (origin_.ticket_keys() && encode(config_.channel, reply, draft) > kPaddedBytes)
+    reply.batch->candidates.pop_back();
+}
+
+void Tracker::serve_member(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if (from.browser && !request.presence.receiving && is_learning_seats(now))
+    return refuse(Refusal::kBusy, reply);
+  const TicketDesk::Event event{
+      origin_.ticket_keys(), origin_.run() ? std::optional{origin_.run()->clock.estimate(now)} : std::nullopt,
+      origin_.wall_clock(now)};
+  if (const Refusal refusal = desk_.admit(now, event, from, request, reply); refusal != Refusal::kNone) {
+    if (refusal == Refusal::kTicket) roster_.remove(from);
+    describe_event(now, from, request, reply);
+    return refuse(refusal, reply);
+  }
+  if (!roster_.find(from)) {
+    if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
+    if (!from.browser) newest_members_ = {from, newest_members_[0]};
+    ++stats_.joins;
+  }
+  Member& member = roster_.hear(now, from, request, reply.heartbeat);
+  reply.net_closed = member.presence.net_rate == Rate{} && request.presence.net_rate > Rate{};
+  reply.wait = from.browser ? load_.browser_gap(now) : load_.gap_between_asks(now);
+  // It is sent to open hosts, which costs us no calls.
+  if (is_secluded(from, request) && !request.presence.receiving)
+    reply.wait = std::min<Duration>(reply.wait, 3s);
+  count_report(request.presence);
+  if (from.browser) {
+    Request report = bare(request);
+    report.presence = member.presence;  // With what it has been granted of the safety net.
+    tell_siblings(
+        now, {.browser = from, .request = report, .heartbeat = reply.heartbeat, .seat = desk_.seat_of(from)});
+  }
+
+  if (request.wants_candidates && now - member.last_batch >= kLeastBatchGap) {
+    const bool repeat = std::exchange(member.last_batch, now) != kLongAgo || request.presence.receiving;
+    const std::uint64_t sent_before = stats_.bytes_sent;
+    const std::size_t count =
+        from.browser ? load_.browser_batch_size(now, repeat) : load_.batch_size(now, repeat);
+    reply.batch = introduced_batch(now, member.contact, request, count);
+    if (repeat) load_.note_repeat(now, stats_.bytes_sent - sent_before + reply_bytes(count), roster_.size());
+  }
+  describe_event(now, from, request, reply);
+}
+
+void Tracker::describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const {
+  reply.seen_as = from;
+  if (reply.edition > request.edition) reply.beacon = origin_.beacon();
+  if (!origin_.run()) return;
+  reply.time = origin_.run()->clock.estimate(now);
+  if (reply.beacon || reply.batch) reply.origin = origin_.run()->address;
+}
+
+void Tracker::refuse(Refusal refusal, Reply& reply) {
+  reply.refusal = refusal;
+  const bool lasting = refusal == Refusal::kBusy || reply.flaw > ticket::Flaw::kMissing;
+  reply.wait = lasting ? random_.between(500ms, 5000ms) : random_.between(150ms, 350ms);
+  ++stats_.refusals;
+}
+
+// A viewer that has the stream is no burden on the mesh: it is only new to a tracker that has restarted.
+bool Tracker::admit(Instant now, const Address& from, const Request& request) {
+  if (!has_room_for(from)) return false;
+  return request.presence.receiving || load_.take_join(now, from);
+}
+
+// Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
+// few, those would have no link left for the viewers that can reach nobody else, such as a secluded browser.
+// Other browsers have each other, and get only their share.
+Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
+  Batch batch;
+  if (offers_origin()) batch.candidates.push_back(origin_.contact());
+  const std::size_t room = kMaxCandidates - batch.candidates.size();
+  const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
+  const std::size_t count =
+      is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
+  for (const Member* member : roster_.draw(now, {.address = from}, count))
+    batch.candidates.push_back(member->contact);
+  // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
+  for (const auto& address : newest_members_) {
+    if (const Member* member = address && address != from ? roster_.find(*address) : nullptr)
+      batch.strangers.push_back(member->contact.address);
+  }
+  const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers)) {
+    const Address& address = member->contact.address;
+    if (batch.strangers.size() < kMaxStrangers && std::ranges::count(batch.strangers, address) == 0)
+      batch.strangers.push_back(address);
+  }
+  return batch;
+}
+
+Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
+                                std::size_t count) {
+  Batch batch;
+  if (offers_origin()) {
+    batch.candidates.push_back(origin_.contact());
+    origin_.note_offered();
+    introduce(now, origin_.run()->address, origin_.run()->token, caller);
+  }
+  int introductions_left = load_.most_introductions(now);
+  for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
+    if (caller.address.browser) {
+      // A browser cannot punch. Its call is its introduction.
+      load_.note_calls(now, member->address.browser, roster_.size());
+    } else if (member->reach != Reach::kOpen) {
+      if (introductions_left-- <= 0) continue;
+      introduce(now, member->address, member->token, caller);
+    }
+    batch.candidates.push_back(member->contact);
+    roster_.note_offered(*member);
+  }
+  return batch;
+}
+
+std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, const Request& request,
+                                             std::size_t count) {
+  const Reach reach = reach_of(from, request);
+  Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
+  if (is_secluded(from, request)) {
+    // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
+    std::vector<Member*> drawn = roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2);
+    asker.highest = Reach::kBrowser;
+    std::ranges::copy(roster_.draw(now, asker, 1), std::back_inserter(drawn));
+    return drawn;
+  }
+  std::vector<Member*> drawn = roster_.draw(now, asker, count);
+  // An open host costs us no call, and makes up for those that were left out.
+  if (from.browser && count < kMaxCandidates / 2) {
+    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1))
+      if (std::ranges::count(drawn, open) == 0) drawn.push_back(open);
+  }
+  // Some hosts are open and do not know it yet.
+  if (asker.highest == Reach::kOpen && drawn.size() < count) {
+    asker.lowest = asker.highest = Reach::kGuarded;
+    std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
+  }
+  return drawn;
+}
+
+Duration Tracker::statement_period(Instant now) const {
+  return load_.stretched(now, Load::statement_period(roster_.size(), roster_.browsers()));
+}
+
+bool Tracker::has_room_for(const Address& address) const {
+  return roster_.size() < config_.max_viewers && roster_.has_room_at(address);
+}
+
+// On this machine, or behind the same router.
+bool Tracker::is_inside(const Address& address) const {
+  const std::optional<Address>& own = config_.public_address;
+  return own &&
+         (address.is_loopback() || address.ip == own->ip || (address.is_private() && !own->is_private()));
+}
+
+// Few routers let a host reach their own outer address.
+void Tracker::show_origin_from_inside(Reply& reply) const {
+  if (reply.origin == config_.public_address) reply.origin = kAtTracker;
+  if (!reply.batch) return;
+  for (Contact& contact : reply.batch->candidates) {
+    if (contact.address == config_.public_address) contact.address = kAtTracker;
+  }
+}
+
+bool Tracker::offers_origin() const {
+  return origin_.run() && (roster_.census().receiving() < kSmallAudience || origin_.run()->offers_left > 0);
+}
+
+void Tracker::introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller) {
+  ++stats_.introductions;
+  const Message message = Introduce{token, caller};
+  const Member* member = to.browser ? roster_.find(to) : nullptr;
+  if (member == nullptr || !member->sibling) return send(now, to, message);
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  forward(now, to, ByteView{buffer}.first(encode(config_.channel, message, buffer)));
+}
+
+void Tracker::send(Instant now, const Address& to, const Message& message) {
+  stats_.bytes_sent += outbox_.push(now, to, message);
+}
+
+}  // namespace mixcast

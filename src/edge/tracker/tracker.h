@@ -1,0 +1,149 @@
+#pragma once
+
+#include <memory>
+
+#include "base/age_histogram.h"
+#include "base/answer_budget.h"
+#include "base/crypto/crypto.h"
+#include "base/node.h"
+#include "edge/tracker/ledger.h"
+#include "edge/tracker/load.h"
+#include "edge/tracker/roster.h"
+#include "edge/tracker/ticket_desk.h"
+#include "protocol/tracking/cookie_jar.h"
+#include "protocol/tracking/origin_record.h"
+#include "protocol/tracking/outbox.h"
+
+namespace mixcast {
+
+struct TrackerConfig {
+  ChannelId channel{};
+  EventTime wall_clock;  // This host's wall clock at `now`. It may be wrong.
+  // Past either limit, joiners are told to retry.
+  int joins_per_second = 25'000;
+  int max_viewers = 500'000;
+  // For one that shares its origin's port: that port as the audience reaches it.
+  std::optional<Address> public_address;
+  std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
+};
+
+// A request from a host that has proved its address.
+struct Visit {
+  Instant time;
+  bool goodbye = false;
+  int viewers = 0;  // How many came to this tracker then.
+  bool browser = false;
+};
+
+// Counts since the start.
+struct TrackerStats {
+  std::uint64_t requests = 0;
+  std::uint64_t joins = 0;
+  std::uint64_t refusals = 0;
+  std::uint64_t introductions = 0;
+  std::uint64_t errands = 0;         // Run for siblings.
+  std::uint64_t bytes_sent = 0;      // Whole IP packets.
+  std::uint64_t dropped = 0;         // Malformed, replayed and forged datagrams.
+  std::uint64_t other_versions = 0;  // Questions in another version of the protocol.
+  int browsers = 0;                  // Among the viewers, now.
+  int browsers_elsewhere = 0;        // Those of them whose channel is to another tracker.
+  bool knows_origin = false;
+  std::optional<Visit> last_from_outside;
+  // One count for each report of a viewer that plays.
+  AgeHistogram decode_ages;
+  AgeHistogram play_ages;
+};
+
+// Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
+// soon tell it again. docs/tracker.md describes the protocol.
+//
+// A native viewer talks to every tracker, and a browser to one, which copies what it hears to its *siblings*.
+// So each of them knows the whole audience.
+class Tracker final : public Node {
+ public:
+  Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed);
+
+  void handle_datagram(Instant now, const Datagram& datagram) override;
+  void handle_wakeup(Instant now) override;
+  void note_overhead(Instant now, std::size_t bytes) override;
+  void handle_stop(Instant now) override;
+  void forward(Instant now, const Address& browser, ByteView message) override;
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
+  [[nodiscard]] Instant next_wakeup() const override;
+  [[nodiscard]] bool finished() const override;
+
+  // The host's clock may be set at any time.
+  void set_wall_clock(Instant now, EventTime time) { origin_.set_wall_clock(now, time); }
+  // Newcomers are told that the event has ended, if it has. Otherwise they wait for the next.
+  void tell_latecomers() { origin_.tell_latecomers(); }
+  void note_caller(const Address& guest, const Address& caller) { roster_.note_caller(guest, caller); }
+
+  [[nodiscard]] AudienceSummary audience() const;
+  [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
+  // Whether that host is in the audience. While no event is on, whoever waits for one is.
+  [[nodiscard]] bool counts_in(Instant now, const Address& host) {
+    return roster_.find(host) != nullptr || !origin_.on_air(now);
+  }
+  // The highest number that an origin has told of.
+  [[nodiscard]] SegmentId published(Instant now) const { return origin_.status(now).published.value_or(0); }
+  [[nodiscard]] Edition edition() const { return edition_of(origin_.beacon()); }
+  [[nodiscard]] TrackerStats stats() const;
+  // When the latest reply left whose cookie a viewer has echoed. One inside our own network proves nothing,
+  // unless the whole event is on this machine.
+  [[nodiscard]] Instant viewer_reached() const { return viewer_reached_; }
+
+ private:
+  using Request = tracking::Request;
+  using Reply = tracking::Reply;
+
+  void serve(Instant now, const Datagram& datagram, const std::optional<tracking::Message>& message);
+  [[nodiscard]] bool is_proven(Instant now, const Address& from, const tracking::Message& message);
+  void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
+  void handle_request(Instant now, const Address& from, const Request& request);
+  void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
+  void handle_copy(Instant now, const Address& sibling, const tracking::Copy& copy);
+  [[nodiscard]] std::optional<tracking::Verdicts> hear_member(Instant now, const Address& from,
+                                                              const tracking::Statement& statement);
+  void count_report(const Presence& report);
+  void dismiss(const Address& member);
+  void tell_siblings(Instant now, tracking::Copy copy);
+  [[nodiscard]] bool is_sibling(std::uint64_t secret) const;
+  [[nodiscard]] bool is_learning_seats(Instant now) const;
+  void serve_stranger(Instant now, const Address& from, const Request& request, Reply& reply);
+  void serve_member(Instant now, const Address& from, const Request& request, Reply& reply);
+  void describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const;
+  void refuse(tracking::Refusal refusal, Reply& reply);
+  [[nodiscard]] bool admit(Instant now, const Address& from, const Request& request);
+  [[nodiscard]] tracking::Batch first_batch(Instant now, const Address& from,
+                                            const tracking::Request& request);
+  [[nodiscard]] tracking::Batch introduced_batch(Instant now, const Contact& caller, const Request& request,
+                                                 std::size_t count);
+  [[nodiscard]] std::vector<tracking::Member*> draw_reachable(Instant now, const Address& from,
+                                                              const Request& request, std::size_t count);
+  [[nodiscard]] Duration statement_period(Instant now) const;
+  [[nodiscard]] bool has_room_for(const Address& address) const;
+  [[nodiscard]] bool is_inside(const Address& address) const;
+  void show_origin_from_inside(Reply& reply) const;
+  [[nodiscard]] bool offers_origin() const;
+  void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
+  void send(Instant now, const Address& to, const tracking::Message& message);
+
+  TrackerConfig config_;
+  Random random_;
+  tracking::CookieJar cookies_;
+  tracking::OriginRecord origin_;
+  tracking::TicketDesk desk_;
+  tracking::Roster roster_;
+  tracking::Ledger ledger_;
+  tracking::Outbox outbox_;
+  tracking::Load load_;
+  FairRate copies_;
+  std::array<std::optional<Address>, 2> newest_members_;
+  TrackerStats stats_;
+  Instant first_announced_ = kNever;
+  Instant viewer_reached_ = kLongAgo;
+  Instant next_sweep_;
+  bool stopped_ = false;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "platform/net/resolve.h"
+
+namespace mixcast {
+
+// All that a viewer needs: mixcast://HOST:PORT[,HOST:PORT...]/CHANNEL, with a host for each tracker.
+// The hosts are trusted for nothing. What plays is checked against the channel id.
+struct EventLink {
+  static constexpr std::size_t kMaxTrackers = 16;  // As in the page, and in a tracker with its siblings.
+
+  std::vector<std::string> trackers;
+  ChannelId channel{};
+  std::string ticket;  // From a "?ticket=" at its end. to_string() leaves it out.
+  std::string title;   // Likewise, and still percent-encoded.
+
+  // It also takes the link to a watch page, which has the same after a "#".
+  static Result<EventLink> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+  // It fails only if no tracker's name can be looked up.
+  [[nodiscard]] Result<std::vector<Address>> resolve_trackers(Duration patience = 1500ms) const;
+};
+
+// Any port, in a family that reaches all of these.
+Address any_address_for(const std::vector<Address>& trackers);
+
+// Either kind of link, for one viewer.
+std::string with_ticket(std::string_view link, std::string_view ticket);
+
+}  // namespace mixcast

@@ -1,0 +1,122 @@
+#include "host/event_log.h"
+
+#include <nlohmann/json.hpp>
+
+namespace mixcast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::size_t kMaxWaitingBytes = 4 << 20;
+
+Json describe(const std::vector<LaneStats>& lanes) {
+  Json all = Json::array();
+  for (const LaneStats& lane : lanes) {
+    all.push_back({{"supplier", lane.supplier ? Json(lane.supplier->to_string()) : Json{}},
+                   {"hops", lane.hops},
+                   {"age_ms", lane.age / 1ms},
+                   {"receivers", lane.receivers}});
+  }
+  return all;
+}
+
+}  // namespace
+
+Result<EventLog> EventLog::open(const Path& path) {
+  EventLog log;
+  if (path.empty()) return log;
+  auto outlet = Outlet::open(path);
+  if (!outlet) return fail("--events: {}", outlet.error());
+  log.outlet_.emplace(std::move(*outlet));
+  return log;
+}
+
+void EventLog::published(const Segment& segment, std::string_view sha256) {
+  add_line(fmt::format(R"({{"event":"published","segment":{},"bytes":{},"sha256":"{}"}})", segment.id,
+                       segment.size, sha256));
+}
+
+void EventLog::add(const Decoded& event) {
+  add_line(fmt::format(R"({{"event":"decoded","segment":{},"flight_ms":{},"holdup":{}}})", event.segment,
+                       event.flight / 1ms, static_cast<int>(event.holdup)));
+}
+
+void EventLog::add(const Played& event) {
+  add_line(
+      fmt::format(R"({{"event":"played","segment":{},"bytes":{}}})", event.segment.id, event.segment.size));
+}
+
+void EventLog::add(const Skipped& event) {
+  add_line(fmt::format(R"({{"event":"skipped","from":{},"to":{}}})", event.from, event.to));
+}
+
+void EventLog::add(const RetryLater& event) {
+  const Json line{{"event", "retry_later"}, {"after_ms", event.after / 1ms}, {"reason", event.reason}};
+  add_line(line.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+void EventLog::add(const ViewerStats& stats) {
+  std::vector<std::string> convicts;
+  for (const Address& convict : stats.convicts) convicts.push_back(convict.to_string());
+  Json schedule_us = Json::array();
+  for (const Duration time : stats.schedule_times) schedule_us.push_back(time / 1us);
+  add_line(Json{{"event", "stats"},
+                {"coded_received", stats.coded_received},
+                {"coded_redundant", stats.coded_redundant},
+                {"coded_repairs", stats.coded_repairs},
+                {"coded_sent", stats.coded_sent},
+                {"bytes_sent", stats.bytes_sent},
+                {"control_bytes", stats.control_bytes},
+                {"dropped", stats.dropped},
+                {"poisoned", stats.poisoned},
+                {"banned", stats.banned},
+                {"convicts", std::move(convicts)},
+                {"played", stats.played},
+                {"skipped", stats.skipped},
+                {"neighbors", stats.neighbors},
+                {"open", stats.open},
+                {"uplink_kbps", stats.uplink.to_kbps()},
+                {"stream_rate_kbps", stats.stream_rate.to_kbps()},
+                {"decode_age_ms", to_ms(stats.decode_age)},
+                {"delay_ms", stats.delay / 1ms},
+                {"home_lane", stats.home_lane},
+                {"lanes", describe(stats.lanes)},
+                {"schedule_us", std::move(schedule_us)}}
+               .dump());
+}
+
+void EventLog::add(const OriginStats& stats) {
+  add_line(Json{{"event", "stats"},
+                {"published", stats.published},
+                {"coded_sent", stats.coded_sent},
+                {"bytes_sent", stats.bytes_sent},
+                {"dropped", stats.dropped},
+                {"neighbors", stats.neighbors},
+                {"stream_rate_kbps", stats.stream_rate.to_kbps()}}
+               .dump());
+}
+
+void EventLog::flush() {
+  if (!outlet_) return;
+  if (const auto flushed = outlet_->flush(); !flushed) {
+    warn(fmt::format("--events: {}; going on without", flushed.error()));
+    outlet_.reset();
+  }
+}
+
+void EventLog::drain() {
+  if (outlet_) outlet_->drain(1s);
+}
+
+void EventLog::add_line(std::string line) {
+  if (!outlet_) return;
+  if (outlet_->waiting() > kMaxWaitingBytes) {
+    ++lost_;
+    return;
+  }
+  if (lost_ > 0) line = fmt::format("{{\"event\":\"lost\",\"lines\":{}}}\n{}", std::exchange(lost_, 0), line);
+  line += '\n';
+  outlet_->queue({reinterpret_cast<const std::uint8_t*>(line.data()), line.size()});
+}
+
+}  // namespace mixcast

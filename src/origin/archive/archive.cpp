@@ -1,0 +1,213 @@
+#include "origin/archive/archive.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "origin/archive/archive_reader.h"
+#include "origin/archive/events.h"
+#include "origin/archive/evidence.h"
+#include "origin/archive/kept/files.h"
+#include "origin/archive/notes.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kZerosAhead = 512 << 10;
+// Some file systems count a removed file's room as free only seconds later, and with snapshots never.
+constexpr Duration kWaitForRoom = 1s;
+constexpr int kMostGivenWay = 6;  // Times, for one write.
+
+Result<Fd> lock_folder(const Path& folder) {
+  Fd lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!lock || ::access(folder.c_str(), W_OK) != 0) return fail_errno("cannot use {}", folder.string());
+  // An origin that has just been killed needs a moment to let go.
+  for (const Instant deadline = host_now() + 500ms; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (errno != EWOULDBLOCK) return fail_errno("cannot lock {}", folder.string());
+    if (host_now() > deadline) return fail("another origin is using {}", folder.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
+}
+
+// A chunk that is still open stops being the newest when the other writer goes on.
+bool was_pruned(const Fd& chunk) {
+  struct stat status {};
+  return fstat(chunk.get(), &status) == 0 && status.st_nlink == 0;
+}
+
+}  // namespace
+
+Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retention, SegmentId witnessed) {
+  return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
+    // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
+    if (retention.keep_bytes) prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
+    return read_high_water(folder).map([&](const HighWater& water) {
+      archive.high_water_ = water;
+      return std::move(archive);
+    });
+  });
+}
+
+Result<Archive> Archive::open_copies(const Path& folder, Disk& disk, Retention retention) {
+  return open_in(folder, copies_in(folder), disk, retention, kAllSynced);
+}
+
+Result<Archive> Archive::open_in(const Path& root, const Path& folder, Disk& disk, Retention retention,
+                                 SegmentId witnessed) {
+  if (!create_folders(folder, disk)) return fail_errno("cannot create {}", folder.string());
+  return lock_folder(folder).and_then([&](Fd lock) {
+    Archive archive{root, folder, std::move(lock), disk, retention};
+    return (folder == root ? notice_restore(folder, disk) : Result<>{})
+        .and_then([&] { return archive.recover(std::max(witnessed, highest_synced(folder))); })
+        .map([&] { return std::move(archive); });
+  });
+}
+
+Result<> Archive::commit(std::span<const Segment> segments) {
+  const SegmentId first = segments.front().id;
+  if (first <= last_segment_)
+    return fail("segment {} is not newer than those in {}", first, folder_.string());
+  note_long_break(segments.front());
+  if ((end_ >= full_at_ || was_pruned(chunk_)) && !open_chunk(first)) {
+    return fail_errno("cannot create a file in {}", folder_.string());
+  }
+  const Bytes records = encode_commit(segments, salt_, end_);
+  if (!with_room([&] { return write(records); }) || !disk_.sync(chunk_)) {
+    auto failure = fail_errno("cannot store segment {} in {}", first, folder_.string());
+    // Or the next run would read back, from memory, records that the disk may never have got.
+    cut_tail();
+    return failure;
+  }
+  end_ += records.size();
+  last_segment_ = segments.back().id;
+  newest_.advance(last_segment_);
+  for (const Segment& segment : segments) high_water_.add(segment);
+  return {};
+}
+
+// A sync of blocks that the file already has spares the file system's journal, and so most of a slow disk's
+// time. The zeros stop where the chunk is full, so that none is left in it.
+bool Archive::write(const Bytes& records) {
+  const std::size_t end = end_ + records.size();
+  if (end > zeros_end_ && end < full_at_) {
+    zeros_end_ = std::min(end + kZerosAhead, full_at_);
+    Bytes padded = records;
+    padded.resize(zeros_end_ - end_);
+    // A disk that has no room for the zeros may still have room for the records.
+    if (disk_.write(chunk_, end_, padded)) return true;
+  }
+  return disk_.write(chunk_, end_, records);
+}
+
+// Another program may take the room that make_room() had left.
+bool Archive::with_room(const std::function<bool()>& attempt) {
+  Instant give_way_at = kLongAgo;
+  for (int removed = 0; !attempt(); std::this_thread::sleep_for(10ms)) {
+    const int cause = errno;
+    if (cause != ENOSPC && cause != EDQUOT) return false;
+    if (host_now() < give_way_at) continue;
+    const bool gave_way = ++removed <= kMostGivenWay && retention_.give_way_to_segments(root_, full_at_);
+    errno = cause;
+    if (!gave_way) return false;
+    give_way_at = host_now() + kWaitForRoom;
+  }
+  return true;
+}
+
+// So that the events keep their numbers when one that nobody ended is pruned.
+void Archive::note_long_break(const Segment& next) const {
+  std::optional<EventTime> before = high_water_.time;
+  if (next.previous == 0 || (before && next.born - *before <= kLongestBreak)) return;
+  // The other writer has that one.
+  if (next.previous != high_water_.number) {
+    before.reset();
+    const auto take = [&](const Segment& segment) { return before = segment.born, Result<>{}; };
+    std::ignore = read_archive(root_, take, {next.previous, next.previous});
+  }
+  if (!before || next.born - *before <= kLongestBreak) return;
+  // A server that has missed most of an event may name a segment from its middle.
+  const std::set<SegmentId> ends = read_notes(root_).value_or(Notes{}).ends;
+  const auto end = ends.lower_bound(next.previous);
+  if (end != ends.end() && next.previous < *end && *end < next.id) return;
+  if (longest_lull(root_, *before, next.born) > kLongestBreak)
+    write_note(root_, NoteKind::kBreak, next.previous).or_else(warn);
+}
+
+Result<> Archive::note_stop() {
+  return chunk_ && last_segment_ > 0 ? write_note(root_, NoteKind::kStop, last_segment_) : Result<>{};
+}
+
+void Archive::end_chunk() {
+  cut_tail();
+  if (chunk_)
+    std::ignore = disk_.sync(chunk_);  // Or zeros that come back after a power cut would pass for damage.
+  full_at_ = 0;
+  last_segment_ = -1;
+}
+
+void Archive::cut_tail() {
+  if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
+}
+
+// Only the newest chunk can be torn, since each run begins a new one after this.
+Result<> Archive::recover(SegmentId synced) {
+  auto paths = list_chunks(folder_);
+  if (!paths) return fail("{}", paths.error());
+  for (; !paths->empty() && last_segment_ < 0; paths->pop_back()) {
+    if (auto recovered = recover_chunk(paths->back(), synced); !recovered) return recovered;
+  }
+  newest_.advance(last_segment_);
+  // The next commit overwrites what may be the only sign of a lost end.
+  const SegmentId newest = newest_.number();
+  if (newest <= last_segment_ || read_notes(root_).value_or(Notes{}).is_pruned(newest)) return {};
+  return write_note(root_, NoteKind::kReached, newest);
+}
+
+Result<> Archive::recover_chunk(const Path& path, SegmentId synced) {
+  const auto chunk = read_chunk(path, synced);
+  if (!chunk) return fail("{}", chunk.error());
+  if (!chunk->segments.empty()) last_segment_ = chunk->segments.back().id;
+  for (const std::size_t offset : chunk->damage) {
+    warn(fmt::format("{} is damaged at byte {}; it is left as it is", path.string(), offset));
+  }
+  if (chunk->tail == Tail::kTorn) {
+    const bool kept = set_aside(path, chunk->end);
+    if (!kept && chunk->tail_has_records) return fail_errno("cannot set the end of {} aside", path.string());
+    warn(fmt::format("{} is torn or damaged from byte {} on; that is {}", path.string(), chunk->end,
+                     kept ? "set aside in a file whose name ends in .torn" : "cut off"));
+  }
+
+  // The last run may have died between a write and its sync.
+  const Fd file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (!file || ftruncate(file.get(), static_cast<off_t>(chunk->end)) != 0 || !disk_.sync(file)) {
+    return fail_errno("cannot repair {}", path.string());
+  }
+  if (chunk->end == 0) ::unlink(path.c_str());
+  return {};
+}
+
+bool Archive::set_aside(const Path& path, std::size_t offset) {
+  const auto bytes = read_file(path, SIZE_MAX);
+  if (!bytes || bytes->size() < offset) return false;
+  const Path aside = fmt::format("{}.{}.torn", path.string(), offset);
+  const Fd file{::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  return file && with_room([&] { return disk_.write(file, 0, ByteView{*bytes}.subspan(offset)); }) &&
+         disk_.sync(file) && disk_.sync_entry(aside);
+}
+
+bool Archive::open_chunk(SegmentId first) {
+  full_at_ = retention_.make_room(root_, disk_);
+  end_ = zeros_end_ = 0;
+  salt_ = Salt{Reader{fresh_seed()}.u64()};
+  const Path path = chunk_path(folder_, first, salt_);
+  const auto create = [&] {
+    chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
+    return static_cast<bool>(chunk_);
+  };
+  return with_room(create) && disk_.sync_entry(path);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,230 @@
+#include "origin/archive/archive_chunk.h"
+
+#include <fcntl.h>
+#include <isa-l/crc.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "origin/archive/newest.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::array<std::uint8_t, 4> kMagic = {'M', 'X', 'S', 'G'};
+constexpr std::size_t kTagBytes = crypto_shorthash_siphash24_BYTES;
+constexpr std::size_t kFieldBytes = 19;  // From the size to the flags.
+constexpr int kKeyframe = 1;
+constexpr int kOpensCommit = 2;
+constexpr int kFollowsNumberBefore = 4;
+constexpr int kNamesPrevious = 8;
+constexpr int kNamesJoint = 16;
+constexpr std::size_t kPreviousBytes = 6;
+constexpr std::size_t kJointBytes = 15;
+constexpr std::string_view kExtension = ".chunk";
+// Programs that would take a newer field for media refuse a chunk whose name has this after the salt.
+constexpr std::string_view kFormat = "-3";
+constexpr std::string_view kFormatWithoutJoints = "-2";
+constexpr std::string_view kUnsaltedExtension = ".segments";
+
+struct Record {
+  Segment segment;
+  bool opens_commit = false;
+  std::size_t end = 0;
+};
+
+std::uint64_t tag_of(ByteView body, std::optional<Salt> salt, std::size_t offset) {
+  if (!salt)
+    return crc32_iscsi(const_cast<std::uint8_t*>(body.data()), static_cast<int>(body.size()), ~offset);
+  std::array<std::uint8_t, crypto_shorthash_siphash24_KEYBYTES> key;
+  Writer parts{key};
+  parts.u64(static_cast<std::uint64_t>(*salt));
+  parts.u64(offset);
+  std::array<std::uint8_t, kTagBytes> tag;
+  crypto_shorthash_siphash24(tag.data(), body.data(), body.size(), key.data());
+  return Reader{tag}.u64();
+}
+
+bool names_previous(const Segment& segment) {
+  return segment.previous != 0 && segment.previous != segment.id - 1;
+}
+
+bool names_joint(const Segment& segment) {
+  return segment.joint != Joint::kUnsaid || segment.known.number != 0;
+}
+
+EventTime read_time(Reader& reader) { return EventTime{Duration{static_cast<std::int64_t>(reader.u64())}}; }
+
+std::size_t size_after_fields(const Segment& segment) {
+  return (names_previous(segment) ? kPreviousBytes : 0) + (names_joint(segment) ? kJointBytes : 0) +
+         segment.media.size();
+}
+
+void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment& segment, bool opens_commit) {
+  Writer body{record.subspan(kMagic.size() + kTagBytes)};
+  body.u32(size_after_fields(segment));
+  body.u48(segment.id);
+  body.u64(segment.born.time_since_epoch().count());
+  const int link = names_previous(segment) ? kNamesPrevious
+                   : segment.previous != 0 ? kFollowsNumberBefore
+                                           : 0;
+  body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0) | link |
+          (names_joint(segment) ? kNamesJoint : 0));
+  if (link == kNamesPrevious) body.u48(segment.previous);
+  if (names_joint(segment)) {
+    body.u8(static_cast<std::uint8_t>(segment.joint));
+    body.u48(segment.known.number);
+    body.u64(segment.known.born.time_since_epoch().count());
+  }
+  body.bytes(segment.media);
+  Writer head{record};
+  head.bytes(kMagic);
+  head.u64(tag_of(body.written(), salt, offset));
+}
+
+std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std::size_t offset) {
+  Reader reader{chunk.subspan(offset)};
+  if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
+  const std::uint64_t tag = salt ? reader.u64() : reader.u32();
+  const ByteView body = chunk.last(reader.remaining());
+  const std::size_t size = reader.u32();
+  const SegmentId id = reader.u48();
+  const EventTime born = read_time(reader);
+  const int flags = reader.u8();
+  Reader rest{reader.bytes(size)};
+  if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, offset)) return std::nullopt;
+  const SegmentId previous = (flags & kNamesPrevious) != 0         ? rest.u48()
+                             : (flags & kFollowsNumberBefore) != 0 ? id - 1
+                                                                   : 0;
+  Reader joining{rest.bytes((flags & kNamesJoint) != 0 ? kJointBytes : 0)};
+  const Joint joint{joining.u8()};
+  const Witness known{joining.u48(), read_time(joining)};
+  const ByteView media = rest.bytes(rest.remaining());
+  return Record{{id,
+                 born,
+                 (flags & kKeyframe) != 0,
+                 media.size(),
+                 {media.begin(), media.end()},
+                 {},
+                 previous,
+                 joint,
+                 known},
+                (flags & kOpensCommit) != 0,
+                chunk.size() - reader.remaining()};
+}
+
+// Without its salt a chunk would read as one torn write, which a restart cuts off.
+Result<std::optional<Salt>> salt_in_name(const Path& path) {
+  if (path.extension() == kUnsaltedExtension) return std::nullopt;
+  std::string name = path.stem();
+  if (name.ends_with(kFormat) || name.ends_with(kFormatWithoutJoints))
+    name.resize(name.size() - kFormat.size());
+  const std::string digits = name.substr(name.find('-') + 1);
+  std::uint64_t salt = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);
+  if (fmt::format("{:016x}", salt) != digits)
+    return fail("{} has been renamed, and cannot be read", path.string());
+  return Salt{salt};
+}
+
+Tail kind_of(ByteView tail) {
+  if (tail.empty()) return Tail::kNone;
+  return std::ranges::any_of(tail, std::identity{}) ? Tail::kTorn : Tail::kZeros;
+}
+
+}  // namespace
+
+Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset) {
+  Bytes bytes;
+  for (const Segment& segment : segments) {
+    const std::size_t start = bytes.size();
+    bytes.resize(start + kMagic.size() + kTagBytes + kFieldBytes + size_after_fields(segment));
+    write_record(ByteSpan{bytes}.subspan(start), salt, offset + start, segment, start == 0);
+  }
+  return bytes;
+}
+
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
+  Chunk chunk;
+  std::vector<Segment> doubtful;  // Readable, but behind a hole that may be a torn write.
+  for (std::size_t offset = 0; offset < bytes.size();) {
+    auto record = read_record(bytes, salt, offset);
+    if (!record) {
+      offset = std::ranges::search(bytes.subspan(offset + 1), kMagic).begin() - bytes.begin();
+      continue;
+    }
+    const bool behind_hole = offset != chunk.end;
+    offset = record->end;
+    doubtful.push_back(std::move(record->segment));
+    if (behind_hole && !record->opens_commit && doubtful.back().id > synced) continue;
+    if (behind_hole) chunk.damage.push_back(chunk.end);
+    std::ranges::move(doubtful, std::back_inserter(chunk.segments));
+    doubtful.clear();
+    chunk.end = offset;
+  }
+  chunk.tail = kind_of(bytes.subspan(chunk.end));
+  chunk.tail_has_records = !doubtful.empty();
+  return chunk;
+}
+
+Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
+  return salt_in_name(path).and_then([&](std::optional<Salt> salt) {
+    return read_file(path, 4 * kChunkBytes).map([&](const Bytes& bytes) {
+      return parse_chunk(bytes, salt, synced);
+    });
+  });
+}
+
+Path chunk_path(const Path& folder, SegmentId first, Salt salt) {
+  return folder /
+         fmt::format("{:015}-{:016x}{}{}", first, static_cast<std::uint64_t>(salt), kFormat, kExtension);
+}
+
+SegmentId first_in_chunk(const Path& path) { return std::strtoll(path.filename().c_str(), nullptr, 10); }
+
+std::optional<EventTime> birth_in_chunk(const Path& path) {
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  std::array<std::uint8_t, kMagic.size() + kTagBytes + kFieldBytes> head{};
+  if (path.extension() != kExtension || ::read(file.get(), head.data(), head.size()) != std::ssize(head))
+    return std::nullopt;
+  Reader reader{head};
+  if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
+  std::ignore = reader.bytes(kTagBytes + 4 + 6);
+  return read_time(reader);
+}
+
+Result<std::vector<Path>> list_chunks(const Path& folder) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
+    const Path extension = entry->path().extension();
+    if (extension == kExtension || extension == kUnsaltedExtension) paths.push_back(entry->path());
+  }
+  if (error) return fail("cannot read {}: {}", folder.string(), error.message());
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Result<std::vector<ChunkFile>> list_archive(const Path& folder) {
+  std::vector<ChunkFile> files;
+  for (const Path& each : {folder, copies_in(folder)}) {
+    const bool copies = each != folder;
+    if (copies && ::access(each.c_str(), F_OK) != 0) break;
+    const auto paths = list_chunks(each);
+    if (!paths) return fail("{}", paths.error());
+    for (const Path& path : *paths) {
+      std::error_code pruned;
+      const std::uint64_t bytes = std::filesystem::file_size(path, pruned);
+      // Copies are not written in the order of their numbers, so a crash may have torn any of them. But each
+      // had been synced by its publisher.
+      const bool is_open = !copies && path == paths->back();
+      files.push_back({path, first_in_chunk(path), pruned ? 0 : bytes, copies || is_open,
+                       is_open ? highest_synced(folder) : kAllSynced});
+    }
+  }
+  std::ranges::stable_sort(files, {}, &ChunkFile::first);
+  return files;
+}
+
+}  // namespace mixcast

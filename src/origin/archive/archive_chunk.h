@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/segment.h"
+#include "platform/os/system.h"
+
+namespace mixcast {
+
+// An archive is a folder of chunks, each named FIRST-SALT-3.chunk for its first segment, a random salt and
+// the format. The first format has no number, and no `previous`. The second has no joints.
+// A chunk is a run of records. A record, little-endian:
+//
+//   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
+//   [joint (1) | known number (6) | its birth (8)] | media
+//
+// The tag is SipHash-2-4 of what follows it, keyed by the salt and the record's offset. A reader that has
+// lost its place searches through media for the next record, and an encoder, which never sees the salt,
+// cannot make media pass for one. The salt is in the name so that no damage to the file can take it.
+// FIRST.segments is the earlier format, with a CRC-32C (4) for a tag. It is read, but no longer written.
+//
+// The flags mark a keyframe, and the first record of each commit: all that lies before such a record had been
+// synced. That tells damage from a write that was torn, whose pages may have reached the disk in any order.
+// They also say whether Segment::previous is the number before, is written out, or is not known.
+//
+// What an origin has copied from its partners is in chunks too, in a folder inside its own.
+
+inline constexpr std::size_t kChunkBytes = 16 << 20;  // At most; only its last commit ends beyond that.
+
+// A rotten record's copy is in a chunk of its own, which the rotten one's numbers enclose. So a search by
+// number must look this far back among the chunks that begin lower.
+inline constexpr std::size_t kEnclosedBytes = kChunkBytes * 3 / 2;
+
+enum class Salt : std::uint64_t {};
+
+// Only the newest chunk may have one.
+enum class Tail { kNone, kZeros, kTorn };
+
+struct Chunk {
+  std::vector<Segment> segments;
+  std::vector<std::size_t> damage;  // Where unreadable bytes begin that had been synced.
+  std::size_t end = 0;              // Of the last of `segments`.
+  Tail tail = Tail::kNone;          // What follows `end`.
+  bool tail_has_records = false;
+};
+
+// The records of one commit, to be written at `offset`.
+Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset);
+// Without a salt, in the earlier format. Unreadable bytes in the last commit are taken for a torn write, and
+// what follows them for a part of it, unless that is numbered up to `synced`, which is known to have been.
+Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced = -1);
+Result<Chunk> read_chunk(const Path& path, SegmentId synced = -1);
+
+inline constexpr SegmentId kAllSynced = INT64_MAX;
+
+Path chunk_path(const Path& folder, SegmentId first, Salt salt);
+SegmentId first_in_chunk(const Path& path);
+// That of its first record, whose tag is not checked.
+std::optional<EventTime> birth_in_chunk(const Path& path);
+// Of one folder, oldest first.
+Result<std::vector<Path>> list_chunks(const Path& folder);
+
+inline Path copies_in(const Path& folder) { return folder / "copies"; }
+
+struct ChunkFile {
+  Path path;
+  SegmentId first = 0;
+  std::uint64_t bytes = 0;
+  bool may_be_torn = false;
+  SegmentId synced = kAllSynced;  // See parse_chunk().
+};
+
+// The one view of an archive: its own chunks and its copies, in the order of their first numbers.
+Result<std::vector<ChunkFile>> list_archive(const Path& folder);
+
+}  // namespace mixcast

@@ -1,0 +1,88 @@
+#include "origin/archive/archive_thread.h"
+
+#include <sys/eventfd.h>
+
+#include "base/crypto/hex.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::ptrdiff_t kMaxBatch = 128;
+
+}  // namespace
+
+ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
+    : archive_(std::move(archive)),
+      mark_(std::move(mark)),
+      news_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void ArchiveThread::store(Segment segment, Term term) {
+  term_ = term;
+  pending_bytes_ += segment.size;
+  {
+    const std::lock_guard lock{mutex_};
+    waiting_.push_back(std::move(segment));
+  }
+  work_.notify_one();
+}
+
+Result<std::vector<ArchiveThread::Stored>> ArchiveThread::take_stored() {
+  const std::lock_guard lock{mutex_};
+  eventfd_t ignored = 0;
+  if (health_) eventfd_read(news_.get(), &ignored);
+  if (!health_ && stored_.empty()) return fail("{}", health_.error());
+  for (const Stored& stored : stored_) pending_bytes_ -= stored.segment.size;
+  return std::exchange(stored_, {});
+}
+
+Duration ArchiveThread::commit_time(Instant now) const {
+  const Duration so_far = now - std::min(commit_began_.load(), now);
+  return now < commit_ended_.load() + 2s ? std::max(so_far, last_commit_took_.load()) : so_far;
+}
+
+void ArchiveThread::run(const std::stop_token& stop) {
+  Result<> outcome;
+  while (outcome) {
+    auto batch = wait_for_batch(stop);
+    if (stop.stop_requested()) return void(archive_.note_stop().or_else(warn));
+    commit_began_ = host_now();
+    outcome = commit(std::move(batch));
+    commit_ended_ = host_now();
+    last_commit_took_ = commit_ended_.load() - commit_began_.load();
+    commit_began_ = kNever;
+  }
+  const std::lock_guard lock{mutex_};
+  health_ = outcome;
+  eventfd_write(news_.get(), 1);
+}
+
+std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  work_.wait(lock, stop, [&] { return !waiting_.empty(); });
+  if (waiting_.empty()) return {};
+  auto end = waiting_.begin() + 1;
+  while (end != waiting_.end() && end - waiting_.begin() < kMaxBatch && end->id == end[-1].id + 1) ++end;
+  std::vector<Segment> batch{std::move_iterator{waiting_.begin()}, std::move_iterator{end}};
+  waiting_.erase(waiting_.begin(), end);
+  return batch;
+}
+
+Result<> ArchiveThread::commit(std::vector<Segment> batch) {
+  // Another origin's numbers may lie in between. Readers merge by chunk.
+  if (last_ && batch.front().id > *last_ + 1) archive_.end_chunk();
+  last_ = batch.back().id;
+  if (auto committed = archive_.commit(batch); !committed) return committed;
+  HighWater reached = archive_.high_water();
+  reached.add(HighWater{.term = term_});
+  mark_.advance(reached);
+  for (Segment& segment : batch) {
+    std::string sha256 = sha256_hex(segment.media);
+    const std::lock_guard lock{mutex_};
+    stored_.push_back({std::move(segment), std::move(sha256)});
+  }
+  eventfd_write(news_.get(), 1);
+  return {};
+}
+
+}  // namespace mixcast

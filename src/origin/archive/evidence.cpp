@@ -1,0 +1,156 @@
+#include "origin/archive/evidence.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "origin/archive/archive_chunk.h"
+#include "origin/archive/key_mark.h"
+#include "origin/archive/newest.h"
+
+namespace mixcast {
+namespace {
+
+constexpr const char* kLevel = "level";
+constexpr const char* kAlone = "alone";
+constexpr const char* kDated = "dated";
+constexpr timespec kDate{.tv_sec = 1'000'000'000};  // Every file system can hold it.
+
+constexpr std::size_t kSealBytes = 128 << 10;  // More than a file system's block.
+
+struct stat status_of(const Fd& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return status;
+}
+
+bool is_sealed(const Fd& file) { return std::cmp_greater_equal(status_of(file).st_blocks * 512, kSealBytes); }
+
+// Our own writes set both times at once.
+bool was_changed_since_written(const Fd& file) {
+  const struct stat status = status_of(file);
+  return status.st_ctim.tv_sec != status.st_mtim.tv_sec || status.st_ctim.tv_nsec != status.st_mtim.tv_nsec;
+}
+
+// A copy that keeps no times gives that file the time of copying.
+bool has_lost_date(const Path& folder) {
+  struct stat status {};
+  return ::stat((folder / kDated).c_str(), &status) == 0 && status.st_mtim.tv_sec != kDate.tv_sec;
+}
+
+void give_date(const Path& folder) {
+  const Path draft = folder / "draft";
+  const Fd file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  const bool dated = futimens(file.get(), std::array{kDate, kDate}.data()) == 0 && fsync(file.get()) == 0 &&
+                     status_of(file).st_mtim.tv_sec == kDate.tv_sec;
+  if (dated && ::rename(draft.c_str(), (folder / kDated).c_str()) == 0) return;
+  for (const Path& each : {draft, folder / kDated}) ::unlink(each.c_str());
+}
+
+bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+bool is_vouched_for(const Path& folder) {
+  const Fd file{::open((folder / kLevel).c_str(), O_RDONLY | O_CLOEXEC)};
+  struct flock lock {
+    .l_type = F_RDLCK
+  };
+  std::array<std::uint8_t, 8> until{};
+  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
+         ::read(file.get(), until.data(), until.size()) > 0 &&
+         host_now() < Instant{Duration{static_cast<std::int64_t>(Reader{until}.u64())}};
+}
+
+}  // namespace
+
+Result<VouchFile> VouchFile::open(const Path& folder) {
+  const Path path = folder / kLevel;
+  Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  if (!file || fcntl(file.get(), F_OFD_SETLK, &lock) != 0 ||
+      (::unlink((folder / kAlone).c_str()) != 0 && errno != ENOENT) || !Disk{}.sync_entry(path))
+    return fail_errno("cannot write {}", path.string());
+  return VouchFile{std::move(file)};
+}
+
+// Where it cannot write, the last vouch lapses.
+void VouchFile::renew(Instant until) const {
+  std::array<std::uint8_t, 8> bytes;
+  Writer{bytes}.u64(until.time_since_epoch().count());
+  std::ignore = Disk{}.write(file_, 0, bytes);
+}
+
+bool VouchFile::probe() const {
+  constexpr std::array<std::uint8_t, 1> kBeyondTheTime{};
+  return Disk{}.write(file_, 8, kBeyondTheTime) && Disk{}.sync(file_);
+}
+
+// No program can set a file's birth time. Inodes are used again, and not all file systems keep them.
+SegmentId disk_id(const Path& folder) {
+  struct statx status {};
+  ::statx(AT_FDCWD, (folder / kLevel).c_str(), 0, STATX_BTIME | STATX_INO, &status);
+  const std::uint64_t born = status.stx_btime.tv_sec * 1'000'000ULL + status.stx_btime.tv_nsec / 1000;
+  const bool has_birth = (status.stx_mask & STATX_BTIME) != 0 && born != 0;
+  return static_cast<SegmentId>((has_birth ? born : status.stx_ino) % (1ULL << 48));
+}
+
+Result<> notice_restore(const Path& folder, Disk& disk) {
+  Newest newest{folder};
+  const Fd file{::open(newest.path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  // One that is empty or all zeros is new or damaged, and no backup's: it is given a number before anything
+  // is stored.
+  const bool is_empty = std::ranges::all_of(read_file(newest.path(), 4096).value_or(Bytes{1}),
+                                            [](std::uint8_t byte) { return byte == 0; });
+  if (is_sealed(file) && !is_empty) return {};
+  if (const Path level = folder / kLevel; !is_empty && is_there(level)) {
+    const Path draft = folder / "draft";
+    const Fd fresh{::open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+    disk.reserve(fresh, kSealBytes);
+    if (!is_sealed(fresh) && !was_changed_since_written(file) && !has_lost_date(folder)) {
+      ::unlink(draft.c_str());
+    } else if (!fresh || ftruncate(fresh.get(), 0) != 0 || ::rename(draft.c_str(), level.c_str()) != 0 ||
+               !disk.sync_entry(level)) {
+      return fail_errno("cannot write {}", level.string());
+    }
+  }
+  disk.reserve(file, kSealBytes);
+  is_sealed(file) ? void(Disk{}.sync(file)) : give_date(folder);
+  newest.write();  // Not synced: a power cut that frees the seal then takes the number too.
+  return {};
+}
+
+Result<> mark_alone(const Path& folder) {
+  const Path path = folder / kAlone;
+  if (Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)} && Disk{}.sync_entry(path)) return {};
+  return fail_errno("cannot write {}", path.string());
+}
+
+void close_old_terms(const Path& folder, const HighWater& stored, const HighWater& marked) {
+  const auto evidence = read_evidence(folder);
+  if (!evidence || evidence->company != Evidence::Company::kUnsaid || stored.term == 0) return;
+  // After a handover the numbers are still the earlier term's.
+  const Term last = marked.number == stored.number ? std::max(stored.term, marked.term) : stored.term;
+  for (Term term = stored.term; term <= last; ++term)
+    write_note(folder, NoteKind::kClosed, stored.number, term).or_else(warn);
+}
+
+Result<Evidence> read_evidence(const Path& folder) {
+  Evidence evidence{.vouched = is_vouched_for(folder)};
+  evidence.company = is_there(folder / kAlone)   ? Evidence::Company::kAlone
+                     : is_there(folder / kLevel) ? Evidence::Company::kPartners
+                                                 : Evidence::Company::kUnsaid;
+  std::set<SegmentId> newest{Newest{folder}.number(), Newest{copies_in(folder)}.number()};
+  // The key may be beside it, and its mark newer than a backup, or than an archive from before those files.
+  const bool heeds_mark = *newest.rbegin() == 0 || evidence.company == Evidence::Company::kAlone;
+  const auto mark = heeds_mark ? KeyMark::beside(folder / "event.key") : std::nullopt;
+  return read_notes(folder).map([&](Notes notes) {
+    // A later event may have been held with this key in another folder.
+    if (mark && (!mark->is_lent() || notes.inside_event(*newest.rbegin())))
+      newest.insert(mark->found().number);
+    notes.reached.merge(newest);
+    evidence.notes = std::move(notes);
+    return evidence;
+  });
+}
+
+}  // namespace mixcast

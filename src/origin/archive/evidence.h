@@ -1,0 +1,57 @@
+#pragma once
+
+#include "origin/archive/disk.h"
+#include "origin/archive/high_water.h"
+#include "origin/archive/notes.h"
+
+namespace mixcast {
+
+// A server with partners may be left behind at any moment, so its newest segment is the event's only while it
+// says so, again and again. It does that in a file `level`, which is void when its time is up or its writer
+// gone.
+class VouchFile {
+ public:
+  // Marks the archive as one with partners.
+  static Result<VouchFile> open(const Path& folder);
+
+  void renew(Instant until) const;
+  // Whether the disk takes a sync.
+  [[nodiscard]] bool probe() const;
+
+ private:
+  explicit VouchFile(Fd file) : file_(std::move(file)) {}
+
+  Fd file_;
+};
+
+// Tells a folder with partners from any copy of it, such as a backup that was put back. A snapshot of the
+// whole file system has the same.
+[[nodiscard]] SegmentId disk_id(const Path& folder);
+
+// Gives a folder another id if a backup has been copied over it. Call it before writing there.
+//
+// Whatever rolls the segments back rewrites `newest` too, or that would show the loss. So this file has a
+// *seal*: room that is allotted to it beyond its end. No copy has that, and writing the file anew frees it,
+// while a move or a change of owner leaves it. Where there can be no seal, any such change counts, and so
+// does a new time on the file `dated`.
+Result<> notice_restore(const Path& folder, Disk& disk);
+
+// Marks the archive as that of an origin without partners, whose end needs nobody's word.
+Result<> mark_alone(const Path& folder);
+
+// Earlier versions kept no account of terms. `marked` is by the key's mark.
+void close_old_terms(const Path& folder, const HighWater& stored, const HighWater& marked);
+
+// All that an archive's folder knows beside its segments.
+struct Evidence {
+  enum class Company { kUnsaid, kAlone, kPartners };
+
+  Notes notes;  // With what the writers last synced among the reached.
+  Company company = Company::kUnsaid;
+  bool vouched = false;
+};
+
+// Call it before reading the segments, which then are at least as new.
+Result<Evidence> read_evidence(const Path& folder);
+
+}  // namespace mixcast

@@ -1,0 +1,243 @@
+#include "origin/archive/kept/files.h"
+
+#include <fcntl.h>
+
+#include <map>
+#include <sstream>
+
+#include "origin/archive/disk.h"
+
+namespace mixcast {
+namespace {
+
+// What follows the first number in a file's name.
+std::string writer_of(const Path& file) {
+  const std::string name = file.filename().string();
+  return name.substr(std::min(name.find('-'), name.size()));
+}
+
+constexpr std::size_t kHeldBytes = 2 * (6 + 6 + 8);
+
+bool is_there(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+std::array<Path, 2> marks_of(const Path& file) {
+  return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
+}
+
+Path needless_in(const Path& data) { return kept_in(data) / "needless"; }
+
+Path pruned_beside(Path file) { return file.replace_extension(".pruned"); }
+
+// A twin that came back after a power cut would tell of a loss.
+void remove_with_marks(const Path& file) {
+  const auto [held, twin] = marks_of(file);
+  const bool twin_is_gone = ::unlink(twin.c_str()) == 0 ? Disk{}.sync_entry(twin) : errno == ENOENT;
+  if (twin_is_gone && (::unlink(held.c_str()) == 0 || errno == ENOENT)) ::unlink(file.c_str());
+}
+
+// A backup never learns that a file was removed, but gets that list.
+void drop_needless(std::vector<KeptLoss>& losses, const Path& data) {
+  if (losses.empty()) return;
+  const Bytes bytes = read_file(needless_in(data), SIZE_MAX).value_or(Bytes{});
+  const std::string names{bytes.begin(), bytes.end()};
+  std::erase_if(losses, [&](const KeptLoss& loss) {
+    return names.find(loss.file.filename().string()) != std::string::npos;
+  });
+}
+
+std::optional<Held> read_held(const Path& file) {
+  const Bytes bytes = read_mark(file);
+  if (bytes.empty()) return std::nullopt;
+  Reader in{bytes};
+  Held held;
+  for (Held::Edge* edge : {&held.first, &held.last})
+    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
+  return held;
+}
+
+std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
+  if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
+  if (!chunk && !was_removed(file))
+    return KeptLoss{file, held.value_or(Held{}),
+                    fmt::format("{} is missing, or was removed to make room", file.string())};
+  if (!chunk) return std::nullopt;
+  const std::vector<Segment>& cuts = chunk->segments;
+  if (chunk->damage.empty() && !(held && (cuts.empty() || cuts.back().id < held->last.id)))
+    return std::nullopt;
+  return KeptLoss{file, held ? *held : Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())},
+                  fmt::format("{} is damaged", file.string())};
+}
+
+std::optional<Held> edges_of(const Path& file) {
+  const std::vector<Segment> cuts = read_chunk(file).value_or(Chunk{}).segments;
+  if (cuts.empty()) return std::nullopt;
+  return Held{Held::Edge::of(cuts.front()), Held::Edge::of(cuts.back())};
+}
+
+std::uint64_t give_up(const Path& data, std::uint64_t bytes, const std::function<bool(const Held&)>& may_go) {
+  std::multimap<EventTime, Path> oldest_first;
+  for (const Path& file : list_kept(data).value_or(std::vector<Path>{})) {
+    auto held = read_held(file);
+    if (!held) held = edges_of(file);
+    if (held && may_go(*held)) oldest_first.emplace(held->first.born, file);
+  }
+  std::uint64_t freed = 0;
+  for (auto each = oldest_first.begin(); each != oldest_first.end() && freed < bytes; ++each) {
+    std::error_code gone;
+    const std::uint64_t size = std::filesystem::file_size(each->second, gone);
+    if (!gone) give_up_kept(each->second, each->second);
+    if (!gone && !is_there(each->second)) freed += size;
+  }
+  return freed;
+}
+
+}  // namespace
+
+// All is there twice, so that damage shows.
+Bytes read_mark(const Path& file) {
+  for (const Path& mark : marks_of(file)) {
+    Bytes bytes = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
+    if (bytes.size() == 2 * kHeldBytes && std::equal(&bytes[0], &bytes[kHeldBytes], &bytes[kHeldBytes]))
+      return bytes;
+  }
+  return {};
+}
+
+Duration longest_lull(const Path& data, EventTime from, EventTime to) {
+  std::set<EventTime> births{from, to};
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const Held held = read_held(file).value_or(Held{});
+    for (const EventTime born : {held.first.born, held.last.born}) births.insert(std::clamp(born, from, to));
+  }
+  Duration longest{};
+  for (const EventTime born : births) longest = std::max(longest, born - std::exchange(from, born));
+  return longest;
+}
+
+void note_held(const Path& file, const Held& held) {
+  Bytes bytes(2 * kHeldBytes);
+  Writer out{bytes};
+  for (const Held::Edge& edge : {held.first, held.last, held.first, held.last}) {
+    out.u48(edge.id);
+    out.u48(edge.previous);
+    out.u64(edge.born.time_since_epoch().count());
+  }
+  for (const Path& mark : marks_of(file))
+    std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
+}
+
+void note_copy(const Path& file) {
+  auto held = read_held(file);
+  if (!held) held = edges_of(file);
+  if (held) note_held(file, *held);
+}
+
+void remove_kept(const Path& file) {
+  const Path list = needless_in(file.parent_path().parent_path());
+  const Fd names{::open(list.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
+  const std::string line = file.filename().string() + '\n';
+  std::ignore = ::write(names.get(), line.data(), line.size());
+  remove_with_marks(file);
+}
+
+std::vector<Path> list_needless(const Path& data) {
+  const Bytes bytes = read_file(needless_in(data), SIZE_MAX).value_or(Bytes{});
+  std::istringstream lines{std::string{bytes.begin(), bytes.end()}};
+  std::vector<Path> names;
+  for (std::string line; std::getline(lines, line);) names.emplace_back(line);
+  return names;
+}
+
+void prune_kept_before(const Path& data, const Held::Edge& bound) {
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const std::optional<Held> held = read_held(file);
+    if (!held || held->last.born >= bound.born || held->last.previous >= bound.id) continue;
+    remove_with_marks(file);
+    if (held->last.previous == 0)
+      Fd{::open(pruned_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+  }
+}
+
+bool was_pruned_on_request(const Path& file) { return is_there(pruned_beside(file)); }
+
+bool was_removed(const Path& file) {
+  return !is_there(file) && std::ranges::none_of(marks_of(file), is_there);
+}
+
+void give_up_kept(const Path& file, const Path& earlier) {
+  const std::optional<Held> before = earlier == file ? std::nullopt : read_held(earlier);
+  auto held = read_held(file);
+  if (!held) held = edges_of(file);
+  if (before && held) {
+    note_held(earlier, {before->first, held->last});
+    return remove_with_marks(file);
+  }
+  ::unlink(file.c_str());
+  if (held) note_held(file, *held);  // A full disk may have refused it so far.
+}
+
+std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes) {
+  return give_up(data, bytes, [](const Held&) { return true; });
+}
+
+std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes) {
+  const EventTime born = birth_in_chunk(chunk.path).value_or(EventTime::min());
+  return give_up(data, bytes,
+                 [&](const Held& held) { return held.last.born < born && held.last.previous < chunk.first; });
+}
+
+Path held_beside(Path file) { return file.replace_extension(".held"); }
+
+Result<std::set<Path>> list_owed(const Path& data) {
+  std::set<Path> files;
+  for (const Path& folder : {kept_in(data), data}) {
+    if (!is_there(folder)) continue;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end;
+         entry.increment(error)) {
+      const Path extension = entry->path().extension();
+      if (folder == data ? extension == ".owed" : extension == ".chunk" || extension == ".held")
+        files.insert(kept_in(data) / entry->path().filename().replace_extension(".chunk"));
+    }
+    if (error) return fail("cannot read {}: {}", folder.string(), error.message());
+  }
+  return files;
+}
+
+bool falls_short(const Path& file) {
+  const std::optional<Held> held = read_held(file);
+  return held && loss_in(file, held, read_chunk(file, held->last.id));
+}
+
+Result<std::vector<Path>> list_kept(const Path& data) {
+  if (!is_there(kept_in(data))) return std::vector<Path>{};
+  return list_chunks(kept_in(data));
+}
+
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit) {
+  const auto files = list_owed(data);
+  if (!files) return fail("{}", files.error());
+  std::vector<std::vector<Path>> writers;
+  for (const Path& file : *files) {
+    const auto same = [&](const std::vector<Path>& each) {
+      return writer_of(each.front()) == writer_of(file);
+    };
+    const auto writer = std::ranges::find_if(writers, same);
+    (writer == writers.end() ? writers.emplace_back() : *writer).push_back(file);
+  }
+  std::vector<KeptLoss> losses;
+  for (const std::vector<Path>& writer : writers) {
+    for (SegmentId next = 0; const Path& file : writer) {
+      const std::optional<Held> held = read_held(file);
+      const Result<Chunk> chunk = read_chunk(file, held ? held->last.id : -1);
+      if (auto loss = loss_in(file, held, chunk)) losses.push_back(std::move(*loss));
+      if (!chunk || chunk->segments.empty()) continue;
+      visit(file, chunk->segments, chunk->segments.front().id == next);
+      next = chunk->segments.back().id + 1;
+    }
+  }
+  drop_needless(losses, data);
+  return losses;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "origin/archive/archive_chunk.h"
+
+// Input that a server has read, and has not found in its archive, is *kept* in a folder inside the archive's.
+//
+// Its files are chunks (archive_chunk.h) whose records are cuts. Their numbers only count one process's cuts,
+// and all its files have the same salt. A lone origin sets `previous` to the last segment that it had stored
+// when it read the cut, or to 1. With partners that proves nothing about the cut's place, and is 0.
+//
+// Beside each file, one with the extension .held says which cuts have been synced to it. That is written
+// after them and removed before them, so whatever it names and the file lacks has been lost. In case it is
+// lost too, as with the whole folder, the archive's own folder has a twin of it with the extension .owed.
+namespace mixcast {
+
+inline Path kept_in(const Path& data) { return data / "input"; }
+
+// Oldest first for each process. Nothing if there is no such folder.
+Result<std::vector<Path>> list_kept(const Path& data);
+
+// `continues`: the file goes on from the one visited before it.
+using KeptVisitor = std::function<void(const Path& file, std::span<const Segment> cuts, bool continues)>;
+
+// The first and the last cut of a file.
+struct Held {
+  struct Edge {
+    SegmentId id = 0;
+    SegmentId previous = 0;
+    EventTime born;
+
+    static Edge of(const Segment& cut) { return {cut.id, cut.previous, cut.born}; }
+  };
+
+  Edge first{.born = EventTime::min()};
+  Edge last{.born = EventTime::max()};
+};
+
+// Where the disk refuses it, a later loss only goes unnoticed.
+void note_held(const Path& file, const Held& held);
+// For a file that has come whole from a partner.
+void note_copy(const Path& file);
+// Once it has been published. Its name is listed, so that a mark which a backup still has tells of no loss.
+void remove_kept(const Path& file);
+[[nodiscard]] std::vector<Path> list_needless(const Path& data);
+// On request: all that was read before that segment, with its marks. A pair's leave an empty .pruned file, so
+// that no partner sends them back.
+void prune_kept_before(const Path& data, const Held::Edge& bound);
+[[nodiscard]] bool was_pruned_on_request(const Path& file);
+[[nodiscard]] bool was_removed(const Path& file);
+// To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.
+void give_up_kept(const Path& file, const Path& earlier);
+// Likewise the oldest files, until so many bytes are free. They return how many are.
+std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes);
+std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes);
+
+Path held_beside(Path file);
+// That file's bytes, or its twin's.
+Bytes read_mark(const Path& file);
+// The files that are there, and those that should be.
+Result<std::set<Path>> list_owed(const Path& data);
+// Whether it lacks something that its .held file names.
+bool falls_short(const Path& file);
+
+// The longest time between those two in which nothing was kept.
+[[nodiscard]] Duration longest_lull(const Path& data, EventTime from, EventTime to);
+
+// A file that is gone, or of which a part cannot be read.
+struct KeptLoss {
+  Path file;
+  Held held;  // As far as that is known.
+  std::string words;
+};
+
+// Visits all that can be read, also while an origin writes and removes files.
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit);
+
+}  // namespace mixcast

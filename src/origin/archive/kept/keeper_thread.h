@@ -1,0 +1,70 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "origin/archive/kept/keeper.h"
+
+namespace mixcast {
+
+// Runs a Keeper off the network's thread. Any thread may call it, and only finish() blocks.
+class KeeperThread {
+ public:
+  explicit KeeperThread(Keeper::Config config);
+
+  // By the event clock, once a tracker has told it. Until then the wall clock stands in.
+  void set_clock(Instant now, EventTime clock) {
+    offset_ = clock.time_since_epoch() - now.time_since_epoch();
+  }
+  // As kept input is dated.
+  [[nodiscard]] EventTime date(Instant at) const { return EventTime{at.time_since_epoch() + offset_.load()}; }
+  void add_cut(const Cut& cut);
+  void add_stored(const Segment& segment);
+  [[nodiscard]] std::optional<std::string> poll_warning();
+  // As in Keeper. One fetch at a time.
+  void hold_from(SegmentId count) { first_held_ = count; }
+  [[nodiscard]] bool holds(SegmentId count);
+  void fetch(SegmentId first, SegmentId count);
+  [[nodiscard]] std::optional<std::map<SegmentId, Bytes>> poll_fetched();
+  // As Keeper::settle() last said.
+  [[nodiscard]] std::vector<Path> settled();
+  // Nothing more of this event will be published, so all that is missing is written and settled.
+  void settle_all();
+  [[nodiscard]] bool has_settled_all() const { return all_settled_; }
+  // The organizer has ended the event. What is still on its way to being published need not be kept.
+  void close(Instant now) { last_due_ = std::min<Instant>(last_due_, now - Keeper::kPatience); }
+  // Writes all else that is missing, and stops. It fails if some of that is not on disk.
+  Result<> finish();
+
+ private:
+  struct Mail {
+    std::vector<Cut> cuts;
+    std::vector<Segment> stored;
+    std::size_t bytes = 0;
+    SegmentId dropped_cuts = 0;  // After the others.
+  };
+
+  void run(const std::stop_token& stop, Keeper::Config config);
+  void recall(const std::stop_token& stop, const Path& data, const Keeper::Past& past);
+  Result<> sweep(Keeper& keeper, Instant due);
+  void serve_fetch(const Keeper& keeper);
+
+  std::atomic<Duration> offset_;
+  std::atomic<SegmentId> first_held_ = 0;  // 0: none.
+  std::atomic<Instant> last_due_ = kNever;
+  std::atomic<bool> over_ = false;
+  std::atomic<bool> all_settled_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Mail mail_;
+  std::optional<std::string> warning_;
+  std::vector<Path> settled_;
+  std::pair<SegmentId, SegmentId> written_;
+  std::optional<std::pair<SegmentId, SegmentId>> to_fetch_;
+  std::optional<std::map<SegmentId, Bytes>> fetched_;
+  Result<> outcome_;
+  std::jthread thread_;
+};
+
+}  // namespace mixcast

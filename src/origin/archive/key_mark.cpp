@@ -1,0 +1,75 @@
+#include "origin/archive/key_mark.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <sstream>
+
+#include "base/crypto/hex.h"
+#include "origin/archive/key_file.h"
+
+namespace mixcast {
+
+KeyMark::KeyMark(const Path& key_file, const ChannelId& channel)
+    : path_(key_file.string() + ".used"), prefix_(to_hex(channel) + " ") {
+  const Bytes bytes = read_file(path_, 4096).value_or(Bytes{});
+  const std::string line{bytes.begin(), bytes.end()};
+  if (!line.starts_with(prefix_)) return;
+  const Fd writable{::open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
+  key_is_new_ = writable && line == line_for_new_key(writable);
+  // Earlier versions wrote only the time.
+  std::istringstream fields{line.substr(prefix_.size())};
+  if (std::int64_t us = 0; fields >> us && us != 0) found_.time = EventTime{Duration{us}};
+  fields >> found_.number >> found_.term >> ended_ >> lent_;
+}
+
+std::optional<KeyMark> KeyMark::beside(const Path& key_file) {
+  const auto key = read_key_file(key_file);
+  return key ? std::optional{KeyMark{key_file, key->channel}} : std::nullopt;
+}
+
+void KeyMark::serve(const Path& data) {
+  std::error_code ignored;
+  lent_ =
+      !std::filesystem::equivalent(data, std::filesystem::absolute(path_, ignored).parent_path(), ignored);
+}
+
+void KeyMark::declare_new() const {
+  const Fd file{::open(path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  const std::string line = line_for_new_key(file);
+  if (file) std::ignore = Disk{}.write(file, 0, Bytes{line.begin(), line.end()});
+}
+
+void KeyMark::advance(HighWater reached) {
+  reached.add(found_);
+  const bool first = !file_;
+  if (!first && !*file_) return;
+  if (first) file_.emplace(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  // Always as long, so that each covers the last.
+  const std::string line = fmt::format("{}{:020} {:015} {:010} {:015} {:d}\n", prefix_,
+                                       reached.time.value_or(EventTime{}).time_since_epoch().count(),
+                                       reached.number, reached.term, ended_, lent_);
+  Disk disk;
+  if (*file_ && disk.write(*file_, 0, Bytes{line.begin(), line.end()}) &&
+      (!first || (disk.sync(*file_) && disk.sync_entry(path_))))
+    return;
+  warn(fail_errno("if the archive is lost, only clocks keep segment numbers from repeating: cannot write {}",
+                  path_.string())
+           .value());
+  file_ = Fd{};
+}
+
+void KeyMark::note_end(const Path& key_file, const ChannelId& channel, SegmentId last) {
+  KeyMark mark{key_file, channel};
+  mark.ended_ = std::max(mark.ended_, last);
+  mark.advance({});
+}
+
+// It names the file's inode, which a copy does not keep.
+std::string KeyMark::line_for_new_key(const Fd& file) const {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return fmt::format("{}new {:016x}\n", prefix_, status.st_ino);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,103 @@
+#include "origin/archive/notes.h"
+
+#include <fcntl.h>
+
+#include "origin/archive/disk.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::array kExtensions{".end",  ".stop",   ".reached", ".break", ".floor", ".began",
+                                 ".open", ".closed", ".over",    ".time",  ".leave", ".ahead"};
+
+Path path_of(const Path& folder, const Note& note) {
+  const SegmentId second = note.kind == NoteKind::kFloor ? note.from : note.term;
+  return folder / fmt::format("{:015}{}{}", note.number, second == 0 ? "" : fmt::format("-{}", second),
+                              kExtensions[static_cast<std::size_t>(note.kind)]);
+}
+
+Result<std::vector<Note>> list_notes(const Path& folder) {
+  std::vector<Note> notes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{folder, error}, end; entry != end; entry.increment(error)) {
+    const auto found = std::ranges::find(kExtensions, entry->path().extension().string());
+    const std::string name = entry->path().filename();
+    char* rest = nullptr;
+    const SegmentId number = std::strtoll(name.c_str(), &rest, 10);
+    const SegmentId second = *rest == '-' ? std::strtoll(rest + 1, nullptr, 10) : 0;
+    if (found == kExtensions.end() || (number <= 0 && second <= 0)) continue;
+    Note& note = notes.emplace_back(Note{static_cast<NoteKind>(found - kExtensions.begin()), number});
+    note.kind == NoteKind::kFloor ? void(note.from = second) : void(note.term = static_cast<Term>(second));
+  }
+  if (error) return fail("cannot read {}: {}", folder.string(), error.message());
+  return notes;
+}
+
+// Widens it by the floors that it touches, and returns those.
+std::vector<Note> join_floors(const Path& folder, Note& floor) {
+  std::vector<Note> joined = list_notes(folder).value_or(std::vector<Note>{});
+  std::erase_if(joined, [&](const Note& each) {
+    return each.kind != NoteKind::kFloor || each.number + 1 < floor.from || each.from > floor.number + 1;
+  });
+  for (const Note& each : joined) {
+    floor.from = std::min(floor.from, each.from);
+    floor.number = std::max(floor.number, each.number);
+  }
+  std::erase(joined, floor);
+  return joined;
+}
+
+}  // namespace
+
+void Notes::add(const Note& note) {
+  if (note.kind >= NoteKind::kBegan) {
+    of_terms.insert(note);
+  } else if (note.kind == NoteKind::kFloor) {
+    pruned.add(from_to(note.from, note.number));
+  } else {
+    std::array{&ends, &stops, &reached, &breaks}[static_cast<std::size_t>(note.kind)]->insert(note.number);
+  }
+}
+
+std::optional<SegmentId> Notes::find(NoteKind kind, Term term) const {
+  const auto note = of_terms.lower_bound({kind, 0, term});
+  if (note == of_terms.end() || note->kind != kind || note->term != term) return std::nullopt;
+  return note->number;
+}
+
+std::set<EventTime> Notes::times_of_ends() const {
+  std::set<EventTime> times;
+  for (const Note& note : of_terms) {
+    if (note.kind == NoteKind::kTime && note.number < Duration::max() / 1ms) times.emplace(note.number * 1ms);
+  }
+  return times;
+}
+
+std::set<SegmentId> Notes::owed() const {
+  std::set<SegmentId> all;
+  for (const auto* each : {&ends, &stops, &reached}) all.insert(each->begin(), each->end());
+  std::erase_if(all, [&](SegmentId id) { return is_pruned(id); });
+  return all;
+}
+
+Result<> write_note(const Path& folder, const Note& note) {
+  Note widened = note;
+  const auto joined = note.kind == NoteKind::kFloor ? join_floors(folder, widened) : std::vector<Note>{};
+  const Path path = path_of(folder, widened);
+  // A floor moves: that needs no room, on a disk that is pruned because it has none.
+  const bool moved = !joined.empty() && ::rename(path_of(folder, joined[0]).c_str(), path.c_str()) == 0;
+  if (!(moved || Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}) || !Disk{}.sync_entry(path))
+    return fail_errno("cannot write {}", path.string());
+  for (const Note& each : joined) ::unlink(path_of(folder, each).c_str());
+  return {};
+}
+
+Result<Notes> read_notes(const Path& folder) {
+  return list_notes(folder).map([](const std::vector<Note>& list) {
+    Notes notes;
+    for (const Note& note : list) notes.add(note);
+    return notes;
+  });
+}
+
+}  // namespace mixcast

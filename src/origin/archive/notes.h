@@ -1,0 +1,82 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <optional>
+#include <set>
+
+#include "base/term.h"
+#include "platform/os/system.h"
+
+// What an archive records beside its segments: facts about a segment's number. Each is an empty file named
+// NUMBER.KIND, so it cannot rot or tear, and a full disk seldom refuses it. docs/archive.md has the model.
+namespace mixcast {
+
+// Numbers are consecutive within a run, so this is a few intervals however long the event.
+using Numbers = boost::icl::interval_set<SegmentId>;
+
+inline Numbers::interval_type from_to(SegmentId first, SegmentId last) {
+  return Numbers::interval_type::closed(first, last);
+}
+
+enum class NoteKind {
+  kEnd,      // The organizer ended the event, and this is its last segment.
+  kStop,     // An origin stopped cleanly after this segment.
+  kReached,  // An origin that started learned that this segment had been stored, and did not find it.
+  kBreak,    // Nothing came for so long after this segment that the next begins another event.
+  kFloor,    // All up to this number was pruned on request. If not from 0, it is named NUMBER-FROM.floor.
+  // These are about a term too, and named NUMBER-TERM.KIND. origin/failover/term_notes.h explains them.
+  kBegan,  // This disk has stood for it. The number is the disk's.
+  kOpen,   // It was replaced when this segment was the highest known, and may have gone on. After an end: one
+           // more.
+  kClosed,  // It has published nothing beyond this segment.
+  kOver,    // Its server was back, without that disk, at this millisecond of the event clock.
+  kTime,  // Of no term: an event was ended at this millisecond. That places kept input, which has no numbers.
+  kLeave,  // It is open, and etcd may have given it leave to publish from one disk. The number is as there.
+  kAhead,  // It is open, and had input beyond this segment, at which its successor ended the event.
+};
+
+struct Note {
+  NoteKind kind;
+  SegmentId number = 0;
+  Term term = 0;
+  SegmentId from = 0;  // Of a floor.
+
+  bool operator==(const Note&) const = default;
+  bool operator<(const Note& other) const {
+    return std::tie(term, kind, number, from) < std::tie(other.term, other.kind, other.number, other.from);
+  }
+};
+
+struct Notes {
+  std::set<SegmentId> ends;
+  std::set<SegmentId> stops;
+  std::set<SegmentId> reached;
+  std::set<SegmentId> breaks;
+  // Not simply all below a number: a server that has missed a term may run a later show with lower ones.
+  Numbers pruned;
+  std::set<Note> of_terms;
+
+  void add(const Note& note);
+  void add(NoteKind kind, SegmentId number, Term term = 0) { add({kind, number, term}); }
+  [[nodiscard]] bool is_pruned(SegmentId id) const { return id == 0 || contains(pruned, id); }
+  // The highest number that is pruned.
+  [[nodiscard]] SegmentId floor() const { return pruned.empty() ? 0 : last(pruned); }
+  [[nodiscard]] std::set<EventTime> times_of_ends() const;
+  // The number in such a note of that term.
+  [[nodiscard]] std::optional<SegmentId> find(NoteKind kind, Term term) const;
+  [[nodiscard]] SegmentId last_end() const { return ends.empty() ? 0 : *ends.rbegin(); }
+  // Whether a disk with these notes ends inside an event.
+  [[nodiscard]] bool inside_event(SegmentId highest_stored) const { return highest_stored > last_end(); }
+  // The numbers that an archive must hold, since a note names them.
+  [[nodiscard]] std::set<SegmentId> owed() const;
+  bool operator==(const Notes&) const = default;
+};
+
+// Durable when it returns. Any thread or process may call it.
+Result<> write_note(const Path& folder, const Note& note);
+inline Result<> write_note(const Path& folder, NoteKind kind, SegmentId number, Term term = 0) {
+  return write_note(folder, {kind, number, term});
+}
+Result<Notes> read_notes(const Path& folder);
+
+}  // namespace mixcast

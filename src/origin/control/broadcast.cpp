@@ -1,0 +1,237 @@
+#include "origin/control/broadcast.h"
+
+#include <thread>
+
+#include "edge/run_tracker.h"
+#include "origin/archive/high_water.h"
+#include "origin/archive/notes.h"
+#include "origin/control/handouts.h"
+#include "origin/control/intake.h"
+#include "origin/control/stocktaker.h"
+#include "platform/net/udp_socket.h"
+#include "platform/os/stop.h"
+
+namespace mixcast {
+namespace {
+
+std::int64_t kbps(Rate rate) { return rate.bits_per_second / 1000; }
+
+const Verdict kEnded{"ended", "Ended", {}, "the event has ended"};
+constexpr const char* kNotEnded =
+    "the event is NOT ended: viewers wait for this command to run again. To end it, use the control room";
+constexpr const char* kTunnelsFull =
+    "this uplink has no room for another browser whose network blocks UDP. A relay has: see --fallback";
+constexpr std::string_view kPlainPageWarning =
+    "the watch page is served without TLS: whoever is on a fan's path can change the page, show other video "
+    "and take the fan's ticket. Give --web-cert and --web-key, or an https --web-url";
+constexpr std::string_view kFarewell =
+    "the event has ended. For a recording: mixcast archive export --data {} --event last --out event.mp4";
+
+// Of mixcast-ingest.
+bool is_bad_news(const std::string& line) {
+  return line.starts_with("refused") || line.starts_with("left out") || line.starts_with("lost");
+}
+
+// Looks after the show once a second, from the origin's loop.
+class Director {
+ public:
+  Director(const BroadcastOptions& options, const Identity& identity, Intake intake, WatchPage page,
+           ControlRoom room, const Report& report)
+      : options_(options),
+        identity_(identity),
+        intake_(std::move(intake)),
+        page_(std::move(page)),
+        room_(std::move(room)),
+        report_(report),
+        stocktaker_(options, identity) {}
+
+  Result<> run(const std::vector<Handout>& handouts) {
+    OriginOptions origin = options_.origin;
+    origin.input = intake_.fd();
+    origin.input_opened = intake_.opened();
+    origin.on_started = [&] { hand_out(handouts, origin.data); };
+    origin.tunnels = &page_.connect_mail();
+    origin.on_tunnels = [&](bool full) { note_tunnels(full); };
+    origin.on_published = [&](const Segment& segment) {
+      stocktaker_.note(host_now(), segment);
+      room_.preview(segment);
+    };
+    origin.on_warning = [&](const std::string& warning) { room_.notice(warning); };
+    origin.on_news = origin.on_warning;
+    origin.end_requested = [&] { return room_.end_requested(); };
+    origin.input_is_paused = [&] { return intake_.is_paused(); };
+    origin.end_input = [&] { intake_.end(); };
+    origin.on_ended = [&] { ended_ = true; };
+    origin.take_request = [&] { return room_.take_request(); };
+    origin.on_standby = [&](const standby::Status& status) {
+      stocktaker_.note(status);
+      room_.update(status);
+    };
+    origin.on_own_tracker = [&](const Tracker& tracker) { tracker_ = &tracker; };
+    origin.keep_own_tracker = [&](Tracker tracker) { kept_tracker_.emplace(std::move(tracker)); };
+    origin.on_input_wait = [&](const InputWait& wait) { stocktaker_.note(wait); };
+    origin.on_stats = [&](const OriginStats& stats) {
+      tend_input();
+      take_stock(host_now(), stats);
+    };
+    return run_origin(origin, options_.config).and_then([&] {
+      if (!stop_requested()) room_.update(kEnded, {});
+      if (outcome_)
+        inform(stop_requested() && !ended_ ? kNotEnded
+                                           : fmt::format(kFarewell, options_.origin.data.string()));
+      if (outcome_ && !options_.exit_at_end) tell_latecomers();
+      return outcome_;
+    });
+  }
+
+ private:
+  void tell_latecomers() {
+    if (stop_requested()) return;
+    intake_.end();
+    page_.update({.ended = true});
+    inform("the link now tells latecomers so, until this command is stopped");
+    const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
+    kept_tracker_->tell_latecomers();
+    // A partner may begin the next event, and this archive's last must not pass for that.
+    const Path& data = options_.origin.data;
+    const SegmentId stored = read_high_water(data).value_or(HighWater{}).number;
+    bool watches = !options_.origin.standby.partners.empty();
+    const auto each_second = [&](Instant now, const Tracker& tracker) {
+      if (watches && tracker.published(now) > stored)
+        watches = !write_note(data, NoteKind::kReached, tracker.published(now));
+      const Edition known = tracker.edition();
+      page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
+      report();
+    };
+    run_tracker({.listen = options_.origin.listen, .each_second = each_second}, *kept_tracker_).or_else(warn);
+    for (; !stop_requested(); std::this_thread::sleep_for(100ms)) report();
+  }
+
+  void note_tunnels(bool full) {
+    tunnels_full_ = full;
+    if (full && options_.page.fallbacks.empty() && !std::exchange(told_of_tunnels_, true))
+      tell(false, kTunnelsFull);
+  }
+
+  void tend_input() {
+    const auto news = intake_.tend();
+    if (!news) {
+      outcome_ = fail("{}", news.error());
+      return request_stop();
+    }
+    for (const std::string& line : *news) tell(is_bad_news(line), line);
+  }
+
+  void take_stock(Instant now, const OriginStats& stats) {
+    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_);
+    const Verdict verdict = weigh(stock);
+    for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
+    if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
+    if (const auto before = std::exchange(relays_, stock.sample.relays); before != relays_)
+      tell(relays_ < before,
+           fmt::format("a relay has {}, which makes {}", relays_ < before ? "gone" : "joined", relays_));
+    page_.update({.viewers = stock.sample.viewers,
+                  .on_air = stock.has_input,
+                  .tunnels_full = tunnels_full_,
+                  .closing = ended_});
+    // Held to a guess, the page would take seconds on a line that has room.
+    if (!options_.uplink_assumed)
+      page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps));
+    room_.update(verdict, stock.sample);
+    // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
+    if (!stock.conditions.stands_by() || !stock.vitals.ailment || room_.end_requested())
+      stock.vitals.ailment = verdict.ailment;
+    report_(std::move(stock.vitals));
+  }
+
+  Verdict weigh(const Stocktaker::Stock& stock) {
+    if (ended_) return kEnded;
+    const Conditions& now = stock.conditions;
+    if (!room_.end_requested()) return judge_.weigh(advise(now), stock.has_input, now.stands_by());
+    // The end waits for all that was read, and so for whatever holds that up.
+    Verdict verdict{"ending", "Ending", advise(now), "the event is ending"};
+    std::erase_if(verdict.advice, [](const Advice& each) {
+      return each.topic != Advice::Topic::kHoldup && each.topic != Advice::Topic::kNoFitServer;
+    });
+    if (!verdict.advice.empty()) verdict.ailment = verdict.advice.front().text;
+    return verdict;
+  }
+
+  void tell(bool bad, const std::string& news) {
+    log(bad ? "warning" : "info", news);
+    room_.notice(news);
+  }
+
+  const BroadcastOptions& options_;
+  const Identity& identity_;
+  Intake intake_;
+  WatchPage page_;
+  ControlRoom room_;
+  const Report& report_;
+  Stocktaker stocktaker_;
+  Judge judge_;
+  std::int64_t relays_ = 0;
+  bool ended_ = false;
+  bool tunnels_full_ = false;
+  bool told_of_tunnels_ = false;
+  const Tracker* tracker_ = nullptr;
+  std::optional<Tracker> kept_tracker_;  // Once the origin has finished.
+  Result<> outcome_;
+};
+
+// Each port would be blamed in turn, when there is one cause.
+std::string with_hint(const std::string& error) {
+  if (error.find("already in use") == std::string::npos) return error;
+  return error +
+         ". Is a broadcast running already? A second needs its own --data, --listen, --control and --input";
+}
+
+// One list of partners may serve all servers, so it may name this one too.
+void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
+  std::vector<Address>& trackers = options.config.event.trackers;
+  std::erase(options.origin.standby.partners, identity.address);
+  for (const Address& partner : options.origin.standby.partners) {
+    if (std::ranges::count(trackers, partner) > 0) continue;
+    trackers.push_back(partner);
+    identity.link.trackers.push_back(partner.to_string());
+  }
+}
+
+Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
+  // Before the router is asked: a start that is refused would close the ports of the one that runs.
+  if (const auto port = UdpSocket::bind(options.origin.listen); !port) return fail("{}", port.error());
+  auto identity = establish_identity(options);
+  if (!identity) return fail("{}", identity.error());
+  options.config.event.key = identity->key;
+  options.config.event.trackers.push_back(identity->address);
+  options.origin.own_tracker = identity->address;
+  add_partners_trackers(options, *identity);
+
+  auto page = WatchPage::open(options.page, options.origin.listen, identity->link);
+  if (!page) return fail("the watch page: {}", page.error());
+  if (page->link().starts_with("http:")) warn(kPlainPageWarning);
+  std::vector<Handout> handouts = handouts_for(*identity, page->link(), options);
+  auto room = ControlRoom::open({.address = options.control,
+                                 .token = identity->control_token,
+                                 .handouts = handouts,
+                                 .delay_ms = options.config.event.delay.value_or(0ms) / 1ms,
+                                 .uplink_kbps = kbps(options.config.uplink),
+                                 .net_cap_kbps = options.page.safety_net.empty()
+                                                     ? std::nullopt
+                                                     : std::optional{kbps(options.config.event.net_cap)}});
+  if (!room) return fail("--control: {}", room.error());
+  handouts.push_back({"Control room", room->url(), identity->control_token});
+  return Intake::start(options.sources, identity->stream_key, identity->stream_id)
+      .and_then([&](Intake intake) {
+        return Director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report}
+            .run(handouts);
+      });
+}
+
+}  // namespace
+
+Result<> run_broadcast(BroadcastOptions options, const Report& report) {
+  return set_up_and_run(options, report).map_error(with_hint);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,131 @@
+#include "origin/control/control_room.h"
+
+#include <sodium.h>
+
+#include <atomic>
+#include <ctime>
+#include <nlohmann/json.hpp>
+
+#include "platform/http/assets.h"
+#include "platform/os/system.h"
+#include "viewer/player/feed.h"
+
+namespace mixcast {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxSamples = 600;
+constexpr std::size_t kMaxNotices = 8;
+
+void append(json& list, json item, std::size_t limit) {
+  item["time_s"] = std::time(nullptr);
+  list.push_back(std::move(item));
+  if (list.size() > limit) list.erase(0);
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handout, label, text, secret)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, viewers, playing, waiting, relays, browsers, decode_p50_ms,
+                                   decode_p99_ms, on_time, supply_kbps, need_kbps, origin_kbps, stream_kbps,
+                                   disk_free_mb, disk_lasts_s, net_kbps)
+
+struct ControlRoom::Site {
+  const std::string folder;
+  json status;
+  PlayerFeed preview;
+  std::atomic<bool> end_requested = false;
+  std::atomic<standby::Request> request_to_election = standby::Request::kNone;
+
+  http::Response respond(const http::Request& request) {
+    const std::string path = request.path + "/";
+    if (path.size() < folder.size() || sodium_memcmp(path.data(), folder.data(), folder.size()) != 0) {
+      return {.status = 403,
+              .body = "The control room is private. `mixcast broadcast` prints its address.\n"};
+    }
+    if (path == folder) return {.status = 308, .location = folder};
+    const std::string name = request.path.substr(folder.size());
+    if (name == "status.json") {
+      return {.type = "application/json",
+              .body = status.dump(-1, ' ', false, json::error_handler_t::replace)};
+    }
+    if (name == "preview.ts")
+      return {.type = "video/mp2t", .stream = [this](auto page) { preview.add_page(host_now(), page); }};
+    if (name == "end" && request.method == "POST") {
+      end_requested = true;
+      return {};
+    }
+    if ((name == "handover" || name == "force") && request.method == "POST") {
+      request_to_election = name == "force" ? standby::Request::kForce : standby::Request::kHandOver;
+      return {};
+    }
+    return http::serve_asset(name.empty() ? "control.html" : name);
+  }
+};
+
+Result<ControlRoom> ControlRoom::open(Config config) {
+  const json status = {{"state", "waiting"},
+                       {"badge", "Starting"},
+                       {"addresses", config.handouts},
+                       {"delay_ms", config.delay_ms},
+                       {"uplink_kbps", config.uplink_kbps},
+                       {"net_cap_kbps", config.net_cap_kbps ? json(*config.net_cap_kbps) : json()},
+                       {"warnings", json::array()},
+                       {"tips", json::array()},
+                       {"notices", json::array()},
+                       {"samples", json::array()}};
+  const std::shared_ptr<Site> site{new Site{.folder = "/" + config.token + "/", .status = status}};
+  append(site->status["samples"], Sample{}, kMaxSamples);
+  return http::Server::start(config.address, std::bind_front(&Site::respond, site))
+      .map([&](http::Server server) {
+        return ControlRoom{site, std::move(server)};
+      });
+}
+
+void ControlRoom::update(Verdict verdict, Sample sample) {
+  server_.post([site = site_, verdict = std::move(verdict), sample] {
+    site->status["state"] = verdict.state;
+    site->status["badge"] = verdict.badge;
+    site->status["warnings"] = site->status["faults"] = site->status["tips"] = json::array();
+    for (const Advice& advice : verdict.advice) {
+      site->status[advice.severity == Advice::Severity::kTip ? "tips" : "warnings"].push_back(advice.text);
+      if (advice.severity == Advice::Severity::kFault) site->status["faults"].push_back(advice.text);
+    }
+    append(site->status["samples"], sample, kMaxSamples);
+  });
+}
+
+void ControlRoom::update(const standby::Status& status) {
+  json shown{{"acting", status.acting},
+             {"term", status.term},
+             {"no_failover", status.no_failover.value_or("")},
+             {"no_fit_server", status.no_fit_server.has_value()},
+             {"withheld", status.withheld.has_value()},
+             {"one_disk", status.one_disk}};
+  for (const auto& partner : status.partners)
+    shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
+  server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
+}
+
+void ControlRoom::notice(std::string text) {
+  server_.post([site = site_, text = std::move(text)] {
+    append(site->status["notices"], {{"text", text}}, kMaxNotices);
+  });
+}
+
+void ControlRoom::preview(Segment segment) {
+  server_.post([site = site_, segment = std::move(segment)]() mutable {
+    site->preview.play(host_now(), {}, std::move(segment));
+  });
+}
+
+bool ControlRoom::end_requested() const { return site_->end_requested; }
+
+standby::Request ControlRoom::take_request() {
+  return site_->request_to_election.exchange(standby::Request::kNone);
+}
+
+std::string ControlRoom::url() const { return "http://" + server_.address().to_string() + site_->folder; }
+
+}  // namespace mixcast

@@ -1,0 +1,85 @@
+#include "origin/control/handouts.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "platform/net/route.h"
+#include "platform/os/pipe.h"
+
+namespace mixcast {
+namespace {
+
+// Few routers let a host reach their own outer address, and an encoder is most often near.
+bool is_behind_nat(const Identity& identity) {
+  const auto is_ours = [&](const Address& own) { return own.ip == identity.address.ip; };
+  return !identity.address.is_loopback() && std::ranges::none_of(own_addresses(), is_ours);
+}
+
+void add_source(std::vector<Handout>& handouts, const Source& source, const Identity& identity,
+                const Address& listen) {
+  const std::string& key = identity.stream_key;
+  const auto add = [&](const char* label, const std::string& tail, const std::string& secret) {
+    const auto url = [&](const std::string& host) {
+      return fmt::format("{}://{}{}", source.kind, host, tail);
+    };
+    const std::string outer = fmt::format("{}:{}", identity.host, source.address.port);
+    if (!source.address.is_wildcard())
+      return handouts.push_back({label, url(source.address.to_string()), secret});
+    if (!is_behind_nat(identity)) return handouts.push_back({label, url(outer), secret});
+    handouts.push_back(
+        {label, url(Address{guess_own_address(listen).ip, source.address.port}.to_string()), secret});
+    // Only SRT is fit for the internet: RTMP shows its key, and UDP has none.
+    if (source.kind == "srt") handouts.push_back({"SRT from afar", url(outer), secret});
+  };
+  if (source.kind == "rtmp") {
+    add("OBS server", "/live", "");
+    handouts.push_back({"OBS stream key", key, key});
+  }
+  // Without `linger`, FFmpeg closes with its last packets unsent or unconfirmed. We ask for those
+  // only after 15 s of silence.
+  if (source.kind == "srt")
+    add("SRT address", fmt::format("?passphrase={}&streamid={}&linger=30", key, identity.stream_id), key);
+  if (source.kind == "udp") add("UDP address", "?pkt_size=1316", "");
+}
+
+std::string table_of(const std::vector<Handout>& handouts) {
+  std::string table;
+  for (const Handout& handout : handouts) table += fmt::format("  {:16}{}\n", handout.label, handout.text);
+  return table;
+}
+
+bool stdout_is_a_log() {
+  struct stat output {};
+  const char* journal = std::getenv("JOURNAL_STREAM");
+  return logging_json() || (journal != nullptr && fstat(STDOUT_FILENO, &output) == 0 &&
+                            journal == fmt::format("{}:{}", output.st_dev, output.st_ino));
+}
+
+}  // namespace
+
+std::vector<Handout> handouts_for(const Identity& identity, const std::string& page_link,
+                                  const BroadcastOptions& options) {
+  std::vector<Handout> handouts{{"Link to share", page_link}, {"Link for relays", identity.link.to_string()}};
+  if (is_behind_nat(identity)) {
+    const EventLink near{{guess_own_address(options.origin.listen).to_string()}, identity.link.channel};
+    handouts.push_back({"To watch here", "mixcast watch --no-upload " + near.to_string()});
+  }
+  for (const Source& source : options.sources) add_source(handouts, source, identity, options.origin.listen);
+  return handouts;
+}
+
+void hand_out(std::vector<Handout> handouts, const Path& folder) {
+  const Path copy = folder / "addresses.txt";
+  const std::string table = table_of(handouts);
+  const Fd file{::open(copy.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  if (!file || !write_all(file.get(), Bytes{table.begin(), table.end()}))
+    warn(fail_errno("cannot write {}", copy.string()).value());
+  if (stdout_is_a_log()) {
+    std::erase_if(handouts, [](const Handout& handout) { return !handout.secret.empty(); });
+    handouts.push_back({"The secrets", copy.string()});
+  }
+  show(fmt::format("\n{}\nViewers open the link in a browser, or run: mixcast watch LINK\n\n",
+                   table_of(handouts)));
+}
+
+}  // namespace mixcast

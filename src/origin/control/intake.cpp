@@ -1,0 +1,95 @@
+#include "origin/control/intake.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <ranges>
+
+namespace mixcast {
+namespace {
+
+constexpr int kStartLimitMs = 20'000;
+// Whoever hammers an ingest port must not flood the log.
+constexpr std::size_t kMaxNewsPerSecond = 8;
+
+std::vector<std::string> ingest_words(const std::vector<Source>& sources) {
+  std::error_code ignored;
+  std::vector<std::string> words{
+      std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("mixcast-ingest")};
+  for (const Source& source : sources) {
+    words.push_back(source.kind);
+    if (source.kind != "test") words.push_back(source.listens() ? source.address.to_string() : source.path);
+  }
+  return words;
+}
+
+}  // namespace
+
+Result<Intake> Intake::start(const std::vector<Source>& sources, const std::string& stream_key,
+                             const std::string& stream_id) {
+  Intake intake;
+  if (sources.front().kind == "stdin") {
+    intake.video_.reading = Fd{dup(STDIN_FILENO)};
+    return intake;
+  }
+  intake.opened_ = host_now();
+  intake.plays_file_ = sources.front().kind == "file";
+  intake.video_ = Pipe::open();
+  intake.news_ = Pipe::open();
+  // What does not fit is lost: news must never hold up the video.
+  for (const Fd* end : {&intake.news_.reading, &intake.news_.writing}) fcntl(end->get(), F_SETFL, O_NONBLOCK);
+  intake.command_ = {.words = ingest_words(sources),
+                     .secrets = {"MIXCAST_STREAM_KEY=" + stream_key, "MIXCAST_STREAM_ID=" + stream_id},
+                     .output = intake.video_.writing.get(),
+                     .errors = intake.news_.writing.get()};
+  return intake.run_ingest().and_then([&] { return intake.await_ready(); }).map([&] {
+    return std::move(intake);
+  });
+}
+
+Result<> Intake::run_ingest() {
+  return Child::start(command_).map([&](Child child) { ingest_.emplace(std::move(child)); });
+}
+
+Result<> Intake::await_ready() {
+  pollfd news{news_.reading.get(), POLLIN};
+  poll(&news, 1, kStartLimitMs);
+  const std::vector<std::string> lines = read_news();
+  if (lines.empty()) return fail("mixcast-ingest did not start");
+  return lines.front().starts_with("ready") ? Result<>{} : fail("{}", lines.front());
+}
+
+Result<std::vector<std::string>> Intake::tend() {
+  if (!ingest_) return {};
+  const auto exit = ingest_->poll();
+  std::vector<std::string> news = read_news();
+  if (!exit) return news;
+  ingest_.reset();
+  if (exit->ok()) {
+    video_.writing = {};
+    return news;
+  }
+  if (!exit->crashed) return fail("the input failed{}", news.empty() ? "" : ": " + news.front());
+  if (plays_file_) return fail("mixcast-ingest crashed, and the file cannot go on from where it was");
+  news.emplace_back("mixcast-ingest crashed and was started again; the encoder has to reconnect");
+  return run_ingest().map([&] { return news; });
+}
+
+void Intake::end() {
+  ingest_.reset();
+  video_.writing = {};
+  if (!command_.words.empty()) return;     // The origin reads our own pipe to its end.
+  dup2(Pipe::open().reading.get(), fd());  // The origin's next read finds the end.
+}
+
+std::vector<std::string> Intake::read_news() {
+  std::string text(65'536, '\0');
+  text.resize(std::max<ssize_t>(read(news_.reading.get(), text.data(), text.size()), 0));
+  std::vector<std::string> lines;
+  for (const auto line : std::views::split(text, '\n')) {
+    if (!line.empty() && lines.size() < kMaxNewsPerSecond) lines.emplace_back(line.begin(), line.end());
+  }
+  return lines;
+}
+
+}  // namespace mixcast

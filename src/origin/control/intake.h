@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "origin/control/source.h"
+#include "platform/os/child.h"
+#include "platform/os/pipe.h"
+
+namespace mixcast {
+
+// The sources, as one file descriptor of MPEG-TS. It runs mixcast-ingest, and again if that crashes,
+// unless a file would begin again. The descriptor ends, and the event with it, only when a file or stdin
+// does, or by end().
+class Intake {
+ public:
+  // Returns once the sources' ports are open.
+  static Result<Intake> start(const std::vector<Source>& sources, const std::string& stream_key,
+                              const std::string& stream_id);
+
+  [[nodiscard]] int fd() const { return video_.reading.get(); }
+  [[nodiscard]] Instant opened() const { return opened_; }
+  [[nodiscard]] bool is_paused() const { return ingest_ && ingest_->is_paused(); }
+  // Once a second. Returns what the organizer should be told, or fails if the input is lost for good.
+  Result<std::vector<std::string>> tend();
+  // What waits behind the pipe is dropped.
+  void end();
+
+ private:
+  Result<> run_ingest();
+  Result<> await_ready();
+  std::vector<std::string> read_news();
+
+  Pipe video_;
+  Pipe news_;
+  Command command_;
+  Instant opened_ = kLongAgo;  // Of stdin that is not known.
+  bool plays_file_ = false;
+  std::optional<Child> ingest_;
+};
+
+}  // namespace mixcast

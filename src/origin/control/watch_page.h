@@ -1,0 +1,57 @@
+#pragma once
+
+#include "edge/websocket/tunnels.h"
+#include "host/event_link.h"
+#include "platform/http/server.h"
+#include "platform/os/system.h"
+
+namespace mixcast {
+
+struct WatchPageOptions {
+  http::PublicPort web;  // By default at the address and the number of the mesh's UDP port.
+  std::string url;       // Where the audience finds the page, if not here: a proxy, or any web host.
+  std::string title;
+  std::string starts_at;               // RFC 3339.
+  Path poster;                         // A picture, for while there is no video.
+  std::vector<std::string> fallbacks;  // The URLs of relays' sites.
+  std::string safety_net;              // The URL of one, or of a CDN in front of it.
+};
+
+Result<> check_poster(const Path& poster);
+
+// Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
+// event after its "#". Anyone can edit a link, so the page takes what it says about the event from
+// CHANNEL/event.json here. At /socket are the origin's tunnels.
+class WatchPage {
+ public:
+  struct News {
+    std::int64_t viewers = 0;
+    bool on_air = false;
+    bool tunnels_full = false;
+    bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
+    bool ended = false;
+    bool next_is_on = false;  // Since then, at another server. This one has no tunnels to it.
+  };
+
+  // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
+  static Result<WatchPage> open(const WatchPageOptions& options, const Address& mesh_port,
+                                const EventLink& event);
+
+  // For the origin's loop, which must end before this object moves or goes.
+  [[nodiscard]] TunnelMail& connect_mail();
+  void update(const News& news);
+  // Holds the page's downloads to what the mesh, which now sends at `used`, can spare of `uplink`.
+  void share_uplink(Rate uplink, Rate used);
+  [[nodiscard]] const std::string& link() const { return link_; }
+
+ private:
+  struct Site;
+  WatchPage(std::shared_ptr<Site> site, http::Server server, std::string link)
+      : site_(std::move(site)), server_(std::move(server)), link_(std::move(link)) {}
+
+  std::shared_ptr<Site> site_;
+  http::Server server_;
+  std::string link_;
+};
+
+}  // namespace mixcast

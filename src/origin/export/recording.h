@@ -1,0 +1,70 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "origin/archive/archive_reader.h"
+#include "origin/archive/chain.h"
+#include "origin/export/excerpt.h"
+#include "origin/export/fills.h"
+
+namespace mixcast {
+
+// What an export takes from an archive: every published moment of an excerpt once, as the edit list says, and
+// the kept input that was never published.
+class Recording {
+ public:
+  // It reads through the archive. What an origin adds later is not part of the recording.
+  static Result<Recording> open(const Path& folder, const Excerpt& excerpt = {});
+
+  // Visits each clip as a segment of its own. It fails only if `visit` does: damage is added to the holes.
+  Result<> play(const SegmentVisitor& visit);
+
+  [[nodiscard]] std::span<const Clip> clips() const { return clips_; }
+  // In the organizer's words: what is missing, or may be.
+  [[nodiscard]] const std::set<std::string>& holes() const { return holes_; }
+  // Likewise, if nothing proves that the recording reaches the end of what was published.
+  [[nodiscard]] const std::optional<std::string>& open_end() const { return open_end_; }
+  // What the organizer should know, though nothing that was asked for is known to be missing.
+  [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
+  // After play(): where video had been lost before the origin got it. That is no hole in what was published.
+  [[nodiscard]] const std::set<EventTime>& input_gaps() const { return input_gaps_; }
+  // Of the whole archive.
+  [[nodiscard]] const std::vector<Event>& events() const { return events_; }
+  // Whether segments may be missing before that clip of the whole archive.
+  [[nodiscard]] bool has_hole_before(std::size_t clip) const { return after_holes_.contains(clip); }
+  // As in the edit list.
+  [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
+
+ private:
+  explicit Recording(Path folder) : folder_(std::move(folder)) {}
+
+  void choose(const EditList& list, const ClipRange& range);
+  void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
+  void name_overrun(const Borders& borders);
+  Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
+  void note_damage(SegmentRange range);
+  Result<> play_stored(const SegmentVisitor& visit);
+  Result<> play_rising(std::span<const Clip> clips, const SegmentVisitor& visit);
+
+  Path folder_;
+  std::vector<Clip> clips_;
+  Fills fills_;
+  std::set<std::string> holes_;
+  std::set<std::size_t> after_holes_;
+  std::optional<std::string> open_end_;
+  std::vector<std::string> remarks_;
+  std::set<EventTime> input_gaps_;
+  std::vector<Event> events_;
+  std::vector<SegmentRange> replaced_;
+  bool two_muxers_ = false;
+};
+
+// Removes the oldest segments, and keeps the numbers of the events that are left.
+Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes);
+
+// Visits every stored segment, and returns which published ones are known to be missing, in the organizer's
+// words.
+Result<std::set<std::string>> list_segments(const Path& folder, const SegmentVisitor& visit);
+
+}  // namespace mixcast

@@ -1,0 +1,43 @@
+#include "origin/export/timeline.h"
+
+#include <utility>
+
+#include "media/ts_packet.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::int64_t kLongestStep = kTsTicksPerSecond;
+// How far apart in time a muxer may write its tracks.
+constexpr std::int64_t kWidestSkew = 10 * kTsTicksPerSecond;
+
+// The nearest value that is the same in 33 bits.
+std::int64_t unwrap(std::int64_t difference) { return difference << 31 >> 31; }
+
+}  // namespace
+
+std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pts, std::int64_t pause) {
+  const bool first = tracks_.empty();
+  Track& track = tracks_[track_number];
+  std::int64_t placed = end_ + unwrap(dts + shift_ - end_);
+  const std::int64_t step = unwrap(dts - std::exchange(track.dts, dts));
+  const bool follows = track.part != part_;
+  const bool leaps = step > kLongestStep + pause && placed > end_ + kLongestStep;
+  const bool at_break = follows ? first || std::abs(placed - end_) > kWidestSkew : step < 0 || leaps;
+  if (at_break) {
+    placed = end_;
+    ++part_;
+  } else if (follows) {
+    placed = std::max(placed, track.end);
+  } else if (step > 0 && step <= kLongestStep + pause) {
+    track.step = std::min(step, kLongestStep);
+  }
+  shift_ = placed - dts;
+  track.part = part_;
+  track.end =
+      std::max(track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep) + track.step);
+  end_ = std::max(end_, track.end);
+  return shift_;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <variant>
+
+#include "base/segment.h"
+#include "origin/archive/notes.h"
+
+namespace mixcast::standby {
+
+using mixcast::from_to;
+using mixcast::Numbers;
+
+struct Copy {
+  Segment segment;
+  bool from_incomplete = false;  // The sender's archive is marked so. What it lacks, the receiver may too.
+};
+
+// A segment that was copied before has now been published, and pushed like this.
+struct Dealt {
+  SegmentId id = 0;
+  Dealing dealing;
+};
+
+// What partners say on a link for copies: the numbers that the sender holds, a segment, that one was pushed,
+// or its notes. Of those, only the ends, the breaks, the floors and what became of terms are sent.
+using CopyMessage = std::variant<Numbers, Copy, Dealt, Notes>;
+
+inline constexpr std::size_t kLongestCopyMessage = 1 << 20;
+
+[[nodiscard]] Bytes encode(const Numbers& numbers);
+[[nodiscard]] Bytes encode(const Copy& copy);
+[[nodiscard]] Bytes encode(const Notes& notes);
+[[nodiscard]] Bytes encode(const Dealt& dealt);
+// Nothing if it is malformed.
+[[nodiscard]] std::optional<CopyMessage> decode_copy_message(ByteView bytes);
+
+}  // namespace mixcast::standby

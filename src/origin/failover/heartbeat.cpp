@@ -1,0 +1,116 @@
+#include "origin/failover/heartbeat.h"
+
+#include <fmt/core.h>
+#include <sodium.h>
+
+namespace mixcast::standby {
+namespace {
+
+constexpr std::uint8_t kVersion = 3;
+
+void write_state(Writer& out, const State& state) {
+  out.u8(static_cast<std::uint8_t>(state.role));
+  out.u8(static_cast<std::uint8_t>(state.flaw));
+  out.u32(state.term);
+  out.u48(state.last);
+  out.u32(state.heir);
+  out.u32(state.highest_term);
+  out.u8(state.rank);
+  out.u8(state.servers);
+  out.u48(state.stored.number);
+  out.u48(state.stored.born.time_since_epoch() / 1ms);
+  out.u16(std::clamp<Duration>(state.input_silence, 0s, 1min) / 1ms);
+  out.u32(state.input_span / 1ms);
+  out.u8(int{state.incomplete} | int{state.wants_end} << 1 | int{state.wants_office} << 2 |
+         int{state.receipt.level} << 3 | int{state.withholds} << 4 | int{state.has_input} << 5 |
+         int{state.may_trail} << 6 | int{state.is_ending} << 7);
+  out.u64(static_cast<std::uint64_t>(state.successor));
+  out.u32(state.receipt.term);
+  out.u48(state.receipt.first);
+  out.u48(state.receipt.last);
+  out.u48(state.receipt.taken);
+  out.u16(std::clamp<Duration>(state.viewer_silence, 0s, 1min) / 1ms);
+  out.u32(state.acting_term);
+  out.u8(int{state.is_wanted} | int{state.expects_input} << 1 | int{state.end_is_ordered} << 2);
+  out.u32(state.accepts);
+  out.u64(state.gate);
+  out.u48(state.ended.time_since_epoch() / 1ms);
+}
+
+State read_state(Reader& in) {
+  State state{.role = Role{in.u8()},
+              .flaw = Flaw{in.u8()},
+              .term = in.u32(),
+              .last = in.u48(),
+              .heir = in.u32(),
+              .highest_term = in.u32(),
+              .rank = in.u8(),
+              .servers = in.u8(),
+              .stored{in.u48(), EventTime{in.u48() * 1ms}},
+              .input_silence = in.u16() * 1ms,
+              .input_span = in.u32() * 1ms};
+  const int flags = in.u8();
+  state.incomplete = (flags & 1) != 0;
+  state.wants_end = (flags & 2) != 0;
+  state.wants_office = (flags & 4) != 0;
+  state.withholds = (flags & 16) != 0;
+  state.has_input = (flags & 32) != 0;
+  state.may_trail = (flags & 64) != 0;
+  state.is_ending = (flags & 128) != 0;
+  state.successor = MemberId{in.u64()};
+  state.receipt = {in.u32(), in.u48(), in.u48(), in.u48(), (flags & 8) != 0};
+  state.viewer_silence = in.u16() * 1ms;
+  state.acting_term = in.u32();
+  const int more_flags = in.u8();
+  state.is_wanted = (more_flags & 1) != 0;
+  state.expects_input = (more_flags & 2) != 0;
+  state.end_is_ordered = (more_flags & 4) != 0;
+  state.accepts = in.u32();
+  state.gate = in.u64();
+  if (in.remaining() > 0) state.ended = EventTime{in.u48() * 1ms};
+  if (state.role > Role::kEnded || state.flaw > Flaw::kOtherTickets ||
+      std::max(state.highest_term, state.accepts) >= kLastTerm || state.servers == 0)
+    in.reject();
+  return state;
+}
+
+}  // namespace
+
+Key partner_key(const EventKey& event, std::string_view purpose) {
+  Seed seed;
+  std::ranges::copy_n(event.secret.begin(), seed.size(), seed.begin());
+  return real_crypto().derive(seed, fmt::format("partners: {}", purpose));
+}
+
+std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer) {
+  Writer out{buffer};
+  out.u8(kHeartbeatType);
+  out.u8(kVersion);
+  out.u8(heartbeat.answer ? 1 : 0);
+  out.u64(heartbeat.stamp);
+  out.u64(static_cast<std::uint64_t>(heartbeat.sender));
+  out.u64(heartbeat.serial);
+  out.u8(static_cast<std::uint8_t>(heartbeat.request));
+  write_state(out, heartbeat.state);
+  out.bytes(real_crypto().mac(key, out.written()));
+  return out.size();
+}
+
+// Fields that a later version adds at the end are ignored, so that partners can be upgraded one at a time.
+std::optional<Heartbeat> decode(const Key& key, ByteView datagram) {
+  if (datagram.size() < sizeof(Tag)) return std::nullopt;
+  const ByteView text = datagram.first(datagram.size() - sizeof(Tag));
+  if (sodium_memcmp(real_crypto().mac(key, text).data(), &datagram[text.size()], sizeof(Tag)) != 0)
+    return std::nullopt;
+  Reader in{text};
+  if (in.u8() != kHeartbeatType || in.u8() != kVersion) return std::nullopt;
+  const Heartbeat heartbeat{.answer = in.u8() != 0,
+                            .stamp = in.u64(),
+                            .sender = static_cast<MemberId>(in.u64()),
+                            .serial = in.u64(),
+                            .request = Request{in.u8()},
+                            .state = read_state(in)};
+  return in.ok() ? std::optional{heartbeat} : std::nullopt;
+}
+
+}  // namespace mixcast::standby

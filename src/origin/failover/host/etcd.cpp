@@ -1,0 +1,156 @@
+#include "origin/failover/host/etcd.h"
+
+#include <sodium.h>
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+#include "origin/failover/host/worker.h"
+
+namespace mixcast::standby {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kHeadStart = 150ms;  // Of each member over the next.
+constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+
+std::string to_base64(const std::string& bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kBase64);
+  text.pop_back();
+  return text;
+}
+
+std::string from_base64(const std::string& text) {
+  std::string bytes(text.size(), '\0');
+  std::size_t size = 0;
+  sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(), text.size(),
+                    nullptr, &size, nullptr, kBase64);
+  bytes.resize(size);
+  return bytes;
+}
+
+// The gateway leaves out what is zero or empty, and writes 64-bit numbers as strings.
+std::string text_at(const Json& answer, const std::string& path) {
+  const Json::json_pointer at{path};
+  return answer.contains(at) && answer[at].is_string() ? answer[at].get<std::string>() : "";
+}
+
+std::int64_t number_at(const Json& answer, const std::string& path) {
+  return std::strtoll(text_at(answer, path).c_str(), nullptr, 10);
+}
+
+// One call, as put to several members.
+struct Race {
+  std::mutex mutex;
+  std::condition_variable news;
+  Result<Json> answer = fail("no member answers");
+  std::size_t winner = 0;
+  int failures = 0;
+};
+
+}  // namespace
+
+class Etcd::Member {
+ public:
+  Member(std::string url, EtcdConfig config, http::Client client)
+      : url_(std::move(url)), config_(std::move(config)), client_(std::move(client)) {}
+
+  // False if an earlier call still hangs.
+  bool begin(std::shared_ptr<Race> race, std::size_t index, const std::string& method, const Json& request) {
+    if (busy_.exchange(true)) return false;
+    worker_.post([=, this](const std::stop_token&) {
+      Result<Json> answer = log_in().and_then([&] { return post(method, request); });
+      if (!answer) token_.clear();  // It may have expired.
+      busy_ = false;
+      const std::lock_guard lock{race->mutex};
+      if (race->answer) return;
+      if (!answer) answer = fail("{}: {}", url_, answer.error());
+      race->answer = std::move(answer);
+      race->winner = index;
+      race->failures += race->answer ? 0 : 1;
+      race->news.notify_one();
+    });
+    return true;
+  }
+
+ private:
+  Result<Json> post(const std::string& method, const Json& request) {
+    const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return client_.post("/v3/" + method, body, token_, config_.patience).and_then(read_answer);
+  }
+
+  Result<> log_in() {
+    if (config_.user.empty() || !token_.empty()) return {};
+    return post("auth/authenticate", {{"name", config_.user}, {"password", config_.password}})
+        .map([&](const Json& answer) { token_ = text_at(answer, "/token"); });
+  }
+
+  std::string url_;
+  EtcdConfig config_;
+  http::Client client_;
+  std::string token_;
+  std::atomic<bool> busy_ = false;
+  Worker worker_;
+};
+
+Etcd::Etcd() = default;
+Etcd::Etcd(Etcd&&) noexcept = default;
+Etcd::~Etcd() = default;
+
+Result<Etcd> Etcd::open(const EtcdConfig& config) {
+  Etcd etcd;
+  for (const std::string& url : config.urls) {
+    auto member = http::Client::open(url, config.tls);
+    if (!member) return fail("{}", member.error());
+    etcd.members_.push_back(std::make_unique<Member>(url, config, std::move(*member)));
+  }
+  return etcd;
+}
+
+Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& next,
+                                           const std::string& seen) {
+  const std::string name = to_base64(key);
+  Json unchanged = Json::array();
+  unchanged.push_back({{"key", name}, {"target", "MOD"}, {"mod_revision", std::to_string(next.revision)}});
+  if (next.revision > 0)
+    unchanged.push_back({{"key", name}, {"target", "VALUE"}, {"value", to_base64(seen)}});
+  const Json put{{"request_put", {{"key", name}, {"value", to_base64(next.value)}}}};
+  const Json read{{"request_range", {{"key", name}}}};
+  const Json transaction{
+      {"compare", unchanged}, {"success", Json::array({put, read})}, {"failure", Json::array({read, read})}};
+  return call("kv/txn", transaction).map(entry_in);
+}
+
+Result<Json> Etcd::read_answer(const http::Client::Answer& answer) {
+  Json json = Json::parse(answer.body, nullptr, false);
+  if (answer.status == 200 && json.is_object()) return json;
+  const std::string message = json.is_object() ? text_at(json, "/message") : "";
+  return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
+}
+
+Etcd::Entry Etcd::entry_in(const Json& answer) {
+  const std::string path = "/responses/1/response_range/kvs/0/";
+  return {from_base64(text_at(answer, path + "value")), number_at(answer, path + "mod_revision")};
+}
+
+Result<Json> Etcd::call(const std::string& method, const Json& request) {
+  const auto race = std::make_shared<Race>();
+  std::unique_lock lock{race->mutex};
+  int asked = 0;
+  for (std::size_t turn = 0; turn < members_.size() && !race->answer; ++turn) {
+    const std::size_t index = (first_ + turn) % members_.size();
+    if (!members_[index]->begin(race, index, method, request)) continue;
+    ++asked;
+    race->news.wait_for(lock, kHeadStart, [&] { return race->answer || race->failures == asked; });
+  }
+  // The first that fails is free for another try, which may fare better than those that still hang.
+  const int failures = race->failures;
+  race->news.wait(lock, [&] { return race->answer || race->failures == asked || race->failures > failures; });
+  if (race->answer) first_ = race->winner;
+  return race->answer;
+}
+
+}  // namespace mixcast::standby

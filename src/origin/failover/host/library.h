@@ -1,0 +1,47 @@
+#pragma once
+
+#include "origin/archive/archive.h"
+#include "origin/archive/evidence.h"
+#include "origin/failover/host/mailbox.h"
+#include "origin/failover/host/worker.h"
+
+namespace mixcast::standby {
+
+// Does a member's work on the archive's folder. Reading has a thread of its own, since it may take long.
+class Library {
+ public:
+  // Called on another thread, with each copy that has become durable.
+  using OnCopied = std::function<void(const Segment&)>;
+
+  Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied);
+
+  void carry_out(const Read& read);
+  void carry_out(Write write);
+  void carry_out(const Note& note);
+  void carry_out(const Vouch& vouch);
+  void carry_out(const Mark& mark);
+  // Reports a Room, and tries again to set a mark that could not be. With `probe` the disk must take a sync.
+  void inspect(bool probe);
+
+ private:
+  void take_stock(const std::stop_token& stop);
+  Result<> store(std::span<const Segment> copies);
+  Result<> apply_mark();
+
+  const Path data_;
+  const Retention retention_;
+  Mailbox& mailbox_;
+  const OnCopied on_copied_;
+  // The writer's own.
+  Disk disk_;
+  std::optional<Archive> copies_;
+  Result<VouchFile> vouch_file_;
+  bool takes_syncs_ = true;
+  SegmentId last_copy_ = 0;
+  std::optional<Mark> mark_;  // Not yet on disk.
+
+  Worker reader_;
+  Worker writer_;
+};
+
+}  // namespace mixcast::standby

@@ -1,0 +1,80 @@
+#include "origin/failover/lender.h"
+
+namespace mixcast::standby {
+namespace {
+
+// Sent, but not yet on the partner's disk. This bounds every queue on the way.
+constexpr std::size_t kWindowBytes = 8 << 20;
+constexpr SegmentId kMostInRead = 512;
+// So few segments are the live stream, which is not paced.
+constexpr std::size_t kLive = 64;
+constexpr Duration kLongestBurst = 100ms;
+constexpr Duration kReadAgain = 1s;
+
+}  // namespace
+
+void Lender::handle_holdings(Instant now, const Numbers& theirs) {
+  heard_ = now;
+  dealt_with_ -= std::exchange(theirs_, theirs) - theirs;  // It has found those damaged.
+  dealt_with_ += theirs;
+  for (; !unconfirmed_.empty() && contains(theirs, unconfirmed_.front().first); unconfirmed_.pop_front())
+    unconfirmed_bytes_ -= unconfirmed_.front().second;
+}
+
+void Lender::handle_read(Instant now, WasRead read) {
+  reading_ = false;
+  if (read.failed) {
+    unread_.add(from_to(read.read.first, read.read.last));
+    read_again_at_ = std::min(read_again_at_, now + kReadAgain);
+  }
+  for (Segment& segment : read.segments) {
+    unread_.subtract(segment.id);
+    queue_.push_back(std::move(segment));
+  }
+}
+
+std::optional<Output> Lender::poll(Instant now, const Shelf& shelf, const Lending& lending) {
+  const std::optional<Rate>& rate = lending.rate;
+  // The first word is what we offer, so that a partner knows that it is behind before it stores anything.
+  const bool introduced = next_holdings_ != kLongAgo;
+  if (introduced && told_ != shelf.notes()) return LinkMessage{link_, encode(told_.emplace(shelf.notes()))};
+  if (now >= read_again_at_) {
+    dealt_with_ -= std::exchange(unread_, {});
+    read_again_at_ = kNever;
+  }
+  if (const auto read = introduced ? fetch(shelf) : std::nullopt) return *read;
+  if (!queue_.empty() && unconfirmed_bytes_ < kWindowBytes &&
+      (now >= next_paced_ || !rate || !has_backlog(shelf))) {
+    Segment segment = std::move(queue_.front());
+    queue_.pop_front();
+    if (rate && has_backlog(shelf))
+      next_paced_ = std::max(next_paced_, now - kLongestBurst) + rate->time_for(std::ssize(segment.media));
+    unconfirmed_.emplace_back(segment.id, segment.size);
+    unconfirmed_bytes_ += segment.size;
+    return LinkMessage{link_, encode(Copy{std::move(segment), lending.incomplete})};
+  }
+  if (now < next_holdings_) return std::nullopt;
+  next_holdings_ = now + kHoldingsPeriod;
+  return LinkMessage{link_, encode(shelf.offered())};
+}
+
+// Refills the queue from memory, or else says what to read.
+std::optional<Read> Lender::fetch(const Shelf& shelf) {
+  if (reading_ || !queue_.empty() || contains(dealt_with_, shelf.offered())) return std::nullopt;
+  const auto owed = *(shelf.offered() - dealt_with_).begin();
+  if (const Segment* segment = shelf.in_memory(first(owed))) {
+    queue_.push_back(*segment);
+    dealt_with_.add(segment->id);
+    return std::nullopt;
+  }
+  const Read read{link_, first(owed), std::min(last(owed), first(owed) + kMostInRead - 1)};
+  dealt_with_.add(from_to(read.first, read.last));
+  reading_ = true;
+  return read;
+}
+
+bool Lender::has_backlog(const Shelf& shelf) const {
+  return queue_.size() + cardinality(shelf.offered() - dealt_with_) > kLive;
+}
+
+}  // namespace mixcast::standby

@@ -1,0 +1,296 @@
+#include "origin/failover/member.h"
+
+namespace mixcast::standby {
+namespace {
+
+// `mixcast handover` repeats its request, so that it is void soon after the command has given up.
+constexpr Duration kRequestLife = 4 * kHeartbeatPeriod;
+constexpr Duration kVouchLife = 1500ms;
+constexpr const char* kWhyIncomplete = "this server has not copied all that its partner published";
+
+Rank rank_of(const MemberConfig& config) {
+  const auto before =
+      std::ranges::count_if(config.partners, [&](const Address& each) { return each < config.address; });
+  return {static_cast<Term>(before), static_cast<Term>(config.partners.size() + 1)};
+}
+
+}  // namespace
+
+Member::Member(Instant now, const MemberConfig& config, MemberId self)
+    : partners_(config.key, self, config.partners),
+      election_(now, self, rank_of(config), config.even_if_unfit),
+      copier_(config.partners, config.stored, config.notes),
+      detour_(config.key, self),
+      completeness_(config.marked_incomplete),
+      term_notes_(rank_of(config), config.disk),
+      copy_rate_(config.copy_rate),
+      marked_incomplete_(config.marked_incomplete),
+      last_end_(config.ended) {}
+
+void Member::handle(Instant now, Input input) {
+  const auto dispatch = [&]<typename Kind>(Kind& each) {
+    if constexpr (std::is_same_v<Kind, EtcdAnswer>) {
+      registrar_.handle_answer(now, each.record);
+    } else if constexpr (std::is_same_v<Kind, WasMarked>) {
+      --marks_under_way_;
+    } else {
+      copier_.handle(now, std::move(each));
+    }
+  };
+  std::visit(dispatch, input);
+}
+
+void Member::handle_datagram(Instant now, const Datagram& datagram) {
+  if (!is_detour(datagram.bytes)) return partners_.handle_datagram(now, datagram);
+  if (copier_.shelf().stocked()) detour_.handle_datagram(datagram.bytes, partners_.all());
+  while (auto copy = detour_.poll_copy(copier_.shelf().taken())) copier_.take(now, std::move(*copy));
+}
+
+std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
+  const auto heartbeat = partners_.poll_transmit(now, buffer);
+  return heartbeat ? heartbeat : detour_.poll_transmit(buffer);
+}
+
+void Member::advance(Instant now, const Health& health) {
+  if (const Request request = partners_.take_request(); request != Request::kNone)
+    election_.ask(request, now + kRequestLife);
+  completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
+  const Duration span = health.cover.to - health.cover.from;
+  const Progress stored = copier_.shelf().stored();
+  const Term next_term = election_.next_term();
+  const bool is_noted = copier_.shelf().notes().of_terms.contains(term_notes_.began(next_term)) ||
+                        (copier_.has_unstored_notes() && !copier_.awaits_note(now));
+  election_.advance(now, registrar_, partners_.all(),
+                    {.has_room = copier_.can_store(),
+                     .caught_up = completeness_.caught_up(),
+                     .has_clock = health.has_clock,
+                     .gets_copies = gets_copies(now),
+                     .reached_audience = health.reached_audience,
+                     .last_input = health.last_input,
+                     .input_ended = health.input_ended,
+                     .is_spent = health.is_spent,
+                     .input_span = span,
+                     .input_is_seamless = span > 0s && health.cover.from <= stored.born,
+                     .highest_term = std::max(health.highest_term, term_of(stored.number, stored.born)),
+                     .stored = stored,
+                     .inside_event = copier_.shelf().inside_event(),
+                     .disk_hangs = health.disk_hangs,
+                     .wants_end = wants_end_,
+                     .end_is_ordered = end_is_ordered_,
+                     .reached_viewers = health.reached_viewers,
+                     .lost_viewers = health.lost_viewers,
+                     .has_viewers_elsewhere = health.has_viewers_elsewhere,
+                     .has_finished = health.has_finished,
+                     .noted_term = is_noted ? next_term : 0,
+                     .gate = health.gate,
+                     .known = {std::max(known().number, stored.number), std::max(known().born, stored.born)},
+                     .last_end = std::max(copier_.shelf().notes().last_end(), last_end_),
+                     .clock = health.clock.value_or(EventTime{})});
+  remember_words();
+  hear_of_end(now);
+  note_terms(health.clock);
+  detour_.advance(now, election_.clearance().waiting(), partners_.all());
+  State told = state();
+  told.receipt = receipt(now);
+  told.incomplete = completeness_.incomplete();
+  told.may_trail = may_trail_ = health.may_trail && state().acts();
+  told.wants_end = wants_end_;
+  told.end_is_ordered = end_is_ordered_ || (told.role == Role::kEnded && !health.input_ended);
+  partners_.set_state(told);
+}
+
+// Only the organizer closes an input that may go on.
+void Member::hear_of_end(Instant now) {
+  if (election_.end_is_in_etcd() && !wants_end_) {
+    wants_end_ = true;
+    end_is_ordered_ = !registrar_.record().by_input;
+  }
+  for (const Partner& each : partners_.all()) {
+    if (!each.alive(now) || !each.heard_before_end) continue;
+    if (each.state.end_is_ordered) wish_end();
+    const bool is_current =
+        (each.state.is_ending ? each.state.term : each.state.highest_term) == state().highest_term;
+    if ((each.state.wants_end || each.state.is_ending) && is_current && !state().expects_input)
+      wants_end_ = true;
+  }
+}
+
+// A term that follows an end can have published only in the next event.
+void Member::note_open(Term term, bool fenced) {
+  const SegmentId known = highest_published();
+  const Shelf& shelf = copier_.shelf();
+  const SegmentId after = known + (shelf.notes().ends.contains(known) ? 1 : 0);
+  copier_.note_term({NoteKind::kOpen, after, term});
+  if (!fenced) copier_.note_term({NoteKind::kLeave, after, term});
+  // That term's winner may have died before it could note the one before.
+  const Term earlier = term_of(shelf.stored().number, shelf.stored().born);
+  if (earlier != 0 && earlier < term && shelf.inside_event() &&
+      !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
+    for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});
+  }
+}
+
+// Our input is the next event's, so it does not show how far the others' went.
+void Member::note_owed_end(const OwedEnd& end, const std::set<Term>& open) {
+  for (const Term term : open) {
+    if (!Rank{state().rank, state().servers}.owns(term))
+      copier_.note_term({NoteKind::kAhead, end.last, term});
+  }
+  if (end.time != EventTime{}) copier_.note_term({NoteKind::kTime, end.time.time_since_epoch() / 1ms});
+  copier_.note_end(last_owed_ = end.last);
+}
+
+// No disk can close the term against that, not even a snapshot of the one that stood for it.
+void Member::note_witnessed(SegmentId number, Term term) {
+  const Shelf& shelf = copier_.shelf();
+  if (number > shelf.notes().last_end() && !contains(shelf.taken(), number))
+    copier_.note_term({NoteKind::kOpen, number, term});
+}
+
+void Member::note_forgotten(Instant now, SegmentId number, Term term) {
+  const Shelf& shelf = copier_.shelf();
+  if (registrar_.up_since(now) != kNever && registrar_.record().term < term && state().acting_term == 0 &&
+      number > highest_published() && shelf.stocked() && !copier_.has_unstored_notes() &&
+      !shelf.notes().find(NoteKind::kOpen, term))
+    note_witnessed(number, term);
+}
+
+// An empty disk has no note of the last event's end. What it lacks of that event must not fail the next.
+bool Member::knows_end_at(SegmentId last) const {
+  const Shelf& shelf = copier_.shelf();
+  return shelf.notes().ends.contains(last) ||
+         (last != 0 && (last == last_owed_ || (shelf.stored().number == 0 && last == last_end_)));
+}
+
+void Member::note_terms(std::optional<EventTime> clock) {
+  if (const Record& record = registrar_.record(); record.ending == Ending::kStored)
+    last_end_ = std::max(last_end_, record.published.number);
+  if (election_.may_stand()) copier_.note_term(term_notes_.prepare(election_.next_term(), copier_.shelf()));
+  term_notes_.note_stood_for(election_.stood_for());
+  if (copier_.has_unstored_notes()) return;
+  // The next winner will note only the term that we have not acted in.
+  const Notes& notes = copier_.shelf().notes();
+  if (const auto missed = election_.missed_takeover();
+      missed && missed->replaced != 0 && !missed->accounted && !notes.find(NoteKind::kOpen, missed->replaced))
+    note_open(missed->replaced, missed->fenced);
+  for (const Note& note : term_notes_.due(state(), partners_.all(), copier_.shelf(), clock))
+    copier_.note_term(note);
+}
+
+std::optional<Output> Member::poll(Instant now) {
+  if (const bool wanted = completeness_.incomplete(); std::exchange(marked_incomplete_, wanted) != wanted) {
+    ++marks_under_way_;
+    return Mark{wanted ? std::optional{kWhyIncomplete} : std::nullopt};
+  }
+  if (now >= may_vouch_ && !copier_.has_unstored_notes() && has_the_newest(now)) {
+    may_vouch_ = now + kHoldingsPeriod;
+    return Vouch{now + kVouchLife};
+  }
+  if (state().role == Role::kDeposed && may_vouch_ != kLongAgo && !has_the_newest(now)) {
+    may_vouch_ = kLongAgo;
+    return Vouch{now};
+  }
+  if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
+  // Off the air, the uplink is free.
+  const bool on_air = state().acts() || find(now, [](const State& each) { return each.acts(); }) != nullptr;
+  return copier_.poll(now, {on_air ? std::optional{copy_rate_} : std::nullopt, incomplete()});
+}
+
+const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
+  return find_alive(now, partners_.all(), [&](const Partner& each) { return wanted(each.state); });
+}
+
+const Partner* Member::ender(Instant now, bool any) const {
+  return find_alive(now, partners_.all(), [&](const Partner& each) {
+    return (any || each.heard_before_end) && each.state.role == Role::kEnded &&
+           (each.state.end_is_ordered || !state().expects_input);
+  });
+}
+
+bool Member::partner_has_input(Instant since) const {
+  return std::ranges::any_of(partners_.all(), [&](const Partner& each) {
+    return each.answered >= since && each.state.expects_input;
+  });
+}
+
+Instant Member::last_heard_owner(Instant now, Term term) const {
+  const auto owns = [&](const State& each) {
+    return Rank{each.rank, static_cast<Term>(partners_.all().size() + 1)}.owns(term);
+  };
+  Instant heard = owns(state()) ? now : kLongAgo;
+  for (const Partner& each : partners_.all()) {
+    if (owns(each.state)) heard = std::max(heard, each.alive(now) ? now : each.answered);
+  }
+  return heard;
+}
+
+// A term belongs to one process. What its server says after a restart tells nothing of it.
+void Member::remember_words() {
+  for (const Partner& each : partners_.all()) {
+    if (each.answered == kLongAgo) continue;
+    const Term next = Rank{each.state.rank, state().servers}.first_after(state().highest_term);
+    holders_.insert_or_assign(next, each);
+    if (each.state.term != 0) holders_.insert_or_assign(each.state.term, each);
+    for (auto& [term, holder] : holders_) {
+      if (holder.id == each.id) holder = each;
+    }
+  }
+}
+
+const State* Member::last_word_of_holder(Term term) const {
+  if (const auto holder = holders_.find(term); holder != holders_.end()) return &holder->second.state;
+  // Another process can only add to a doubt.
+  const auto owner = std::ranges::find_if(partners_.all(), [&](const Partner& each) {
+    return each.state.has_input && !each.state.wants_end && Rank{each.state.rank, state().servers}.owns(term);
+  });
+  return owner != partners_.all().end() ? &owner->state : nullptr;
+}
+
+bool Member::has_heard_since(Instant time) const {
+  return registrar_.asked() >= time ||
+         std::ranges::any_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
+}
+
+bool Member::has_heard_all_since(Instant time) const {
+  return std::ranges::all_of(partners_.all(), [&](const Partner& each) { return each.answered >= time; });
+}
+
+// One that has never heard us waits for the record to lapse. Others wait only for our silence.
+bool Member::may_be_replaced(Instant now) const {
+  const auto was_heard = [](const Partner& each) { return each.answered != kLongAgo; };
+  return registrar_.up_since(now) == kNever ||
+         (now - registrar_.asked() > kSilence && std::ranges::any_of(partners_.all(), was_heard));
+}
+
+Status Member::status(Instant now) const {
+  return describe(now, election_, partners_.all(), registrar_, copier_);
+}
+
+Receipt Member::receipt(Instant now) const {
+  const Shelf& shelf = copier_.shelf();
+  Receipt receipt{.term = shelf.stocked() ? election_.confirmed_term() : 0, .level = gets_copies(now)};
+  if (shelf.held().empty()) return receipt;
+  receipt.first = first(*shelf.held().rbegin());
+  receipt.last = last(*shelf.held().rbegin());
+  receipt.taken = last(*shelf.taken().rbegin());
+  return receipt;
+}
+
+// A partner or etcd would tell an acting origin of its successor.
+bool Member::has_the_newest(Instant now) const {
+  if (may_trail_ || find(now, [](const State& each) { return each.may_trail; }) != nullptr) return false;
+  if (state().role == Role::kActing) {
+    return find(now, [](const State&) { return true; }) != nullptr ||
+           (registrar_.up_since(now) != kNever && now - registrar_.asked() < 2 * kRenewalPeriod);
+  }
+  return find(now, [](const State& each) { return each.acts(); }) != nullptr && gets_copies(now);
+}
+
+bool Member::gets_copies(Instant now) const {
+  for (std::size_t i = 0; const Partner& partner : partners_.all()) {
+    if (!copier_.is_level_with(now, i++) && partner.alive(now) && partner.state.acts()) return false;
+  }
+  return true;
+}
+
+}  // namespace mixcast::standby

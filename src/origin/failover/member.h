@@ -1,0 +1,129 @@
+#pragma once
+
+#include "origin/failover/completeness.h"
+#include "origin/failover/detour.h"
+#include "origin/failover/election.h"
+#include "origin/failover/status.h"
+#include "origin/failover/term_notes.h"
+
+namespace mixcast::standby {
+
+struct MemberConfig {
+  EventKey key;
+  Address address;                // As its partners name it.
+  std::vector<Address> partners;  // Their UDP ports.
+  Rate copy_rate;
+  bool even_if_unfit = false;  // See Election.
+  // What its disk says.
+  Progress stored;
+  bool marked_incomplete = false;
+  Notes notes;
+  SegmentId disk = 0;   // See disk_id().
+  SegmentId ended = 0;  // The last number of an event that was ended, by the key's mark.
+};
+
+// What a member is told of the origin that it belongs to. Fitness explains the fields.
+struct Health {
+  bool has_clock = false;
+  Instant reached_audience = kLongAgo;
+  Instant last_input = kLongAgo;
+  bool input_ended = false;
+  bool is_spent = false;
+  Term highest_term = 0;
+  Cover cover;
+  bool disk_hangs = false;
+  Instant reached_viewers = kLongAgo;
+  bool lost_viewers = false;
+  bool has_viewers_elsewhere = false;
+  std::optional<EventTime> clock;
+  bool has_finished = false;
+  SegmentId witnessed = 0;  // As in Completeness.
+  // As in State.
+  bool may_trail = false;
+  std::uint64_t gate = 0;
+};
+
+// One of an event's origins, in its dealings with the others, with etcd and with its disk. It only connects
+// the parts. After handle(), call advance(), and then poll() until it is empty.
+class Member {
+ public:
+  Member(Instant now, const MemberConfig& config, MemberId self);
+
+  void handle(Instant now, Input input);
+  void advance(Instant now, const Health& health);
+  [[nodiscard]] std::optional<Output> poll(Instant now);
+  // Those for which is_heartbeat() holds.
+  void handle_datagram(Instant now, const Datagram& datagram);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  void note_break() { completeness_.note_hole(); }
+  // For a term that we have replaced, and whose holder has not said where it stopped.
+  void note_open(Term term, bool fenced);
+  // `open`: the terms of that event that are.
+  void note_owed_end(const OwedEnd& end, const std::set<Term>& open);
+  // For a segment that trackers or viewers show to have been published, in `term` or before.
+  void note_witnessed(SegmentId number, Term term);
+  // The same while nobody acts, if etcd has forgotten that term.
+  void note_forgotten(Instant now, SegmentId number, Term term);
+  // Tells the partners, and etcd, that the organizer has ended the event.
+  void wish_end() { wants_end_ = end_is_ordered_ = true; }
+  [[nodiscard]] bool wants_end() const { return wants_end_; }
+  [[nodiscard]] bool end_is_ordered() const { return end_is_ordered_; }
+  // A partner that has ended the event since this member started, or with `any` before that too. Or null.
+  // One whose input has ended does not count while ours may go on.
+  [[nodiscard]] const Partner* ender(Instant now, bool any = false) const;
+  // Whether a partner that has answered since then may get more input.
+  [[nodiscard]] bool partner_has_input(Instant since) const;
+
+  [[nodiscard]] const Partner* find(Instant now, bool (*wanted)(const State&)) const;
+  // When the server that `term` belongs to last answered. `now` for this one, and for one that is alive.
+  [[nodiscard]] Instant last_heard_owner(Instant now, Term term) const;
+  // What the partner that held `term` has last said, or null.
+  [[nodiscard]] const State* last_word_of_holder(Term term) const;
+  // From etcd or a partner, to a question that was put since then.
+  [[nodiscard]] bool has_heard_since(Instant time) const;
+  [[nodiscard]] bool has_heard_all_since(Instant time) const;
+  // Whether a partner may have been elected without our knowing.
+  [[nodiscard]] bool may_be_replaced(Instant now) const;
+  [[nodiscard]] SegmentId highest_published() const { return completeness_.highest_published(); }
+  [[nodiscard]] Witness known() const { return completeness_.known(); }
+  [[nodiscard]] bool incomplete() const { return completeness_.incomplete(); }
+  // Whether its disk says the same, and has all notes about terms.
+  [[nodiscard]] bool mark_is_stored(Instant now) const {
+    return marked_incomplete_ == incomplete() && marks_under_way_ == 0 && !copier_.awaits_note(now);
+  }
+  [[nodiscard]] bool knows_end_at(SegmentId last) const;
+  [[nodiscard]] Status status(Instant now) const;
+
+  [[nodiscard]] Election& election() { return election_; }
+  [[nodiscard]] const Election& election() const { return election_; }
+  [[nodiscard]] const State& state() const { return election_.state(); }
+  [[nodiscard]] Copier& copier() { return copier_; }
+
+ private:
+  void remember_words();
+  void hear_of_end(Instant now);
+  void note_terms(std::optional<EventTime> clock);
+  [[nodiscard]] bool has_the_newest(Instant now) const;
+  [[nodiscard]] bool gets_copies(Instant now) const;
+  [[nodiscard]] Receipt receipt(Instant now) const;
+
+  Partners partners_;
+  Registrar registrar_;
+  Election election_;
+  Copier copier_;
+  Detour detour_;
+  Completeness completeness_;
+  TermNotes term_notes_;
+  std::map<Term, Partner> holders_;  // As last heard. Also those that may win their next term.
+  Rate copy_rate_;
+  Instant may_vouch_ = kLongAgo;
+  bool marked_incomplete_;
+  SegmentId last_end_;  // By the key's mark or by etcd.
+  SegmentId last_owed_ = 0;
+  int marks_under_way_ = 0;
+  bool wants_end_ = false;
+  bool end_is_ordered_ = false;
+  bool may_trail_ = false;
+};
+
+}  // namespace mixcast::standby

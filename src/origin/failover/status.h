@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "origin/failover/copied.h"
+#include "origin/failover/partners.h"
+
+namespace mixcast::standby {
+
+class Copier;
+class Election;
+class Registrar;
+
+// What the organizer is told of the standby.
+struct Status {
+  struct Partner {
+    Address address;
+    std::string state;  // "acting", "ready", "catching up", "no input", "not ready" or "gone".
+  };
+
+  bool acting = false;
+  Term term = 0;
+  std::vector<Partner> partners;
+  Copied copied;
+  bool partner_acts = false;  // By its heartbeats, or by the record in etcd.
+  // Why nobody would take over if the acting origin failed now, and what to do about it.
+  std::optional<std::string> no_failover;
+  std::optional<std::string> not_ready;  // The same for this very server, if it stands by.
+  std::optional<std::string> no_copies;
+  // Set if nobody acts, and nobody will for now unless the organizer orders it: why, and how to.
+  std::optional<std::string> no_fit_server;
+  // Set if this one acts, and yet publishes nothing until it is ordered to: the same.
+  std::optional<std::string> withheld;
+  bool one_disk = false;  // It publishes without waiting for a partner's disk.
+};
+
+[[nodiscard]] Status describe(Instant now, const Election& election, std::span<const Partner> partners,
+                              const Registrar& registrar, const Copier& copier);
+
+}  // namespace mixcast::standby

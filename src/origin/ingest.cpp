@@ -1,0 +1,240 @@
+#include "origin/ingest.h"
+
+#include <fcntl.h>
+
+#include "platform/os/backlog.h"
+
+namespace mixcast {
+namespace {
+
+// So that a frame of any size is one write and one read. It is the most that an ordinary user may ask for.
+constexpr int kPipeBytes = 1 << 20;
+constexpr std::size_t kMaxHeldBytes = 32 << 20;  // Beyond this the source has to wait.
+constexpr Duration kWarningInterval = 10s;
+// A source that falls silent again leaves the doubt open, but its input is due on the disk.
+constexpr Duration kLongestDoubt = 1s;
+constexpr Duration kNoticeableStall = 500ms;
+constexpr Duration kLongestCatchingUp = 500ms;  // A stop has 2 s.
+constexpr int kReadsOfAPipe = 4;
+constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a busy machine.
+constexpr Duration kPause = 200ms;
+constexpr Duration kWaking = 400ms;  // For the writer to find what has come in a pause.
+constexpr Duration kLongestHalt = 10s;
+
+constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
+constexpr std::string_view kNoKeyframe =
+    "the input has had no keyframe (random_access_indicator on the video PID)";
+constexpr std::string_view kGap =
+    "the input has a gap, and so has the recording: packets were lost on the way here, or the encoder began "
+    "anew";
+constexpr std::string_view kUnread =
+    "lost input that had arrived, but could not be read before the stop or End: the recording lacks it";
+constexpr std::string_view kOnlySound =
+    "the input has sound but no video, so nothing is published. Have the encoder send H.264";
+
+bool is_only_sound(const Program& program) {
+  const auto is_sound = [](const ElementaryStream& stream) {
+    return stream.kind() == ElementaryStream::Kind::kAudio;
+  };
+  return !program.streams().empty() && std::ranges::all_of(program.streams(), is_sound);
+}
+
+}  // namespace
+
+Ingest::Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut,
+               std::function<bool()> writer_is_paused)
+    : fd_(fd),
+      on_cut_(std::move(on_cut)),
+      writer_is_paused_(std::move(writer_is_paused)),
+      last_awake_(now),
+      buffer_(kPipeBytes / kReadsOfAPipe),
+      dater_(now),
+      next_warning_(now + kWarningInterval) {
+  fcntl(fd_, F_SETPIPE_SZ, kPipeBytes);
+}
+
+Result<> Ingest::advance(Instant now, bool readable) {
+  note_awake(now);
+  if (!reading()) return {};
+  // We may have been held up since the sleep that found nothing.
+  if (!readable && now > dater_.next_look()) readable = unread_bytes(fd_) > 0;
+  dater_.look(now, readable);
+  if (!dater_.in_doubt() || (!doubted_.empty() && now - doubted_.front().read > kLongestDoubt))
+    release_doubted(now);
+  Result<> outcome = readable ? read(now) : Result<>{};
+  if (!doubted_.empty()) cutter_.expect_more(now);
+  cutter_.handle_wakeup(now);
+  collect_cuts();
+  warn_of_oddities(now);
+  warn_of_losses(now);
+  return outcome;
+}
+
+void Ingest::note_awake(Instant now) {
+  const Instant before = std::exchange(last_awake_, now);
+  if (now - before <= kPause && !writer_is_paused()) return;
+  // What comes after End is not owed, so a later pause only holds up a wait that has begun.
+  if (!read_since_end_)
+    awake_by_ = now + kWaking;
+  else if (before < awake_by_)
+    awake_by_ += now - before;
+}
+
+bool Ingest::has_backlog() const {
+  return !ended_ && (writer_is_paused() || backlog_is_announced(fd_) || unread_bytes(fd_) >= kBacklogBytes);
+}
+
+bool Ingest::is_behind(Instant now) const {
+  if (is_waking(now)) return true;
+  return !ended_ && (backlog_is_announced(fd_) || unread_bytes(fd_) > 0 || now - last_full_read_ < kRefill);
+}
+
+void Ingest::close(Instant now) {
+  if (has_backlog()) warnings_.emplace_back(kUnread);
+  finish(now);
+}
+
+void Ingest::catch_up_and_close() {
+  note_awake(host_now());
+  const bool piled_up = !ended_ && unread_bytes(fd_) >= kBacklogBytes;
+  const Instant until = host_now() + kLongestCatchingUp;
+  for (int reads = 0; piled_up || is_behind(host_now()); ++reads) {
+    const Duration left = until - host_now();
+    pollfd input = interest();
+    if (!reading() || (reads > kReadsOfAPipe && left <= 0s) ||
+        poll(&input, 1, std::max(left, kRefill) / 1ms) <= 0 || !advance(host_now(), true))
+      return close(host_now());
+  }
+  finish(host_now());
+}
+
+void Ingest::close_once_read(Instant now) {
+  note_awake(now);
+  if (!is_behind(now) || !has_patience(now, false)) finish(now);
+}
+
+bool Ingest::owes_backlog(Instant now) {
+  note_awake(now);
+  return (is_waking(now) || has_backlog()) && has_patience(now, true);
+}
+
+bool Ingest::has_patience(Instant now, bool waits_for_room) {
+  if (!read_since_end_ || (reading() ? unread_bytes(fd_) > 0 : waits_for_room)) last_progress_ = now;
+  read_since_end_ = read_since_end_.value_or(0);
+  if (!gave_up_ && (*read_since_end_ > kMostBacklogBytes || now - last_progress_ > kLongestHalt)) {
+    gave_up_ = true;
+    warnings_.emplace_back(kUnread);
+  }
+  return !gave_up_;
+}
+
+void Ingest::finish(Instant now) {
+  std::ignore = end(now);
+  collect_cuts();
+}
+
+void Ingest::collect_cuts() {
+  while (auto cut = cutter_.poll_cut()) {
+    if (on_cut_) on_cut_(*cut);
+    held_bytes_ += cut->size;
+    cuts_.push_back(std::move(*cut));
+  }
+}
+
+std::optional<Cut> Ingest::poll_cut() {
+  if (cuts_.empty()) return std::nullopt;
+  Cut cut = std::move(cuts_.front());
+  cuts_.pop_front();
+  held_bytes_ -= cut.size;
+  return cut;
+}
+
+std::optional<std::string> Ingest::poll_warning() {
+  if (warnings_.empty()) return std::nullopt;
+  std::string warning = std::move(warnings_.front());
+  warnings_.pop_front();
+  return warning;
+}
+
+Instant Ingest::next_wakeup() const {
+  if (!reading()) return kNever;
+  return std::min(cutter_.next_wakeup(), dater_.next_look());
+}
+
+bool Ingest::reading() const { return !ended_ && held_bytes_ < kMaxHeldBytes; }
+
+Result<> Ingest::read(Instant now) {
+  const ssize_t count = ::read(fd_, buffer_.data(), buffer_.size());
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  if (count < 0) {
+    const auto failure = fail_errno("cannot read the input");
+    std::ignore = end(now);
+    return failure;
+  }
+  if (count == 0) return end(now);
+
+  empty_ = false;
+  last_progress_ = now;
+  if (read_since_end_) *read_since_end_ += count;
+  if (count == std::ssize(buffer_)) last_full_read_ = now;
+  if (catching_up_ || last_full_read_ == now || is_waking(now)) {
+    caught_up_at_ = now + 1ms;
+    catching_up_ = is_behind(now);
+  }
+  framer_.feed(now, ByteView{buffer_}.first(count));
+  while (const auto framed = framer_.poll_packet()) take(now, framed->born, framed->packet);
+  if (!framer_.lost()) return {};
+  return end(now).and_then([]() -> Result<> { return fail("{}", kNotTs); });
+}
+
+void Ingest::take(Instant now, Instant read, const TsPacket& packet) {
+  if (continuity_.follows_gap(packet)) gap_ = true;
+  const Instant dated = dater_.date(read, packet);
+  if (dater_.in_doubt()) {
+    std::ranges::copy(packet.bytes(), doubted_.emplace_back(Doubted{read, dated}).bytes.begin());
+    return;
+  }
+  release_doubted(now);
+  cutter_.handle_packet(now, dated, packet);
+}
+
+void Ingest::release_doubted(Instant now) {
+  const bool live = dater_.take_retraction();
+  for (const Doubted& each : std::exchange(doubted_, {}))
+    cutter_.handle_packet(now, live ? each.read : each.dated, TsPacket{each.bytes});
+}
+
+Result<> Ingest::end(Instant now) {
+  ended_ = true;
+  release_doubted(now);
+  cutter_.handle_end();
+  if (empty_ || cutter_.saw_keyframe()) return {};
+  return fail("{}", framer_.packets() == 0 ? kNotTs : kNoKeyframe);
+}
+
+void Ingest::warn_of_oddities(Instant now) {
+  longest_stall_ = std::max(longest_stall_, dater_.take_stall().value_or(0s));
+  if (longest_stall_ >= kNoticeableStall && now >= next_stall_warning_) {
+    next_stall_warning_ = now + kWarningInterval;
+    warnings_.push_back(
+        fmt::format("the encoder stalled for {:.1f} s and then caught up; what came too late to play "
+                    "is recorded, but viewers miss it. Check the encoder's load and its network",
+                    to_seconds(std::exchange(longest_stall_, 0s))));
+  }
+  const bool only_sound = !cutter_.saw_keyframe() && is_only_sound(cutter_.program());
+  if (!std::exchange(only_sound_, only_sound) && only_sound) warnings_.emplace_back(kOnlySound);
+  if (now < next_warning_) return;
+  next_warning_ = now + kWarningInterval;
+  if (!empty_ && !cutter_.saw_keyframe() && !only_sound) warnings_.emplace_back(kNoKeyframe);
+}
+
+void Ingest::warn_of_losses(Instant now) {
+  if ((!gap_ && framer_.junk_bytes() == junk_reported_) || (now < next_loss_warning_ && !ended_)) return;
+  next_loss_warning_ = now + kWarningInterval;
+  if (std::exchange(gap_, false)) warnings_.emplace_back(kGap);
+  if (const auto junk = framer_.junk_bytes() - std::exchange(junk_reported_, framer_.junk_bytes())) {
+    warnings_.push_back(fmt::format("left out {} bytes of input that belonged to no TS packet", junk));
+  }
+}
+
+}  // namespace mixcast

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <poll.h>
+
+#include <deque>
+#include <functional>
+
+#include "media/continuity.h"
+#include "media/cutter.h"
+#include "media/input_dater.h"
+#include "media/ts_framer.h"
+#include "platform/os/system.h"
+
+namespace mixcast {
+
+// Reads MPEG-TS from a file descriptor, and keeps the cuts until the origin can number them. It drops
+// none: when it holds too many, it stops reading.
+class Ingest {
+ public:
+  // `on_cut` sees each cut as soon as it is made. `writer_is_paused` is for a writer that can be asked.
+  Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut = {},
+         std::function<bool()> writer_is_paused = {});
+
+  // After every sleep, with whether interest() was ready. It fails, and ends, on input that is not MPEG-TS
+  // or cannot be read.
+  Result<> advance(Instant now, bool readable);
+  // After a sleep that advance() does not follow.
+  void note_awake(Instant now);
+  // Whether we or the writer were paused until a moment ago. Then an empty pipe shows nothing.
+  [[nodiscard]] bool is_waking(Instant now) const { return !ended_ && now < awake_by_; }
+  // As if the input had ended. A backlog that this leaves unread is warned of.
+  void close(Instant now);
+  // The same, for a stop, once it has read the pipe, and what follows a backlog within half a second.
+  void catch_up_and_close();
+  // These two are for an End, from then on. They give up, with a warning, once more has been read than can
+  // have been waiting, or if nothing of it comes. Only the second waits for room however long.
+  void close_once_read(Instant now);
+  [[nodiscard]] bool owes_backlog(Instant now);
+  // All that it has read from a backlog was born before this.
+  [[nodiscard]] Instant caught_up_at() const { return caught_up_at_; }
+  [[nodiscard]] std::optional<Cut> poll_cut();
+  // What the organizer should know of the input.
+  [[nodiscard]] std::optional<std::string> poll_warning();
+
+  [[nodiscard]] bool has_cut() const { return !cuts_.empty(); }
+  [[nodiscard]] bool ended() const { return ended_; }
+  [[nodiscard]] pollfd interest() const { return {reading() ? fd_ : -1, POLLIN}; }
+  [[nodiscard]] Instant next_wakeup() const;
+
+ private:
+  // A packet whose date is in doubt.
+  struct Doubted {
+    Instant read;
+    Instant dated;
+    std::array<std::uint8_t, kTsPacketBytes> bytes;
+  };
+
+  [[nodiscard]] bool reading() const;
+  [[nodiscard]] bool writer_is_paused() const { return writer_is_paused_ && writer_is_paused_(); }
+  [[nodiscard]] bool has_backlog() const;
+  // Whether anything waits to be read, or was still coming at full speed a moment ago.
+  [[nodiscard]] bool is_behind(Instant now) const;
+  bool has_patience(Instant now, bool waits_for_room);
+  void finish(Instant now);
+  Result<> read(Instant now);
+  void take(Instant now, Instant read, const TsPacket& packet);
+  void release_doubted(Instant now);
+  Result<> end(Instant now);
+  void collect_cuts();
+  void warn_of_oddities(Instant now);
+  void warn_of_losses(Instant now);
+
+  int fd_;
+  std::function<void(const Cut&)> on_cut_;
+  std::function<bool()> writer_is_paused_;
+  Instant last_awake_;
+  Instant awake_by_ = kLongAgo;
+  Bytes buffer_;
+  InputDater dater_;
+  TsFramer framer_;
+  std::vector<Doubted> doubted_;
+  Cutter cutter_;
+  std::deque<Cut> cuts_;
+  std::size_t held_bytes_ = 0;
+  Instant last_full_read_ = kLongAgo;
+  Instant caught_up_at_ = kLongAgo;
+  bool catching_up_ = false;
+  std::optional<std::size_t> read_since_end_;
+  Instant last_progress_ = kLongAgo;
+  bool gave_up_ = false;
+  bool ended_ = false;
+  bool empty_ = true;
+  bool only_sound_ = false;
+  std::deque<std::string> warnings_;
+  Duration longest_stall_{};  // Not yet warned of.
+  Instant next_stall_warning_ = kLongAgo;
+  Instant next_warning_;
+  std::uint64_t junk_reported_ = 0;
+  Continuity continuity_;
+  bool gap_ = false;  // Not yet warned of.
+  Instant next_loss_warning_ = kLongAgo;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/address.h"
+#include "origin/ingest/stage.h"
+
+namespace mixcast::ingest {
+
+// Serves encoders from a port that is already open. It never returns.
+using Listener = std::function<void()>;
+
+Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage);
+// Callers that give `stream_id`, unless that is empty, are heard however many others call.
+Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
+                            Stage& stage);
+Result<Listener> listen_udp(const Address& address, Stage& stage);
+
+}  // namespace mixcast::ingest

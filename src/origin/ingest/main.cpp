@@ -1,0 +1,55 @@
+// mixcast-ingest turns what encoders send into MPEG-TS on stdout. `mixcast broadcast` runs it. It is a
+// program of its own so that viewers load none of its libraries, and a crash in one of them costs a reconnect
+// only. Its first line on stderr begins with "ready", or says why it cannot start.
+#include <csignal>
+#include <thread>
+
+#include "origin/ingest/ffmpeg.h"
+#include "origin/ingest/listeners.h"
+
+namespace mixcast::ingest {
+namespace {
+
+using Words = std::span<const std::string>;
+
+constexpr std::string_view kUsage = "usage: mixcast-ingest test | file PATH | {rtmp|srt|udp} IP:PORT ...";
+
+Result<Listener> listen(const std::string& protocol, const Address& address, Stage& stage) {
+  if (protocol == "udp") return listen_udp(address, stage);
+  const char* key = std::getenv("MIXCAST_STREAM_KEY");
+  if (key == nullptr || *key == '\0') return fail("MIXCAST_STREAM_KEY is not set");
+  if (protocol == "rtmp") return listen_rtmp(address, key, stage);
+  const char* id = std::getenv("MIXCAST_STREAM_ID");
+  if (protocol == "srt") return listen_srt(address, key, id != nullptr ? id : "", stage);
+  return fail("{}", kUsage);
+}
+
+Result<> serve_encoders(Words words) {
+  static Stage stage;
+  std::vector<Listener> listeners;
+  for (; !words.empty(); words = words.subspan(2)) {
+    auto listener = Address::parse(words[1]).and_then([&](auto at) { return listen(words[0], at, stage); });
+    if (!listener) return tl::unexpected{listener.error()};
+    listeners.push_back(*listener);
+  }
+  tell("ready: waiting for an encoder");
+  const std::vector<std::jthread> threads{listeners.begin(), listeners.end()};
+  return {};
+}
+
+Result<> run(Words words) {
+  if (words.size() == 1 && words[0] == "test") return play_test_pattern();
+  if (words.size() == 2 && words[0] == "file") return play_file(words[1]);
+  if (words.empty() || words.size() % 2 != 0) return fail("{}", kUsage);
+  return serve_encoders(words);
+}
+
+}  // namespace
+}  // namespace mixcast::ingest
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  const auto outcome = mixcast::ingest::run(std::vector<std::string>{argv + 1, argv + argc});
+  if (!outcome) mixcast::ingest::tell(outcome.error());
+  return outcome ? 0 : 1;
+}

@@ -1,0 +1,115 @@
+#include <sodium.h>
+
+#include <map>
+#include <thread>
+
+#include "base/fair_share.h"
+#include "origin/ingest/flv_remuxer.h"
+#include "origin/ingest/listeners.h"
+#include "origin/ingest/rtmp_session.h"
+#include "origin/ingest/socket.h"
+
+namespace mixcast::ingest {
+namespace {
+
+constexpr std::size_t kMaxStrangers = 128;
+constexpr double kCallsPerSecond = 100;  // Each takes a thread.
+// An encoder shows its key within six round trips.
+constexpr Duration kKeyLimit = 10s;
+
+// The sockets of callers that have not shown the key yet. Shared between threads.
+class Strangers {
+ public:
+  void add(const Address& from, int socket) {
+    const std::lock_guard lock{mutex_};
+    deadlines_[socket] = host_now() + kKeyLimit;
+    if (const auto evicted = places_.add({from.ip}, socket)) shutdown(*evicted, SHUT_RDWR);
+  }
+  // Before the socket is closed, since its number will be used again.
+  void remove(int socket) {
+    const std::lock_guard lock{mutex_};
+    deadlines_.erase(socket);
+    places_.remove(socket);
+  }
+  void hang_up_on_the_late() {
+    const std::lock_guard lock{mutex_};
+    const Instant now = host_now();
+    for (const auto& [socket, deadline] : deadlines_) {
+      if (now >= deadline) shutdown(socket, SHUT_RDWR);
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  FairTable<int> places_{kMaxStrangers};
+  std::map<int, Instant> deadlines_;
+};
+
+bool same_secret(const std::string& given, const std::string& wanted) {
+  return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+}
+
+void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
+  FlvRemuxer remuxer;
+  Instant next_report = kLongAgo;
+  const auto tell_of_malformed = [&] {
+    const int count = remuxer.take_left_out();
+    if (count == 0) return;
+    tell(fmt::format("left out {} malformed frame(s) of {}", count, who));
+    next_report = host_now() + 10s;
+  };
+  session.on_reading = [&turn](bool waits) { turn.expect_more(waits); };
+  while (const auto message = session.read_media()) {
+    const auto packets = remuxer.remux(*message);
+    if (!packets) return tell_refusal(who, packets.error());
+    turn.write(*packets);
+    if (host_now() >= next_report) tell_of_malformed();
+  }
+  tell_of_malformed();
+  if (const auto& why = session.breakage())
+    tell(fmt::format("lost {} ({}), and with it what it had not yet delivered", who, *why));
+}
+
+void serve(Fd caller, const std::string& who, const std::string& stream_key, Stage& stage,
+           Strangers& strangers) {
+  const int socket = caller.get();
+  RtmpSession session{std::move(caller)};
+  const auto key = session.await_publish();
+  strangers.remove(socket);
+  if (!key) return;
+  if (!same_secret(*key, stream_key)) {
+    tell_refusal(who, "wrong stream key");
+    return session.refuse("Wrong stream key.");
+  }
+  stage.wait_while_faltering();
+  const auto turn = stage.claim(who, [&] { session.hang_up(); });
+  if (!turn) return session.refuse("Another encoder is already publishing.");
+  session.accept();
+  publish(session, who, *turn);
+}
+
+[[noreturn]] void accept_encoders(const Fd& listening, const std::string& stream_key, Stage& stage) {
+  limit_silence(listening, 1s);
+  FairRate calls{kCallsPerSecond};
+  for (Strangers strangers;; strangers.hang_up_on_the_late()) {
+    SocketAddress from{};
+    socklen_t from_size = sizeof from;
+    Fd caller{accept4(listening.get(), &from.any, &from_size, SOCK_CLOEXEC)};
+    if (caller.get() < 0 || !calls.take(host_now(), {to_address(from).ip})) continue;
+    limit_silence(caller, kDropAfterSilence);
+    strangers.add(to_address(from), caller.get());
+    std::thread{serve,      std::move(caller), "RTMP from " + to_address(from).to_string(),
+                stream_key, std::ref(stage),   std::ref(strangers)}
+        .detach();
+  }
+}
+
+}  // namespace
+
+Result<Listener> listen_rtmp(const Address& address, std::string stream_key, Stage& stage) {
+  return open_port(SOCK_STREAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
+    return [port, stream_key, &stage] { accept_encoders(*port, stream_key, stage); };
+  });
+}
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "origin/ingest/rtmp_chunks.h"
+#include "platform/os/system.h"
+
+namespace mixcast::ingest {
+
+// The server's side of one encoder's RTMP connection. It checks nothing but the key, and looks into no media.
+// FFmpeg's own listener will not do, since it takes a stream with any key.
+class RtmpSession {
+ public:
+  explicit RtmpSession(Fd socket) : socket_(std::move(socket)) {}
+
+  // Answers the encoder until it asks to publish. Returns the stream key that it gave.
+  [[nodiscard]] std::optional<std::string> await_publish();
+  void accept();
+  void refuse(std::string_view why);
+  // Safe from another thread.
+  void hang_up();
+
+  // The next audio or video message, or nothing once the encoder is gone.
+  [[nodiscard]] std::optional<RtmpMessage> read_media();
+  // Why the connection ended, unless the encoder closed it.
+  [[nodiscard]] const std::optional<std::string>& breakage() const { return breakage_; }
+
+  // Optional. Before each read of the socket, when all earlier messages have been taken: whether more waits.
+  std::function<void(bool waits)> on_reading;
+
+ private:
+  bool shake_hands();
+  std::optional<RtmpMessage> read();
+  bool unpack(const RtmpMessage& aggregate);
+  void send_number(RtmpMessage::Type type, std::uint64_t value);
+  void send_command(Bytes body, std::uint8_t stream);
+
+  Fd socket_;
+  RtmpChunkReader chunks_;
+  std::deque<RtmpMessage> unpacked_;
+  std::uint64_t received_ = 0;
+  std::uint64_t acknowledged_ = 0;
+  std::uint64_t window_ = 0;  // The encoder expects an acknowledgement within so many bytes.
+  std::optional<std::string> breakage_;
+  bool trusted_ = false;
+};
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,60 @@
+#include "origin/ingest/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "platform/net/route.h"
+
+namespace mixcast::ingest {
+namespace {
+
+void allow_sharing(const Fd& port, int allowed) {
+  setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
+  const SocketAddress local = to_socket_address(address, address.is_v4());
+  auto port = std::make_shared<Fd>(socket(local.any.sa_family, type | SOCK_CLOEXEC, 0));
+  const int yes = 1;
+  const int keyframe_room = 4 << 20;
+  if (type == SOCK_STREAM) setsockopt(port->get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  if (type == SOCK_DGRAM)
+    setsockopt(port->get(), SOL_SOCKET, SO_RCVBUF, &keyframe_room, sizeof keyframe_room);
+  if (bind(port->get(), &local.any, sizeof local) != 0 ||
+      (type == SOCK_STREAM && listen(port->get(), SOMAXCONN) != 0)) {
+    return fail_errno("cannot listen for encoders on {}", address.to_string());
+  }
+  return port;
+}
+
+Result<std::vector<Fd>> open_port_at_each_address(const Address& address) {
+  return open_port(SOCK_DGRAM, address).map([&](const std::shared_ptr<Fd>& first) {
+    std::vector<Fd> ports;
+    allow_sharing(ports.emplace_back(std::move(*first)), 1);
+    for (const Address& own : address.is_wildcard() ? own_addresses() : std::vector<Address>{}) {
+      if (address.is_v4() && !own.is_v4()) continue;
+      const SocketAddress local = to_socket_address({own.ip, address.port}, own.is_v4());
+      Fd port{socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+      allow_sharing(port, 1);
+      if (bind(port.get(), &local.any, sizeof local) == 0) ports.push_back(std::move(port));
+    }
+    for (const Fd& port : ports) allow_sharing(port, 0);  // Not with other programs.
+    return ports;
+  });
+}
+
+void limit_silence(const Fd& socket, Duration span) {
+  const timeval limit{.tv_sec = span / 1s};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    setsockopt(socket.get(), SOL_SOCKET, option, &limit, sizeof limit);
+  }
+}
+
+void acknowledge_at_once(const Fd& socket) {
+  const int yes = 1;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_QUICKACK, &yes, sizeof yes);
+}
+
+}  // namespace mixcast::ingest

@@ -1,0 +1,263 @@
+#include <fcntl.h>
+#include <srt/access_control.h>
+#include <srt/srt.h>
+
+#include <map>
+#include <thread>
+
+#include "base/fair_share.h"
+#include "origin/ingest/handshake_filter.h"
+#include "origin/ingest/listeners.h"
+#include "origin/ingest/socket.h"
+#include "origin/ingest/spool.h"
+#include "origin/ingest/srt_asker.h"
+
+namespace mixcast::ingest {
+namespace {
+
+// As many as libsrt's receive buffer holds. Its lists of losses are sized by this, and made for each caller
+// before the passphrase is checked.
+constexpr int kPacketsInFlight = 8192;
+// Even so it holds 550 kB of each for two seconds.
+constexpr double kCallsPerSecond = 20;
+// How often, and for how long, we ask for a packet that may not exist.
+constexpr Duration kAskingInterval = 100ms;
+constexpr Duration kLongestAsking = 1500ms;
+
+struct Door {
+  Door(Stage& shared, std::vector<Fd> sockets, std::string id)
+      : stage(shared), filter(std::move(sockets), id), stream_id(std::move(id)) {}
+
+  // Whether a caller is worth a key derivation. Each of our addresses asks on a thread of its own.
+  // libsrt's cookie holds no secret, so forged addresses can use up the strangers' allowance.
+  bool hears(const Address& caller, const char* id) {
+    const std::lock_guard lock{mutex};
+    return (!stream_id.empty() && id == stream_id ? invited : strangers).take(host_now(), {caller.ip});
+  }
+
+  Stage& stage;
+  HandshakeFilter filter;
+  const std::string stream_id;
+  std::mutex mutex;
+  FairRate strangers{kCallsPerSecond, 2s};
+  FairRate invited{kCallsPerSecond, 2s};
+};
+
+std::string describe(const sockaddr* caller) { return "SRT from " + to_address(caller).to_string(); }
+
+// Refusing within the handshake lets the encoder tell its user why. libsrt calls this once the caller has
+// returned its cookie, and before it derives a key from the passphrase.
+int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, const char* stream_id) {
+  Door& door = *static_cast<Door*>(context);
+  const bool heard = door.hears(to_address(caller), stream_id);
+  if (!heard) door.filter.mute(to_address(caller), stream_id == door.stream_id);
+  if (heard && !door.stage.turns_away(describe(caller))) return 0;
+  srt_setrejectreason(socket, heard ? SRT_REJX_CONFLICT : SRT_REJX_OVERLOAD);
+  return -1;
+}
+
+// libsrt checks the passphrase, and its log is the only place where it says so.
+void tell_of_wrong_passphrase(void*, int, const char*, int, const char*, const char* message) {
+  const std::string_view line{message};
+  for (const SRT_REJECT_REASON reason : {SRT_REJ_BADSECRET, SRT_REJ_UNSECURE}) {
+    if (line.find(fmt::format("rsp(REJECT): {}", 1000 + reason)) == std::string_view::npos) continue;
+    tell_refusal("an SRT caller", "wrong passphrase");
+  }
+}
+
+int option_of(SRTSOCKET socket, SRT_SOCKOPT option) {
+  int value = 0;
+  int size = sizeof value;
+  return srt_getsockflag(socket, option, &value, &size) == 0 ? value : 0;
+}
+
+// libsrt also accepts callers that it has not asked for the passphrase, as with the old handshake. Only
+// this state shows that it has unwrapped the caller's key with ours.
+bool has_shown_passphrase(SRTSOCKET socket) { return option_of(socket, SRTO_RCVKMSTATE) == SRT_KM_S_SECURED; }
+
+// Its settings for forward error correction. Empty if it has none.
+std::string fec_of(SRTSOCKET socket) {
+  std::array<char, 513> filter{};
+  int size = filter.size() - 1;
+  return srt_getsockflag(socket, SRTO_PACKETFILTER, filter.data(), &size) == 0 ? filter.data() : "";
+}
+
+std::optional<std::string_view> flaw_of(SRTSOCKET socket) {
+  if (!has_shown_passphrase(socket)) return "no passphrase, or an SRT older than 1.3";
+  // Otherwise libsrt leaves the reports of losses to the filter, which omits some after an outage.
+  if (const std::string fec = fec_of(socket); !fec.empty() && fec.find("arq:always") == std::string::npos)
+    return "its FEC would lose video; turn FEC off in the encoder, or give it arq:always";
+  return std::nullopt;
+}
+
+// Puts an encoder's messages back in order, since libsrt keeps it only for those that ask.
+class Reorderer {
+ public:
+  // A packet that FEC has rebuilt lacks its message's number. But with FEC each message is one packet.
+  Reorderer(SRTSOCKET socket, const std::string& who, Spool& spool)
+      : who_(who),
+        spool_(spool),
+        first_packet_(fec_of(socket).empty() ? std::nullopt : std::optional{option_of(socket, SRTO_ISN)}) {}
+
+  void add(const SRT_MSGCTRL& about, ByteView message) {
+    const std::int64_t number = first_packet_ ? about.pktseq - *first_packet_ : about.msgno - 1;
+    const std::int64_t period = first_packet_ ? kPacketNumbers : kMessageNumbers;
+    const std::int64_t ahead = ((number - next_) % period + period) % period;
+    if (ahead > period / 2) return;  // It had been given up.
+    if (waiting_.empty()) moved_ = host_now();
+    waiting_.try_emplace(next_ + ahead, message.begin(), message.end());
+    pass_on();
+    // An encoder may have given up on it.
+    if (!waiting_.empty() && (host_now() - moved_ > kLongestHole || waiting_.size() > kPacketsInFlight))
+      skip_hole();
+  }
+  void finish() {
+    while (!waiting_.empty()) skip_hole();
+  }
+  [[nodiscard]] std::int64_t passed() const { return next_; }
+
+ private:
+  static constexpr std::int64_t kMessageNumbers = (1 << 26) - 1;  // They count from 1, and begin again at 1.
+  static constexpr std::int64_t kPacketNumbers = 1LL << 31;
+  static constexpr Duration kLongestHole = 10s;
+
+  void pass_on() {
+    for (; !waiting_.empty() && waiting_.begin()->first == next_; ++next_, moved_ = host_now())
+      spool_.write(waiting_.extract(waiting_.begin()).mapped());
+  }
+  void skip_hole() {
+    tell(fmt::format("lost {} packet(s) of {}, which never came", waiting_.begin()->first - next_, who_));
+    next_ = waiting_.begin()->first;
+    pass_on();
+  }
+
+  const std::string& who_;
+  Spool& spool_;
+  const std::optional<int> first_packet_;
+  std::map<std::int64_t, Bytes> waiting_;
+  std::int64_t next_ = 0;
+  Instant moved_;
+};
+
+// A read that is blocked at the close throws a message away, so none may block.
+class Receiver {
+ public:
+  Receiver(SRTSOCKET socket, Reorderer& reorderer) : socket_(socket), reorderer_(reorderer) {
+    const bool blocks = false;
+    srt_setsockflag(socket, SRTO_RCVSYN, &blocks, sizeof blocks);
+    const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+    srt_epoll_add_usock(poller_, socket, &events);
+  }
+  Receiver(const Receiver&) = delete;
+  ~Receiver() { srt_epoll_release(poller_); }
+
+  // Whether a message came within that time, and was passed on.
+  bool receive(Duration patience) {
+    for (const Instant until = host_now() + patience; open_ && host_now() < until;) {
+      SRT_MSGCTRL about = srt_msgctrl_default;
+      const int size =
+          srt_recvmsg2(socket_, reinterpret_cast<char*>(message_.data()), message_.size(), &about);
+      if (size > 0) {
+        reorderer_.add(about, ByteView{message_}.first(static_cast<std::size_t>(size)));
+        return true;
+      }
+      open_ = srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+      SRT_EPOLL_EVENT event{};
+      if (open_) srt_epoll_uwait(poller_, &event, 1, 10);
+    }
+    return false;
+  }
+  [[nodiscard]] bool open() const { return open_; }
+
+ private:
+  const SRTSOCKET socket_;
+  Reorderer& reorderer_;
+  const int poller_ = srt_epoll_create();
+  std::array<std::uint8_t, SRT_LIVE_MAX_PLSIZE> message_{};
+  bool open_ = true;
+};
+
+void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, Stage::Turn& turn) {
+  // libsrt throws away what we leave unread after a close, and never goes on once its buffer has filled.
+  Spool spool{turn};
+  Reorderer reorderer{socket, who, spool};
+  Receiver receiver{socket, reorderer};
+  const SrtAsker asker{encoder};
+  Instant heard = host_now();
+  while (receiver.receive(kDropAfterSilence)) heard = host_now();
+  // An encoder that is silent, but still there, may be waiting for us to confirm its last packets.
+  for (Instant answered = host_now(); receiver.open() && host_now() < answered + kLongestAsking;) {
+    asker.ask_for(option_of(socket, SRTO_ISN) + reorderer.passed());
+    if (receiver.receive(kAskingInterval)) answered = host_now();
+  }
+  reorderer.finish();
+  if (const int held = option_of(socket, SRTO_RCVDATA))
+    tell(fmt::format("lost the last {} packet(s) of {}: the first of them never came", held, who));
+  // Neither libsrt nor an encoder's goodbye says how much was sent. Only the silence before the end tells.
+  if (host_now() - heard >= kYieldAfterSilence)
+    tell(fmt::format("lost {} (it fell silent), and with it what it had not yet delivered", who));
+}
+
+void serve(SRTSOCKET socket, SocketAddress from, Stage& stage) {
+  const std::string who = describe(&from.any);
+  stage.wait_while_faltering();
+  if (const auto turn = stage.claim(who, [socket] { srt_close(socket); }))
+    pass_on(socket, to_address(from), who, *turn);
+  srt_close(socket);
+}
+
+[[noreturn]] void accept_encoders(SRTSOCKET listening, Stage& stage) {
+  for (;;) {
+    SocketAddress from{};
+    int size = sizeof from;
+    const SRTSOCKET socket = srt_accept(listening, &from.any, &size);
+    if (socket == SRT_INVALID_SOCK) continue;
+    if (const auto flaw = flaw_of(socket)) {
+      tell_refusal(describe(&from.any), *flaw);
+      srt_close(socket);
+    } else {
+      std::thread{serve, socket, from, std::ref(stage)}.detach();
+    }
+  }
+}
+
+Result<SRTSOCKET> listen_on(const Fd& udp, const std::string& passphrase, Door& door) {
+  const SRTSOCKET port = srt_create_socket();
+  // What comes too late to play is still owed to the archive, so nothing is dropped. Then nothing may be held
+  // for the latency either: libsrt 1.5.1 would hang for good at a hole that outlasts it.
+  // SRTO_NAKREPORT must stay on, or a sender repeats all that is unconfirmed, and swamps its own line.
+  const bool off = false;
+  const bool listening =
+      srt_setsockflag(port, SRTO_PASSPHRASE, passphrase.data(), static_cast<int>(passphrase.size())) == 0 &&
+      srt_setsockflag(port, SRTO_TLPKTDROP, &off, sizeof off) == 0 &&
+      srt_setsockflag(port, SRTO_TSBPDMODE, &off, sizeof off) == 0 &&
+      srt_setsockflag(port, SRTO_FC, &kPacketsInFlight, sizeof kPacketsInFlight) == 0 &&
+      srt_listen_callback(port, screen_caller, &door) == 0 &&
+      srt_bind_acquire(port, fcntl(udp.get(), F_DUPFD_CLOEXEC, 0)) == 0 && srt_listen(port, 4) == 0;
+  if (!listening) return fail("{}", srt_getlasterror_str());
+  return port;
+}
+
+}  // namespace
+
+Result<Listener> listen_srt(const Address& address, const std::string& passphrase, std::string stream_id,
+                            Stage& stage) {
+  srt_startup();
+  srt_setloghandler(nullptr, tell_of_wrong_passphrase);
+  auto sockets = open_port_at_each_address(address);
+  if (!sockets) return fail("{}", sockets.error());
+  const auto door = std::make_shared<Door>(stage, std::move(*sockets), std::move(stream_id));
+  std::vector<SRTSOCKET> ports;
+  for (const Fd& udp : door->filter.sockets()) {
+    const auto port = listen_on(udp, passphrase, *door);
+    if (!port) return fail("cannot listen for SRT on {}: {}", address.to_string(), port.error());
+    ports.push_back(*port);
+  }
+  return [ports, door] {
+    std::vector<std::jthread> threads;
+    for (const SRTSOCKET port : ports) threads.emplace_back(accept_encoders, port, std::ref(door->stage));
+    for (;; std::this_thread::sleep_for(250ms)) door->filter.unmute_the_due();
+  };
+}
+
+}  // namespace mixcast::ingest

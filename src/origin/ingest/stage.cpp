@@ -1,0 +1,111 @@
+#include "origin/ingest/stage.h"
+
+#include "media/ts_packet.h"
+#include "platform/os/backlog.h"
+#include "platform/os/pipe.h"
+
+namespace mixcast::ingest {
+namespace {
+
+constexpr std::string_view kTaken = "another encoder is already publishing";
+constexpr Duration kTimeToWake = 200ms;
+
+bool begins_with_packet(ByteView bytes) {
+  return bytes[0] == kTsSyncByte && (bytes.size() == kTsPacketBytes || bytes[kTsPacketBytes] == kTsSyncByte);
+}
+
+// Leaves in `bytes` what may yet become a packet.
+Bytes take_whole_packets(Bytes& bytes) {
+  Bytes packets;
+  ByteView rest = bytes;
+  while (rest.size() >= kTsPacketBytes) {
+    const bool whole = begins_with_packet(rest);
+    if (whole) packets.insert(packets.end(), rest.begin(), rest.begin() + kTsPacketBytes);
+    rest = rest.subspan(whole ? kTsPacketBytes : 1);
+  }
+  bytes = Bytes{rest.begin(), rest.end()};
+  return packets;
+}
+
+}  // namespace
+
+void tell(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
+
+void tell_refusal(std::string_view who, std::string_view why) {
+  tell(fmt::format("refused {}: {}", who, why));
+}
+
+Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
+    : stage_(stage), who_(std::move(who)), hang_up_(std::move(hang_up)), heard_(host_now()) {
+  tell(fmt::format("{} is publishing", who_));
+}
+
+Stage::Turn::~Turn() {
+  expect_more(false);
+  junk_bytes_ += partial_.size();
+  tell_of_junk();
+  const std::lock_guard lock{stage_.mutex_};
+  tell(fmt::format("{} has stopped publishing", who_));
+  stage_.turn_ = nullptr;
+  stage_.freed_.notify_all();
+}
+
+void Stage::Turn::write(ByteView bytes) {
+  heard_ = kNever;
+  partial_.insert(partial_.end(), bytes.begin(), bytes.end());
+  const std::size_t before = partial_.size();
+  const Bytes packets = take_whole_packets(partial_);
+  junk_bytes_ += before - packets.size() - partial_.size();
+  if (unread_bytes(STDOUT_FILENO) + packets.size() >= kBacklogBytes) expect_more(true);
+  write_all(STDOUT_FILENO, packets);
+  heard_ = host_now();
+  if (heard_.load() >= next_junk_report_) tell_of_junk();
+}
+
+void Stage::Turn::expect_more(bool waits) {
+  if (expects_more_.exchange(waits) != waits) announce_backlog(STDOUT_FILENO, waits);
+}
+
+void Stage::Turn::tell_of_junk() {
+  if (junk_bytes_ == 0) return;
+  next_junk_report_ = host_now() + 10s;
+  tell(fmt::format("left out {} bytes of {} that belonged to no TS packet", std::exchange(junk_bytes_, 0),
+                   who_));
+}
+
+Duration Stage::Turn::silence() const {
+  const Instant now = host_now();
+  return now - std::min(heard_.load(), now);
+}
+
+void Stage::wait_while_faltering() {
+  std::unique_lock lock{mutex_};
+  while (turn_ != nullptr && turn_->silence() >= kFalteringAfterSilence && !turn_->silent())
+    freed_.wait_for(lock, 20ms);
+}
+
+std::unique_ptr<Stage::Turn> Stage::claim(const std::string& who, std::function<void()> hang_up) {
+  std::unique_lock lock{mutex_};
+  // If it is we who were paused, the publisher's thread is about to find what has come meanwhile.
+  if (turn_ != nullptr && turn_->silent()) freed_.wait_for(lock, kTimeToWake);
+  if (turn_ != nullptr && turn_->silent()) {
+    turn_->hang_up_();
+    freed_.wait_for(lock, 2s, [&] { return turn_ == nullptr; });
+  }
+  if (turn_ != nullptr) {
+    tell_refusal(who, kTaken);
+    return nullptr;
+  }
+  auto turn = std::make_unique<Turn>(*this, who, std::move(hang_up));
+  turn_ = turn.get();
+  return turn;
+}
+
+bool Stage::turns_away(const std::string& who) {
+  const std::lock_guard lock{mutex_};
+  const bool taken = turn_ != nullptr && turn_->silence() < kFalteringAfterSilence;
+  if (taken) tell_refusal(who, kTaken);
+  return taken;
+}
+
+}  // namespace mixcast::ingest

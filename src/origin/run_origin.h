@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+
+#include "edge/tracker/tracker.h"
+#include "origin/archive/retention.h"
+#include "origin/failover/host/driver.h"
+#include "platform/os/system.h"
+#include "protocol/mesh/origin.h"
+
+namespace mixcast {
+
+class TunnelMail;
+
+// Why input that has come may not be published yet.
+struct InputWait {
+  Duration storing{};  // How long the disk takes for a commit, now.
+  bool waits_for_number = false;
+};
+
+struct OriginOptions {
+  Address listen;
+  Path data;
+  Path key_file;
+  Retention retention;
+  int input = STDIN_FILENO;         // MPEG-TS. Its end is the end of the event.
+  Instant input_opened = kLongAgo;  // If known. None of it is older.
+  Path events;                      // Empty is nowhere.
+  // Runs a tracker too, on the same port. This is that port as viewers reach it.
+  std::optional<Address> own_tracker;
+  TunnelMail* tunnels = nullptr;  // Needed with `own_tracker`.
+  standby::Config standby;        // Without partners it is the only origin.
+  // Optional. They are called on the loop's thread, and must not block.
+  std::function<void()> on_started;
+  std::function<void(const Segment&)> on_published;
+  std::function<void(const std::string&)> on_warning;      // It is logged in any case.
+  std::function<void(const std::string&)> on_news;         // So is this.
+  std::function<void()> on_ended;                          // The event's end is stored.
+  std::function<bool()> end_requested;                     // By the organizer, for the partners.
+  std::function<standby::Request()> take_request;          // Likewise.
+  std::function<bool()> input_is_paused;                   // The program that writes it.
+  std::function<void()> end_input;                         // After End, once no backlog waits.
+  std::function<void(const standby::Status&)> on_standby;  // Just before on_stats.
+  std::function<void(const Tracker&)> on_own_tracker;      // Just before on_stats.
+  std::function<void(bool full)> on_tunnels;               // Just before on_stats.
+  std::function<void(const InputWait&)> on_input_wait;     // Just before on_stats.
+  std::function<void(Tracker)> keep_own_tracker;           // At the very end.
+  std::function<void(const OriginStats&)> on_stats;        // Once a second.
+};
+
+// Runs an origin on this thread until the event ends, the input or the disk fails, or a stop is requested.
+// Only the first of these ends the event for viewers: after the others they wait for the next origin.
+// It fills in the wall clock and the last stored time of `config`.
+Result<> run_origin(const OriginOptions& options, OriginConfig config);
+
+}  // namespace mixcast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/address.h"
+#include "base/units.h"
+#include "platform/http/message.h"
+
+namespace mixcast::http {
+
+// PEM files.
+struct Certificate {
+  std::string chain;
+  std::string key;
+};
+
+// Fails if the files cannot be used.
+Result<> check_certificate(const std::optional<Certificate>& certificate);
+
+// As an organizer names it.
+struct PublicPort {
+  std::optional<Address> listen;
+  std::optional<Certificate> certificate;
+};
+
+struct ServerOptions {
+  // It holds nothing private: any site may fetch it or frame it. Otherwise other sites are refused.
+  bool is_public = false;
+  std::optional<Certificate> certificate;  // With one, it speaks HTTPS.
+};
+
+// Serves on a thread of its own, so that no client can delay the mesh. The handler runs on that thread, and
+// what it reads is changed only through post(), so neither side needs a lock.
+class Server {
+ public:
+  // With port 0, any free one.
+  static Result<Server> start(const Address& address, Handler handler, const ServerOptions& options = {});
+  Server(Server&&) noexcept;
+  // Runs what was posted, and gives responses a moment to finish.
+  ~Server();
+
+  void post(std::function<void()> task);
+  // What all sites together may draw, in answers and TLS handshakes. Streams and WebSockets are apart.
+  void limit_rate(Rate rate);
+  // After what has been posted: see Response::hold.
+  void ask_again();
+  [[nodiscard]] Address address() const;
+
+ private:
+  class Worker;
+  explicit Server(std::unique_ptr<Worker> worker);
+
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace mixcast::http

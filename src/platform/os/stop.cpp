@@ -1,0 +1,64 @@
+#include "platform/os/stop.h"
+
+#include <sys/eventfd.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+
+namespace mixcast {
+namespace {
+
+std::atomic<bool> requested = false;
+std::atomic<bool> hung_up = false;
+
+void on_terminate(int /*signal*/) {
+  const int saved_errno = errno;
+  const itimerval grace{.it_value = {.tv_sec = 1, .tv_usec = 500'000}};
+  if (!requested) setitimer(ITIMER_REAL, &grace, nullptr);
+  request_stop();
+  errno = saved_errno;
+}
+
+}  // namespace
+
+void handle_signals() {
+  (void)stop_fd();  // Not to be made inside a handler.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  std::signal(SIGALRM, [](int) { _exit(0); });
+  std::signal(SIGTERM, on_terminate);
+  std::signal(SIGINT, on_terminate);
+  if (std::signal(SIGHUP, on_terminate) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // As under nohup.
+  sigset_t none;  // A parent's blocked signals are inherited.
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+}
+
+void survive_hangups() {
+  std::signal(SIGHUP, [](int) { hung_up = true; });
+}
+
+bool take_hangup() { return hung_up.exchange(false); }
+
+void leave_signals_to_others() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
+void request_stop() {
+  requested = true;
+  eventfd_write(stop_fd(), 1);
+}
+
+bool stop_requested() { return requested; }
+
+int stop_fd() {
+  static const int fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  return fd;
+}
+
+}  // namespace mixcast

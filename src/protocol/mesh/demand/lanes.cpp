@@ -1,0 +1,307 @@
+#include "protocol/mesh/demand/lanes.h"
+
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+using wire::Standing;
+using State = Subscription::State;
+
+// Every move disturbs all who get the lane from us, so it must be worth it. A relay's gain is shared by all
+// below it.
+constexpr Duration kSwitchMargin = 42ms;
+constexpr Duration kRelayMargin = 10ms;
+constexpr Duration kMovePeriod = 800ms;  // The mean time between moves for the better, over all lanes.
+constexpr Duration kCrowdedPenalty = 50ms;
+constexpr Duration kStrandedWait = 300ms;  // For a break further up the lane to be mended.
+constexpr Duration kPlanPeriod = 100ms;
+constexpr Duration kOriginPatience = 300ms;
+constexpr Duration kPause = 600ms;
+// No order begins further ahead: that is a pause, or the way round a queue of our own.
+constexpr Duration kFurthestStart = 2s;
+constexpr int kFewPaused = 2;  // For a hole that one pause will fill.
+
+}  // namespace
+
+Lanes::Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy,
+             Random& random)
+    : neighbors_(neighbors),
+      store_(store),
+      exchange_(exchange),
+      policy_(policy),
+      bidder_(exchange, policy, random) {
+  sealed_until_.fill(kLongAgo);
+}
+
+void Lanes::handle_status(Instant now, const Neighbor& from, const wire::Status& status, PeerId origin) {
+  for (const wire::Grant& grant : status.grants)
+    lanes_[grant.lane].handle_grant(now, from, believed_grant(grant, from.peer, origin), neighbors_);
+}
+
+void Lanes::note_segment(const HeldSegment& segment) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const SegmentId id = segment.header().id;
+    const bool coming = id > lanes_[lane].last_segment() && lanes_[lane].covering(id) != nullptr;
+    if (coming && segment.owed(lane) > 0) lanes_[lane].note_owed(segment.born() + segment.burst().queued);
+  }
+}
+
+void Lanes::note_packet(Instant now, NeighborId from, wire::Lane lane, const HeldSegment& segment) {
+  lanes_[lane].note_packet(now, from, segment);
+}
+
+void Lanes::start_over(Instant now) {
+  const auto held = store_.from(0);
+  const auto oldest = std::ranges::find_if(held, [&](const Store::Entry& entry) {
+    return !entry.segment->body() && now - entry.segment->born() < 1s;
+  });
+  const SegmentId from = believed(oldest != held.end() ? oldest->id : wire::kNoEnd);
+  for (Subscription& lane : lanes_) lane.renew(now, from, true, neighbors_);
+}
+
+void Lanes::tick(Instant now, const Situation& situation) {
+  waiting_ = situation.admission == Admission::State::kWaiting;
+  newcomer_ = situation.admission == Admission::State::kWatching && !situation.playing &&
+              !situation.captive && situation.overdue() < 0ms;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!wants(lane)) lanes_[lane].cancel(now, neighbors_);
+    if (!urgent(now, lane) || situation.admission != Admission::State::kWatching) content_[lane] = now;
+    lanes_[lane].tick(now, neighbors_, store_);
+    recall_from_future(now, lane);
+    keep_sealing(now, lane, situation.wary || exchange_.supplier().wanted_sealed(lane));
+    exchange_.set_feed(lane, feed(now, lane, situation));
+  }
+  bidder_.tick(situation);
+  policy_.set_standing_by(situation.duty && !urgent(now, *situation.duty));
+}
+
+bool Lanes::plan(Instant now, const Situation& situation) {
+  if (now < next_plan_ && !any_urgent(now)) return false;
+  next_plan_ = now + kPlanPeriod;
+
+  const auto& neighbors = neighbors_.all();
+  thread_local schedule::LaneSnapshot snapshot;
+  snapshot.options.clear();
+  snapshot.neighbors.clear();
+  const Needs needs = this->needs(now);
+  bool promising = false;
+  for (const Neighbor* neighbor : neighbors)
+    promising = add_options(now, *neighbor, needs, snapshot) || promising;
+  if (!promising) return false;
+
+  snapshot.weights.clear();
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane)
+    snapshot.weights.push_back(1 + std::max(bid(lane) - tuning::kPlayingBid, 0) / 30);
+  for (const schedule::Share& share : schedule::plan_lanes(snapshot, exchange_.solver())) {
+    const auto& current = lanes_[share.need].current();
+    const Neighbor& supplier = *neighbors[share.supplier];
+    if (!current || current->supplier != supplier.id) order(now, supplier, share.need, situation);
+  }
+  return true;
+}
+
+void Lanes::add_orders(NeighborId to, wire::Status& status) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) lanes_[lane].add_order(to, bid(lane), status);
+  for (wire::StandingOrder& order : status.orders) order.lean = wire::contains(lean(), order.lane);
+}
+
+wire::LaneSet Lanes::lean() const { return exchange_.uplink().metered() ? (1 << wire::kLanes) - 1 : 0; }
+
+bool Lanes::urgent(Instant now, wire::Lane lane) const {
+  if (!wants(lane)) return false;
+  const Subscription& mine = lanes_[lane];
+  return !mine.current() || mine.current()->standing == Standing::kEvicted ||
+         mine.state() == State::kSilent || mine.falling_back(now) ||
+         (mine.state() == State::kCutOff && mine.in_state_for(now) > kStrandedWait);
+}
+
+bool Lanes::any_urgent(Instant now) const {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!lanes_[lane].changing() && urgent(now, lane)) return true;
+  }
+  return false;
+}
+
+bool Lanes::falls_back_on(Instant now, PeerId peer) const {
+  return std::ranges::any_of(lanes_, [&](const Subscription& lane) { return lane.fallback(now) == peer; });
+}
+
+Duration Lanes::margin(wire::Lane lane) const {
+  return lane == home() && bidder_.receivers(lane) >= 4 ? kRelayMargin : kSwitchMargin;
+}
+
+Duration Lanes::cost(Instant now, wire::Lane lane) const {
+  const auto& current = lanes_[lane].current();
+  const Neighbor* supplier = current ? neighbors_.find(current->supplier) : nullptr;
+  if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
+  const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->path.one_way();
+  const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane);
+  return current->standing == Standing::kCrowded ? age + kCrowdedPenalty : age;
+}
+
+// Of several lanes on a windowed link, all but the first are worth moving before a keyframe shows it.
+Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const {
+  const auto from_it = [&](const Subscription& other) { return other.uses(supplier.id); };
+  const bool shared = supplier.windowed && std::any_of(lanes_.begin(), lanes_.begin() + lane, from_it);
+  return shared ? supplier.sharing_penalty() : 0ms;
+}
+
+// A viewer that waits takes a lane only to pass it on to more than one.
+bool Lanes::wants(wire::Lane lane) const {
+  return !waiting_ || bidder_.receivers(lane) > 1 ||
+         (lane == home() && exchange_.supplier().bookable_lanes() >= 2);
+}
+
+bool Lanes::movable(Instant now, wire::Lane lane) const {
+  if (lanes_[lane].changing() || !wants(lane)) return false;
+  // If the origin is down, others still offer the lane for a moment. A root that went to one of them would
+  // not come back.
+  const Subscription& mine = lanes_[lane];
+  if (mine.from_origin() && mine.state() == State::kSilent && mine.in_state_for(now) < kOriginPatience)
+    return false;
+  if (urgent(now, lane)) return true;
+  // When a lane breaks, one host below the break finds a new supplier, and mends it for all below itself. If
+  // they all moved too, they would tear the tree apart, and take the places that it needs.
+  if (mine.state() != State::kFlowing || mine.paused(now) || !store_.flowing(now) || neighbors_.full())
+    return false;
+  return mine.age(now) > mine.usual_age() || moved_until_ < now + wire::kLanes * kMovePeriod;
+}
+
+Lanes::Needs Lanes::needs(Instant now) const {
+  Needs needs;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (movable(now, lane)) needs[lane] = {cost(now, lane), urgent(now, lane)};
+  }
+  return needs;
+}
+
+std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor, wire::Lane lane,
+                                           bool pressed) const {
+  const auto& offer = neighbor.offer.lanes[lane];
+  if (!offer.age) return std::nullopt;
+  // It has kept a place for us, which it offers to nobody.
+  if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
+  // A newcomer gives before it takes: it competes only for the lane that it will pass on. A crowd that fought
+  // for all six would displace each other in chains, and starve the very relays that make room for it.
+  if (newcomer_ && lane != home() && neighbor.offer.room == 0) return std::nullopt;
+  const Duration age = *offer.age + neighbor.path.one_way() + neighbor.path.penalty();
+  if (offer.affordable(bid(lane))) return age;
+  if (pressed && neighbor.offer.urgent_room > 0) return age + kCrowdedPenalty / 2;
+  // It displaces a weaker viewer only after a search for room has failed.
+  if (now - content_[lane] > kStrandedWait && offer.affordable(urgent_bid(bid(lane))))
+    return age + kCrowdedPenalty;
+  return std::nullopt;
+}
+
+// Those that this neighbor supplies, and that cannot move now.
+int Lanes::fixed_lanes(const Neighbor& neighbor, const Needs& needs) const {
+  int fixed = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!needs[lane] && lanes_[lane].uses(neighbor.id)) ++fixed;
+  }
+  return fixed;
+}
+
+// Whether any of the neighbor's options is better than what we have.
+bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& needs,
+                        schedule::LaneSnapshot& snapshot) const {
+  const int index = static_cast<int>(snapshot.neighbors.size());
+  int& room =
+      snapshot.neighbors.emplace_back(schedule::LaneSnapshot::Neighbor{0, neighbor.sharing_penalty()}).room;
+  const bool alive = neighbors_.takes_orders(now, neighbor);
+  const Duration sharing = neighbor.sharing_penalty() * fixed_lanes(neighbor, needs);
+
+  bool promising = false;
+  int added_room = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (!needs[lane]) continue;
+    const auto [to_beat, pressed] = *needs[lane];
+    if (const auto& current = lanes_[lane].current(); current && current->supplier == neighbor.id) {
+      snapshot.options.push_back({lane, index, to_beat + sharing});
+      ++room;
+    } else if (const auto age = alive ? offered_age(now, neighbor, lane, pressed) : std::nullopt) {
+      if (*age + margin(lane) >= to_beat + tuning::kSharingPenalty) continue;
+      if (!neighbors_.seats().available(now, neighbor.id, pressed ? SeatUse::kBrokenLane : SeatUse::kLane))
+        continue;
+      snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
+      added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
+      promising = promising || *age + margin(lane) + sharing < to_beat;
+    }
+  }
+  // Its offer knows nothing of the orders that are still on their way.
+  const auto unanswered = [&](const Subscription& lane) { return lane.awaits(neighbor.id); };
+  room += std::max<int>(added_room - std::ranges::count_if(lanes_, unanswered), 0);
+  return promising && room > 0;
+}
+
+Feed Lanes::feed(Instant now, wire::Lane lane, const Situation& situation) const {
+  const auto& current = lanes_[lane].current();
+  Feed feed{.path = current ? current->path : wire::Path{}};
+  feed.path.push_back(path_tag(neighbors_.self()));
+  if (!current || lanes_[lane].state() == State::kCutOff || lanes_[lane].paused(now) ||
+      lanes_[lane].age(now) >= tuning::kLiveAge)
+    return feed;
+  // A standby takes orders while it mends the break, so that all is in place when the packets come.
+  if (situation.duty == lane || (lanes_[lane].state() == State::kFlowing && store_.flowing(now)))
+    feed.age = lanes_[lane].age(now);
+  return feed;
+}
+
+void Lanes::order(Instant now, const Neighbor& supplier, wire::Lane lane, const Situation& situation) {
+  if (!neighbors_.take_seat(now, supplier, SeatUse::kBrokenLane)) return;
+  const wire::StandingOrder order{
+      .lane = lane,
+      .bid = bid(lane),
+      .urgent = urgent(now, lane),
+      .sealed = now < sealed_until_[lane],
+      .from = start_point(now, neighbors_, store_, supplier, lane, lanes_[lane], situation)};
+  const Duration promised = *supplier.offer.lanes[lane].age + supplier.path.one_way();
+  MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", supplier.peer}, {"urgent", order.urgent},
+                {"bid", order.bid}, {"from", order.from}, {"promised_ms", promised},
+                {"age_ms", lanes_[lane].age(now)});
+  if (!order.urgent) moved_until_ = std::max(moved_until_, now) + kMovePeriod;
+  lanes_[lane].place(now, supplier, order, promised, neighbors_);
+}
+
+// Behind a full downlink, a hole is filled only by what the lanes leave free: at 1.4 times the stream, a
+// second of it takes four. So lanes that nobody takes from us pause, and their share is fetched oldest first.
+void Lanes::make_room(Instant now, Duration arrears) {
+  const auto held = store_.from(0);
+  if (held.empty() || arrears < kPause / 2 || !is_on(Rule::kPausing)) return;
+  int left = arrears > kPause ? wire::kLanes : kFewPaused;
+  for (wire::Lane lane = 0; lane < wire::kLanes && left > 0; ++lane) {
+    if (bidder_.receivers(lane) > 0 || urgent(now, lane) || lanes_[lane].changing()) continue;
+    --left;
+    if (lanes_[lane].paused(now + kPause / 2)) continue;
+    const SegmentId resumed = held.back().id + store_.segments_in(now + kPause - held.back().segment->born());
+    // The last number that we hold may be made up.
+    const SegmentId latest = store_.holdings().newest + store_.segments_in(kMaxDelay);
+    lanes_[lane].pause(now, std::min(resumed, latest), now + kPause, neighbors_);
+  }
+}
+
+// A lane is sealed for as long as we, or anyone who gets it from us, want it so.
+void Lanes::keep_sealing(Instant now, wire::Lane lane, bool wanted) {
+  if (wanted) sealed_until_[lane] = now + 10s;
+  const bool sealed = now < sealed_until_[lane];
+  const auto& current = lanes_[lane].current();
+  if (!current || current->order.sealed == sealed) return;
+  const SegmentId from = lanes_[lane].last_segment() != 0 ? lanes_[lane].last_segment() : current->order.from;
+  lanes_[lane].renew(now, believed(from), sealed, neighbors_);
+}
+
+// Any number beyond the newest that is verified may be made up.
+SegmentId Lanes::believed(SegmentId from) const { return std::min(from, store_.holdings().newest + 1); }
+
+// An order that begins at a made-up number owes nothing, so it would never be found late. Whatever misled us,
+// a segment that is verified after the order was placed shows it.
+void Lanes::recall_from_future(Instant now, wire::Lane lane) {
+  const auto& current = lanes_[lane].current();
+  const HeldSegment* newest = store_.find(store_.holdings().newest);
+  if (!current || newest == nullptr || newest->born() <= current->placed) return;
+  if (current->order.from - newest->header().id > store_.segments_in(kFurthestStart))
+    lanes_[lane].renew(now, believed(current->order.from), current->order.sealed, neighbors_);
+}
+
+}  // namespace mixcast

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "protocol/link/links.h"
+#include "protocol/mesh/neighbors/path_health.h"
+
+namespace mixcast {
+
+// The facts about one neighbor. Only Neighborhood writes them: all other parts see a const Neighbor, and keep
+// what they think of it in a PerNeighbor of their own.
+struct Neighbor {
+  NeighborId id;
+  PeerId peer{};
+  Instant opened;
+  PathHealth path;
+  // Both ends are browsers, so SCTP's congestion window lies under our pacer. With the usual loss it holds
+  // about one lane's share of a keyframe, and what exceeds it waits for a round trip, then for another.
+  bool windowed = false;
+  int held_back = 0;  // The bytes that wait so.
+
+  // Its last status to us.
+  std::optional<Instant> status_heard;
+  wire::Holdings holdings;
+  wire::Offer offer;
+  Duration alarm{};
+  wire::LaneSet granted_lanes = 0;
+
+  // Our last status to it.
+  wire::LaneSet ordered_lanes = 0;
+  wire::LaneSet served_lanes = 0;
+
+  [[nodiscard]] bool supplies() const { return (granted_lanes & ordered_lanes) != 0; }
+  // How much later each further lane over this link makes its packets.
+  [[nodiscard]] Duration sharing_penalty() const {
+    return tuning::kSharingPenalty + (windowed ? 2 * path.round_trip() : 0ms);
+  }
+  // The packets that it may be offered beyond its lanes.
+  [[nodiscard]] int window_room() const {
+    return windowed ? std::max<int>(tuning::kWindowedRoom - held_back / int{kMaxDatagram}, 0) : UINT8_MAX;
+  }
+  // It has decoded something, and some lane reaches it.
+  [[nodiscard]] bool has_stream() const {
+    const auto offered = [](const wire::Offer::LaneOffer& lane) { return lane.age.has_value(); };
+    return holdings.newest != 0 && std::ranges::any_of(offer.lanes, offered);
+  }
+};
+
+using Neighbors = std::vector<const Neighbor*>;
+
+// A value for each neighbor, which begins afresh with each link.
+template <typename T>
+class PerNeighbor {
+ public:
+  explicit PerNeighbor(int max_links) : slots_(max_links) {}
+
+  T& operator[](const Neighbor& neighbor) {
+    auto& slot = slots_[neighbor.id.link];
+    if (slot.owner != neighbor.id) slot = {neighbor.id, T{}};
+    return slot.value;
+  }
+  const T& operator[](const Neighbor& neighbor) const {
+    static const T fresh{};
+    const auto& slot = slots_[neighbor.id.link];
+    return slot.owner == neighbor.id ? slot.value : fresh;
+  }
+
+ private:
+  // Not a std::pair, which Clang cannot default-construct for a T that is nested in the holder of this.
+  struct Slot {
+    NeighborId owner;
+    T value;
+  };
+
+  std::vector<Slot> slots_;
+};
+
+// Whether a supplier's path may pass through this other host. It ends with the supplier itself, which the
+// other is not, though their tags be alike.
+[[nodiscard]] inline bool is_upstream(const wire::Path& path, PeerId other) {
+  return !path.empty() && std::count(path.begin(), path.end() - 1, path_tag(other)) > 0;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,360 @@
+#include "protocol/mesh/neighbors/neighborhood.h"
+
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxLost = 24;
+constexpr std::size_t kMaxAvoided = 256;
+constexpr Duration kLongestSuspicion = 5min;
+
+// Datagrams: about half a second's worth.
+constexpr double kLossWindow = 128;
+constexpr Duration kLongQueue = 150ms;
+constexpr Duration kStillFull = 1s;
+
+// An order holds a seat for a round trip and this long. What has not left by then is not sent.
+constexpr Duration kOrderLife = 500ms;
+// Packets may still come for this long after we withdraw a standing order, if our word is lost.
+constexpr Duration kWithdrawal = tuning::kStatusPeriod + 50ms;
+// A supplier sends nothing later than this after it has had an order, or an order's withdrawal.
+constexpr Duration kLongestPush = tuning::kTwoTries + tuning::kLiveAge;
+// By then an order and its answer have each outlasted a hiccup. What comes later, nobody has ordered.
+constexpr Duration kLatestAnswer = 2 * tuning::kLongestHiccup + kLongestPush;
+
+bool is_bulk(const wire::Message& message) {
+  const auto* probe = std::get_if<wire::Probe>(&message);
+  return std::holds_alternative<wire::Coded>(message) || (probe != nullptr && !probe->ping);
+}
+
+wire::LaneSet granted_in(const wire::Status& status) {
+  wire::LaneSet lanes = 0;
+  for (const wire::Grant& grant : status.grants)
+    lanes |= grant.standing != wire::Standing::kRefused ? wire::only(grant.lane) : 0;
+  return lanes;
+}
+
+// A datagram that was overtaken may hold an older status than one that we have acted on.
+void drop_stale_status(std::uint64_t& newest, std::uint64_t counter, wire::Packet& packet) {
+  auto& messages = packet.messages;
+  const auto stale = [&](const wire::Message& message) {
+    if (!std::holds_alternative<wire::Status>(message)) return false;
+    newest = std::max(newest, counter);
+    return counter < newest;
+  };
+  messages.erase(std::remove_if(messages.begin(), messages.end(), stale), messages.end());
+}
+
+bool is_goodbye(const wire::Packet& packet) {
+  return !packet.messages.empty() && std::holds_alternative<wire::Goodbye>(packet.messages.front());
+}
+
+std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer); }
+
+}  // namespace
+
+Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
+    : links_(crypto, config, seed),
+      seats_(seats, links_.slots()),
+      outbox_(links_.slots()),
+      by_link_(links_.slots()) {}
+
+const Neighbor* Neighborhood::find(NeighborId id) const {
+  const Entry* entry = by_link_[id.link].get();
+  return entry != nullptr && entry->neighbor.id == id ? &entry->neighbor : nullptr;
+}
+
+const Neighbor* Neighborhood::find(PeerId peer) const {
+  const auto alike = tagged(path_tag(peer));
+  const auto found = std::ranges::find(alike, peer, &Neighbor::peer);
+  return found == alike.end() ? nullptr : *found;
+}
+
+std::span<const Neighbor* const> Neighborhood::tagged(std::uint16_t tag) const {
+  return std::ranges::equal_range(by_tag_, tag, {}, tag_of);
+}
+
+bool Neighborhood::take_seat(Instant now, const Neighbor& neighbor, SeatUse use) {
+  const Duration span = neighbor.path.round_trip() + kOrderLife;
+  if (!seats_.take(now, neighbor.id, use, span)) return false;
+  by_link_[neighbor.id.link]->dealt = now;
+  by_link_[neighbor.id.link]->dealing_until = now + span;
+  return true;
+}
+
+void Neighborhood::note_order(Instant now, const Neighbor& supplier) {
+  by_link_[supplier.id.link]->ordered = now;
+}
+
+void Neighborhood::note_held_back(const Neighbor& neighbor, int bytes) {
+  own(neighbor).windowed = contact(neighbor).address.browser;
+  own(neighbor).held_back = bytes;
+  // A coded packet may be among them.
+  if (bytes > 0 && seats_.held_by(ticked_, neighbor.id))
+    seats_.extend(ticked_, neighbor.id, ticked_ + kSeatCooling);
+}
+
+bool Neighborhood::grant_favor(Instant now, const Neighbor& neighbor) {
+  Instant& from = by_link_[neighbor.id.link]->favors_from;
+  if (from > now + 500ms) return false;
+  from = std::max(from, now) + 50ms;
+  return true;
+}
+
+void Neighborhood::dial(Instant now, const Contact& peer) {
+  if (peer.id != self() && !avoids(now, peer)) links_.dial(now, peer);
+}
+
+void Neighborhood::part(const Neighbor& neighbor) {
+  // If our goodbye is lost, it pushes on until its lease ends.
+  if (neighbor.ordered_lanes != 0)
+    seats_.extend(ticked_, neighbor.id, ticked_ + tuning::kLease + kSeatCooling);
+  std::array<std::uint8_t, 64> buffer{};
+  Writer out = begin(neighbor.path.heard(), buffer);
+  wire::write(out, wire::Goodbye{});
+  const Transmit sealed = links_.seal(neighbor.id.link, buffer, out.size());
+  goodbyes_.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
+  close(neighbor);
+}
+
+void Neighborhood::close(const Neighbor& neighbor) {
+  links_.close(neighbor.id.link);
+  forget(neighbor);
+}
+
+void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
+  MIXCAST_TRACE("neighbor.avoided", {"peer", peer}, {"for_ms", span});
+  if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
+  Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
+  const Neighbor* neighbor = find(peer);
+  if (neighbor == nullptr) return;
+  entry.site = site_of(contact(*neighbor).address);
+  entry.site_until = now + std::min(span, kLongestSuspicion);
+  part(*neighbor);
+}
+
+const Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  wake_up(now);
+  const auto message = links_.handle_datagram(now, datagram);
+  while (const auto opened = links_.poll_opened()) open(now, *opened);
+  if (const auto welcomed = links_.poll_welcomed(); welcomed && !avoids(now, welcomed->caller))
+    to_greet_.push_back(*welcomed);
+  while (const auto link = links_.poll_displaced()) part(by_link_[*link]->neighbor);
+  Entry* entry = message ? by_link_[message->link].get() : nullptr;
+  if (entry == nullptr) return nullptr;
+  if (!wire::parse(message->plaintext, packet)) {
+    ++malformed_;
+    return nullptr;
+  }
+  Neighbor& from = entry->neighbor;
+  const std::uint64_t missing = from.path.missing();
+  const auto arrival = from.path.note_datagram(datagram.arrived, message->counter, packet.stamp);
+  // A goodbye bears an old stamp. From a neighbor that was paused, it would make our cut look like a hiccup.
+  if (!is_goodbye(packet)) note_arrival(now, from, arrival);
+  const auto lost = std::clamp<double>(static_cast<std::int64_t>(from.path.missing() - missing), 0, 16);
+  inbound_loss_ += (lost - inbound_loss_ * (lost + 1)) / kLossWindow;
+  if (std::ranges::any_of(packet.messages, is_bulk)) seat_sender(now, *entry, packet);
+  report_losses(now, from);
+  drop_stale_status(entry->status_counter, message->counter, packet);
+  return &from;
+}
+
+void Neighborhood::note_status_heard(Instant arrived, const Neighbor& from, const wire::Status& status,
+                                     const wire::Offer& offer) {
+  Neighbor& neighbor = own(from);
+  neighbor.status_heard = arrived;
+  neighbor.holdings = status.holdings;
+  neighbor.offer = offer;
+  neighbor.alarm = status.alarm;
+  neighbor.granted_lanes = granted_in(status);
+  if (!status.echo) return;
+  neighbor.path.note_echo(arrived, *status.echo);
+  Entry& entry = *by_link_[from.id.link];
+  const Instant echoed = arrived - wire::between(status.echo->sent, wire::stamp_of(arrived));
+  if (echoed + 1ms < entry.ordered || neighbor.granted_lanes != 0) return;
+  entry.ordered = kNever;
+  entry.dealing_until = std::max(entry.dealing_until, arrived + kLongestPush);
+}
+
+void Neighborhood::note_status_sent(Instant now, const Neighbor& to, const wire::Status& status) {
+  Neighbor& neighbor = own(to);
+  neighbor.served_lanes = granted_in(status);
+  if (neighbor.ordered_lanes != 0 || !status.orders.empty()) note_order(now, to);
+  neighbor.ordered_lanes = 0;
+  for (const wire::StandingOrder& order : status.orders) neighbor.ordered_lanes |= wire::only(order.lane);
+  // In a tiny mesh, every reading of a neighbor's queue waits for our echo.
+  const bool busy = !status.orders.empty() || !status.grants.empty() || size() <= 3;
+  outbox_.note_status(to, now + (busy ? tuning::kStatusPeriod : tuning::kIdleStatusPeriod));
+}
+
+void Neighborhood::tick(Instant now) {
+  if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
+  wake_up(now);
+  ticked_ = now;
+  clock_.tick();
+  for (std::size_t i = open_.size(); i-- > 0;) {
+    Neighbor& neighbor = own(*open_[i]);
+    // Not by the receive clock: the other end gives the link up too, and does not know whose fault it was.
+    if (now - neighbor.path.heard() > tuning::kLinkTimeout) {
+      note_lost(neighbor);
+      part(neighbor);
+      continue;
+    }
+    neighbor.path.tick();
+    hold_seat(now, neighbor);
+    links_.set_idle_from(neighbor.id.link, std::max(neighbor.opened, seats_.until(neighbor.id)));
+    report_losses(now, neighbor);
+    outbox_.tick(now, neighbor);
+    if (neighbor.served_lanes != 0) outbox_.keep_alive(now, neighbor);
+  }
+}
+
+const Neighbor* Neighborhood::next_to_tell(Instant now, Rate uplink) {
+  while (const auto next = outbox_.poll()) {
+    const Neighbor* neighbor = find(*next);
+    if (neighbor != nullptr && outbox_.take_turn(now, *neighbor, uplink)) return neighbor;
+  }
+  return nullptr;
+}
+
+std::optional<Welcomed> Neighborhood::next_to_greet() {
+  if (to_greet_.empty()) return std::nullopt;
+  const Welcomed next = to_greet_.back();
+  to_greet_.pop_back();
+  return next;
+}
+
+Writer Neighborhood::begin(Instant now, ByteSpan buffer) {
+  Writer out{buffer.subspan(kLinkHeaderBytes,
+                            std::min(buffer.size(), kMaxDatagram) - kLinkHeaderBytes - kLinkTagBytes)};
+  out.u16(wire::stamp_of(now));
+  return out;
+}
+
+Transmit Neighborhood::finish(Instant now, const Neighbor& to, ByteSpan buffer, const Writer& plaintext) {
+  outbox_.note_sent(now, to);
+  return links_.seal(to.id.link, buffer, plaintext.size());
+}
+
+Transmit Neighborhood::finish_bulk(Instant now, const Neighbor& to, ByteSpan buffer,
+                                   const Writer& plaintext) {
+  MIXCAST_CHECK(seats_.held_by(now, to.id));
+  seats_.extend(now, to.id, now + kSeatCooling);
+  return finish(now, to, buffer, plaintext);
+}
+
+std::optional<Transmit> Neighborhood::poll_transmit(Instant now, ByteSpan buffer) {
+  if (goodbyes_.empty()) return links_.poll_transmit(now, buffer);
+  const auto [to, bytes] = std::move(goodbyes_.back());
+  goodbyes_.pop_back();
+  std::ranges::copy(bytes, buffer.begin());
+  return Transmit{.to = to, .size = bytes.size()};
+}
+
+std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
+  return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
+}
+
+void Neighborhood::open(Instant now, const LinkOpened& link) {
+  auto& entry = by_link_[link.link];
+  if (entry) forget(entry->neighbor);
+  entry = std::make_unique<Entry>(Entry{{.id = {static_cast<std::uint16_t>(link.link), ++epoch_},
+                                         .peer = link.peer.id,
+                                         .opened = now,
+                                         .path = {now, link.round_trip, jitter_}}});
+  const Neighbor& neighbor = *open_.emplace_back(&entry->neighbor);
+  by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
+  MIXCAST_TRACE("neighbor.met", {"peer", link.peer.id}, {"address", link.peer.address},
+                {"round_trip_ms", link.round_trip});
+  back_off(neighbor, suspect_until(link.peer));
+  avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
+}
+
+void Neighborhood::forget(const Neighbor& neighbor) {
+  MIXCAST_TRACE("neighbor.gone", {"peer", neighbor.peer},
+                {"silent_ms", std::max<Duration>(ticked_ - neighbor.path.heard(), 0ms)});
+  seats_.vacate(ticked_, neighbor.id);
+  std::erase(open_, &neighbor);
+  std::erase(by_tag_, &neighbor);
+  by_link_[neighbor.id.link].reset();
+}
+
+void Neighborhood::note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival) {
+  arrival.from = from.id;
+  if (const auto stall = clock_.note(now, arrival)) seats_.note_outage(now - *stall, now);
+  const Duration own_delay = clock_.own_delay(arrival.at);
+  if (own_delay == 0ms) from.path.note_calibrated();
+  if (own_delay > kLongQueue) full_until_ = arrival.at + kStillFull;
+  heard_ = std::max(heard_, arrival.at);
+  arrivals_ = std::min(arrivals_ + 1, 64);
+  jitter_ += (from.path.liveness().jitter() - jitter_) / arrivals_;
+}
+
+// Nobody can keep packets from arriving. But those of a host that has no seat are not taken.
+void Neighborhood::seat_sender(Instant now, const Entry& entry, wire::Packet& packet) {
+  if (now < entry.dealt + kLatestAnswer) seats_.extend(now, entry.neighbor.id, now + kSeatCooling);
+  if (seats_.held_by(now, entry.neighbor.id)) return;
+  auto& messages = packet.messages;
+  const auto coded = [](const wire::Message& each) { return std::holds_alternative<wire::Coded>(each); };
+  messages.erase(std::remove_if(messages.begin(), messages.end(), coded), messages.end());
+}
+
+// A path keeps its order. So the last packet has come only once we have a datagram that was sent after it;
+// until then it may lie in a buffer, for as long as a hiccup lasts.
+void Neighborhood::hold_seat(Instant now, const Neighbor& neighbor) {
+  Entry& entry = *by_link_[neighbor.id.link];
+  Instant& until = entry.dealing_until;
+  if ((neighbor.ordered_lanes | neighbor.served_lanes) != 0) {
+    entry.dealt = now;
+    until = std::max(until, now + neighbor.path.round_trip() + kWithdrawal);
+  }
+  if (now >= entry.dealt + kLatestAnswer) return;
+  const Instant fresh = neighbor.path.liveness().fresh();
+  const bool held_up =
+      (fresh < until || entry.ordered != kNever) &&
+      now < fresh + tuning::kLongestHiccup + (neighbor.supplies() ? 0ms : tuning::kIdleStatusPeriod);
+  seats_.extend(now, neighbor.id, held_up ? std::max(until, now + 2 * tuning::kTick) : until);
+}
+
+// After a long pause, all that waits in the socket is stale, and its senders may have closed their links
+// since.
+void Neighborhood::wake_up(Instant now) {
+  if (ticked_ == kLongAgo || now - ticked_ < tuning::kLease) return;
+  while (!open_.empty()) {
+    const Neighbor& neighbor = *open_.back();
+    note_lost(neighbor);
+    part(neighbor);
+  }
+  ticked_ = now;
+}
+
+void Neighborhood::note_lost(const Neighbor& neighbor) {
+  if (lost_.size() < kMaxLost) lost_.push_back(contact(neighbor));
+}
+
+void Neighborhood::report_losses(Instant now, Neighbor& neighbor) {
+  while (const auto missing = neighbor.path.poll_lost(now)) {
+    if (seats_.held_by(now, neighbor.id) && post(neighbor, *missing) && neighbor.path.has_delivered())
+      note_order(now, neighbor);
+  }
+}
+
+bool Neighborhood::avoids(Instant now, const Contact& peer) const {
+  return peer.id != origin_ && std::ranges::any_of(avoided_, [&](const Avoided& entry) {
+           return entry.peer == peer.id && now < entry.until;
+         });
+}
+
+// A culprit may come back under a new key, but hundreds of others may share its site. So they are served like
+// anyone else, and only not ordered from.
+Instant Neighborhood::suspect_until(const Contact& peer) const {
+  const Address site = site_of(peer.address);
+  Instant until = kLongAgo;
+  for (const Avoided& entry : avoided_) {
+    if (entry.site == site && peer.id != origin_) until = std::max(until, entry.site_until);
+  }
+  return until;
+}
+
+}  // namespace mixcast

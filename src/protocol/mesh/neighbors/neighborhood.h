@@ -1,0 +1,170 @@
+#pragma once
+
+#include <memory>
+
+#include "base/trace.h"
+#include "protocol/mesh/neighbors/outbox.h"
+#include "protocol/mesh/neighbors/seats.h"
+
+namespace mixcast {
+
+// The table of neighbors over their links. Every datagram passes through it, in either direction, so it alone
+// knows who is alive and who holds a seat.
+class Neighborhood {
+ public:
+  Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed);
+
+  [[nodiscard]] PeerId self() const { return links_.self(); }
+  [[nodiscard]] const Neighbor* find(NeighborId id) const;
+  [[nodiscard]] const Neighbor* find(PeerId peer) const;
+  // Those that would appear as this in a path.
+  [[nodiscard]] std::span<const Neighbor* const> tagged(std::uint16_t tag) const;
+  // Oldest first.
+  [[nodiscard]] const Neighbors& all() const { return open_; }
+  [[nodiscard]] int size() const { return static_cast<int>(open_.size()); }
+  [[nodiscard]] int max_links() const { return static_cast<int>(by_link_.size()); }
+  [[nodiscard]] const Contact& contact(const Neighbor& neighbor) const {
+    return links_.peer(neighbor.id.link);
+  }
+
+  // Nothing may be ordered from a neighbor or granted to it before this has returned true. From then on the
+  // seat is held for as long as a lane runs between us, or packets come or go.
+  [[nodiscard]] bool take_seat(Instant now, const Neighbor& neighbor, SeatUse use);
+  // Its seat then stays taken until it has shown that it has had the order, however long that was on its way,
+  // and has had the time to serve it.
+  void note_order(Instant now, const Neighbor& supplier);
+  [[nodiscard]] const Seats& seats() const { return seats_; }
+
+  // Our own link's health.
+  [[nodiscard]] const ReceiveClock& clock() const { return clock_; }
+  // When anything last came from anyone.
+  [[nodiscard]] Instant heard() const { return heard_; }
+  // Whether our downlink has just had a long queue, or drops far more than any sound link loses. Then all
+  // that we hear is old, and whatever we set in motion comes on top of what is waiting.
+  [[nodiscard]] bool full() const { return inbound_loss_ > 0.15 || heard_ < full_until_; }
+  [[nodiscard]] double inbound_loss() const { return inbound_loss_; }
+  // Typical of all our paths.
+  [[nodiscard]] Duration jitter() const { return jitter_; }
+
+  // A neighbor's health. See PathHealth.
+  [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
+    // A full SCTP window is silent until it is acknowledged.
+    const Duration grace = neighbor.windowed ? neighbor.path.round_trip() * 3 / 2 : 0ms;
+    return neighbor.path.liveness().suspect(clock_.now() - grace, cadence);
+  }
+  [[nodiscard]] bool takes_orders(Instant now, const Neighbor& neighbor) const {
+    return !suspects(neighbor, neighbor.supplies() ? Cadence::kKeepalive : Cadence::kStatus) &&
+           !neighbor.path.backing_off(now);
+  }
+  void back_off(const Neighbor& neighbor, Instant until) { own(neighbor).path.back_off(until); }
+  void penalize(const Neighbor& neighbor, Duration penalty) { own(neighbor).path.penalize(penalty); }
+  void note_delivery(const Neighbor& neighbor) { own(neighbor).path.note_delivery(); }
+  void note_held_back(const Neighbor& neighbor, int bytes);
+  // Leads, introductions and dials cost us more than they cost whoever asks, so each may ask only so often.
+  [[nodiscard]] bool grant_favor(Instant now, const Neighbor& neighbor);
+
+  void dial(Instant now, const Contact& peer);
+  void skip_knock(Instant now, const Address& callee) { links_.skip_knock(now, callee); }
+  void punch(Instant now, const Contact& peer) { links_.punch(now, peer); }
+  // Before either, if a neighbor has named the address. See Links.
+  [[nodiscard]] bool pay_for_dial(const Neighbor& payer, const Contact& peer) {
+    return links_.pay_for_dial(payer.id.link, peer.address);
+  }
+  [[nodiscard]] bool pay_for_punch(const Neighbor& payer, const Contact& peer) {
+    return links_.pay_for_punch(payer.id.link, peer.address);
+  }
+  // Says goodbye, then closes.
+  void part(const Neighbor& neighbor);
+  void close(const Neighbor& neighbor);
+  // Parts with the peer, and refuses it for that long. Newcomers from its site get no orders for a while.
+  void avoid(Instant now, PeerId peer, Duration span);
+  // The origin may be slow or silent, but there is no other to turn to.
+  void never_avoid(PeerId origin) { origin_ = origin; }
+  // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
+  [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
+
+  // See Outbox.
+  bool post(const Neighbor& to, const wire::Message& message) { return outbox_.post(to, message); }
+  void send_status(const Neighbor& to) { outbox_.send_status(to); }
+  void keep_alive(Instant now, const Neighbor& to) { outbox_.keep_alive(now, to); }
+  [[nodiscard]] bool status_due(Instant now, const Neighbor& to) const { return outbox_.status_due(now, to); }
+  [[nodiscard]] Bytes take_notes(const Neighbor& to, std::size_t room = SIZE_MAX) {
+    return outbox_.take_notes(to, room);
+  }
+
+  // The sender, if the datagram held a well-formed packet.
+  [[nodiscard]] const Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
+  // `offer` is as much of the status's as is believed.
+  void note_status_heard(Instant arrived, const Neighbor& from, const wire::Status& status,
+                         const wire::Offer& offer);
+  void note_status_sent(Instant now, const Neighbor& to, const wire::Status& status);
+  void tick(Instant now);
+
+  // A neighbor that is owed a control datagram.
+  [[nodiscard]] const Neighbor* next_to_tell(Instant now, Rate uplink);
+  // A caller whose link is about to open, and who is owed a first status.
+  [[nodiscard]] std::optional<Welcomed> next_to_greet();
+  // A writer for the plaintext of a datagram in `buffer`, which one of the next three then seals.
+  [[nodiscard]] static Writer begin(Instant now, ByteSpan buffer);
+  [[nodiscard]] Transmit finish(Instant now, const Neighbor& to, ByteSpan buffer, const Writer& plaintext);
+  // For a coded packet or padding. The neighbor must hold a seat.
+  [[nodiscard]] Transmit finish_bulk(Instant now, const Neighbor& to, ByteSpan buffer,
+                                     const Writer& plaintext);
+  [[nodiscard]] std::optional<Transmit> finish(const Welcomed& to, ByteSpan buffer, const Writer& plaintext) {
+    return links_.seal(to, buffer, plaintext.size());
+  }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
+  [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
+
+ private:
+  struct Entry {
+    Neighbor neighbor;
+    std::uint64_t status_counter = 0;  // Of the datagram that held its newest status.
+    Instant favors_from = kLongAgo;
+    Instant dealt = kLongAgo;          // When one of us last had an order with the other.
+    Instant dealing_until = kLongAgo;  // Until then, packets that one of us has ordered may be sent.
+    Instant ordered = kNever;          // When we last did, unless it has since shown that it has had that.
+  };
+  struct Avoided {
+    PeerId peer{};
+    Instant until;
+    Address site;
+    Instant site_until = kLongAgo;
+  };
+
+  [[nodiscard]] Neighbor& own(const Neighbor& neighbor) { return by_link_[neighbor.id.link]->neighbor; }
+  void open(Instant now, const LinkOpened& link);
+  void forget(const Neighbor& neighbor);
+  void wake_up(Instant now);
+  void note_lost(const Neighbor& neighbor);
+  void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
+  void seat_sender(Instant now, const Entry& entry, wire::Packet& packet);
+  void hold_seat(Instant now, const Neighbor& neighbor);
+  void report_losses(Instant now, Neighbor& neighbor);
+  [[nodiscard]] Instant suspect_until(const Contact& peer) const;
+  [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
+
+  Links links_;
+  Seats seats_;
+  Outbox outbox_;
+  std::vector<std::unique_ptr<Entry>> by_link_;
+  Neighbors open_;
+  Neighbors by_tag_;  // Sorted.
+  std::uint32_t epoch_ = 0;
+  std::vector<Welcomed> to_greet_;  // The gate's rate bounds them.
+  std::vector<std::pair<Address, Bytes>> goodbyes_;
+  std::vector<Contact> lost_;
+  std::vector<Avoided> avoided_;
+  std::optional<PeerId> origin_;
+  Instant heard_ = kLongAgo;
+  Instant full_until_ = kLongAgo;
+  Duration jitter_{};
+  int arrivals_ = 0;         // That it is the mean of.
+  double inbound_loss_ = 0;  // The share of recent datagrams.
+  ReceiveClock clock_;
+  Instant ticked_ = kLongAgo;
+  std::uint64_t malformed_ = 0;
+};
+
+}  // namespace mixcast

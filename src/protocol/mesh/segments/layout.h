@@ -1,0 +1,110 @@
+#pragma once
+
+#include "base/crypto/crypto.h"
+#include "base/segment.h"
+#include "protocol/coding/generation.h"
+#include "protocol/link/links.h"
+#include "protocol/tracking/receipt.h"
+#include "protocol/wire/codec.h"
+
+// How a segment becomes blocks, and its packets are dealt over the lanes. What is coded is the segment's
+// *body*:
+//
+//   birth | stream rate | media | zeros | signature
+//
+// The signature covers the header and all the rest, so the manifest needs no message of its own.
+namespace mixcast {
+
+inline constexpr std::size_t kManifestBytes = 8 + 4;
+inline constexpr std::size_t kBodyOverhead = kManifestBytes + sizeof(Signature);
+inline constexpr std::size_t kTokenBytes = 16;  // Of a simulated segment's media.
+// For a row and its seal.
+inline constexpr std::size_t kRoomForRow = kMaxPlaintext - wire::kStampBytes - wire::kCodedOverhead;
+inline constexpr std::size_t kMaxRowBytes = kRoomForRow - sizeof(Signature);
+// What one of Chromium's SCTP packets holds beside an acknowledgement. A longer datagram takes two packets,
+// and so twice the CPU, twice the loss and twice the acknowledgements. Small rows fit, unless they are
+// sealed.
+inline constexpr std::size_t kChannelDatagram = 1144;
+inline constexpr std::size_t kSmallRowBytes = kRoomForRow - (kMaxDatagram - kChannelDatagram);
+static_assert(coding::kMaxBlocks * (kSmallRowBytes - coding::kMaxBlocks) >= UINT16_MAX + kBodyOverhead);
+
+// Of the smallest tree of seals that has so many leaves.
+constexpr int first_leaf(int leaves) {
+  return static_cast<int>(std::bit_ceil(static_cast<unsigned>(leaves)));
+}
+
+// A row holds it with its coefficients, or else with a seal.
+constexpr std::size_t largest_block(int blocks, int spares) {
+  return std::min(kMaxRowBytes - blocks, kRoomForRow - wire::seal_bytes(first_leaf(blocks + spares)));
+}
+static_assert(coding::kMaxBlocks * largest_block(coding::kMaxBlocks, wire::kMaxSpares) >=
+              UINT16_MAX + kBodyOverhead);
+static_assert(kMaxSegmentBytes <= UINT16_MAX);
+
+// A typical coded packet as the uplink sees it.
+inline constexpr int kPacketBytes = 1400;
+
+// What seals add, for a frame of 7 blocks, whose coefficients then stay behind.
+inline constexpr double kSealCost = 1 + double{wire::seal_bytes(first_leaf(7)) - 7} / kPacketBytes;
+
+// What one lane takes of an uplink: its share of the stream, with headers and coefficients, and of each
+// segment's manifest and odd packet.
+constexpr Rate lane_rate(Rate stream, Duration segment_interval) {
+  return Rate::kbps((stream.to_kbps() * 1.065 + Rate::of(120, segment_interval).to_kbps()) / wire::kLanes);
+}
+
+// The fewest blocks that fit in datagrams, all of one length.
+[[nodiscard]] coding::Shape shape_of(const wire::SegmentHeader& header);
+[[nodiscard]] int packets_dealt(const wire::SegmentHeader& header);
+
+// Whose signatures count, and whether bodies hold their media. Simulated ones are just manifest, a
+// token that stands for the media, and signature, spread over the true number of blocks, so that coding and
+// verification run unchanged on a few bytes.
+struct Channel {
+  const Crypto& crypto;
+  ChannelId id{};
+  bool omit_media = false;
+
+  [[nodiscard]] std::size_t stored_media_bytes(const wire::SegmentHeader& header) const {
+    return omit_media ? std::min<std::size_t>(header.size, kTokenBytes) : header.size;
+  }
+  [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
+};
+
+// A body whose signature is known to hold.
+class Body {
+ public:
+  static Body sign(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
+                   const Segment& segment, const Dealing& dealing);
+  static std::optional<Body> verify(const Channel& channel, const wire::SegmentHeader& header,
+                                    const coding::Generation& rows);
+  // Reads what whole() gave.
+  static std::optional<Body> read(const Channel& channel, Reader& in);
+
+  // The header and the blocks. The header tells their length.
+  [[nodiscard]] ByteView whole() const;
+  [[nodiscard]] wire::SegmentHeader header() const;
+  [[nodiscard]] EventTime born() const;
+  // How much older it is than that.
+  [[nodiscard]] Duration waited() const;
+  [[nodiscard]] Rate stream_rate() const;
+  [[nodiscard]] Headroom headroom() const;
+  // The segments just before it were never pushed, so nobody should wait for them.
+  [[nodiscard]] bool resumes() const;
+  [[nodiscard]] ByteView media() const;
+  [[nodiscard]] Receipt receipt(const Crypto& crypto) const;
+  [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
+
+ private:
+  Body(const Channel& channel, const wire::SegmentHeader& header);
+  [[nodiscard]] bool is_signed(const Channel& channel) const;
+  [[nodiscard]] std::uint64_t birth_field() const;
+  [[nodiscard]] std::uint32_t rate_field() const;
+  [[nodiscard]] ByteSpan blocks();
+
+  coding::Shape shape_;
+  std::size_t media_bytes_;
+  Bytes bytes_;  // The header, the blocks, and the space that the coder may read past them.
+};
+
+}  // namespace mixcast

@@ -1,0 +1,152 @@
+#include "protocol/mesh/supply/auction.h"
+
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+using wire::Standing;
+
+bool ranks_before(const Auction::Place& a, const Auction::Place& b) {
+  const auto key = [](const Auction::Place& place) {
+    return std::tuple{place.standing == Standing::kEvicted, -place.score(), place.since, place.order.lane,
+                      place.neighbor.link};
+  };
+  return key(a) < key(b);
+}
+
+auto held_by(const Neighbor& holder, wire::Lane lane) {
+  return [id = holder.id, lane](const Auction::Place& place) {
+    return place.neighbor == id && place.order.lane == lane;
+  };
+}
+
+}  // namespace
+
+bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const {
+  if (order.urgent && urgent_room(bidder) > 0) return true;
+  const wire::Bid least = price(bidder, handicap);
+  return (order.urgent ? urgent_bid(order.bid) : order.bid) >= least && least < UINT8_MAX;
+}
+
+wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
+  if (normal_room(bidder) > 0) return contested_ && credits_[bidder].ceiling < reserve_ ? reserve_ : 0;
+  return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
+}
+
+const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
+  return wire::contains(held_[holder], lane) ? &*std::ranges::find_if(places_, held_by(holder, lane))
+                                             : nullptr;
+}
+
+void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap) {
+  places_.push_back({.neighbor = bidder.id, .order = order, .handicap = handicap, .since = now});
+  held_[bidder] |= wire::only(order.lane);
+  settle(now);
+}
+
+void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, int handicap) {
+  Place& place = *std::ranges::find_if(places_, held_by(holder, order.lane));
+  place.order.bid = order.bid;
+  place.order.lean = order.lean;
+  place.order.until = order.until;
+  place.handicap = handicap;
+}
+
+void Auction::remove(const Neighbor& holder, wire::Lane lane) {
+  std::erase_if(places_, held_by(holder, lane));
+  held_[holder] &= ~wire::only(lane);
+}
+
+void Auction::give_up(Instant now, const Neighbor& holder, wire::Lane lane) {
+  remove(holder, lane);
+  last_loss_ = now;
+}
+
+void Auction::settle(Instant now) {
+  drop_lapsed(now);
+  if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
+
+  least_price_ = now < reserved_until_ ? reserve_ : 1;
+  taken_ = {};
+  to_beat_.reset();
+  wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
+  for (Place& place : places_) {
+    place.rank = static_cast<double>(&place - places_.data()) / static_cast<double>(places_.size());
+    if (place.standing == Standing::kEvicted || place.ends()) continue;
+
+    const bool new_host = hosts.size() < hosts.capacity() && std::ranges::count(hosts, place.neighbor) == 0;
+    const Room needed{taken_.places + 1, taken_.hosts + (new_host ? 1 : 0)};
+    const auto fits = [&](Room room) {
+      return needed.places <= room.places && (!new_host || needed.hosts <= room.hosts);
+    };
+    const Standing standing = fits(rooms_.normal)   ? Standing::kGranted
+                              : fits(rooms_.urgent) ? Standing::kCrowded
+                                                    : Standing::kEvicted;
+    if (std::exchange(place.standing, standing) != standing) {
+      const Neighbor& receiver = *neighbors_.find(place.neighbor);
+      MIXCAST_TRACE("place.changed", {"lane", place.order.lane}, {"peer", receiver.peer},
+                    {"standing", name_of(standing)}, {"bid", place.order.bid},
+                    {"room", rooms_.normal.places});
+      neighbors_.send_status(receiver);
+    }
+
+    if (standing == Standing::kEvicted) {
+      place.since = now;
+      continue;
+    }
+    taken_ = needed;
+    if (new_host) hosts.push_back(place.neighbor);
+    if (standing == Standing::kGranted)
+      to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
+  }
+  note_contest(now);
+}
+
+// A place that relays have just been competing for is not left to a bidder that has failed its audit.
+void Auction::note_contest(Instant now) {
+  const auto relays =
+      std::ranges::count_if(places_, [&](const Place& place) { return place.order.bid >= reserve_; });
+  if (relays >= rooms_.normal.places) contested_until_ = now + 2 * tuning::kSearchPeriod;
+  contested_ = now < contested_until_;
+}
+
+void Auction::end_grace(Instant now) {
+  auto going = std::ranges::find(places_, Standing::kEvicted, &Place::standing);
+  if (going == places_.end()) going = std::ranges::find_if(places_, &Place::ends);
+  if (going == places_.end()) return;
+  going->standing = Standing::kEvicted;
+  going->since = kLongAgo;
+  drop_lapsed(now);
+}
+
+int Auction::room_for(const Neighbor& bidder, Room room) const {
+  if (held_[bidder] == 0 && taken_.hosts >= room.hosts) return 0;
+  return std::max(room.places - taken_.places, 0);
+}
+
+void Auction::drop_lapsed(Instant now) {
+  for (Place& place : places_) {
+    const Neighbor* holder = neighbors_.find(place.neighbor);
+    if (holder == nullptr) continue;
+    // Credit that runs out must not wait for the bidder's next status, which it could withhold.
+    place.order.bid = std::min(place.order.bid, credits_[*holder].highest(place.order.lane));
+    const bool was_silent = std::exchange(place.silent, neighbors_.suspects(*holder, cadence_));
+    if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
+    if (place.silent) last_loss_ = now;
+    const bool evicted =
+        place.standing == Standing::kEvicted && (place.silent || now - place.since > tuning::kEvictionGrace);
+    if (evicted || !credits_[*holder].allows(place.order.lane, held_[*holder]) ||
+        now - holder->status_heard.value_or(kLongAgo) > tuning::kLease) {
+      MIXCAST_TRACE("place.lapsed", {"lane", place.order.lane}, {"peer", holder->peer}, {"evicted", evicted});
+      held_[*holder] &= ~wire::only(place.order.lane);
+      neighbors_.send_status(*holder);
+    }
+  }
+  std::erase_if(places_, [&](const Place& place) {
+    const Neighbor* holder = neighbors_.find(place.neighbor);
+    return holder == nullptr || !wire::contains(held_[*holder], place.order.lane);
+  });
+}
+
+}  // namespace mixcast

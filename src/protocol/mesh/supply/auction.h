@@ -1,0 +1,98 @@
+#pragma once
+
+#include "protocol/mesh/neighbors/neighborhood.h"
+#include "protocol/mesh/supply/credit.h"
+
+namespace mixcast {
+
+// How many standing orders an uplink has room for, and for how many different hosts.
+struct Room {
+  int places = 0;
+  int hosts = 0;
+};
+struct Rooms {
+  Room normal;
+  Room urgent;
+};
+
+// Decides whose standing orders a sender serves. The highest bids win, and a bid is how many others the
+// bidder can pass the lane on to. Whoever is outbid moves down, often to the very host that displaced it. So
+// every lane sorts itself into a tree with the strongest uplinks nearest the origin, and nobody sees more
+// than its own neighbors.
+//
+// Past the normal room there is urgent room. Orders there are served but asked to move, which keeps a place
+// for a receiver whose supplier has just died, and lets a mesh that is short of upload use all that it has.
+class Auction {
+ public:
+  struct Place {
+    NeighborId neighbor;
+    wire::StandingOrder order;
+    int handicap = 0;
+    wire::Standing standing = wire::Standing::kGranted;
+    Instant since;    // Of its admission, or its eviction.
+    double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
+    bool silent = false;
+
+    // It is being handed over, and so takes no room.
+    [[nodiscard]] bool ends() const { return order.until != wire::kNoEnd; }
+    [[nodiscard]] bool stays_in(wire::Lane lane) const {
+      return order.lane == lane && standing != wire::Standing::kEvicted;
+    }
+    [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
+  };
+
+  // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
+  // For a moment its place then goes for no less than `reserve`: the first to call is seldom the best.
+  Auction(Neighborhood& neighbors, const Credits& credits, Cadence cadence, wire::Bid reserve)
+      : neighbors_(neighbors),
+        credits_(credits),
+        cadence_(cadence),
+        reserve_(reserve),
+        held_(neighbors.max_links()) {}
+
+  void set_room(const Rooms& rooms) { rooms_ = rooms; }
+  void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap);
+  // For an order that is repeated under its old serial.
+  void update(const Neighbor& holder, const wire::StandingOrder& order, int handicap);
+  void remove(const Neighbor& holder, wire::Lane lane);
+  // Removes a place whose holder is taken for dead.
+  void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
+  // Ranks the places, drops those whose time is up, and tells all whose standing has changed.
+  void settle(Instant now);
+  // Drops one evicted place at once, or else one that ends: its end may be as far off as its holder likes.
+  void end_grace(Instant now);
+
+  [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
+  // The least bid that admits() would take without urgency. 0 if there is room.
+  [[nodiscard]] wire::Bid price(const Neighbor& bidder, int handicap) const;
+  [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.normal); }
+  [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.urgent); }
+  [[nodiscard]] int free_places() const { return std::max(rooms_.normal.places - taken_.places, 0); }
+  // When a receiver was last seen to be silent.
+  [[nodiscard]] Instant last_loss() const { return last_loss_; }
+  [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+  [[nodiscard]] wire::LaneSet lanes_of(const Neighbor& holder) const { return held_[holder]; }
+  [[nodiscard]] const Place* find(const Neighbor& holder, wire::Lane lane) const;
+
+ private:
+  [[nodiscard]] int room_for(const Neighbor& bidder, Room room) const;
+  void note_contest(Instant now);
+  void drop_lapsed(Instant now);
+
+  Neighborhood& neighbors_;
+  const Credits& credits_;
+  Cadence cadence_;
+  wire::Bid reserve_;
+  wire::Bid least_price_ = 1;
+  Instant last_loss_ = kLongAgo;
+  Instant reserved_until_ = kLongAgo;
+  Instant contested_until_ = kLongAgo;
+  bool contested_ = false;
+  Rooms rooms_;
+  Room taken_;
+  std::optional<int> to_beat_;  // What displaces the lowest granted place.
+  std::vector<Place> places_;
+  PerNeighbor<wire::LaneSet> held_;  // An index of the places.
+};
+
+}  // namespace mixcast

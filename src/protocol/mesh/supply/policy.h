@@ -1,0 +1,60 @@
+#pragma once
+
+#include "protocol/mesh/supply/auction.h"
+
+namespace mixcast {
+
+// How a lane reaches this host.
+struct Feed {
+  std::optional<Duration> age;  // Of its packets on arrival. None if it has no supplier.
+  wire::Path path;              // Ends with this host.
+};
+
+// All that the origin and a viewer do differently when they serve others. See OriginPolicy and ViewerPolicy.
+class Policy {
+ public:
+  struct Terms {
+    int auctions = 1;  // One for all lanes, or one for each.
+    Cadence cadence = Cadence::kStatus;
+    wire::Bid reserve_price = 1;
+    double bookable = tuning::kBookable;
+    double with_grace = 1;         // The same, with those who are on their way out.
+    Duration head_start = 12ms;    // Of the highest bidder over the lowest, in the send queue.
+    Duration behind = 120ms;       // With live packets this late, it offers no repairs.
+    double pressing_share = 0.08;  // Of its time, for repairs that go ahead of live packets.
+    bool seeds = false;            // See Seeder.
+  };
+  // How many lanes the whole uplink could carry, with the fraction.
+  struct Capacity {
+    double lanes = 0;
+    double lanes_when_calm = 0;  // As if there were no burst of control traffic.
+    Headroom headroom;
+  };
+  struct Ruling {
+    bool refused = false;
+    const Neighbor* replaces = nullptr;  // The order takes this one's place, whatever it bids.
+  };
+
+  explicit Policy(const Terms& terms) : terms(terms) {}
+  virtual ~Policy() = default;
+
+  [[nodiscard]] virtual Rooms rooms(Instant now, int auction, const Capacity& capacity) const = 0;
+  // Taken off the neighbor's bid.
+  [[nodiscard]] virtual int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                     const Feed& feed) const = 0;
+  // On a new order, before it goes to the auction.
+  [[nodiscard]] virtual Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
+                                       const Auction& auction) = 0;
+  // Whether the past of an order that was just admitted goes ahead of live packets.
+  [[nodiscard]] virtual bool hurries(Instant /*now*/, const Neighbor& /*to*/,
+                                     const wire::StandingOrder& /*order*/, const Auction& /*auction*/) {
+    return false;
+  }
+  [[nodiscard]] virtual bool offers_places() const { return true; }
+  // What to book by, until the stream has been measured.
+  [[nodiscard]] virtual Rate expected_rate() const { return {}; }
+
+  const Terms terms;
+};
+
+}  // namespace mixcast

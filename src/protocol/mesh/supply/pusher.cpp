@@ -1,0 +1,264 @@
+#include "protocol/mesh/supply/pusher.h"
+
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+// Repairs that go ahead of live packets delay all below us, so they get only this much time at once.
+constexpr Duration kPressingBurst = 120ms;
+// The packets of such repair that are offered, or taken on as a rescue, beyond the uplink's spare time.
+constexpr int kMostPressing = 8;
+constexpr Duration kRepairWait = 250ms;
+constexpr Duration kInvitationRest = 100ms;
+constexpr std::size_t kMaxWaiting = 256;
+constexpr int kMostWaitingOfOne = 32;  // If it asks for segments that we lack.
+// Between a lane's packets that are let through at once, so that every receiver gets its first early.
+constexpr Duration kRoundSpacing = 4ms;
+// A successor's backlog adds to the origin's lag, and beyond this would make more segments late than it
+// saves.
+constexpr Duration kSwamped = 650ms;
+// An order whose lease has lapsed is granted anew, and still names the segment at which it once began.
+constexpr Duration kOldestBacklog = 2s;
+
+constexpr std::size_t kPushesPerLink = 48;
+// Beyond this, a push waits for SCTP's window with us, where it can still be dropped, and where it neither
+// holds up statuses nor is charged to the pacer.
+constexpr int kMostHeldBack = 4000;
+
+}  // namespace
+
+Pusher::Pusher(Neighborhood& neighbors, const Store& store, const Supplier& supplier, Policy& policy)
+    : neighbors_(neighbors),
+      store_(store),
+      supplier_(supplier),
+      policy_(policy),
+      queue_(neighbors.max_links() * kPushesPerLink),
+      allowances_(neighbors.max_links()),
+      seeder_(neighbors, store) {}
+
+void Pusher::tick(Instant now) {
+  unpark(now);
+  const bool was_seeking = seeder_.seeking();
+  if (policy_.terms.seeds && is_on(Rule::kSeeding)) seeder_.tick(now, queue_.lag(now));
+  if (seeder_.seeking() && !was_seeking && now > invited_ + kInvitationRest) invite_roots(now);
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (now < waiting.placed + kRepairWait) return false;
+    waiting_packets_ -= waiting.order.count;
+    if (const Neighbor* neighbor = neighbors_.find(waiting.neighbor)) {
+      neighbors_.post(*neighbor, wire::RepairRefusal{waiting.order.segment});
+    }
+    return true;
+  });
+}
+
+void Pusher::invite_roots(Instant now) {
+  invited_ = now;
+  for (const Neighbor* neighbor : neighbors_.all()) {
+    if (neighbor->served_lanes != 0) neighbors_.send_status(*neighbor);
+  }
+}
+
+void Pusher::release(Instant now, HeldSegment& segment) {
+  const SegmentId id = segment.header().id;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    for (const bool sealed : {false, true}) {
+      std::uint8_t& released = segment.released(lane, sealed);
+      for (int step = 0; released < segment.gate(lane, sealed); ++released, ++step) {
+        for (const Auction::Place& place : supplier_.auction(lane).places()) {
+          if (place.order.lane != lane || place.order.sealed != sealed || !place.order.covers(id)) continue;
+          if (place.order.lean && segment.is_spare(lane, released)) continue;
+          const Duration behind =
+              from_ms(to_ms(policy_.terms.head_start) * place.rank) + step * kRoundSpacing;
+          queue_.add({now + behind, now, segment.burst().total(), id, place.neighbor, lane, released, sealed,
+                      SendClass::kLive, segment.holdup(lane, released)});
+        }
+      }
+    }
+  }
+  serve_waiting(now, segment);
+}
+
+void Pusher::serve_waiting(Instant now, const HeldSegment& segment) {
+  for (Waiting& waiting : waiting_) {
+    wire::RepairOrder& order = waiting.order;
+    if (order.segment != segment.header().id) continue;
+    const int ready = segment.body()
+                          ? order.count
+                          : std::clamp<int>(segment.arrived_in(order.lanes) - order.held, 0, order.count);
+    push_repair(now, waiting, segment.born(), std::min(ready, segment.blocks()));
+    order.count -= ready;
+    order.held += ready;
+    waiting_packets_ -= ready;
+  }
+  std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.order.count == 0; });
+}
+
+void Pusher::push_backlog(Instant now, const Neighbor& to, const wire::StandingOrder& order) {
+  if (order.from == 0 || to.offer.full) return;
+  const bool hurried =
+      queue_.lag(now) < kSwamped && policy_.hurries(now, to, order, supplier_.auction(order.lane));
+  for (const auto& [id, segment] : store_.from(order.from)) {
+    if (!order.covers(id) || to.holdings.has(id) || now - segment->born() > kOldestBacklog) continue;
+    if (!allow_extras(now, to, segment->released(order.lane, order.sealed))) continue;
+    const bool first = hurried && now - segment->born() < tuning::kSuccession;
+    for (std::uint8_t index = 0; index < segment->released(order.lane, order.sealed); ++index) {
+      if (order.lean && segment->is_spare(order.lane, index)) break;
+      queue_.add({segment->born() + index * kRoundSpacing, now, 0ms, id, to.id, order.lane, index,
+                  order.sealed, first ? SendClass::kLive : SendClass::kBacklog, wire::Holdup::kBacklog});
+    }
+  }
+}
+
+void Pusher::handle_repair(Instant now, const Neighbor& from, const wire::RepairOrder& order) {
+  const HeldSegment* segment = store_.find(order.segment);
+  if (segment != nullptr && order.slack && seed(now, from, *segment, order.count)) return;
+  const bool hopeless = segment == nullptr && order.segment < store_.holdings().newest;
+  // Others have it, and the uplink is needed for what nobody has.
+  const bool needless =
+      segment != nullptr && order.slack && seeder_.seeking() && seeder_.overdue(now, *segment);
+  // Twice the room, since the offer that the order answers is old.
+  const bool affordable =
+      order.count <= std::min(2 * repair_room(now, from, order.slack.has_value()), coding::kMaxBlocks);
+  // A picture that stands still somewhere matters more than a few live packets' delay.
+  const bool rescue = order.slack == 0ms && segment != nullptr && segment->body() &&
+                      now - segment->born() > tuning::kLiveAge &&
+                      order.count <= std::min(pressing_room(now), kMostPressing) && is_on(Rule::kRescue);
+  const bool greedy =
+      segment == nullptr && std::ranges::count(waiting_, from.id, &Waiting::neighbor) >= kMostWaitingOfOne;
+  if (hopeless || needless || greedy || !(affordable || rescue) || waiting_.size() == kMaxWaiting ||
+      !allow_extras(now, from, order.count) || !neighbors_.take_seat(now, from, SeatUse::kRepair)) {
+    neighbors_.post(from, wire::RepairRefusal{order.segment});
+    return;
+  }
+
+  waiting_packets_ += order.count;
+  waiting_.push_back({from.id, order, now});
+  if (segment != nullptr) serve_waiting(now, *segment);
+}
+
+bool Pusher::seed(Instant now, const Neighbor& to, const HeldSegment& segment, int count) {
+  count = std::min(count, segment.blocks());
+  if (!policy_.terms.seeds || !is_on(Rule::kSeeding) ||
+      !seeder_.take(now, to, segment, count, time_for(count)) ||
+      !neighbors_.take_seat(now, to, SeatUse::kRepair))
+    return false;
+  MIXCAST_TRACE("repair.seeded", {"segment", segment.header().id}, {"peer", to.peer}, {"count", count});
+  for (int i = 0; i < count; ++i) {
+    queue_.add({.turn = segment.born(),
+                .queued = now - queue_.lag(now),
+                .segment = segment.header().id,
+                .neighbor = to.id,
+                .holdup = wire::Holdup::kRepair});
+  }
+  return true;
+}
+
+void Pusher::handle_missing(Instant now, const Neighbor& from, const wire::Missing& missing) {
+  for (Push& push : queue_.take_lost(from.id, missing)) {
+    if (!allowances_[from].take_replacement(now)) return;
+    push.queued = now;  // It keeps its old turn, and so goes first.
+    push.holdup = wire::Holdup::kLoss;
+    queue_.add(push);
+  }
+}
+
+std::optional<Push> Pusher::take(Instant now) {
+  for (;;) {
+    const bool ahead = queue_.presses(now) && pressing_room(now) > 0;
+    auto push = queue_.take(now, ahead);
+    if (!push) return std::nullopt;
+    const Neighbor* to = neighbors_.find(push->neighbor);
+    if (to == nullptr || to->holdings.has(push->segment) || !neighbors_.seats().held_by(now, to->id))
+      continue;
+    if ((to->windowed && to->held_back > kMostHeldBack) || !take_turn(now, *to, *push)) {
+      parked_.push_back(*push);
+      continue;
+    }
+    if (ahead) {
+      const Rate share = supplier_.capacity() * policy_.terms.pressing_share;
+      pressed_until_ = std::max(pressed_until_, now) + share.time_for(kPacketBytes);
+    }
+    // Whoever takes over from the dead needs the time more. Suspicion may be wrong, so a live push is only
+    // put off.
+    if (!push->lane || now == push->queued || !neighbors_.suspects(*to, policy_.terms.cadence)) return push;
+    if (std::exchange(push->send_class, SendClass::kBacklog) == SendClass::kLive) queue_.add(*push);
+  }
+}
+
+bool Pusher::take_turn(Instant now, const Neighbor& to, const Push& push) {
+  const HeldSegment* segment = store_.find(push.segment);
+  if (segment == nullptr || store_.stream_rate() == Rate{}) return true;
+  return allowances_[to].take_turn(now,
+                                   store_.stream_rate().time_for(segment->header().size / segment->blocks()));
+}
+
+void Pusher::unpark(Instant now) {
+  const Instant head = now - queue_.lag(now);
+  std::erase_if(parked_, [&](Push push) {
+    const Neighbor* to = neighbors_.find(push.neighbor);
+    if (to == nullptr || now - push.queued > tuning::kLiveAge) return true;
+    // One receiver's pace is no lag of ours, or all others would be refused repairs. It expires as before.
+    if (!to->windowed && push.queued < head) push.burst -= head - std::exchange(push.queued, head);
+    if (to->held_back == 0) queue_.add(push);
+    return to->held_back == 0;
+  });
+}
+
+void Pusher::note_sent(const Neighbor& to, const Push& push, std::uint16_t counter) {
+  if (push.holdup != wire::Holdup::kLoss) allowances_[to].note_fresh_packet();
+  queue_.note_sent(push, counter);
+}
+
+void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const {
+  const int for_seeds = seeder_.seeking() && to.served_lanes != 0 ? coding::kMaxBlocks : 0;
+  offer.repair_room = std::min(std::max(repair_room(now, to, to.offer.plays), for_seeds), to.window_room());
+}
+
+// How often the uplink has time for a packet beside its standing orders.
+Duration Pusher::spare_spacing() const {
+  const double free_share = std::max(1 - supplier_.booked() / std::max(supplier_.lanes(), 1.0), 0.05);
+  return (std::max(supplier_.capacity(), Rate::kbps(100)) * free_share).time_for(kPacketBytes);
+}
+
+int Pusher::repair_room(Instant now, const Neighbor& to, bool has_deadline) const {
+  if (supplier_.capacity() == Rate{} || !neighbors_.seats().available(now, to.id, SeatUse::kRepair)) return 0;
+  const auto spare = static_cast<int>(wire::kRoomSpan / spare_spacing());
+  // A keyframe that is passing through is no reason to refuse a joiner: its backlog waits for it.
+  if (!has_deadline) return std::clamp(3 * spare - queue_.size(SendClass::kBacklog), 0, spare);
+  // When live packets are late, that is why repairs are wanted, and serving them would keep it so.
+  if (queue_.lag(now) > policy_.terms.behind) return 0;
+  const int room = spare + std::min(pressing_room(now), kMostPressing);
+  return std::max(room - queue_.size(SendClass::kRepair) - waiting_packets_, 0);
+}
+
+// How many repairs may go ahead of live packets now.
+int Pusher::pressing_room(Instant now) const {
+  const Duration used = from_ms(to_ms(std::max(pressed_until_, now) - now) * policy_.terms.pressing_share);
+  return static_cast<int>(supplier_.capacity().bytes_in(kPressingBurst - used) / kPacketBytes);
+}
+
+Duration Pusher::time_for(int packets) const {
+  return std::max(supplier_.capacity(), Rate::kbps(100)).time_for(std::max(packets, 1) * kPacketBytes);
+}
+
+bool Pusher::allow_extras(Instant now, const Neighbor& to, int packets) {
+  return allowances_[to].take_extra(now, time_for(packets));
+}
+
+void Pusher::push_repair(Instant now, const Waiting& waiting, Instant born, int count) {
+  const auto& slack = waiting.order.slack;
+  // Among those that are overdue, the oldest goes first.
+  const Instant due =
+      slack > 0ms ? waiting.placed + *slack : std::min(waiting.placed, born + tuning::kLiveAge);
+  for (int i = 0; i < count; ++i) {
+    queue_.add({.turn = due - tuning::kLastTry + i * kRoundSpacing,
+                .queued = now,
+                .segment = waiting.order.segment,
+                .neighbor = waiting.neighbor,
+                .send_class = slack ? SendClass::kRepair : SendClass::kBacklog,
+                .holdup = wire::Holdup::kRepair});
+  }
+}
+
+}  // namespace mixcast

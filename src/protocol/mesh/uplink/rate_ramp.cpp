@@ -1,0 +1,67 @@
+#include "protocol/mesh/uplink/rate_ramp.h"
+
+#include "base/trace.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Rate kLeast = Rate::kbps(300);
+// A browser's own threads make shorter queues.
+constexpr Duration kQueue = 25ms;
+constexpr Duration kLongQueue = 80ms;
+// The spans that are tried. The margin is for SendHistory's steps, and for the pacer's own burst.
+constexpr Duration kShortestSpan = 64ms;
+constexpr Duration kLongestSpan = 2s;
+constexpr Duration kMargin = 12ms;
+
+// Of what is proven: less is no burst, and a queue that it meets is not of our making.
+constexpr double kBurst = 0.6;
+// Of the rate. A line is not judged before that much has been tried.
+constexpr double kLeastProof = 0.3;
+constexpr double kFadePerSecond = 0.01;
+constexpr double kShrink = 0.9;  // For each reading.
+constexpr double kHeadroom = 0.97;
+// Beyond what is proven. After a queue it begins at nothing, and is whole again after this time.
+constexpr double kGain = 0.35;
+constexpr Duration kCaution = 20s;
+
+}  // namespace
+
+void RateRamp::note_sent(Instant now, std::size_t bytes) {
+  handed_.note_sent(now, bytes);
+  waiting_ += static_cast<std::int64_t>(bytes);
+}
+
+void RateRamp::note_held_back(Instant now, std::int64_t bytes) {
+  if (bytes < waiting_) left_.note_sent(now, std::exchange(waiting_, bytes) - bytes);
+}
+
+void RateRamp::note_reading(Instant now, const QueueGauge::Reading& reading, Duration jitter) {
+  const Duration elapsed = std::min<Duration>(now - std::exchange(read_, now), 1s);
+  const Rate bound = lower_bound(reading);
+  const Duration standing = std::min(reading.queue, std::exchange(last_queue_, reading.queue));
+  proven_ = std::max(proven_ * (1 - to_seconds(elapsed) * kFadePerSecond), bound);
+  const bool burst = bound > std::min(proven_, rate_) * kBurst;
+  if (burst && standing > kLongQueue) proven_ = std::max(bound, proven_ * kShrink);
+  if (reading.queue < kQueue + std::min(jitter, kQueue)) {
+    const double caution = std::min(to_seconds(now - limited_) / to_seconds(kCaution), 1.0);
+    rate_ = std::max(rate_, bound * (1 + kGain * caution * caution));
+  } else if (burst && proven_ > rate_ * kLeastProof) {
+    const Rate before = std::exchange(rate_, std::max(proven_ * kHeadroom, kLeast));
+    limited_ = now;
+    if (rate_ < before * 0.95) MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"queue_ms", reading.queue});
+  }
+}
+
+Rate RateRamp::lower_bound(const QueueGauge::Reading& reading) const {
+  Rate bound;
+  for (Duration span = kShortestSpan; span < kLongestSpan; span = span * 3 / 2) {
+    const Instant from = reading.sent - span;
+    const std::int64_t bytes =
+        std::min(handed_.between(from, reading.sent), left_.between(from, reading.sent));
+    bound = std::max(bound, Rate::of(bytes, span + reading.queue + kMargin));
+  }
+  return bound * (1 - reading.loss);
+}
+
+}  // namespace mixcast

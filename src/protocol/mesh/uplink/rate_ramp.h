@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/mesh/uplink/queue_gauge.h"
+#include "protocol/mesh/uplink/send_history.h"
+
+namespace mixcast {
+
+// What a browser believes of its uplink. It cannot probe: SCTP's windows swallow a burst, so that a probe
+// finds no queue at any pace. Nor need it yield to other programs, since SCTP does that. So it learns from
+// the stream's own bursts. If a datagram waited `queue` in the modem, then for every span that ended with it
+//
+//   the line's rate >= the bytes sent in the span / (the span + queue)
+//
+// and for one of them the two are equal, unless there was no queue. Noise only adds to the queue, so the
+// highest bound of the last seconds is *proven*, as in BBR. Then:
+//
+//   a burst met no queue:   go somewhat beyond what is proven
+//   a burst met a queue:    go no further than what is proven, for a while
+//   a long queue stands:    the line has shrunk, so older proof no longer counts
+class RateRamp {
+ public:
+  [[nodiscard]] Rate rate() const { return rate_; }
+
+  void note_sent(Instant now, std::size_t bytes);
+  // So many of all those bytes still wait for a window. Call it every few milliseconds.
+  void note_held_back(Instant now, std::int64_t bytes);
+  void note_reading(Instant now, const QueueGauge::Reading& reading, Duration jitter);
+
+ private:
+  [[nodiscard]] Rate lower_bound(const QueueGauge::Reading& reading) const;
+
+  Rate rate_ = Rate::kbps(2'000);  // Three lanes of a usual stream.
+  Rate proven_;
+  std::int64_t waiting_ = 0;
+  SendHistory handed_;  // To SCTP.
+  SendHistory left_;    // Out of it. These are known only once a channel has run empty, and so come in lumps.
+  Duration last_queue_{};
+  Instant limited_ = kLongAgo;  // When a burst last met a queue.
+  Instant read_ = kLongAgo;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/segment.h"
+#include "protocol/mesh/supply/conduct.h"
+#include "protocol/tracking/client/tracker_client.h"
+
+namespace mixcast {
+
+struct ViewerConfig {
+  ChannelId channel{};
+  std::vector<Address> trackers;
+  std::optional<Rate> max_upload;   // Zero: push nothing.
+  Duration least_delay{};           // It plays at least this far behind live, for fewer glitches.
+  Duration most_delay = kMaxDelay;  // And at most this far, whatever the event asks.
+  Duration startup{};  // How long its process has run already. Promise 4 counts from the process's start.
+  bool omit_media = false;  // For simulations: segments are manifests that stand for their media.
+  // A monotonic clock that only times the scheduler for ViewerStats. No decision depends on it.
+  Duration (*stopwatch)() = nullptr;
+  std::shared_ptr<Conduct> conduct;
+  // Only in a browser: the bytes that the channel to an address has taken from us, and not yet sent.
+  std::function<std::size_t(const Address&)> held_back;
+  // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
+  std::optional<Rate> relay_uplink;
+  std::string ticket;  // For an event that needs one.
+  // A ticket's seat belongs to a link key. A viewer that comes back with the same one has its seat at once.
+  std::optional<Key> link_secret;
+};
+
+struct DelayRange {
+  Duration least{};
+  Duration most = kMaxDelay;
+};
+
+// What a source of whole segments beside the mesh, a safety net, does for a viewer.
+struct Backing {
+  bool works = false;    // So a viewer that is shed plays on.
+  bool carries = false;  // It brings much of the stream, so a picture says nothing of the lanes.
+  DelayRange delay;      // At which it can bring a segment in time.
+  Rate claim;            // On the organizer's cap.
+};
+
+struct Decoded {
+  SegmentId segment = 0;
+  // Of the packet that completed it: its age when all is well, and what it owes the rest of its age to.
+  Duration flight{};
+  wire::Holdup holdup = wire::Holdup::kNone;
+  Duration age{};
+};
+// To be written out now. A driver that cannot do so by `latest` reports it as skipped instead.
+struct Played {
+  Segment segment;
+  Instant latest;
+  Duration age{};
+};
+struct Skipped {
+  SegmentId from = 0;
+  SegmentId to = 0;
+};
+// The event is over and all of it has been played or skipped.
+struct Ended {};
+using ViewerEvent = std::variant<Decoded, Played, Skipped, RetryLater, Ended>;
+
+struct LaneStats {
+  std::optional<Address> supplier;
+  int hops = 0;    // From the origin.
+  Duration age{};  // Of its packets on arrival.
+  int receivers = 0;
+};
+
+// Whom a relay may serve outside the mesh: everyone, those with a ticket from `issuer`, or nobody.
+struct EntryRule {
+  bool open = false;
+  std::optional<Key> issuer;
+};
+
+struct ViewerStats {
+  // Since the start.
+  std::uint64_t coded_received = 0;
+  std::uint64_t coded_redundant = 0;
+  std::uint64_t coded_repairs = 0;  // Of those received, how many answered a repair order.
+  std::uint64_t coded_sent = 0;
+  std::uint64_t bytes_sent = 0;     // Whole IP packets.
+  std::uint64_t control_bytes = 0;  // Of those, all but coded packets.
+  std::uint64_t dropped = 0;        // Malformed, replayed and forged datagrams.
+  std::uint64_t poisoned = 0;       // Segments that failed verification.
+  std::uint64_t banned = 0;
+  std::uint64_t played = 0;
+  std::uint64_t skipped = 0;
+  // Now.
+  int neighbors = 0;
+  bool open = false;  // Strangers have reached it.
+  Rate uplink;
+  Rate stream_rate;
+  Duration decode_age{};    // Typical of recent segments.
+  Duration delay{};         // At which it plays; zero until it does.
+  Duration deserted_for{};  // Without video and without a tracker.
+  std::optional<ticket::Flaw> ticket_flaw;
+  EntryRule entry;
+  bool waiting = false;  // For a place, since upload is short.
+  int home_lane = 0;
+  std::vector<LaneStats> lanes;
+  // Since the last call of take_stats(), and at most 256.
+  std::vector<Duration> schedule_times;
+  std::vector<Address> convicts;
+};
+
+}  // namespace mixcast

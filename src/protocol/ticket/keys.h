@@ -1,0 +1,67 @@
+#pragma once
+
+#include "base/crypto/crypto.h"
+
+// The keys of an event with tickets:
+//
+//   issuer --signs--> ticket --sealed to `envelopes`--> tracker --signs--> pass --checked by `passes`-->
+//   neighbors
+//
+// The origin publishes the public keys in its beacon, and seals the secrets to each tracker that it was told
+// of. They grow from the event's key, so passes outlast any origin and any tracker.
+namespace mixcast::ticket {
+
+struct PublicKeys {
+  Key envelopes{};  // X25519.
+  Key passes{};     // Ed25519.
+
+  bool operator==(const PublicKeys&) const = default;
+};
+
+// Text that only the holder of one X25519 key can read.
+struct Envelope {
+  Key sender{};
+  Bytes box;
+};
+
+// `nonce` must not be used again for another text between the same keys.
+[[nodiscard]] Envelope seal(const Crypto& crypto, const Key& secret, const Key& recipient,
+                            std::uint64_t nonce, ByteView text);
+[[nodiscard]] std::optional<Bytes> open(const Crypto& crypto, const Key& secret, std::uint64_t nonce,
+                                        const Envelope& envelope);
+
+inline constexpr Duration kFolderPeriod = 1min;
+
+// All that it takes to check tickets and to issue passes.
+class Secrets {
+ public:
+  // Another issuer gives other secrets, which shuts out trackers that are no longer named.
+  static Secrets of_event(const Crypto& crypto, const EventKey& event, const Key& issuer);
+  // Nothing unless they are the secrets of `expected`.
+  static std::optional<Secrets> unwrap(const Crypto& crypto, const Key& secret, const Envelope& envelope,
+                                       const PublicKeys& expected);
+  [[nodiscard]] Envelope wrap(const Crypto& crypto, const Key& recipient) const;
+
+  [[nodiscard]] const Key& issuer() const { return issuer_; }
+  [[nodiscard]] const Key& envelopes() const { return envelopes_; }
+  [[nodiscard]] const EventKey& passes() const { return passes_; }
+  [[nodiscard]] const PublicKeys& public_keys() const { return public_keys_; }
+  // Tells seats apart without naming them.
+  [[nodiscard]] std::uint64_t tag_of(const Crypto& crypto, std::string_view seat) const;
+  // Where the safety net serves those whose pass was issued then. It changes every kFolderPeriod.
+  [[nodiscard]] Tag net_folder(const Crypto& crypto, EventTime issued) const;
+
+ private:
+  Secrets(const Crypto& crypto, const Seed& seed, const Key& issuer);
+
+  Seed seed_;
+  Key issuer_;
+  Key envelopes_;
+  EventKey passes_;
+  PublicKeys public_keys_;
+};
+
+// For an organizer who has no login service: `mixcast ticket` signs with it.
+[[nodiscard]] EventKey own_issuer(const Crypto& crypto, const EventKey& event);
+
+}  // namespace mixcast::ticket

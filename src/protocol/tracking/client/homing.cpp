@@ -1,0 +1,76 @@
+#include "protocol/tracking/client/homing.h"
+
+namespace mixcast::tracking {
+namespace {
+
+// One lost request is no reason for a handshake, so only every second repeat goes to a new tracker too.
+constexpr Duration kRepeat = 500ms;
+// After so many, it is probably all trackers that are gone, and the whole audience is waiting for them.
+constexpr int kQuickRepeats = 8;
+constexpr Duration kSlowRepeat = 2s;
+// So each gets three seconds to open its channel.
+constexpr std::size_t kMostAtOnce = 3;
+constexpr Duration kMoveLimit = 4s;
+// Without the stream. It doubles, since a whole audience may be waiting for the event to begin.
+constexpr Duration kLeastPatience = 5s;
+constexpr Duration kMostPatience = 1min;
+
+}  // namespace
+
+// The order is random, so that the browsers of a lost tracker spread over all the others.
+Homing::Homing(Instant now, Sessions& sessions, Random random) : random_(random) {
+  for (; sessions.size() > 1; sessions.pop_back())
+    others_.insert(others_.begin() + random_.below(others_.size() + 1), sessions.back().address());
+  starve_after(now, kLeastPatience);
+}
+
+void Homing::note_request(Instant now, const TrackerSession& session) {
+  if (repeat_at_ == kNever)
+    repeat_at_ = now + session.round_trip() + (repeats_ < kQuickRepeats ? kRepeat : kSlowRepeat);
+}
+
+// The first to break a silence becomes the home. Otherwise only the newest does, since we meant to move,
+// unless it has had its time.
+void Homing::note_reply(Instant now, Sessions& sessions, Address from) {
+  repeat_at_ = kNever;
+  if (std::exchange(repeats_, 0) < 2 && from != sessions.back().address() && now < tried_ + kMoveLimit)
+    return;
+  std::erase_if(sessions, [&](const TrackerSession& session) {
+    if (session.address() != from) others_.push_back(session.address());
+    return session.address() != from;
+  });
+}
+
+void Homing::note_fed(Instant now) {
+  if (patience_ > kLeastPatience || now > starved_at_ - kLeastPatience) starve_after(now, kLeastPatience);
+}
+
+// All sessions share a token, by which the trackers know a browser that has moved.
+void Homing::try_another(Instant now, Sessions& sessions) {
+  if (others_.empty()) return;
+  sessions.emplace_back(others_.front(), sessions.front().token());
+  others_.pop_front();
+  tried_ = now;
+  if (sessions.size() <= kMostAtOnce) return;
+  others_.push_back(sessions.front().address());
+  sessions.erase(sessions.begin());
+}
+
+void Homing::handle_wakeup(Instant now, Sessions& sessions) {
+  if (now >= repeat_at_) {
+    repeat_at_ = kNever;
+    if (++repeats_ % 2 == 0) try_another(now, sessions);
+    for (TrackerSession& session : sessions) session.report_now();
+  }
+  if (now >= starved_at_) {
+    starve_after(now, std::min(2 * patience_, kMostPatience));
+    try_another(now, sessions);
+  }
+}
+
+void Homing::starve_after(Instant now, Duration patience) {
+  patience_ = patience;
+  starved_at_ = now + random_.between(patience, 2 * patience);
+}
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/random.h"
+#include "protocol/tracking/client/tracker_session.h"
+
+namespace mixcast::tracking {
+
+// Which tracker a browser talks to. A channel costs a tracker far more than a native viewer does, so a
+// browser keeps to one, its *home*, which tells the others about it.
+//
+// It tries another when its home falls silent, or when the stream stays away, since its home may be full or
+// cut off from the origin. It leaves the old one only once the new one has answered.
+class Homing {
+ public:
+  using Sessions = std::vector<TrackerSession>;
+
+  // Keeps the first of `sessions`, which the page has drawn and dialed already.
+  Homing(Instant now, Sessions& sessions, Random random);
+
+  void note_request(Instant now, const TrackerSession& session);
+  void note_reply(Instant now, Sessions& sessions, Address from);
+  void note_fed(Instant now);
+  void try_another(Instant now, Sessions& sessions);
+  void handle_wakeup(Instant now, Sessions& sessions);
+  [[nodiscard]] Instant next_wakeup() const { return std::min(repeat_at_, starved_at_); }
+
+ private:
+  void starve_after(Instant now, Duration patience);
+
+  Random random_;
+  std::deque<Address> others_;  // In the order in which they will be tried.
+  Instant repeat_at_ = kNever;
+  int repeats_ = 0;           // Since the last answer.
+  Instant tried_ = kLongAgo;  // The newest of the sessions.
+  Duration patience_{};
+  Instant starved_at_;
+};
+
+}  // namespace mixcast::tracking

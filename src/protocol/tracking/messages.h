@@ -1,0 +1,192 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/node.h"
+#include "protocol/ticket/jwt.h"
+#include "protocol/ticket/pass.h"
+#include "protocol/tracking/beacon.h"
+#include "protocol/tracking/presence.h"
+#include "protocol/tracking/receipt.h"
+#include "protocol/tracking/statement.h"
+#include "protocol/tracking/version.h"
+
+// The tracker protocol's datagrams. docs/tracker.md has their layout.
+namespace mixcast::tracking {
+
+// A tracker never sends an unproven address more than it got. A request this long pays for any answer.
+inline constexpr std::size_t kPaddedBytes = 512;
+inline constexpr std::size_t kMaxCandidates = 10;
+inline constexpr std::size_t kMaxStrangers = 3;
+inline constexpr std::size_t kMaxSiblings = 15;
+inline constexpr std::size_t kMaxErrand = 640;
+
+// In place of the origin's address: "where you have reached this tracker".
+inline constexpr Address kAtTracker{};
+
+// Whoever echoes it can receive at its address.
+struct Cookie {
+  std::uint32_t issued_ms = 0;  // On the tracker's clock.
+  std::uint64_t mac = 0;
+};
+
+// What a viewer hands to a tracker that has lost it.
+struct Retelling {
+  SignedBeacon beacon;
+  EventTime latest;  // The event clock reads no more than this.
+};
+
+// Viewer to tracker: joins, keeps alive, asks for candidates or leaves.
+struct Request {
+  std::uint32_t token = 0;    // A secret between the two, which the tracker's datagrams must show.
+  std::uint32_t sent_us = 0;  // Echoed, to time the round trip.
+  Cookie cookie;
+  PeerId id{};
+  Edition edition = 0;
+  bool wants_candidates = false;
+  bool leaving = false;
+  bool padded = false;
+  Reach reach = Reach::kGuarded;
+  std::optional<std::uint16_t> mapped_port;  // Where its router lets strangers in.
+  Duration round_trip{};
+  Presence presence;
+  std::optional<Retelling> retelling;
+  std::optional<Receipt> receipt;  // With a retelling, its highest. Otherwise its last of the run before.
+  bool wants_pass = false;
+  std::optional<ticket::Envelope> ticket;  // Never with padding.
+};
+
+enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
+
+struct Batch {
+  std::vector<Contact> candidates;
+  std::vector<Address> strangers;  // Hosts to knock at.
+};
+
+// Tracker to viewer. With no optional part it is shorter than any request.
+struct Reply {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  Cookie cookie;
+  Edition edition = 0;
+  bool proven = false;  // The request's cookie was good.
+  Refusal refusal = Refusal::kNone;
+  bool net_closed = false;  // The request's `net_rate` does not fit under the cap.
+  Duration heartbeat{};
+  Duration wait{};  // Before the next request if refused, else before asking for candidates again.
+  std::optional<EventTime> time;
+  std::optional<Address> seen_as;
+  std::optional<SignedBeacon> beacon;
+  std::optional<Address> origin;
+  std::optional<Batch> batch;
+  std::optional<ticket::SignedPass> pass;
+  Tag net_folder{};                         // With a pass, and masked: see ticket::mask_folder().
+  std::optional<ticket::Envelope> secrets;  // With a relay's pass.
+  std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
+};
+
+// Tracker to viewer or origin: `caller` is about to dial you.
+struct Introduce {
+  std::uint32_t token = 0;
+  Contact caller;
+};
+
+// Joiner to a viewer that has never heard of it. If it gets through, that viewer is open.
+// From an origin to its neighbors, it says that there is a new one.
+struct Knock {
+  PeerId caller{};
+};
+
+// The event's other trackers, and what a datagram from one of them must show.
+struct Siblings {
+  std::uint64_t secret = 0;
+  std::vector<Address> addresses;
+};
+
+// The signed part of an announcement.
+struct Claim {
+  Cookie cookie;
+  Duration cookie_held{};  // From the cookie's arrival until `time`.
+  EventTime time;
+  std::uint32_t token = 0;
+  int spare_lanes = 0;
+  SignedBeacon beacon;
+  Siblings siblings;
+  Rate net_cap;             // On what all viewers take from the safety net. Zero: none.
+  SegmentId published = 0;  // Its highest number so far.
+};
+
+struct SignedClaim {
+  Claim claim;
+  Signature signature{};
+};
+
+// Origin to tracker, always padded. Until the origin has a run and a cookie it only asks.
+struct Announce {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  std::optional<SignedClaim> signed_claim;
+  bool has_tickets = false;
+  std::optional<ticket::Envelope> secrets;  // Sealed to the key in the tracker's last status.
+};
+
+// Tracker to origin.
+struct Status {
+  std::uint32_t token = 0;
+  std::uint32_t sent_us = 0;
+  Cookie cookie;
+  bool accepted = false;         // The claim was.
+  std::optional<Address> rival;  // Of another origin that is announcing too.
+  EventTime wall_clock;
+  std::optional<SignedBeacon> beacon;
+  // Upper bounds on the event clock: as learned from that beacon's origin, and as viewers tell it.
+  std::optional<EventTime> running_clock;
+  std::optional<EventTime> retold_clock;
+  std::optional<AudienceSummary> audience;  // Only if accepted.
+  std::optional<Key> key;                   // For an origin that has tickets.
+  std::optional<SegmentId> published;       // The highest that any origin has claimed.
+  // The highest that a viewer has shown. For an origin that has begun, the highest from before its run.
+  std::optional<Receipt> receipt;
+};
+
+// Tracker to a host of another version, which reads ours in the datagram's head. See version.h.
+struct VersionNotice {
+  std::uint32_t token = 0;
+};
+
+// A browser's tracker to each sibling: what that browser has told it. It gets no answer.
+struct Copy {
+  std::uint64_t secret = 0;
+  Address browser;
+  std::optional<Request> request;
+  Duration heartbeat{};               // With a request: what the browser was told,
+  std::optional<std::uint64_t> seat;  // and the tag of its ticket's seat.
+  std::optional<Statement> statement;
+};
+
+// A tracker to a browser's tracker: give it this signal or introduction.
+struct Errand {
+  std::uint64_t secret = 0;
+  Address browser;
+  Bytes message;
+};
+
+using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
+                             VersionNotice, Copy, Errand>;
+
+// Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy or an Errand.
+constexpr bool is_for_tracker(ByteView datagram) {
+  return datagram.front() == 0x84 || datagram.front() == 0x89 || datagram.front() == 0x8a;
+}
+
+// Returns the datagram's size. `buffer` holds at least kMaxDatagram bytes.
+[[nodiscard]] std::size_t encode(const ChannelId& channel, const Message& message, ByteSpan buffer);
+// Nothing if it is malformed, or of another version or channel.
+[[nodiscard]] std::optional<Message> decode(const ChannelId& channel, ByteView datagram);
+
+[[nodiscard]] SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& claim);
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held);
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/rate_meter.h"
+#include "viewer/player/feed.h"
+#include "viewer/player/progress.h"
+
+namespace mixcast {
+
+// What a viewer gives its page: the video, and a status. `mixcast watch` serves both over HTTP, and a viewer
+// that runs in the browser hands them over itself.
+class Showing {
+ public:
+  // For its viewer: the page's players need the rest of the 6 s.
+  static constexpr Duration kMostDelay = 5s;
+
+  explicit Showing(std::optional<Rate> max_upload) : max_upload_(max_upload) {}
+
+  void set_max_upload(std::optional<Rate> most) { max_upload_ = most; }
+  void note(Instant now, ViewerEvent event);
+  // About once a second.
+  void update(Instant now, const ViewerStats& stats);
+
+  [[nodiscard]] PlayerFeed& feed() { return feed_; }
+  [[nodiscard]] bool ended(Instant now) const { return progress_.state(now) == Progress::State::kEnded; }
+  [[nodiscard]] std::string status_json(Instant now) const;
+
+ private:
+  std::optional<Rate> max_upload_;
+  PlayerFeed feed_;
+  Progress progress_;
+  ViewerStats stats_;
+  RateMeter upload_;
+};
+
+}  // namespace mixcast

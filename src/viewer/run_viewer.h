@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "platform/os/system.h"
+#include "protocol/mesh/viewer_types.h"
+
+namespace mixcast {
+
+class Body;
+class Node;
+class Viewer;
+
+struct ViewerOptions {
+  Address listen;
+  Path output;  // "-" is stdout; empty is nowhere.
+  Path events;  // Empty is nowhere.
+  bool port_mapping = false;
+  // Optional. Makes the node through which a relay serves WebSockets, around its viewer.
+  std::function<std::unique_ptr<Node>(Viewer&)> tunnels;
+  // Optional. They are called on the loop's thread, and must not block.
+  std::function<void(const ViewerEvent&)> on_event;
+  // With each Decoded. The secrets are null unless its ticket is a relay's.
+  std::function<void(const Body&, const ticket::Secrets*)> on_verified;
+  std::function<void(const ViewerStats&)> on_stats;  // Once a second.
+};
+
+// Runs a viewer on this thread until the event ends, the player goes, or a stop is requested.
+Result<> run_viewer(const ViewerOptions& options, ViewerConfig config);
+
+}  // namespace mixcast
