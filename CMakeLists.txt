@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(mixcast VERSION 0.1.0 LANGUAGES CXX)
 
+include(tools/ccache.cmake)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)

@@ -8,6 +8,7 @@ set(CMAKE_TRY_COMPILE_TARGET_TYPE STATIC_LIBRARY)
 project(mixcast_peer LANGUAGES CXX)
 
 get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
+include(${root}/tools/ccache.cmake)
 set(patterns base protocol viewer/wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
