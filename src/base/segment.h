@@ -14,12 +14,28 @@ inline constexpr std::size_t kMaxSegmentBytes = 330 * 188;
 // No viewer plays further behind live. One that chooses its own delay gives a segment up at this age.
 inline constexpr Duration kMaxDelay = 5500ms;
 
+// A take is all the input that one process reads. Its id is random, and 0 stands for none.
+enum class TakeId : std::uint64_t {};
+
+// Where some bytes begin in their take. Bytes that are not one piece of a take have none.
+struct TakeOffset {
+  TakeId take{};
+  std::int64_t offset = 0;
+
+  explicit operator bool() const { return take != TakeId{}; }
+  [[nodiscard]] TakeOffset plus(std::size_t bytes) const {
+    return *this ? TakeOffset{take, offset + static_cast<std::int64_t>(bytes)} : TakeOffset{};
+  }
+  bool operator==(const TakeOffset&) const = default;
+};
+
 // A run of whole TS packets, as cut from the input.
 struct Cut {
   Instant born;  // When its first byte was read.
   bool keyframe = false;
   std::size_t size = 0;
   Bytes media;  // `size` bytes, or none in a simulation.
+  TakeOffset source;
 };
 
 // All hosts book their uplinks as if the stream were faster by this factor, so that its bursts pass sooner.
@@ -66,6 +82,23 @@ struct Witness {
   EventTime born;
 };
 
+// An event's identity, which is chosen once. Servers that are apart may choose one ordinal for two events.
+struct EventId {
+  std::uint32_t ordinal = 0;  // From 1. It is 0 in archives of formats 1 to 3.
+  std::uint64_t random = 0;
+
+  auto operator<=>(const EventId&) const = default;
+};
+
+// A run is what one origin numbers consecutively in one term.
+struct RunId {
+  SegmentId first = 0;
+  std::uint32_t term = 0;
+  EventId event;
+
+  auto operator<=>(const RunId&) const = default;
+};
+
 // A cut that has its number.
 struct Segment {
   SegmentId id = 0;
@@ -79,6 +112,8 @@ struct Segment {
   SegmentId previous = 0;
   Joint joint = Joint::kUnsaid;
   Witness known;  // In a run's first segment: the highest that etcd, a partner or a tracker knew of.
+  TakeOffset source;
+  RunId run;  // The archive sets it, before the segment is stored or copied.
 };
 
 }  // namespace mixcast

@@ -19,6 +19,7 @@ std::optional<Cut> Gatherer::add(Instant now, Cut cut) {
     return std::exchange(open_, std::move(cut));
   }
   open_->media.insert(open_->media.end(), cut.media.begin(), cut.media.end());
+  if (open_->source.plus(open_->size) != cut.source) open_->source = {};
   open_->size += cut.size;
   ++joined_;
   return std::nullopt;

@@ -49,6 +49,7 @@ Ingest::Ingest(Instant now, int fd, std::function<void(const Cut&)> on_cut,
       last_awake_(now),
       buffer_(kPipeBytes / kReadsOfAPipe),
       dater_(now),
+      next_source_{TakeId{Reader{fresh_seed()}.u64() | 1}},
       next_warning_(now + kWarningInterval) {
   fcntl(fd_, F_SETPIPE_SZ, kPipeBytes);
 }
@@ -135,6 +136,7 @@ void Ingest::finish(Instant now) {
 
 void Ingest::collect_cuts() {
   while (auto cut = cutter_.poll_cut()) {
+    cut->source = std::exchange(next_source_, next_source_.plus(cut->size));
     if (on_cut_) on_cut_(*cut);
     held_bytes_ += cut->size;
     cuts_.push_back(std::move(*cut));

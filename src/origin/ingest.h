@@ -80,6 +80,7 @@ class Ingest {
   TsFramer framer_;
   std::vector<Doubted> doubted_;
   Cutter cutter_;
+  TakeOffset next_source_;
   std::deque<Cut> cuts_;
   std::size_t held_bytes_ = 0;
   Instant last_full_read_ = kLongAgo;

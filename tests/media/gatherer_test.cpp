@@ -65,5 +65,16 @@ TEST_F(Gathering, InputTooOldToPlayTakesFewNumbers) {
   EXPECT_LE(segments, 40);
 }
 
+TEST(Gatherer, JoinedCutsKeepTheirSourceOnlyIfTheyAreOnePieceOfATake) {
+  for (const int gap : {0, 188}) {
+    Gatherer gatherer;
+    const TakeOffset first{TakeId{7}, 376};
+    const Instant now{1min};
+    ASSERT_FALSE(gatherer.add(now, {.size = 188, .source = first}));
+    ASSERT_FALSE(gatherer.add(now, {.size = 188, .source = first.plus(188 + gap)}));
+    EXPECT_EQ(gatherer.poll(now)->source, gap == 0 ? first : TakeOffset{});
+  }
+}
+
 }  // namespace
 }  // namespace mixcast
