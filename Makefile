@@ -8,7 +8,7 @@ JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check tidy clean
+.PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
 all: $(BUILD)/build.ninja wasm
 	cmake --build $(BUILD) -j $(JOBS)
@@ -104,10 +104,12 @@ format-check:
 	@tools/install-packages format
 	@clang-format --dry-run --Werror $(SOURCES)
 
-tidy: | packages
+# FILES picks some.
+lint: | packages
 	@tools/install-packages tidy
-	cmake -B $(BUILD)-tidy -G Ninja -DCMAKE_CXX_COMPILER=clang++-16
-	find src lab -name '*.cpp' -not -path 'src/viewer/wasm/*' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-tidy --quiet --extra-arg=-fno-caret-diagnostics
+	tools/lint/run $(BUILD)-lint $(JOBS) $(FILES)
+
+tidy: lint
 
 clean:
-	rm -rf build-wasm $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-tidy
+	rm -rf build-wasm $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-lint
