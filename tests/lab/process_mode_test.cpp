@@ -23,7 +23,10 @@ class ProcessMode : public testing::Test {
     if (!allowed && std::getenv("CI") == nullptr)
       GTEST_SKIP() << "needs /dev/net/tun and a network namespace";
   }
-  void TearDown() override { fs::remove_all(folder_); }
+  void TearDown() override {
+    ASSERT_FALSE(HasFailure()) << "The run's files are kept in " << folder_;
+    fs::remove_all(folder_);
+  }
 
   pid_t start(const std::string& scenario) {
     std::ofstream(folder_ / "test.toml") << scenario;

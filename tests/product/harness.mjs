@@ -2,7 +2,7 @@
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -66,6 +66,13 @@ export class Program {
   }
 }
 
+// Ends every wait shortly before ctest would kill the script, so that a story that hangs leaves its logs too.
+const deadline = new Promise((_, reject) => {
+  const limitS = process.env.MIXCAST_DEADLINE_S;
+  if (limitS) setTimeout(() => reject(new Error(`the script has run for ${limitS} s`)), limitS * 1000).unref();
+});
+deadline.catch(() => {});
+
 const folderOf = (network) => join(tmpdir(), `mixcast-product-${network}`);
 
 // A network is taken for as long as its folder exists.
@@ -80,19 +87,33 @@ export class Show {
   data = join(this.folder, "data");
   #hosts = 1;
   #cleanUps = [];
+  #programs = [];
   origin = `${this.#network}.1`;
   enter = []; // The command under which mixcast runs.
   atEventEnd = ["--exit-at-end"];
 
-  // Runs `story` with a new Show, and leaves nothing behind.
+  // Runs `story` with a new Show. Only a story that fails leaves anything behind: its folder, with each program's log.
   static async of(story) {
     const show = new Show();
+    let passed = false;
     try {
-      return await story(show);
+      const result = await Promise.race([story(show), deadline]);
+      passed = true;
+      return result;
     } finally {
+      if (!passed) show.#keepLogs();
       for (const cleanUp of show.#cleanUps.reverse()) await cleanUp();
-      rmSync(show.folder, { recursive: true, force: true });
+      if (passed) rmSync(show.folder, { recursive: true, force: true });
     }
+  }
+
+  #keepLogs() {
+    for (const [index, { child, out, err }] of this.#programs.entries()) {
+      const command = `$ ${child.spawnargs.join(" ")}`;
+      writeFileSync(join(this.folder, `program-${index}.log`), `${command}\n${out.slice(-100_000)}\n${err}`);
+      if (err) console.log(`${command.slice(0, 200)}\n${err.slice(-600)}`);
+    }
+    console.log(`The story's files and logs are kept in ${this.folder}`);
   }
 
   atEnd(cleanUp) {
@@ -105,6 +126,7 @@ export class Show {
 
   run(command, args, options = {}) {
     const program = new Program(command, args, { cwd: this.folder, ...options });
+    this.#programs.push(program);
     this.atEnd(() => program.stop("SIGKILL"));
     return program;
   }

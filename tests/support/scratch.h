@@ -1,16 +1,18 @@
 #pragma once
 
 #include <fcntl.h>
+#include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <fstream>
+#include <iostream>
 
 #include "base/segment.h"
 #include "platform/os/pipe.h"
 
 namespace mixcast::testing {
 
-// A folder that is gone after the test.
+// A folder that is gone after the test, unless the test has failed.
 class Scratch {
  public:
   Scratch() {
@@ -19,7 +21,13 @@ class Scratch {
     path_ = name;
   }
   Scratch(const Scratch&) = delete;
-  ~Scratch() { std::filesystem::remove_all(path_); }
+  ~Scratch() {
+    if (::testing::Test::HasFailure()) {
+      std::cout << "The test's files are kept in " << path_ << '\n';
+    } else {
+      std::filesystem::remove_all(path_);
+    }
+  }
 
   Path operator/(const Path& name) const { return path_ / name; }
 
