@@ -6,8 +6,10 @@ SEEDS ?= 1 2 3
 MODE ?= sim
 JOBS ?= $(shell tools/jobs)
 FUZZ_SECONDS ?= 60
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
+.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests
 .PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
 all: $(BUILD)/build.ninja wasm
@@ -29,8 +31,32 @@ tests: all
 	@tools/install-packages test
 	cmake --build $(BUILD) -j $(JOBS) --target tests
 
-test: tests
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+# Every test. Those on virtual time share the machine with each other and with the compilers. Then each real-time test
+# gets cores of its own (tests/schedule). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
+test:
+	@tools/install-packages build wasm test package $(if $(FULL),fuzz tidy)
+	$(MAKE) -j -O virtual-tests $(if $(FULL),sanitized-virtual-tests simulate fuzzers lint)
+	$(if $(FULL),fuzz/run $(BUILD)-fuzz 10 $(JOBS))
+	@mkdir -p $(BUILD)/realtime
+	@echo 'subdirs("$(abspath $(BUILD))" $(if $(FULL),"$(abspath $(BUILD))-sanitize"))' > $(BUILD)/realtime/CTestTestfile.cmake
+	$(CTEST) $(BUILD)/realtime -L realtime -LE long
+
+# A quick answer: the format, and the tests on virtual time.
+check: format-check virtual-tests
+
+virtual-tests: tests
+	$(CTEST) $(BUILD) -LE realtime
+
+sanitized-virtual-tests: sanitized-tests
+	$(CTEST) $(BUILD)-sanitize -LE 'realtime|long'
+
+sanitized-tests: wasm
+	$(MAKE) tests BUILD=$(BUILD)-sanitize CMAKE_FLAGS="$(CMAKE_FLAGS) -DMIXCAST_SANITIZE=ON"
+
+# Every test under the sanitizers, the long ones too. Run it before a release.
+sanitize: sanitized-tests
+	$(CTEST) $(BUILD)-sanitize -LE realtime
+	$(CTEST) $(BUILD)-sanitize -L realtime
 
 # The same scenarios each time, so that a failure is the change's. Those in scenarios/hard once broke a promise
 # (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still may. Those in
@@ -46,10 +72,6 @@ simulate: all
 	@if [ "$$(nproc)" -ge 16 ]; then \
 	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
-
-# GOAL=tests only builds them.
-sanitize:
-	$(MAKE) $(or $(GOAL),test) BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DMIXCAST_SANITIZE=ON
 
 # Needs root, and about ten minutes. STORIES picks some by name.
 audit: all

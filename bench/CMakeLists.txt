@@ -5,6 +5,8 @@ find_package(GTest REQUIRED)
 # A file without a main() gets Google Benchmark's.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 
+set(tracker_browsers_bench_briefly 1000 330 2)
+
 add_custom_target(benchmarks)
 foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
@@ -13,4 +15,12 @@ foreach(source IN LISTS sources)
   target_link_libraries(${name} PRIVATE mixcast_lab GTest::gtest benchmark::benchmark_main)
   target_compile_definitions(${name} PRIVATE MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   add_dependencies(benchmarks ${name})
+
+  # The tests run each once, to see that it still works. They judge no figure.
+  if(NOT MIXCAST_SANITIZE)
+    add_dependencies(tests ${name})
+    add_test(NAME product.${name} COMMAND ${name} ${${name}_briefly})
+    set_tests_properties(product.${name} PROPERTIES
+      LABELS realtime PROCESSORS 4 PROCESSOR_AFFINITY ON TIMEOUT 300 ENVIRONMENT BENCHMARK_MIN_TIME=0.01)
+  endif()
 endforeach()

@@ -10,7 +10,9 @@ list(REMOVE_DUPLICATES areas)
 set(timeout 300)
 if(MIXCAST_SANITIZE)
   set(timeout 1200)
+  set(prefix sanitized.)  # One ctest can then run the tests of both builds.
 endif()
+math(EXPR deadline "${timeout} - 10")
 
 add_custom_target(tests)
 foreach(area IN LISTS areas)
@@ -20,12 +22,10 @@ foreach(area IN LISTS areas)
   target_link_libraries(${area}_tests PRIVATE mixcast_lab mixcast_cli mixcast_ingest GTest::gmock_main)
   target_compile_definitions(${area}_tests PRIVATE
     MIXCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MIXCAST_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
-  gtest_discover_tests(${area}_tests TEST_PREFIX ${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  gtest_discover_tests(${area}_tests TEST_PREFIX ${prefix}${area}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     PROPERTIES TIMEOUT ${timeout})
   add_dependencies(tests ${area}_tests)
 endforeach()
-
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
 
 # Cheap stories that once passed by luck, with other luck.
 if(NOT MIXCAST_SANITIZE)
@@ -33,6 +33,7 @@ if(NOT MIXCAST_SANITIZE)
     add_test(NAME stories.shuffle_${shuffle} COMMAND stories_tests
       --gtest_filter=Start.Waiting*:Hostile.PoisonThatCannot*:Takers*/glutton:NarrowDownlink.Pauses*)
     set_tests_properties(stories.shuffle_${shuffle} PROPERTIES ENVIRONMENT SHUFFLE=${shuffle} TIMEOUT ${timeout})
+    list(APPEND other_tests stories.shuffle_${shuffle})
   endforeach()
 endif()
 
@@ -43,20 +44,22 @@ set_target_properties(delay_line insider PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${C
 target_link_libraries(delay_line PRIVATE mixcast_platform)
 target_link_libraries(insider PRIVATE mixcast_origin)
 add_dependencies(tests delay_line insider)
-# Real processes, FFmpeg, Chromium and Prometheus. They play in real time, so each needs the cores that it claims.
+# Real processes, FFmpeg, Chromium and Prometheus.
 file(GLOB scripts CONFIGURE_DEPENDS product/*_test.mjs)
+if(MIXCAST_SANITIZE)
+  list(FILTER scripts EXCLUDE REGEX /package_test)  # A package is made of the plain build.
+endif()
 foreach(script IN LISTS scripts)
   cmake_path(GET script STEM name)
   string(REPLACE _test "" name product.${name})
-  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
-  set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout} PROCESSORS 4 COST 500 SKIP_RETURN_CODE 77)
+  add_test(NAME ${prefix}${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/product/run ${CMAKE_BINARY_DIR} ${script})
+  set_tests_properties(${prefix}${name} PROPERTIES
+    TIMEOUT ${timeout} ENVIRONMENT MIXCAST_DEADLINE_S=${deadline} SKIP_RETURN_CODE 77)
+  list(APPEND other_tests ${prefix}${name})
+  file(STRINGS ${script} opens_browser REGEX "/browser\\.mjs")
+  if(opens_browser)
+    list(APPEND browser_scripts ${name})
+  endif()
 endforeach()
-set_tests_properties(product.safety_net product.true_picture product.standby PROPERTIES COST 600)
-# Twenty-six of our programs, none of which may skip.
-set_tests_properties(product.relay PROPERTIES RUN_SERIAL ON COST 0)
-# Seven attackers, a browser and seven of our programs, whose viewers must still play on time.
-set_tests_properties(product.strangers PROPERTIES RUN_SERIAL ON COST 0)
-# Eleven of our programs, an encoder and a browser, whose decoder must never be a second behind.
-set_tests_properties(product.source_to_screen PROPERTIES RUN_SERIAL ON COST 0)
-# Three browsers with slow lines, which take over four cores and must carry the stream for each other.
-set_tests_properties(product.watch_page PROPERTIES RUN_SERIAL ON COST 0)
+
+add_subdirectory(schedule)

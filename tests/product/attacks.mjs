@@ -1,12 +1,12 @@
 // attacks.mjs NAME TARGETS SITE...: attacks our own programs from those addresses, until it is stopped.
-// It is for strangers_test.mjs, whose network leads nowhere. Once a second it prints the UDP bytes sent and got.
+// It is for strangers_test.mjs, whose network leads nowhere. Once a second it prints the UDP bytes sent and got, and its connections.
 import { randomBytes } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { connect } from "node:net";
 
 const [name, json, ...sites] = process.argv.slice(2);
 const { origin, relay, viewer, ticket } = JSON.parse(json);
-const udpBytes = { sent: 0, got: 0 };
+const traffic = { sent: 0, got: 0, connections: 0 };
 const ignore = () => {};
 const hex = (text) => Buffer.from(text.replaceAll(" ", ""), "hex");
 const bigEndian = (value, size) => hex(value.toString(16).padStart(2 * size, "0"));
@@ -27,15 +27,15 @@ function udp(site, [host, port], receive = ignore, lifeMs = null) {
   const socket = createSocket("udp4").on("error", ignore).bind(0, site);
   let open = true;
   const send = (bytes) => {
-    udpBytes.sent += bytes.length;
+    traffic.sent += bytes.length;
     if (open) socket.send(bytes, port, host);
   };
-  socket.on("message", (bytes) => ((udpBytes.got += bytes.length), receive(bytes, send)));
+  socket.on("message", (bytes) => ((traffic.got += bytes.length), receive(bytes, send)));
   if (lifeMs) setTimeout(() => ((open = false), socket.close()), lifeMs);
   return send;
 }
 
-const tcp = (site, [host, port]) => connect({ host, port, localAddress: site }).on("error", ignore);
+const tcp = (site, [host, port]) => connect({ host, port, localAddress: site }, () => ++traffic.connections).on("error", ignore);
 
 // Keeps up to `count` connections, and opens 500 a second in place of those that are closed.
 function hold(count, target, begin) {
@@ -131,4 +131,4 @@ const ATTACKS = {
 };
 
 ATTACKS[name]();
-setInterval(() => console.log(JSON.stringify(udpBytes)), 1000);
+setInterval(() => console.log(JSON.stringify(traffic)), 1000);

@@ -198,6 +198,7 @@ function siege(attacks, siteCount) {
       t.diagnostic(`a new page played after ${liveAfterMs} ms, a native viewer after ${of("played")[0]?.at - began}`);
       for (const [name, grown] of measuresMemory ? growth : []) assert.ok(grown <= MOST_GROWTH_MB, `${name} grew by ${grown} MB`);
       for (const { sent, got, done } of traffic) assert.ok(got <= 3 * sent && done !== 0, `${sent} bytes drew ${got}, with ${done} successes`);
+      traffic.forEach(({ sent, connections, done }, n) => assert.ok(sent > 0 || connections > 0 || done > 0, `${attacks[n]} never happened`));
 
       const end = Date.now() + 6000; // So that all that was published under attack is due.
       await sleep(7000);

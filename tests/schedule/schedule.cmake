@@ -1,0 +1,62 @@
+# How each test may share the machine. ctest reads this once it has found the tests (journal/ci.md).
+#   realtime  The test depends on the wall clock, so it is pinned to cores that no other test uses.
+#   virtual   Load cannot change the test's result, so it may run beside compilers.
+#   long      Only `make sanitize` runs the test under the sanitizers. The plain build always runs it.
+cmake_policy(VERSION 3.25)
+set(prefix "@prefix@")
+set(browser_scripts "@browser_scripts@")
+set(tests "@other_tests@")
+foreach(area IN ITEMS @areas@)
+  list(APPEND tests ${${area}_tests_TESTS})
+endforeach()
+
+# The cores that a real-time test needs. The first match counts.
+function(cores_of name result)
+  set(cores 0)
+  if(name MATCHES "^lab.ProcessMode.ASmallMesh|^product.(strangers|watch_page)$")
+    set(cores 12)  # A shaped mesh; seven attackers beside an event; three browsers that carry the stream.
+  elseif(name MATCHES "^system.*SharedUplink|^product.(relay|source_to_screen|safety_net)$")
+    set(cores 8)
+  elseif(name IN_LIST browser_scripts OR name MATCHES "^(lab.(ProcessMode|Machines)|product.demo)")
+    set(cores 3)
+  elseif(name MATCHES "^(product|system)\\.")
+    set(cores 2)
+  elseif(name MATCHES "^(http|ingest|net|os|roles)\\.|^standby.(Etcd|HandoverRequest|Links|StandbyGauge|DiskWatch)"
+         OR name MATCHES "^lab.(Feeder|Spawn)|^archive.Queueing")
+    set(cores 1)
+  endif()
+  set(${result} ${cores} PARENT_SCOPE)
+endfunction()
+
+# The sanitizers make a simulation 13 times slower. Other stories run the same code as these twelve.
+set(longest_stories
+  Overload.IsShedAndAll Overload.JoinersGetTheirTurn Alarmists.DoNotTurnMixingOff/200 Strain.HostsThatAreShortOfCpu
+  Stalls.TheTopOfEveryLane Stalls.AHiccupEverywhere Stalls.ViewersComeBackFromPauses Pests.FalseDeadlines
+  Succession.NoSegmentIsLostWhenEveryRootLeaves Succession.NoSegmentIsLostWhenEveryRootCrashes Small/Stuffing)
+list(JOIN longest_stories | longest_stories)
+
+foreach(test IN LISTS tests)
+  string(REPLACE "sanitized." "" name "${test}")
+  cores_of("${name}" cores)
+  set(labels virtual)
+  if(cores)
+    set(labels realtime)
+    set_tests_properties("${test}" PROPERTIES PROCESSORS ${cores} PROCESSOR_AFFINITY ON)
+  endif()
+
+  # The widest and the longest start first.
+  if(name MATCHES "^product\\." OR cores GREATER 2)
+    math(EXPR cost "100 * ${cores}")
+    set_tests_properties("${test}" PROPERTIES COST ${cost})
+  elseif(name MATCHES "${longest_stories}|^stories.shuffle")
+    set_tests_properties("${test}" PROPERTIES COST 30)
+  elseif(name MATCHES "^stories\\.|^standby.Failover")
+    set_tests_properties("${test}" PROPERTIES COST 10)
+  endif()
+
+  # Of the random failovers, the first two batches in twelve stay. The four scripts test the page.
+  if(prefix AND name MATCHES "${longest_stories}|Faults.BreakNoPromise/([2-9]|1[0-9])|^product.(true_picture|player|fan|own_site)$")
+    list(APPEND labels long)
+  endif()
+  set_tests_properties("${test}" PROPERTIES LABELS "${labels}")
+endforeach()
