@@ -32,7 +32,7 @@ tests: all
 	cmake --build $(BUILD) -j $(JOBS) --target tests
 
 # Every test. Those on virtual time share the machine with each other and with the compilers. Then each real-time test
-# gets cores of its own (tests/schedule). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
+# gets cores of its own (tests/ctest). FULL=1 adds lint, the saved simulations, the sanitizers and the fuzzers.
 test:
 	@tools/install-packages build wasm test package $(if $(FULL),fuzz tidy)
 	$(MAKE) -j -O virtual-tests $(if $(FULL),sanitized-virtual-tests simulate fuzzers lint)

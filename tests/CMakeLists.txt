@@ -62,4 +62,4 @@ foreach(script IN LISTS scripts)
   endif()
 endforeach()
 
-add_subdirectory(schedule)
+add_subdirectory(ctest)
