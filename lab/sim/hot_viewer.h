@@ -8,6 +8,7 @@ namespace mixcast::lab {
 // What a viewer points to, and will probably touch when it next runs. A wrong guess costs only speed.
 inline void list_hot_parts(const Viewer& viewer, HotMemory& hot) {
   constexpr std::size_t kSegmentsUnderWay = 6;
+  hot.add(viewer.swarm());
   hot.add_all(viewer.exchange().supplier().auction(0).places());
   hot.add_all(viewer.neighbors().all());
   for (const Neighbor* neighbor : viewer.neighbors().all()) {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/crypto/crypto.h"
+#include "base/rung.h"
 
 // What links put on the wire. docs/link.md shows the layouts.
 namespace mixcast::linking {
@@ -12,6 +13,7 @@ namespace mixcast::linking {
 // that a live link and the one that may replace it can be told apart.
 struct Route {
   static constexpr int kGenerations = 32;
+  static constexpr int kSlots = 8192;
 
   std::uint16_t slot = 0;
   std::uint8_t generation = 0;
@@ -28,11 +30,12 @@ struct Header {
   Content content{};
   Route route;
   std::uint16_t counter = 0;  // Its low bits.
+  Rung rung = kWholeStream;   // That its messages are about.
 };
 
 inline void write_header(Writer& writer, const Header& header) {
   writer.u8(static_cast<std::uint8_t>(header.content) | header.route.generation);
-  writer.u16(header.route.slot);
+  writer.u16(header.route.slot + header.rung * Route::kSlots);
   writer.u16(header.counter);
 }
 
@@ -44,7 +47,11 @@ inline std::optional<Header> parse_header(ByteView datagram) {
   const auto generation = static_cast<std::uint8_t>(first % Route::kGenerations);
   const auto content = static_cast<Content>(first - generation);
   if (content != Content::kProbe && content != Content::kMessage) return std::nullopt;
-  return Header{.content = content, .route = {reader.u16(), generation}, .counter = reader.u16()};
+  const std::uint16_t slot = reader.u16();
+  return Header{.content = content,
+                .route = {static_cast<std::uint16_t>(slot % Route::kSlots), generation},
+                .counter = reader.u16(),
+                .rung = static_cast<Rung>(slot / Route::kSlots)};
 }
 
 // Whoever returns it can receive at the address that it was sent to.

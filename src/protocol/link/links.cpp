@@ -20,7 +20,9 @@ Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
       gate_(crypto, seed, config.max_links),
       dialer_(crypto, seed, config.in_browser, noise_, table_, outbox_),
       answerer_(noise_, gate_, table_, outbox_),
-      puncher_(noise_.self(), outbox_) {}
+      puncher_(noise_.self(), outbox_) {
+  MIXCAST_CHECK(config.max_links <= linking::Route::kSlots);
+}
 
 void Links::dial(Instant now, const Contact& peer) {
   if (peer.id == self() || dialer_.is_dialing(peer.id)) return;
@@ -52,11 +54,11 @@ void Links::close(LinkId link) {
   table_.close(link);
 }
 
-Transmit Links::seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size) {
+Transmit Links::seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size, Rung rung) {
   Slot& slot = table_[link];
   const std::size_t size = kLinkHeaderBytes + plaintext_size + kLinkTagBytes;
   MIXCAST_CHECK(slot.open && size <= std::min(buffer.size(), kMaxDatagram));
-  slot.session.seal(crypto_, linking::Content::kMessage, buffer.first(size));
+  slot.session.seal(crypto_, linking::Content::kMessage, buffer.first(size), rung);
   return {.to = slot.peer.address, .size = size};
 }
 
@@ -71,11 +73,12 @@ std::optional<Welcomed> Links::poll_welcomed() {
   return answer != nullptr ? std::optional{Welcomed{answer->route, answer->peer}} : std::nullopt;
 }
 
-std::optional<Transmit> Links::seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size) {
+std::optional<Transmit> Links::seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size,
+                                    Rung rung) {
   linking::Answerer::Answer* answer = answerer_.find(to.route);
   if (answer == nullptr) return std::nullopt;
   const std::size_t size = kLinkHeaderBytes + plaintext_size + kLinkTagBytes;
-  answer->session.seal(crypto_, linking::Content::kMessage, buffer.first(size));
+  answer->session.seal(crypto_, linking::Content::kMessage, buffer.first(size), rung);
   return Transmit{.to = answer->peer.address, .size = size};
 }
 
@@ -95,7 +98,8 @@ std::optional<LinkMessage> Links::handle_datagram(Instant now, const Datagram& d
     return std::nullopt;
   }
   if (datagram.from != slot.peer.address && unsealed->newest) probe_new_address(now, datagram.from, slot);
-  return LinkMessage{.link = link, .counter = unsealed->counter, .plaintext = unsealed->plaintext};
+  return LinkMessage{
+      .link = link, .counter = unsealed->counter, .plaintext = unsealed->plaintext, .rung = header->rung};
 }
 
 void Links::handle_wakeup(Instant now) {

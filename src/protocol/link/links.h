@@ -42,7 +42,14 @@ struct LinkMessage {
   LinkId link = 0;
   std::uint64_t counter = 0;  // Rises by one for each datagram that the peer seals, from 0.
   ByteView plaintext;
+  Rung rung = kWholeStream;
 };
+
+// The rung that a sealed datagram claims to be about. None for a handshake.
+inline std::optional<Rung> rung_of(const Datagram& datagram) {
+  const auto header = linking::parse_header(datagram.bytes);
+  return header ? std::optional{header->rung} : std::nullopt;
+}
 
 // Authenticated, encrypted datagram links to other hosts of one channel, at most one to each PeerId.
 // It has no keepalives and no goodbyes: its owner decides when a link is over.
@@ -76,7 +83,8 @@ class Links {
   void handle_wakeup(Instant now);
 
   // Seals, in place, the plaintext that begins kLinkHeaderBytes into `buffer`.
-  [[nodiscard]] Transmit seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size);
+  [[nodiscard]] Transmit seal(LinkId link, ByteSpan buffer, std::size_t plaintext_size,
+                              Rung rung = kWholeStream);
   // The counter that the next seal() will use.
   [[nodiscard]] std::uint64_t next_counter(LinkId link) const { return table_[link].session.next_counter(); }
   // Follows the peer when its address changes.
@@ -89,7 +97,8 @@ class Links {
   // only the owner of the id can read it.
   [[nodiscard]] std::optional<Welcomed> poll_welcomed();
   // Nothing if the handshake has ended since.
-  [[nodiscard]] std::optional<Transmit> seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size);
+  [[nodiscard]] std::optional<Transmit> seal(const Welcomed& to, ByteSpan buffer, std::size_t plaintext_size,
+                                             Rung rung = kWholeStream);
   // Handshake datagrams.
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant /*now*/, ByteSpan buffer) {
     return outbox_.poll(buffer);

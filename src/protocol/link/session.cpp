@@ -10,11 +10,13 @@ std::uint64_t nonce(Content content, std::uint64_t counter) {
 
 }  // namespace
 
-void Session::seal(const Crypto& crypto, Content content, ByteSpan datagram) {
+void Session::seal(const Crypto& crypto, Content content, ByteSpan datagram, Rung rung) {
   const std::uint64_t counter = counters(content).sent++;
   Writer header{datagram};
-  write_header(header,
-               {.content = content, .route = keys_.remote, .counter = static_cast<std::uint16_t>(counter)});
+  write_header(header, {.content = content,
+                        .route = keys_.remote,
+                        .counter = static_cast<std::uint16_t>(counter),
+                        .rung = rung});
   crypto.seal(keys_.send, nonce(content, counter), header.written(), datagram.subspan(Header::kBytes));
 }
 

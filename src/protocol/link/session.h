@@ -27,7 +27,7 @@ class Session {
   explicit Session(const SessionKeys& keys) : keys_(keys) {}
 
   // `datagram` holds the plaintext, with room for the header before it and for the tag after it.
-  void seal(const Crypto& crypto, Content content, ByteSpan datagram);
+  void seal(const Crypto& crypto, Content content, ByteSpan datagram, Rung rung = kWholeStream);
   // Nothing, unless the datagram is authentic and fresh.
   [[nodiscard]] std::optional<Unsealed> unseal(const Crypto& crypto, const Header& header, ByteSpan datagram);
 

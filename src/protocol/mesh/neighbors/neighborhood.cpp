@@ -6,13 +6,9 @@ namespace mixcast {
 namespace {
 
 constexpr std::size_t kMaxLost = 24;
-constexpr std::size_t kMaxAvoided = 256;
-constexpr Duration kLongestSuspicion = 5min;
-
-// Datagrams: about half a second's worth.
-constexpr double kLossWindow = 128;
-constexpr Duration kLongQueue = 150ms;
-constexpr Duration kStillFull = 1s;
+constexpr std::size_t kMaxDialed = 48;
+// For this long, datagrams may still come that were sent before a link was opened, or left a rung.
+constexpr Duration kCrossing = 1s;
 
 // An order holds a seat for a round trip and this long. What has not left by then is not sent.
 constexpr Duration kOrderLife = 500ms;
@@ -55,10 +51,20 @@ std::uint16_t tag_of(const Neighbor* neighbor) { return path_tag(neighbor->peer)
 }  // namespace
 
 Neighborhood::Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed)
-    : links_(crypto, config, seed),
-      seats_(seats, links_.slots()),
+    : Neighborhood(std::make_shared<LinkTable>(crypto, config, seats, seed), kWholeStream) {}
+
+Neighborhood::Neighborhood(std::shared_ptr<LinkTable> table, Rung rung)
+    : table_(std::move(table)),
+      links_(table_->links),
+      seats_(table_->seats),
+      rung_(rung),
       outbox_(links_.slots()),
-      by_link_(links_.slots()) {}
+      by_link_(links_.slots()),
+      left_(links_.slots(), kLongAgo) {
+  table_->rungs.push_back(this);
+}
+
+Neighborhood::~Neighborhood() { std::erase(table_->rungs, this); }
 
 const Neighbor* Neighborhood::find(NeighborId id) const {
   const Entry* entry = by_link_[id.link].get();
@@ -103,61 +109,111 @@ bool Neighborhood::grant_favor(Instant now, const Neighbor& neighbor) {
 }
 
 void Neighborhood::dial(Instant now, const Contact& peer) {
-  if (peer.id != self() && !avoids(now, peer)) links_.dial(now, peer);
+  if (peer.id == self() || table_->avoids(now, peer)) return;
+  for (const Neighborhood* other : table_->rungs) {
+    const Neighbor* linked = other != this ? other->find(peer.id) : nullptr;
+    if (linked != nullptr) return adopt(now, *linked);
+  }
+  std::erase(dialed_, peer.id);
+  if (dialed_.size() == kMaxDialed) dialed_.erase(dialed_.begin());
+  dialed_.push_back(peer.id);
+  links_.dial(now, peer);
 }
 
 void Neighborhood::part(const Neighbor& neighbor) {
   // If our goodbye is lost, it pushes on until its lease ends.
   if (neighbor.ordered_lanes != 0)
     seats_.extend(ticked_, neighbor.id, ticked_ + tuning::kLease + kSeatCooling);
-  std::array<std::uint8_t, 64> buffer{};
-  Writer out = begin(neighbor.path.heard(), buffer);
-  wire::write(out, wire::Goodbye{});
-  const Transmit sealed = links_.seal(neighbor.id.link, buffer, out.size());
-  goodbyes_.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
+  say_goodbye(neighbor.id.link, neighbor.path.heard(), rung_);
   close(neighbor);
 }
 
+void Neighborhood::say_goodbye(LinkId link, Instant stamp, Rung rung) {
+  std::array<std::uint8_t, 64> buffer{};
+  Writer out = begin(stamp, buffer);
+  wire::write(out, wire::Goodbye{});
+  const Transmit sealed = links_.seal(link, buffer, out.size(), rung);
+  table_->goodbyes.emplace_back(sealed.to, Bytes(buffer.data(), buffer.data() + sealed.size));
+}
+
 void Neighborhood::close(const Neighbor& neighbor) {
-  links_.close(neighbor.id.link);
+  if (in_other_rung(neighbor.id.link) == nullptr) links_.close(neighbor.id.link);
   forget(neighbor);
 }
 
 void Neighborhood::avoid(Instant now, PeerId peer, Duration span) {
   MIXCAST_TRACE("neighbor.avoided", {"peer", peer}, {"for_ms", span});
-  if (avoided_.size() == kMaxAvoided) avoided_.erase(avoided_.begin());
-  Avoided& entry = avoided_.emplace_back(Avoided{peer, now + span});
-  const Neighbor* neighbor = find(peer);
-  if (neighbor == nullptr) return;
-  entry.site = site_of(contact(*neighbor).address);
-  entry.site_until = now + std::min(span, kLongestSuspicion);
-  part(*neighbor);
+  const Neighbor* culprit = find(peer);
+  table_->avoid(now, peer, culprit != nullptr ? std::optional{contact(*culprit).address} : std::nullopt,
+                span);
+  for (Neighborhood* each : table_->rungs) {
+    if (const Neighbor* neighbor = each->find(peer)) each->part(*neighbor);
+  }
 }
 
 const Neighbor* Neighborhood::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
-  wake_up(now);
+  for (Neighborhood* each : table_->rungs) each->wake_up(now);
   const auto message = links_.handle_datagram(now, datagram);
-  while (const auto opened = links_.poll_opened()) open(now, *opened);
-  if (const auto welcomed = links_.poll_welcomed(); welcomed && !avoids(now, welcomed->caller))
-    to_greet_.push_back(*welcomed);
-  while (const auto link = links_.poll_displaced()) part(by_link_[*link]->neighbor);
-  Entry* entry = message ? by_link_[message->link].get() : nullptr;
-  if (entry == nullptr) return nullptr;
-  if (!wire::parse(message->plaintext, packet)) {
-    ++malformed_;
+  const bool opened = follow_links(now, message);
+  if (!message || (!opened && !by_link_[message->link] && in_other_rung(message->link) == nullptr))
+    return nullptr;
+  const bool well_formed = wire::parse(message->plaintext, packet);
+  if (message->rung != rung_) turn_away(now, *message, well_formed && is_goodbye(packet));
+  if (!well_formed) {
+    ++table_->malformed;
     return nullptr;
   }
-  Neighbor& from = entry->neighbor;
-  const std::uint64_t missing = from.path.missing();
-  const auto arrival = from.path.note_datagram(datagram.arrived, message->counter, packet.stamp);
-  // A goodbye bears an old stamp. From a neighbor that was paused, it would make our cut look like a hiccup.
-  if (!is_goodbye(packet)) note_arrival(now, from, arrival);
-  const auto lost = std::clamp<double>(static_cast<std::int64_t>(from.path.missing() - missing), 0, 16);
-  inbound_loss_ += (lost - inbound_loss_ * (lost + 1)) / kLossWindow;
+  if (message->rung == rung_ && !by_link_[message->link] && !is_goodbye(packet)) {
+    if (const Neighbor* linked = in_other_rung(message->link)) adopt(now, *linked);
+  }
+  note_datagram(now, datagram.arrived, *message, packet);
+  Entry* entry = message->rung == rung_ ? by_link_[message->link].get() : nullptr;
+  if (entry == nullptr) return nullptr;
+  entry->heard = entry->neighbor.path.heard();
   if (std::ranges::any_of(packet.messages, is_bulk)) seat_sender(now, *entry, packet);
-  report_losses(now, from);
+  report_losses(now, entry->neighbor);
   drop_stale_status(entry->status_counter, message->counter, packet);
-  return &from;
+  return &entry->neighbor;
+}
+
+bool Neighborhood::follow_links(Instant now, const std::optional<LinkMessage>& message) {
+  const auto opened = links_.poll_opened();
+  if (opened) open(now, *opened, message ? std::optional{message->rung} : std::nullopt);
+  if (const auto welcomed = links_.poll_welcomed(); welcomed && !table_->avoids(now, welcomed->caller)) {
+    for (Neighborhood* each : table_->rungs) each->to_greet_.push_back(*welcomed);
+  }
+  while (const auto link = links_.poll_displaced()) {
+    for (Neighborhood* each : table_->rungs) {
+      if (each->by_link_[*link]) each->part(each->by_link_[*link]->neighbor);
+    }
+  }
+  return opened.has_value();
+}
+
+// A host greets a caller in all of its rungs, and a goodbye in one of those could close the new link.
+void Neighborhood::turn_away(Instant now, const LinkMessage& message, bool goodbye) {
+  const Entry* entry = by_link_[message.link].get();
+  const Neighbor* known = entry != nullptr ? &entry->neighbor : in_other_rung(message.link);
+  if (!goodbye && (known == nullptr || now - known->opened > kCrossing))
+    say_goodbye(message.link, now, message.rung);
+  if (known == nullptr) links_.close(message.link);
+}
+
+// All rungs of a link share its counter, so each sees every datagram, or it would take the others' for lost.
+void Neighborhood::note_datagram(Instant now, Instant arrived, const LinkMessage& message,
+                                 const wire::Packet& packet) {
+  bool counted = false;
+  for (const Neighborhood* each : table_->rungs) {
+    if (!each->by_link_[message.link]) continue;
+    Neighbor& from = each->by_link_[message.link]->neighbor;
+    const std::uint64_t missing = from.path.missing();
+    const auto arrival = from.path.note_datagram(arrived, message.counter, packet.stamp);
+    if (std::exchange(counted, true)) continue;
+    // A goodbye bears an old stamp. From a neighbor that was paused, it would make our cut look like a
+    // hiccup.
+    if (!is_goodbye(packet)) table_->note_arrival(now, from, arrival);
+    table_->note_losses(static_cast<std::int64_t>(from.path.missing() - missing));
+  }
 }
 
 void Neighborhood::note_status_heard(Instant arrived, const Neighbor& from, const wire::Status& status,
@@ -192,11 +248,11 @@ void Neighborhood::tick(Instant now) {
   if (now >= links_.next_wakeup()) links_.handle_wakeup(now);
   wake_up(now);
   ticked_ = now;
-  clock_.tick();
+  if (table_->rungs.front() == this) table_->clock.tick();
   for (std::size_t i = open_.size(); i-- > 0;) {
     Neighbor& neighbor = own(*open_[i]);
     // Not by the receive clock: the other end gives the link up too, and does not know whose fault it was.
-    if (now - neighbor.path.heard() > tuning::kLinkTimeout) {
+    if (now - by_link_[neighbor.id.link]->heard > tuning::kLinkTimeout) {
       note_lost(neighbor);
       part(neighbor);
       continue;
@@ -234,7 +290,7 @@ Writer Neighborhood::begin(Instant now, ByteSpan buffer) {
 
 Transmit Neighborhood::finish(Instant now, const Neighbor& to, ByteSpan buffer, const Writer& plaintext) {
   outbox_.note_sent(now, to);
-  return links_.seal(to.id.link, buffer, plaintext.size());
+  return links_.seal(to.id.link, buffer, plaintext.size(), rung_);
 }
 
 Transmit Neighborhood::finish_bulk(Instant now, const Neighbor& to, ByteSpan buffer,
@@ -245,9 +301,9 @@ Transmit Neighborhood::finish_bulk(Instant now, const Neighbor& to, ByteSpan buf
 }
 
 std::optional<Transmit> Neighborhood::poll_transmit(Instant now, ByteSpan buffer) {
-  if (goodbyes_.empty()) return links_.poll_transmit(now, buffer);
-  const auto [to, bytes] = std::move(goodbyes_.back());
-  goodbyes_.pop_back();
+  if (table_->goodbyes.empty()) return links_.poll_transmit(now, buffer);
+  const auto [to, bytes] = std::move(table_->goodbyes.back());
+  table_->goodbyes.pop_back();
   std::ranges::copy(bytes, buffer.begin());
   return Transmit{.to = to, .size = bytes.size()};
 }
@@ -256,39 +312,55 @@ std::uint16_t Neighborhood::next_counter(const Neighbor& neighbor) const {
   return static_cast<std::uint16_t>(links_.next_counter(neighbor.id.link));
 }
 
-void Neighborhood::open(Instant now, const LinkOpened& link) {
-  auto& entry = by_link_[link.link];
-  if (entry) forget(entry->neighbor);
-  entry = std::make_unique<Entry>(Entry{{.id = {static_cast<std::uint16_t>(link.link), ++epoch_},
-                                         .peer = link.peer.id,
-                                         .opened = now,
-                                         .path = {now, link.round_trip, jitter_}}});
+// A new link belongs to the rungs that have dialed it, and to the rung of its first message.
+void Neighborhood::open(Instant now, const LinkOpened& link, std::optional<Rung> called) {
+  for (Neighborhood* each : table_->rungs) {
+    if (each->by_link_[link.link]) each->forget(each->by_link_[link.link]->neighbor);
+    each->left_[link.link] = kLongAgo;
+  }
+  const NeighborId id{static_cast<std::uint16_t>(link.link), ++table_->epoch};
+  wire::Few<Neighborhood*, kMaxRungs + 1> owners;
+  for (Neighborhood* each : table_->rungs) {
+    if (std::erase(each->dialed_, link.peer.id) > 0 || each->rung_ == called) owners.push_back(each);
+  }
+  if (owners.empty() && !called) owners.push_back(this);
+  for (Neighborhood* each : owners) each->enter(now, id, {now, link.round_trip, table_->jitter});
+  if (!table_->avoids(now, link.peer)) return;
+  for (Neighborhood* each : owners) each->part(*each->find(id));
+}
+
+void Neighborhood::adopt(Instant now, const Neighbor& linked) {
+  if (!by_link_[linked.id.link] && now - left_[linked.id.link] > kCrossing)
+    enter(now, linked.id, linked.path);
+}
+
+void Neighborhood::enter(Instant now, NeighborId id, const PathHealth& path) {
+  const Contact& peer = links_.peer(id.link);
+  auto& entry = by_link_[id.link];
+  entry = std::make_unique<Entry>(Entry{{.id = id, .peer = peer.id, .opened = now, .path = path}, now});
   const Neighbor& neighbor = *open_.emplace_back(&entry->neighbor);
   by_tag_.insert(std::ranges::upper_bound(by_tag_, tag_of(&neighbor), {}, tag_of), &neighbor);
-  MIXCAST_TRACE("neighbor.met", {"peer", link.peer.id}, {"address", link.peer.address},
-                {"round_trip_ms", link.round_trip});
-  back_off(neighbor, suspect_until(link.peer));
-  avoids(now, link.peer) ? part(neighbor) : send_status(neighbor);
+  MIXCAST_TRACE("neighbor.met", {"peer", peer.id}, {"address", peer.address},
+                {"round_trip_ms", path.round_trip()});
+  back_off(neighbor, table_->suspect_until(peer));
+  send_status(neighbor);
+}
+
+const Neighbor* Neighborhood::in_other_rung(LinkId link) const {
+  for (const Neighborhood* other : table_->rungs) {
+    if (other != this && other->by_link_[link]) return &other->by_link_[link]->neighbor;
+  }
+  return nullptr;
 }
 
 void Neighborhood::forget(const Neighbor& neighbor) {
   MIXCAST_TRACE("neighbor.gone", {"peer", neighbor.peer},
                 {"silent_ms", std::max<Duration>(ticked_ - neighbor.path.heard(), 0ms)});
-  seats_.vacate(ticked_, neighbor.id);
+  if (in_other_rung(neighbor.id.link) == nullptr) seats_.vacate(ticked_, neighbor.id);
+  left_[neighbor.id.link] = ticked_;
   std::erase(open_, &neighbor);
   std::erase(by_tag_, &neighbor);
   by_link_[neighbor.id.link].reset();
-}
-
-void Neighborhood::note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival) {
-  arrival.from = from.id;
-  if (const auto stall = clock_.note(now, arrival)) seats_.note_outage(now - *stall, now);
-  const Duration own_delay = clock_.own_delay(arrival.at);
-  if (own_delay == 0ms) from.path.note_calibrated();
-  if (own_delay > kLongQueue) full_until_ = arrival.at + kStillFull;
-  heard_ = std::max(heard_, arrival.at);
-  arrivals_ = std::min(arrivals_ + 1, 64);
-  jitter_ += (from.path.liveness().jitter() - jitter_) / arrivals_;
 }
 
 // Nobody can keep packets from arriving. But those of a host that has no seat are not taken.
@@ -338,23 +410,6 @@ void Neighborhood::report_losses(Instant now, Neighbor& neighbor) {
     if (seats_.held_by(now, neighbor.id) && post(neighbor, *missing) && neighbor.path.has_delivered())
       note_order(now, neighbor);
   }
-}
-
-bool Neighborhood::avoids(Instant now, const Contact& peer) const {
-  return peer.id != origin_ && std::ranges::any_of(avoided_, [&](const Avoided& entry) {
-           return entry.peer == peer.id && now < entry.until;
-         });
-}
-
-// A culprit may come back under a new key, but hundreds of others may share its site. So they are served like
-// anyone else, and only not ordered from.
-Instant Neighborhood::suspect_until(const Contact& peer) const {
-  const Address site = site_of(peer.address);
-  Instant until = kLongAgo;
-  for (const Avoided& entry : avoided_) {
-    if (entry.site == site && peer.id != origin_) until = std::max(until, entry.site_until);
-  }
-  return until;
 }
 
 }  // namespace mixcast

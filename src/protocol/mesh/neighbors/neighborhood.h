@@ -3,17 +3,26 @@
 #include <memory>
 
 #include "base/trace.h"
+#include "protocol/mesh/neighbors/link_table.h"
 #include "protocol/mesh/neighbors/outbox.h"
-#include "protocol/mesh/neighbors/seats.h"
 
 namespace mixcast {
 
-// The table of neighbors over their links. Every datagram passes through it, in either direction, so it alone
-// knows who is alive and who holds a seat.
+// The neighbors in one rung. Every datagram passes through it, in either direction, so it alone knows who is
+// alive and who holds a seat.
+//
+// A host's rungs share one LinkTable. A link is in a rung from when either end speaks of that rung until one
+// says goodbye in it, and is closed when it is in none. It takes one seat, however many rungs it is in.
 class Neighborhood {
  public:
   Neighborhood(const Crypto& crypto, const LinkConfig& config, int seats, const Seed& seed);
+  Neighborhood(std::shared_ptr<LinkTable> table, Rung rung);
+  Neighborhood(const Neighborhood&) = delete;
+  Neighborhood& operator=(const Neighborhood&) = delete;
+  // If the table lives on, part with all neighbors first.
+  ~Neighborhood();
 
+  [[nodiscard]] Rung rung() const { return rung_; }
   [[nodiscard]] PeerId self() const { return links_.self(); }
   [[nodiscard]] const Neighbor* find(NeighborId id) const;
   [[nodiscard]] const Neighbor* find(PeerId peer) const;
@@ -36,21 +45,23 @@ class Neighborhood {
   [[nodiscard]] const Seats& seats() const { return seats_; }
 
   // Our own link's health.
-  [[nodiscard]] const ReceiveClock& clock() const { return clock_; }
+  [[nodiscard]] const ReceiveClock& clock() const { return table_->clock; }
   // When anything last came from anyone.
-  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] Instant heard() const { return table_->heard; }
   // Whether our downlink has just had a long queue, or drops far more than any sound link loses. Then all
   // that we hear is old, and whatever we set in motion comes on top of what is waiting.
-  [[nodiscard]] bool full() const { return inbound_loss_ > 0.15 || heard_ < full_until_; }
-  [[nodiscard]] double inbound_loss() const { return inbound_loss_; }
+  [[nodiscard]] bool full() const {
+    return table_->inbound_loss > 0.15 || table_->heard < table_->full_until;
+  }
+  [[nodiscard]] double inbound_loss() const { return table_->inbound_loss; }
   // Typical of all our paths.
-  [[nodiscard]] Duration jitter() const { return jitter_; }
+  [[nodiscard]] Duration jitter() const { return table_->jitter; }
 
   // A neighbor's health. See PathHealth.
   [[nodiscard]] bool suspects(const Neighbor& neighbor, Cadence cadence) const {
     // A full SCTP window is silent until it is acknowledged.
     const Duration grace = neighbor.windowed ? neighbor.path.round_trip() * 3 / 2 : 0ms;
-    return neighbor.path.liveness().suspect(clock_.now() - grace, cadence);
+    return neighbor.path.liveness().suspect(table_->clock.now() - grace, cadence);
   }
   [[nodiscard]] bool takes_orders(Instant now, const Neighbor& neighbor) const {
     return !suspects(neighbor, neighbor.supplies() ? Cadence::kKeepalive : Cadence::kStatus) &&
@@ -79,7 +90,7 @@ class Neighborhood {
   // Parts with the peer, and refuses it for that long. Newcomers from its site get no orders for a while.
   void avoid(Instant now, PeerId peer, Duration span);
   // The origin may be slow or silent, but there is no other to turn to.
-  void never_avoid(PeerId origin) { origin_ = origin; }
+  void never_avoid(PeerId origin) { table_->origin = origin; }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 
@@ -92,7 +103,8 @@ class Neighborhood {
     return outbox_.take_notes(to, room);
   }
 
-  // The sender, if the datagram held a well-formed packet.
+  // The sender, if the datagram held a well-formed packet about this rung. Any rung takes handshakes, and
+  // datagrams about a rung that the host does not carry.
   [[nodiscard]] const Neighbor* receive(Instant now, const Datagram& datagram, wire::Packet& packet);
   // `offer` is as much of the status's as is believed.
   void note_status_heard(Instant arrived, const Neighbor& from, const wire::Status& status,
@@ -111,60 +123,55 @@ class Neighborhood {
   [[nodiscard]] Transmit finish_bulk(Instant now, const Neighbor& to, ByteSpan buffer,
                                      const Writer& plaintext);
   [[nodiscard]] std::optional<Transmit> finish(const Welcomed& to, ByteSpan buffer, const Writer& plaintext) {
-    return links_.seal(to, buffer, plaintext.size());
+    return links_.seal(to, buffer, plaintext.size(), rung_);
   }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
   [[nodiscard]] std::uint16_t next_counter(const Neighbor& neighbor) const;
-  [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + malformed_; }
+  [[nodiscard]] std::uint64_t dropped() const { return links_.dropped() + table_->malformed; }
 
  private:
   struct Entry {
     Neighbor neighbor;
+    Instant heard;                     // In this rung.
     std::uint64_t status_counter = 0;  // Of the datagram that held its newest status.
     Instant favors_from = kLongAgo;
     Instant dealt = kLongAgo;          // When one of us last had an order with the other.
     Instant dealing_until = kLongAgo;  // Until then, packets that one of us has ordered may be sent.
     Instant ordered = kNever;          // When we last did, unless it has since shown that it has had that.
   };
-  struct Avoided {
-    PeerId peer{};
-    Instant until;
-    Address site;
-    Instant site_until = kLongAgo;
-  };
 
   [[nodiscard]] Neighbor& own(const Neighbor& neighbor) { return by_link_[neighbor.id.link]->neighbor; }
-  void open(Instant now, const LinkOpened& link);
+  // Whether a link has opened.
+  bool follow_links(Instant now, const std::optional<LinkMessage>& message);
+  void open(Instant now, const LinkOpened& link, std::optional<Rung> called);
+  // Takes in a neighbor of another rung.
+  void adopt(Instant now, const Neighbor& linked);
+  void enter(Instant now, NeighborId id, const PathHealth& path);
+  [[nodiscard]] const Neighbor* in_other_rung(LinkId link) const;
+  // For a message about a rung that this host does not carry.
+  void turn_away(Instant now, const LinkMessage& message, bool goodbye);
+  void say_goodbye(LinkId link, Instant stamp, Rung rung);
   void forget(const Neighbor& neighbor);
   void wake_up(Instant now);
   void note_lost(const Neighbor& neighbor);
-  void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
+  void note_datagram(Instant now, Instant arrived, const LinkMessage& message, const wire::Packet& packet);
   void seat_sender(Instant now, const Entry& entry, wire::Packet& packet);
   void hold_seat(Instant now, const Neighbor& neighbor);
   void report_losses(Instant now, Neighbor& neighbor);
-  [[nodiscard]] Instant suspect_until(const Contact& peer) const;
-  [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
 
-  Links links_;
-  Seats seats_;
+  std::shared_ptr<LinkTable> table_;
+  Links& links_;
+  Seats& seats_;
+  Rung rung_;
   Outbox outbox_;
   std::vector<std::unique_ptr<Entry>> by_link_;
   Neighbors open_;
-  Neighbors by_tag_;  // Sorted.
-  std::uint32_t epoch_ = 0;
+  Neighbors by_tag_;           // Sorted.
+  std::vector<Instant> left_;  // When each link last left this rung.
+  std::vector<PeerId> dialed_;
   std::vector<Welcomed> to_greet_;  // The gate's rate bounds them.
-  std::vector<std::pair<Address, Bytes>> goodbyes_;
   std::vector<Contact> lost_;
-  std::vector<Avoided> avoided_;
-  std::optional<PeerId> origin_;
-  Instant heard_ = kLongAgo;
-  Instant full_until_ = kLongAgo;
-  Duration jitter_{};
-  int arrivals_ = 0;         // That it is the mean of.
-  double inbound_loss_ = 0;  // The share of recent datagrams.
-  ReceiveClock clock_;
   Instant ticked_ = kLongAgo;
-  std::uint64_t malformed_ = 0;
 };
 
 }  // namespace mixcast

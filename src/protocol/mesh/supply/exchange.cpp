@@ -40,7 +40,8 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
       store_(store),
       config_(std::move(config)),
       passes_(crypto, neighbors),
-      uplink_(config_.known_uplink, config_.max_upload),
+      egress_(config_.egress ? config_.egress
+                             : std::make_shared<Egress>(config_.known_uplink, config_.max_upload)),
       books_(neighbors.max_links()),
       audit_(books_, config_.relays, neighbors.max_links()),
       supplier_(neighbors, store, audit_.credits(), policy),
@@ -66,16 +67,16 @@ void Exchange::tick(Instant now) {
   neighbors_.tick(now);
   passes_.tick(now);
   if (config_.known_uplink) limit_repair_takers(now, neighbors_);
-  uplink_.set_stream_rate(store_.stream_rate());
+  if (measures_) uplink_.set_stream_rate(store_.stream_rate());
   uplink_.set_lag(neighbors_.clock().lag().worst() * 5 / 4);
   const Rate control = control_.rate(now, uplink_.capacity());
   hushed_ = uplink_.capacity() > Rate{} &&
             control > std::max(store_.stream_rate() * kHushOfStream, uplink_.capacity() * kHushOfUplink);
   besieged_ = config_.known_uplink && control > std::max(uplink_.capacity() * kSiege, ControlLoad::kCalm * 2);
   audit_.tick(now, neighbors_, store_.flowing(now), supplier_.free_places());
-  supplier_.tick(now, uplink_.capacity(), control);
+  supplier_.tick(now, uplink_.capacity() * share_, control * share_);
   pusher_.tick(now);
-  uplink_.tick(now);
+  if (measures_) uplink_.tick(now);
 }
 
 void Exchange::leave() {
@@ -89,7 +90,7 @@ std::optional<Transmit> Exchange::poll_transmit(Instant now, ByteSpan buffer) {
     return transmit;
   }
   // Padding fills only what nothing else wants, so it is no part of the control load.
-  const auto padding = prober_.poll_padding(now, buffer);
+  const auto padding = measures_ ? prober_.poll_padding(now, buffer) : std::nullopt;
   if (padding) uplink_.note_sent(now, count_sent(*padding));
   return padding;
 }
@@ -151,7 +152,7 @@ void Exchange::read_windows(Instant now) {
                               static_cast<int>(config_.held_back(neighbors_.contact(*neighbor).address)));
     total += neighbor->held_back;
   }
-  uplink_.note_held_back(now, total);
+  if (measures_) uplink_.note_held_back(now, total);
   pusher_.unpark(now);
 }
 
@@ -224,7 +225,7 @@ std::optional<Transmit> Exchange::compose(Instant now, ByteSpan buffer) {
   if (const auto transmit = neighbors_.poll_transmit(now, buffer)) return transmit;
   if (const auto transmit = poll_greeting(now, buffer)) return transmit;
   if (const auto transmit = poll_control(now, buffer)) return transmit;
-  if (const auto transmit = prober_.poll_ping(now, buffer)) return transmit;
+  if (const auto transmit = measures_ ? prober_.poll_ping(now, buffer) : std::nullopt) return transmit;
   return poll_push(now, buffer);
 }
 

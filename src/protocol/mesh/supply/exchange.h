@@ -11,6 +11,21 @@
 
 namespace mixcast {
 
+// The way out, which a host's rungs share.
+struct Egress {
+  struct Counters {
+    std::uint64_t coded_sent = 0;
+    std::uint64_t bytes_sent = 0;
+    std::uint64_t control_bytes = 0;
+  };
+
+  Egress(std::optional<Rate> known, std::optional<Rate> cap) : uplink(known, cap) {}
+
+  Uplink uplink;
+  ControlLoad control;
+  Counters counters;
+};
+
 struct ExchangeConfig {
   std::optional<Rate> known_uplink;  // A server is told its own.
   std::optional<Rate> max_upload;
@@ -20,6 +35,7 @@ struct ExchangeConfig {
   std::function<void(Instant, NeighborId, wire::Status&)> add_orders;
   std::shared_ptr<Conduct> conduct;
   std::function<std::size_t(const Address&)> held_back;  // See ViewerConfig.
+  std::shared_ptr<Egress> egress;                        // By default it has one of its own.
 };
 
 // Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys. The rest
@@ -44,6 +60,10 @@ class Exchange {
 
   void set_feed(wire::Lane lane, const Feed& feed) { supplier_.set_feed(lane, feed); }
   void limit_upload(std::optional<Rate> cap) { uplink_.set_cap(cap); }
+  // The part of the uplink that this rung may book.
+  void set_share(double share) { share_ = share; }
+  // Of a host's rungs, exactly one measures the uplink.
+  void set_measures(bool measures) { measures_ = measures; }
   // For a segment that has gained a row.
   void release(Instant now, HeldSegment& segment) { pusher_.release(now, segment); }
 
@@ -69,12 +89,7 @@ class Exchange {
     passes_.set_credentials(keys, own, clock);
   }
 
-  struct Counters {
-    std::uint64_t coded_sent = 0;
-    std::uint64_t bytes_sent = 0;
-    std::uint64_t control_bytes = 0;
-  };
-  [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] const Egress::Counters& counters() const { return counters_; }
   [[nodiscard]] const Supplier& supplier() const { return supplier_; }
   [[nodiscard]] const Uplink& uplink() const { return uplink_; }
   [[nodiscard]] const PassCheck& passes() const { return passes_; }
@@ -115,19 +130,22 @@ class Exchange {
   const Store& store_;
   ExchangeConfig config_;
   PassCheck passes_;
-  Uplink uplink_;
+  std::shared_ptr<Egress> egress_;
+  Uplink& uplink_ = egress_->uplink;
   Books books_;
   Audit audit_;
   Supplier supplier_;
   Pusher pusher_;
   Prober prober_{neighbors_, uplink_};
-  ControlLoad control_;
-  Counters counters_;
+  ControlLoad& control_ = egress_->control;
+  Egress::Counters& counters_ = egress_->counters;
   Random random_;
   Instant windows_read_ = kLongAgo;
   Instant advanced_ = kLongAgo;  // When a neighbor last told of a newer segment.
   bool besieged_ = false;        // A server whose callers take too much of its uplink.
   bool hushed_ = false;
+  bool measures_ = true;
+  double share_ = 1;
 };
 
 }  // namespace mixcast

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/mesh/neighbors/neighbor.h"
+#include "protocol/mesh/neighbors/seats.h"
+
+namespace mixcast {
+
+class Neighborhood;
+
+// What a host has once, however many rungs it carries: its links, its seats, the health of its own downlink,
+// and its bans. Each rung sees it through a Neighborhood, and nothing else touches it.
+class LinkTable {
+ public:
+  LinkTable(const Crypto& crypto, const LinkConfig& config, int seat_count, const Seed& seed);
+
+  void note_arrival(Instant now, Neighbor& from, ReceiveClock::Arrival arrival);
+  // For each datagram: how many before it have turned out missing.
+  void note_losses(std::int64_t count);
+  void avoid(Instant now, PeerId peer, const std::optional<Address>& address, Duration span);
+  [[nodiscard]] bool avoids(Instant now, const Contact& peer) const;
+  [[nodiscard]] Instant suspect_until(const Contact& peer) const;
+
+  Links links;
+  Seats seats;
+  std::vector<Neighborhood*> rungs;
+  std::vector<std::pair<Address, Bytes>> goodbyes;
+  std::uint32_t epoch = 0;
+  std::optional<PeerId> origin;
+  std::uint64_t malformed = 0;
+
+  ReceiveClock clock;
+  Instant heard = kLongAgo;
+  Instant full_until = kLongAgo;
+  Duration jitter{};
+  double inbound_loss = 0;  // The share of recent datagrams.
+
+ private:
+  struct Avoided {
+    PeerId peer{};
+    Instant until;
+    Address site;
+    Instant site_until = kLongAgo;
+  };
+
+  std::vector<Avoided> avoided_;
+  int arrivals_ = 0;  // That the jitter is the mean of.
+};
+
+}  // namespace mixcast

@@ -1,0 +1,242 @@
+#include "protocol/mesh/swarm.h"
+
+#include "protocol/mesh/demand/outlook.h"
+#include "protocol/mesh/neighbors/poll.h"
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kMaxSamples = 256;
+// An early repair cannot wait for the tick. Datagrams come about this often, so it takes no timer.
+constexpr Duration kEarlyPlan = 5ms;
+constexpr Duration kClockSlack = 500ms;
+// After an outage, every tree grows again from its root. Until it has, all places look sold out.
+constexpr Duration kRegrowth = 3s;
+constexpr Duration kBan = 24h;
+// Silence, unlike poison, can have an honest cause.
+constexpr Duration kShun = 2min;
+
+ExchangeConfig with_orders(ExchangeConfig config, decltype(ExchangeConfig::add_orders) add_orders) {
+  config.add_orders = std::move(add_orders);
+  return config;
+}
+
+}  // namespace
+
+Swarm::Swarm(Host& host, Player& player, Rung rung)
+    : host_(host),
+      player_(player),
+      trackers_(host.trackers),
+      neighbors_(host.table, rung),
+      policy_(host.exchange.known_uplink.has_value()),
+      exchange_(host.channel.crypto, neighbors_, store_, policy_,
+                with_orders(host.exchange, [this](auto&&... arguments) { add_orders(arguments...); }),
+                host.seed),
+      assembler_(host.channel, store_),
+      admission_(host.random),
+      lanes_(neighbors_, store_, exchange_, policy_, host.random),
+      fetcher_(neighbors_, store_, exchange_.solver(), lanes_, assembler_),
+      scout_(neighbors_, store_, exchange_, policy_, lanes_, trackers_, host.random),
+      succession_(neighbors_, exchange_.supplier(), policy_, lanes_, trackers_) {}
+
+void Swarm::handle_datagram(Instant now, const Datagram& datagram) {
+  wire::Packet packet;
+  if (const Neighbor* from = exchange_.receive(now, datagram, packet)) {
+    player_.note_datagram(datagram.arrived, *from);
+    for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
+  }
+  for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
+  schedule_due_ = schedule_due_ || (store_.headroom().hedging && now - scheduled_ > kEarlyPlan);
+}
+
+void Swarm::handle_whole(Instant now, Body body) {
+  const auto clock = trackers_.event_time(now);
+  if (!clock || *clock - body.born() > kMaxDelay) return;
+  const Instant born = now - (*clock - body.born());
+  const auto outcome = assembler_.take_whole(now, std::move(body), born);
+  if (outcome.start_over) lanes_.start_over(now);
+  if (!outcome.verified) return;
+  fetcher_.note_verified(now, *outcome.segment);
+  exchange_.release(now, *outcome.segment);
+  handle_verified(now, *outcome.segment, {});
+}
+
+void Swarm::handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last) {
+  const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : store_.decode_age();
+  player_.note_verified(now, *this, segment,
+                        {segment.header().id, flight, last.holdup, now - segment.born()});
+}
+
+void Swarm::handle_message(Instant now, const Neighbor& from, const wire::Message& message) {
+  if (const auto* packet = std::get_if<wire::Coded>(&message)) {
+    handle_coded(now, from, *packet);
+  } else if (const auto* status = std::get_if<wire::Status>(&message)) {
+    handle_status(now, from, *status);
+  } else if (const auto* refusal = std::get_if<wire::RepairRefusal>(&message)) {
+    fetcher_.handle_refusal(now, from, refusal->segment);
+    schedule_due_ = true;
+  } else if (const auto* lead = std::get_if<wire::Lead>(&message)) {
+    host_.introducers.note(lead->contact, neighbors_.contact(from).address);
+    scout_.handle_lead(now, from, *lead);
+  } else if (const auto* standby = std::get_if<wire::Standby>(&message)) {
+    host_.introducers.note(standby->contact, neighbors_.contact(from).address);
+    succession_.handle_standby(now, from, *standby);
+  }
+}
+
+void Swarm::handle_coded(Instant now, const Neighbor& from, const wire::Coded& packet) {
+  ++host_.stats.coded_received;
+  ++host_.stats.coded_redundant;
+  if (!packet.lane) ++host_.stats.coded_repairs;
+  const bool ordered =
+      packet.lane ? lanes_[*packet.lane].expects(now, from.id) : fetcher_.ordered(packet.header.id, from.id);
+  const auto born = birth_of(now, packet.header);
+  if (!ordered || !born) return;
+
+  const auto outcome = assembler_.take(
+      now, packet, {*born, from.peer, from.peer == trackers_.beacon()->origin, trackers_.event_time(*born)});
+  if (outcome.start_over) lanes_.start_over(now);
+  if (outcome.segment == nullptr) return;
+
+  HeldSegment& segment = *outcome.segment;
+  if (outcome.useful) --host_.stats.coded_redundant;
+  neighbors_.note_delivery(from);
+  if (outcome.first && packet.header.id >= player_.live_edge(*this)) lanes_.note_segment(segment);
+  if (packet.lane) lanes_.note_packet(now, from.id, *packet.lane, segment);
+  fetcher_.note_packet(now, from.id, packet, outcome);
+  exchange_.release(now, segment);
+  if (outcome.verified) handle_verified(now, segment, packet);
+  schedule_due_ = schedule_due_ || !packet.lane || outcome.purged || (!segment.body() && !outcome.useful);
+}
+
+void Swarm::handle_status(Instant now, const Neighbor& from, const wire::Status& status) {
+  if (status.alarm > assembler_.alarm().left(now)) assembler_.hear_alarm(now, polled_alarm(neighbors_.all()));
+  if (!trackers_.beacon()) return;
+  lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
+  if (!status.grants.empty() || from.has_stream())
+    store_.hear_pace(status.offer.stream_rate, status.offer.interval);
+  player_.note_holdings(now, *this, from);
+  fetcher_.note_holdings(now, from, situation(now));
+  schedule_due_ = schedule_due_ || lanes_.any_urgent(now) || player_.wants_backlog(*this);
+}
+
+void Swarm::add_orders(Instant now, NeighborId to, wire::Status& status) const {
+  lanes_.add_orders(to, status);
+  status.offer.captive = captive();
+  status.offer.isolated = scout_.isolated();
+  status.offer.plays = player_.playback().playing();
+  status.offer.full = neighbors_.full();
+  status.offer.peak_age = player_.playback().jitter_buffer().peak();
+  status.alarm = assembler_.alarm().left(now);
+}
+
+void Swarm::ban(Instant now, PeerId culprit) {
+  ++host_.stats.banned;
+  exchange_.note_cheat(now);
+  const Neighbor* neighbor = neighbors_.find(culprit);
+  if (neighbor != nullptr && host_.stats.convicts.size() < kMaxSamples)
+    host_.stats.convicts.push_back(neighbors_.contact(*neighbor).address);
+  neighbors_.avoid(now, culprit, kBan);
+}
+
+void Swarm::shun_liars(Instant now) {
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const Neighbor* liar = lanes_[lane].liar(neighbors_, store_);
+    if (liar == nullptr || liar->peer == trackers_.beacon()->origin) continue;
+    neighbors_.avoid(now, liar->peer, kShun);
+    exchange_.note_cheat(now);
+  }
+}
+
+void Swarm::tick(Instant now) {
+  if (policy_.retired()) return hand_over(now);
+  store_.drop_expired(now);
+  store_.set_lean(lanes_.lean());
+  exchange_.tick(now);
+  assembler_.tick(now);
+  shun_liars(now);
+  const Situation situation = this->situation(now);
+  lanes_.tick(now, situation);
+  if (situation.playing && neighbors_.full()) lanes_.make_room(now, fetcher_.arrears(now, situation));
+  schedule(now, situation);
+  scout_.tick(now, situation);
+  succession_.tick(now);
+}
+
+void Swarm::hand_over(Instant now) {
+  exchange_.tick(now);
+  lanes_.tick(now, situation(now));
+  succession_.tick(now);
+}
+
+// A captive viewer is not shed: its lanes are sold out long before the mesh is short of upload.
+void Swarm::admit(Instant now, bool carried) {
+  const bool judged = admission_.waits() ? exchange_.stream_in_reach(now) : exchange_.stream_moves(now);
+  if (player_.playback().playing() && (!judged || exchange_.stream_stands(now))) regrown_ = now + kRegrowth;
+  if (judged && now - neighbors_.heard() < tuning::kStatusPeriod && !policy_.is_relay() &&
+      ((!captive() && now >= regrown_) || admission_.waits()))
+    admission_.update(now, outlook_of(now, neighbors_, store_, exchange_.supplier(), lanes_, carried));
+  else
+    admission_.excuse(!judged);
+  if (admission_.waits()) fetcher_.clear();
+}
+
+void Swarm::forget_segments(Instant now) {
+  store_.forget_holdings();
+  store_.drop_born_before(now - tuning::kLease);
+}
+
+void Swarm::schedule(Instant now, const Situation& situation) {
+  schedule_due_ = false;
+  scheduled_ = now;
+  if (!trackers_.beacon() || !exchange_.passes().ready() || policy_.retired()) return;
+  const Duration began = host_.stopwatch != nullptr ? host_.stopwatch() : 0ms;
+  const bool moved_lanes = lanes_.plan(now, situation);
+  const bool repaired = !admission_.waits() && fetcher_.plan(now, situation);
+  if ((moved_lanes || repaired) && host_.stopwatch != nullptr &&
+      host_.stats.schedule_times.size() < kMaxSamples) {
+    host_.stats.schedule_times.push_back(host_.stopwatch() - began);
+  }
+}
+
+void Swarm::describe(ViewerStats& stats) const {
+  stats.poisoned += assembler_.poisoned();
+  stats.waiting = admission_.waits();
+  stats.home_lane = lanes_.home();
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const auto& current = lanes_[lane].current();
+    const Neighbor* supplier = current ? neighbors_.find(current->supplier) : nullptr;
+    LaneStats& out = stats.lanes.emplace_back(LaneStats{.receivers = exchange_.supplier().receivers(lane)});
+    if (supplier == nullptr) continue;
+    out.supplier = neighbors_.contact(*supplier).address;
+    out.hops = static_cast<int>(current->path.size()) + 1;
+    out.age = lanes_[lane].usual_age();
+  }
+}
+
+Situation Swarm::situation(Instant now) const {
+  Situation situation = player_.situation(*this);
+  situation.wary = assembler_.alarm().on(now) || !exchange_.mixes();
+  situation.duty = succession_.duty(now);
+  situation.captive = captive();
+  situation.admission = admission_.state();
+  return situation;
+}
+
+// None if no segment that is still of use can have such a header.
+std::optional<Instant> Swarm::birth_of(Instant now, const wire::SegmentHeader& header) const {
+  const auto clock = trackers_.event_time(now);
+  if (!clock || store_.has_expired(header.id)) return std::nullopt;
+  const std::int64_t clock_ms = clock->time_since_epoch() / 1ms;
+  const Duration age = static_cast<std::int16_t>(clock_ms - header.born_ms) * 1ms;
+  const Duration live =
+      std::max(player_.playback().deadline(), player_.playback().playing() ? 0ms : Playback::kLongestWait);
+  const Duration oldest = header.id < player_.live_edge(*this) ? kMaxDelay : live;
+  // If our clock is slow, segments seem to come from the future, and their births set it right.
+  const Duration slack = kClockSlack + std::min(trackers_.clock_doubt(now), kMaxDelay);
+  if (age < -slack || age > oldest + tuning::kOverdue) return std::nullopt;
+  return now - age;
+}
+
+}  // namespace mixcast

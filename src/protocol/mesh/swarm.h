@@ -1,0 +1,105 @@
+#pragma once
+
+#include "protocol/mesh/demand/fetcher.h"
+#include "protocol/mesh/demand/scout.h"
+#include "protocol/mesh/demand/succession.h"
+#include "protocol/mesh/neighbors/introducers.h"
+#include "protocol/mesh/playback/playback.h"
+#include "protocol/mesh/supply/viewer_policy.h"
+#include "protocol/mesh/viewer_types.h"
+
+namespace mixcast {
+
+// A viewer's part in the mesh of one rung: it fetches that rung's segments into a store, and passes them on.
+// It only connects the parts: each of them owns its state and its rules.
+class Swarm {
+ public:
+  // What a viewer's swarms share.
+  struct Host {
+    Channel channel;
+    Seed seed{};
+    Duration (*stopwatch)() = nullptr;
+    Random random;
+    std::shared_ptr<LinkTable> table;
+    ExchangeConfig exchange;  // It holds the uplink.
+    TrackerClient trackers;
+    Introducers introducers;
+    ViewerStats stats;
+  };
+  // Whom the segments are for.
+  class Player {
+   public:
+    virtual ~Player() = default;
+    [[nodiscard]] virtual const Playback& playback() const = 0;
+    // As far as playback decides it. The swarm fills in the rest.
+    [[nodiscard]] virtual Situation situation(const Swarm& swarm) const = 0;
+    [[nodiscard]] virtual SegmentId live_edge(const Swarm& swarm) const = 0;
+    [[nodiscard]] virtual bool wants_backlog(const Swarm& swarm) const = 0;
+    virtual void note_datagram(Instant arrived, const Neighbor& from) = 0;
+    virtual void note_holdings(Instant now, const Swarm& swarm, const Neighbor& from) = 0;
+    virtual void note_verified(Instant now, const Swarm& swarm, const HeldSegment& segment,
+                               const Decoded& decoded) = 0;
+  };
+
+  Swarm(Host& host, Player& player, Rung rung);
+
+  void handle_datagram(Instant now, const Datagram& datagram);
+  void handle_whole(Instant now, Body body);
+  void handle_candidates(Instant now, const Candidates& candidates) {
+    scout_.handle_candidates(now, candidates);
+  }
+  // Decides whether it waits for a place. `carried`: much of the stream comes from outside the mesh.
+  void admit(Instant now, bool carried);
+  // For a viewer that has stopped decoding.
+  void forget_segments(Instant now);
+  void tick(Instant now);
+  // Once for all the datagrams that came together, so that a host that is behind plans less, not more.
+  void schedule_if_due(Instant now) {
+    if (schedule_due_) schedule(now, situation(now));
+  }
+  // From now on it only relays, until its receivers have moved.
+  void retire() { policy_.retire(); }
+
+  [[nodiscard]] Rung rung() const { return neighbors_.rung(); }
+  [[nodiscard]] bool waits() const { return admission_.waits(); }
+  [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
+  void describe(ViewerStats& stats) const;
+  [[nodiscard]] Neighborhood& neighbors() { return neighbors_; }
+  [[nodiscard]] Exchange& exchange() { return exchange_; }
+  [[nodiscard]] const Store& store() const { return store_; }
+  [[nodiscard]] const Lanes& lanes() const { return lanes_; }
+
+ private:
+  void handle_message(Instant now, const Neighbor& from, const wire::Message& message);
+  void handle_coded(Instant now, const Neighbor& from, const wire::Coded& packet);
+  void handle_status(Instant now, const Neighbor& from, const wire::Status& status);
+  void handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last);
+  void add_orders(Instant now, NeighborId to, wire::Status& status) const;
+  void ban(Instant now, PeerId culprit);
+  void shun_liars(Instant now);
+  void hand_over(Instant now);
+  void schedule(Instant now, const Situation& situation);
+
+  [[nodiscard]] Situation situation(Instant now) const;
+  [[nodiscard]] std::optional<Instant> birth_of(Instant now, const wire::SegmentHeader& header) const;
+
+  Host& host_;
+  Player& player_;
+  TrackerClient& trackers_;
+  Neighborhood neighbors_;
+  Store store_;
+  ViewerPolicy policy_;
+  Exchange exchange_;
+  Assembler assembler_;
+  Admission admission_;
+  Lanes lanes_;
+  Fetcher fetcher_;
+  Scout scout_;
+  Succession succession_;
+
+  Instant scheduled_ = kLongAgo;
+  Instant regrown_ = kLongAgo;  // When the trees should be, after the last outage.
+  bool schedule_due_ = false;
+};
+
+}  // namespace mixcast
