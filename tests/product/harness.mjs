@@ -24,10 +24,10 @@ export async function until(what, probe, limitS = 40) {
   throw new Error(`timed out waiting until ${what}${failure}`);
 }
 
-// Marks a check as expected to fail, for a bug in the README's known issues. It turns the test red once it holds.
+// Marks a check as expected to fail, for a bug in docs/open-bugs.md. It turns the test red once it holds.
 export async function knownIssue(check) {
   const failure = await check().then(() => null, (error) => error);
-  if (!failure) throw new Error("This known issue no longer shows. Make this a plain test, and take the issue out of the README.");
+  if (!failure) throw new Error("This known issue no longer shows. Make this a plain test, and take the issue out of docs/open-bugs.md.");
   console.log(`Failed as expected: ${failure.message}`);
 }
 
