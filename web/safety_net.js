@@ -1,6 +1,6 @@
 // Fetches from the safety net what src/protocol/cdn asks for.
 
-import { join } from "./player/segments.js";
+import { join } from "./player/bytes.js";
 
 const MOST_BYTES = 300_000; // As in src/protocol/cdn/names.h.
 const LIMIT_MS = 3000; // A relay holds a request for half of this.

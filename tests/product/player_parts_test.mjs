@@ -4,12 +4,14 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { PlayoutClock } from "../../web/player/clock.js";
-import { Demuxer, stampsIn, TablesFirst, UnsupportedStream } from "../../web/player/demuxer.js";
+import { needsMediaSource } from "../../web/player/codec_player.js";
+import { Demuxer } from "../../web/player/demuxer.js";
 import { MsePlayer } from "../../web/player/mse_player.js";
+import { Remuxer } from "../../web/player/remuxer.js";
 import { stretch } from "../../web/player/stretch.js";
 
 function encode(options) {
-  const sources = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i anoisesrc=r=48000";
+  const sources = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i anoisesrc=r=48000:seed=1";
   return execFileSync("ffmpeg", `-v error ${sources} -t 2 -c:v libx264 -g 30 -c:a aac ${options} -f mpegts -`.split(" "));
 }
 
@@ -17,6 +19,7 @@ function demux(bytes, chunkBytes) {
   const demuxer = new Demuxer();
   const frames = [];
   for (let at = 0; at < bytes.length; at += chunkBytes) frames.push(...demuxer.push(bytes.subarray(at, at + chunkBytes)));
+  frames.push(...demuxer.flush());
   return (kind) => frames.filter((frame) => frame.kind === kind);
 }
 
@@ -38,19 +41,15 @@ test("the demuxer finds what FFmpeg does, to the last picture, in chunks of any 
   }
 });
 
-test("whatever is wrong with a stream's headers, the demuxer gives frames with times, or says that it is unsupported", () => {
+test("whatever is wrong with a stream's headers, the demuxer gives frames with times", () => {
   const whole = encode("-b:v 100k").subarray(0, 188 * 120);
   let state = 1;
   const below = (limit) => Math.floor(((state = (state * 48271) % 0x7fffffff) / 0x7fffffff) * limit);
   for (let run = 0; run < (process.env.FUZZ_RUNS ?? 2000); ++run) {
     const bytes = Uint8Array.from(whole);
     for (let left = below(200); left > 0; --left) bytes[188 * below(120) + below(32)] = [0, 1, 0xff, below(256)][below(4)];
-    try {
-      const frames = demux(new TablesFirst().push(bytes), 1 + below(5000));
-      for (const { pts } of [...frames("picture"), ...frames("sound"), ...stampsIn(bytes)]) assert.ok(Number.isFinite(pts), `run ${run}`);
-    } catch (error) {
-      if (!(error instanceof UnsupportedStream)) throw error;
-    }
+    const frames = demux(bytes, 1 + below(5000));
+    for (const { pts } of [...frames("picture"), ...frames("sound")]) assert.ok(Number.isFinite(pts), `run ${run}`);
   }
 });
 
@@ -62,10 +61,12 @@ test("the demuxer begins with a keyframe whose tables come only after it", () =>
 
 test("for mpegts.js, such tables are moved to the front", () => {
   const late = encode("-pat_period 0.1").subarray(3 * 188);
-  const tablesFirst = new TablesFirst();
-  const out = Buffer.concat([late.subarray(0, 376), late.subarray(376)].map((chunk) => tablesFirst.push(chunk)));
-  assert.deepEqual([0, 188, 376].map((at) => out.readUInt16BE(at + 1) & 0x1fff), [0, 0x1000, 0x100]);
-  assert.equal(out.length, late.length);
+  const [demuxer, remuxer] = [new Demuxer(), new Remuxer()];
+  const frames = [...demuxer.push(late), ...demuxer.flush()];
+  const out = Buffer.concat([remuxer.tables(demuxer.program.video, demuxer.program.audio), ...frames.map((frame) => remuxer.frame(frame))]);
+  assert.deepEqual([0, 188, 376].map((at) => out.readUInt16BE(at + 1) & 0x1fff), [0, 0x20, 0x21]);
+  const packets = (bytes, stream) => probe(bytes, stream).map(({ pts, size, flags }) => [pts, size, flags]);
+  for (const stream of ["v", "a"]) assert.deepEqual(packets(out, stream), packets(encode("-pat_period 0.1"), stream));
 });
 
 test("timestamps go on across their wrap, after 26.5 hours", () => {
@@ -75,7 +76,11 @@ test("timestamps go on across their wrap, after 26.5 hours", () => {
 });
 
 test("other codecs are left to mpegts.js", () => {
-  for (const sound of ["mp2", "libopus"]) assert.throws(() => demux(encode(`-c:a ${sound}`), 188), UnsupportedStream);
+  for (const sound of ["mp2", "libopus", "aac -ac 6", "aac -ac 2"]) {
+    const demuxer = new Demuxer();
+    const frames = [...demuxer.push(encode(`-c:a ${sound}`))];
+    assert.equal(needsMediaSource(demuxer.program, frames), sound !== "aac -ac 2", sound);
+  }
 });
 
 // Frames are made 25 ms apart, and each arrives at the age that `ageAt` gives. Returns how long each is held.

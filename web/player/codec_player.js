@@ -1,27 +1,36 @@
 // Plays through WebCodecs, a few frames behind the viewer's own clock.
 
 import { PlayoutClock } from "./clock.js";
-import { Demuxer, UnsupportedStream } from "./demuxer.js";
+import { FrameReader } from "./frame_reader.js";
+import { playsAudio } from "./media_source.js";
 import { Speaker } from "./speaker.js";
 import { PictureTrack, SoundTrack } from "./tracks.js";
 
-const LONGEST_STEP_MS = 2000; // Between two pictures' timestamps. More, or any step back, is another encoder.
 const MAX_FAILURES = 3; // Of the decoders, in a row.
 const STILL_AFTER_MS = 1100;
 const PROVEN_AFTER_MS = 10_000;
+
+class UnsupportedStream extends Error {}
+
+// Whether a stream is better left to Media Source. More than two channels of AAC crash the tab in early releases of Safari 26.
+export function needsMediaSource(program, frames) {
+  if (program && (program.video?.format !== "h264" || (program.audio && program.audio.format !== "aac"))) return true;
+  return frames.some(({ config }) => config && ![1, 2].includes(config.numberOfChannels));
+}
 
 // One stream, from a keyframe to a break.
 class Run {
   #reader = null;
   #tracks;
-  #lastDts = null;
   #ended = false;
+  frames = new FrameReader((format) => format === "aac" || playsAudio(format));
   began = performance.now();
   error = null;
 
   constructor(open, canvas, speaker, reserveMs) {
     const fail = (error) => (this.error ??= error);
     this.clock = new PlayoutClock(reserveMs);
+    this.frames.reserveMs = reserveMs;
     this.picture = new PictureTrack(this.clock, canvas, fail);
     this.#tracks = { picture: this.picture, sound: new SoundTrack(this.clock, speaker, fail) };
     this.#read(open).finally(() => this.#stopReading());
@@ -44,28 +53,22 @@ class Run {
   }
 
   async #read(open) {
-    const demuxer = new Demuxer();
     try {
       this.#reader = (await open()).getReader();
       for (let chunk; !this.#ended && (chunk = (await this.#reader.read()).value); this.advance()) {
-        this.#guarded(() => this.#add(demuxer.push(chunk), chunk));
+        this.#guarded(() => this.#add(this.frames.read(chunk)));
       }
+      if (!this.#ended) this.#add(this.frames.end());
     } catch {
       // To the player, a stream that fails has ended.
     }
   }
 
-  #add(frames, { repeated, bornAt }) {
+  #add(frames) {
+    if (needsMediaSource(this.frames.program, frames)) throw new UnsupportedStream();
     const now = performance.now();
-    for (const frame of frames) {
-      if (frame.kind === "picture") {
-        const step = frame.dts - (this.#lastDts ?? frame.dts);
-        if (step < 0 || step > LONGEST_STEP_MS) return this.#stopReading();
-        this.#lastDts = frame.dts;
-      }
-      // Sound that is far from the picture belongs to the encoder before or after.
-      if (Math.abs(frame.pts - (this.#lastDts ?? Infinity)) < LONGEST_STEP_MS) this.#tracks[frame.kind].add(now, { ...frame, repeated, bornAt });
-    }
+    for (const frame of frames) this.#tracks[frame.kind].add(now, frame);
+    if (this.frames.broken) this.#stopReading();
   }
 
   #guarded(work) {
@@ -120,6 +123,10 @@ export class CodecPlayer {
     return this.#speaker.blocked;
   }
 
+  get lacksAudioCodec() {
+    return Boolean(this.#run?.frames.program?.lacksAudioCodec);
+  }
+
   setVolume(volume) {
     this.#speaker.volume = volume;
     this.#speaker.unblock();
@@ -127,7 +134,7 @@ export class CodecPlayer {
 
   setReserve(seconds) {
     this.#reserveMs = seconds * 1000;
-    if (this.#run) this.#run.clock.reserveMs = this.#reserveMs;
+    if (this.#run) this.#run.clock.reserveMs = this.#run.frames.reserveMs = this.#reserveMs;
   }
 
   steer() {

@@ -1,6 +1,6 @@
 // The buttons over the picture, and their keys: space or K, M, F, and the arrows for the volume.
 
-import { storage } from "../page.js";
+import { storage } from "../storage.js";
 
 const IDLE_AFTER_MS = 3000;
 const VOLUME_STEP = 0.05;
@@ -17,6 +17,7 @@ const MARKUP = `
     <button id="pause">${PLAY}${icon("off", "M7 5h2v14H7zM15 5h2v14h-2z")}</button>
     <button id="mute">${icon("on", SPEAKER, "M16 9.5l5 5M21 9.5l-5 5")}${icon("off", SPEAKER, "M15 9a4 4 0 0 1 0 6M18 6a8 8 0 0 1 0 12")}</button>
     <input type="range" id="volume" aria-label="Volume" min="0" max="1" step="${VOLUME_STEP}">
+    <small id="no-sound" hidden>This browser can’t play the sound</small>
     <button id="settings" aria-label="Settings" title="Settings" aria-expanded="false">${icon("", "M14 5h2v4h-2zM8 15h2v4H8z", "M4 7h16M4 17h16")}</button>
     <label class="menu"><input type="checkbox" role="switch" id="steady"> Fewer glitches, more delay</label>
     <button id="full-screen">${icon("on", "", "M9 4v5H4M15 4v5h5M9 20v-5H4M15 20v-5h5")}${icon("off", "", "M4 9V4h5M20 9V4h-5M4 15v5h5M20 15v5h-5")}</button>
@@ -44,7 +45,8 @@ export class Controls {
     screen.insertAdjacentHTML("beforeend", MARKUP);
     this.#wireButtons();
     keysFrom.addEventListener("keydown", (event) => this.#handleKey(event));
-    for (const type of ["pointermove", "pointerdown", "keydown"]) screen.addEventListener(type, () => this.#wake());
+    // A finger wakes the buttons only with its click, or one that has just appeared under it would take that click.
+    for (const type of ["pointermove", "click", "keydown"]) screen.addEventListener(type, (event) => (type !== "pointermove" || event.pointerType === "mouse") && this.#wake());
     screen.addEventListener("dblclick", ({ target }) => target.closest("button, .controls") || this.#toggleFullScreen());
     screen.addEventListener("fullscreenchange", () => this.#render());
     this.#render();
@@ -72,6 +74,10 @@ export class Controls {
     if (this.#blocked === blocked) return;
     this.#blocked = blocked;
     this.#render();
+  }
+
+  set lacksAudioCodec(lacks) {
+    this.#part("no-sound").hidden = !lacks;
   }
 
   get #silent() {

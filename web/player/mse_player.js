@@ -2,8 +2,11 @@
 // only has to cover this machine's own hiccups.
 
 import { uptime } from "../time.js";
-import { msBetween, stampsIn, TablesFirst } from "./demuxer.js";
+import { join } from "./bytes.js";
+import { FrameReader } from "./frame_reader.js";
 import { isOverdue, OLDEST_MS } from "./gate.js";
+import { loadMpegts, playsAudio, playsVideo } from "./media_source.js";
+import { Remuxer } from "./remuxer.js";
 import { VideoPlayer } from "./video_player.js";
 
 const TARGET_BUFFER_S = 0.25;
@@ -19,26 +22,50 @@ const SURELY_WOUND_S = 0.3; // For a browser that does not say which picture it 
 const LONGEST_BATCH_S = 1;
 
 // One stream, and where on the <video>'s timeline it may be shown.
+//
+// Media Source plays only where every track has data, and its tracks are fixed. So a run ends when audio stops or
+// begins, and the next has the tracks that there are.
 class Run {
-  #first = null; // The first timestamp.
-  #leastMs = 0; // From there to the earliest, which mpegts.js makes the timeline's zero.
-  #spentMs = null; // From there to the last of what is repeated or too old.
+  #remuxer = new Remuxer();
+  #formats = null; // Of the tracks that mpegts.js has been told of.
+  #leastMs = Infinity; // The earliest timestamp, which mpegts.js makes the timeline's zero.
+  #spentMs = -Infinity; // The last of what is repeated or too old.
+  frames = new FrameReader(playsAudio);
+  expectsAudio;
   over = false;
   soughtS = 0; // Where the last seek went.
   bornAt = Infinity; // Of the newest segment.
   delayMs = 0; // Its age when it came.
 
-  get showFromS() {
-    return this.#spentMs === null ? 0 : (this.#spentMs - this.#leastMs) / 1000 + FRAME_S;
+  constructor(expectsAudio) {
+    this.expectsAudio = expectsAudio;
   }
 
-  note(segment) {
+  get showFromS() {
+    return Math.max(0, (this.#spentMs - this.#leastMs) / 1000 + FRAME_S);
+  }
+
+  // Returns what mpegts.js gets for the segment.
+  remux(segment) {
     [this.bornAt, this.delayMs] = [segment.bornAt, uptime() - segment.bornAt];
-    for (const { pts, dts } of stampsIn(segment)) {
-      this.#first ??= dts;
-      this.#leastMs = Math.min(this.#leastMs, msBetween(this.#first, dts));
-      if (segment.repeated || isOverdue(segment.bornAt)) this.#spentMs = Math.max(this.#spentMs, msBetween(this.#first, pts));
-    }
+    const all = this.frames.read(segment);
+    const { video, audio } = this.frames.program ?? {};
+    this.over ||= this.frames.broken;
+    if (all.length === 0 || !video) return new Uint8Array();
+    const declared = this.expectsAudio ? audio : undefined;
+    const tables = this.#formats ? [] : this.#remuxer.tables(video, declared);
+    this.#formats ??= { picture: video.format, sound: declared?.format };
+    const hears = !segment.repeated && all.some(({ kind }) => kind === "sound");
+    if (hears || this.frames.silent) this.expectsAudio = hears;
+    this.over ||= video.format !== this.#formats.picture || (this.expectsAudio ? audio?.format : undefined) !== this.#formats.sound;
+    const frames = this.over ? [] : all.filter(({ kind }) => this.#formats[kind]);
+    for (const frame of frames) this.#note(frame);
+    return join([tables, ...frames.map((frame) => this.#remuxer.frame(frame))]);
+  }
+
+  #note({ pts, dts = pts, repeated, bornAt }) {
+    this.#leastMs = Math.min(this.#leastMs, dts);
+    if (repeated || isOverdue(bornAt)) this.#spentMs = Math.max(this.#spentMs, pts);
   }
 }
 
@@ -52,11 +79,9 @@ function loaderOf(open, run) {
       let total = 0;
       try {
         this.#reader = (await open()).getReader();
-        const tablesFirst = new TablesFirst();
         for (let chunk; this.isWorking() && !run.over && (chunk = (await this.#reader.read()).value); ) {
-          run.note(chunk);
-          const bytes = tablesFirst.push(chunk);
-          if (this.isWorking() && bytes.length) this._onDataArrival(bytes.slice().buffer, total, (total += bytes.length));
+          const bytes = run.remux(chunk);
+          if (this.isWorking() && bytes.length) this._onDataArrival(bytes.buffer, total, (total += bytes.length));
         }
       } catch {
         // To the player, a stream that fails has ended.
@@ -73,7 +98,7 @@ function loaderOf(open, run) {
 }
 
 export class MsePlayer extends VideoPlayer {
-  static available = () => Boolean(window.mpegts?.getFeatureList().mseLivePlayback);
+  static available = playsVideo;
 
   #openStream;
   #source = null;
@@ -85,7 +110,12 @@ export class MsePlayer extends VideoPlayer {
   constructor(open) {
     super();
     this.#openStream = open;
+    loadMpegts();
     for (const type of ["loadeddata", "seeked"]) this.element.addEventListener(type, () => this.#begin());
+  }
+
+  get lacksAudioCodec() {
+    return Boolean(this.#run?.frames.program?.lacksAudioCodec);
   }
 
   stop() {
@@ -95,6 +125,8 @@ export class MsePlayer extends VideoPlayer {
   }
 
   steer() {
+    if (!loadMpegts()) return;
+    if (this.#run) this.#run.frames.reserveMs = 1000 * this.reserveS;
     if (this.element.currentTime !== this.#position || (this.started && this.element.paused)) {
       this.#position = this.element.currentTime;
       this.#movedAt = performance.now();
@@ -186,10 +218,11 @@ export class MsePlayer extends VideoPlayer {
   // The stream ends at every break, so a decoder never meets one. Each is opened afresh.
   #open() {
     mpegts.LoggingControl.enableAll = false;
+    const run = new Run(this.#run?.expectsAudio ?? true);
     this.stop();
     this.#source?.destroy();
     this.element.style.visibility = "hidden";
-    const run = (this.#run = new Run());
+    this.#run = run;
     this.#source = mpegts.createPlayer(
       { type: "mpegts", isLive: true, url: "live.ts" },
       {

@@ -4,6 +4,7 @@ import { CodecPlayer } from "./codec_player.js";
 import { Controls } from "./controls.js";
 import { Gate } from "./gate.js";
 import { MsePlayer } from "./mse_player.js";
+import { ScreenWakeLock } from "./wake_lock.js";
 
 // "Fewer glitches": the viewer can stall for this long before the picture does,
 const STEADY_RESERVE_MS = 1500;
@@ -15,6 +16,7 @@ const UNPLAYABLE_AFTER_MS = 8000; // Of video that came, and gave no picture.
 export class LivePlayer {
   controls;
   #gate = new Gate();
+  #wakeLock = new ScreenWakeLock();
   #open;
   #player;
   #reserveMs = STEADY_RESERVE_MS;
@@ -54,6 +56,8 @@ export class LivePlayer {
     if (this.#hasPlayer && !this.controls.paused) this.#player.steer();
     if (this.showing || this.controls.paused || document.hidden) this.#gate.unseenMs = 0;
     this.controls.soundBlocked = this.#player.soundBlocked;
+    this.controls.lacksAudioCodec = Boolean(this.#player.lacksAudioCodec);
+    if (this.showing) this.#wakeLock.renew();
     this.#fitReserve();
   }
 

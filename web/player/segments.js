@@ -1,12 +1,8 @@
 // Reads what a viewer sends its page (src/viewer/player/feed.h): MPEG-TS, with a label before each segment.
 
-const LABEL_BYTES = 24;
+import { join } from "./bytes.js";
 
-export function join(parts) {
-  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
-  return whole;
-}
+const LABEL_BYTES = 24;
 
 export class SegmentReader {
   #rest = new Uint8Array();

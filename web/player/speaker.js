@@ -4,6 +4,7 @@ import { stretch } from "./stretch.js";
 
 const STRETCH_ABOVE_MS = 8; // Over half of stretch()'s largest step, so that it settles.
 const RESYNC_ABOVE_MS = 40;
+const SLOW_DEVICE_S = 0.06; // Less latency than this goes unnoticed.
 
 export class Speaker {
   #context = null;
@@ -11,13 +12,15 @@ export class Speaker {
   #volume = 1;
   #endsAt = 0; // Of what is scheduled, in samples of the context's time.
 
-  // Browsers allow sound only once the person has clicked something.
+  // Browsers allow sound only once the person has clicked something. Safari may stay "interrupted" after a phone call.
   get blocked() {
-    return this.#context?.state === "suspended";
+    return ["suspended", "interrupted"].includes(this.#context?.state);
   }
 
+  // An interrupted context may never resume, but a new one plays.
   unblock() {
-    this.#context?.resume();
+    if (this.#context?.state === "interrupted") this.#open(this.#context.sampleRate);
+    this.#context?.resume().catch(() => {}); // It was closed meanwhile.
   }
 
   set volume(volume) {
@@ -53,6 +56,7 @@ export class Speaker {
   // At the stream's own rate, since pieces that are resampled one by one click where they meet.
   #open(sampleRate) {
     this.close();
+    if (navigator.audioSession) navigator.audioSession.type = "playback"; // Or an iPhone's silent mode mutes Web Audio.
     this.#context = new AudioContext({ sampleRate, latencyHint: "interactive" });
     this.#gain = new GainNode(this.#context, { gain: this.#volume });
     this.#gain.connect(this.#context.destination);
@@ -63,10 +67,13 @@ export class Speaker {
     return this.#context?.state === "running" && this.#context.getOutputTimestamp().performanceTime > 0;
   }
 
-  // It includes the device's latency, which over Bluetooth is a fifth of a second.
+  // It includes the device's latency, which over Bluetooth is a fifth of a second. WebKit's timestamp leaves that out,
+  // which shows in that it trails the context's own time by far less.
   #heardAt(contextS) {
     const { contextTime, performanceTime } = this.#context.getOutputTimestamp();
-    return performanceTime + (contextS - contextTime) * 1000;
+    const { currentTime, outputLatency = 0 } = this.#context;
+    const omittedS = outputLatency > SLOW_DEVICE_S && currentTime - contextTime < outputLatency / 2 ? outputLatency : 0;
+    return performanceTime + (contextS - contextTime + omittedS) * 1000;
   }
 
   #append(channels, sampleRate) {

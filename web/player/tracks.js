@@ -23,7 +23,7 @@ export class PictureTrack {
   #clock;
   #canvas;
   #decoder;
-  #codec = null;
+  #sequence = null; // The parameter sets that the decoder is configured for.
   #waiting = [];
   #decoding = new Map(); // By timestamp.
   #decoded = [];
@@ -61,19 +61,26 @@ export class PictureTrack {
     for (const { frame } of this.#decoded.splice(0)) frame.close();
   }
 
-  #decode(now, { pts, dts, key, codec, data, arrived, bornAt }) {
-    if (codec && (codec !== this.#codec || this.#decoder.decodeQueueSize > MAX_UNDECODED)) this.#configure(codec);
-    if (!this.#codec) return;
+  #decode(now, { pts, dts, key, codec, sequence, data, arrived, bornAt }) {
+    if (codec && this.#decoder.decodeQueueSize > MAX_UNDECODED) this.#dropUndecoded();
+    if (codec && sequence !== this.#sequence) this.#configure(codec, sequence);
+    if (!this.#sequence) return;
     const timestamp = Math.round(pts * 1000);
     this.#decoding.set(timestamp, { pts, arrived, bornAt, expected: now + pts - dts });
     this.#decoder.decode(new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp, data }));
   }
 
-  #configure(codec) {
+  #dropUndecoded() {
     this.#decoder.reset();
     this.#decoding.clear();
+    this.#sequence = null;
+  }
+
+  // The decoder still holds the last pictures of the old size, and works through its queue in order.
+  #configure(codec, sequence) {
+    if (this.#sequence) this.#decoder.flush().catch(() => {}); // A failure also reaches the decoder's own callback.
     this.#decoder.configure({ codec, optimizeForLatency: true });
-    this.#codec = codec;
+    this.#sequence = sequence;
   }
 
   #take(frame) {

@@ -1,0 +1,80 @@
+// What both players take from a stream of segments: whole frames on one timeline, on which audio never holds video up
+// for long.
+
+import { uptime } from "../time.js";
+import { Demuxer } from "./demuxer.js";
+import { OLDEST_MS } from "./gate.js";
+
+/** @typedef {import("./demuxer.js").Frame} Frame */
+
+// Between two pictures' timestamps. A longer step is another encoder, and a shorter one is jitter.
+const LONGEST_STEP_MS = { back: 500, forward: 2000 };
+// The pieces of one picture come together. After this long without a next picture, the open one is whole.
+const PICTURE_SPAN_MS = 250;
+// How far audio's timestamps may lie from those of the pictures that come with it, as far as the age of 6 s leaves room.
+const SKEW_MS = { least: 700, most: 3500, margin: 700 };
+const LONGEST_BATCH_MS = 1200; // A muxer may gather audio for up to a second.
+
+export class FrameReader {
+  /** Timestamps have begun afresh, so the player needs a new stream. */
+  broken = false;
+  /** What the player holds back on purpose. */
+  reserveMs = 0;
+  #demuxer;
+  #lastDts = NaN;
+  #heardAtDts = NaN;
+  #pictureBornAt = NaN; // Of the segment that brought the last picture.
+  #soundShiftMs = 0;
+
+  /** @param {(format: string) => boolean} canPlay Audio in other formats is left out. */
+  constructor(canPlay) {
+    this.#demuxer = new Demuxer(canPlay);
+  }
+
+  get program() {
+    return this.#demuxer.program;
+  }
+
+  /** Whether pictures have been coming without audio. */
+  get silent() {
+    return this.#lastDts - this.#heardAtDts > LONGEST_BATCH_MS;
+  }
+
+  /** @param {Uint8Array & {repeated: boolean, bornAt: number}} segment As from gate.js. */
+  read(segment) {
+    const { repeated, bornAt } = segment;
+    const frames = [...this.#demuxer.push(segment, { repeated, bornAt })];
+    if (Number.isNaN(this.#pictureBornAt) || frames.some(({ kind }) => kind === "picture")) this.#pictureBornAt = bornAt;
+    else if (bornAt - this.#pictureBornAt > PICTURE_SPAN_MS) frames.push(...this.#demuxer.flush());
+    return frames.filter((frame) => this.#place(frame, repeated ? 0 : uptime() - bornAt));
+  }
+
+  /** The last picture of a stream that has ended. */
+  end() {
+    return [...this.#demuxer.flush()].filter((frame) => this.#place(frame, 0));
+  }
+
+  /** @type {(frame: Frame, ageMs: number) => boolean} Returns whether the frame is to be played. */
+  #place(frame, ageMs) {
+    if (frame.kind === "sound") return !this.broken && this.#placeSound(frame, ageMs);
+    const step = frame.dts - this.#lastDts;
+    this.broken ||= step < -LONGEST_STEP_MS.back || step > LONGEST_STEP_MS.forward;
+    if (step <= 0) frame.dts = this.#lastDts + 1;
+    frame.pts = Math.max(frame.pts, frame.dts);
+    if (Number.isNaN(step)) this.#heardAtDts = frame.dts;
+    this.#lastDts = frame.dts;
+    return !this.broken;
+  }
+
+  /** @type {(sound: Frame, ageMs: number) => boolean} Audio that is too far from the pictures is played as it comes. */
+  #placeSound(sound, ageMs) {
+    const skew = sound.pts - this.#lastDts;
+    if (Number.isNaN(skew)) return false;
+    const most = Math.max(SKEW_MS.least, Math.min(OLDEST_MS - SKEW_MS.margin - ageMs - this.reserveMs, SKEW_MS.most));
+    if (Math.abs(skew) < SKEW_MS.least / 2) this.#soundShiftMs = 0;
+    else if (Math.abs(skew + this.#soundShiftMs) > most) this.#soundShiftMs = -skew;
+    sound.pts += this.#soundShiftMs;
+    this.#heardAtDts = this.#lastDts;
+    return true;
+  }
+}
