@@ -2,6 +2,8 @@ import { chart } from "./charts.js";
 import { byId, poll, rate, seconds, show } from "./page.js";
 import { showPreview } from "./preview.js";
 
+const OFFLINE = "“mixcast broadcast” does not answer. If it has stopped, start it again with the same command: viewers wait for it, and the link stays the same.";
+
 showPreview();
 
 const charts = [
@@ -81,21 +83,36 @@ function showStandby({ acting, no_failover, no_fit_server, withheld, one_disk, p
   byId("standby").hidden = false;
 }
 
-byId("handover").addEventListener("click", () => fetch("handover", { method: "POST" }));
+async function request(action) {
+  const answer = await fetch(action, { method: "POST", signal: AbortSignal.timeout(5000) }).catch(() => null);
+  if (!answer?.ok) alert("“mixcast broadcast” did not confirm that. Check that it is running, and try again.");
+}
+
+// The last figures would pass for present ones.
+function showNoAnswer(state) {
+  for (const figure of document.querySelectorAll(".figures dd")) {
+    figure.textContent = figure.matches(".note") ? "" : "–";
+    figure.classList.remove("bad");
+  }
+  byId("standby").hidden = true;
+  byId("warnings").replaceChildren(...(state === "offline" ? [adviceRow(OFFLINE, "fault")] : []));
+}
+
+byId("handover").addEventListener("click", () => request("handover"));
 
 byId("force").addEventListener("click", () => {
-  if (confirm("Go on air from this server? Its archive may be incomplete, and what it publishes is on one disk only.")) fetch("force", { method: "POST" });
+  if (confirm("Go on air from this server? Its archive may be incomplete, and what it publishes is on one disk only.")) request("force");
 });
 
 byId("end").addEventListener("click", () => {
-  if (confirm("End the event for every viewer?")) fetch("end", { method: "POST" });
+  if (confirm("End the event for every viewer?")) request("end");
 });
 
 poll("status.json", 1000, (status) => {
   const state = status?.state ?? (document.body.dataset.state === "ended" ? "ended" : "offline");
   document.body.dataset.state = state;
   show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
-  if (!status) return;
+  if (!status) return showNoAnswer(state);
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));
   byId("warnings").replaceChildren(
     ...status.warnings.map((text) => adviceRow(text, status.faults.includes(text) ? "fault" : "")),

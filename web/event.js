@@ -14,7 +14,7 @@ export async function followEvent(channel, onEvent) {
       event = answer.status === 404 ? {} : await answer.json();
       event.poster &&= new URL(event.poster, url).href;
     } catch {
-      event = { ...event, tunnel: "closed", ended: false };
+      event = { ...event, tunnel: "closed", ended: false, interrupted: false };
     }
     onEvent(event);
   }

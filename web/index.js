@@ -2,11 +2,12 @@
 
 import { serveEmbedder } from "./embedding.js";
 import { followEvent } from "./event.js";
-import { byId, storage } from "./page.js";
+import { byId } from "./page.js";
 import { canRun, newLinkSecret, parseLink, Peer } from "./peer.js";
 import { HlsPlayer } from "./player/hls_player.js";
 import { Route } from "./route.js";
 import { Screen } from "./screen.js";
+import { storage } from "./storage.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
@@ -16,7 +17,8 @@ const relays = link?.options.getAll("relay") ?? [];
 const ticket = link?.options.get("ticket");
 const sharing = byId("sharing");
 const screen = new Screen(() => route.peer.openVideo());
-const linkSecret = ticket ? keptLinkSecret() : undefined;
+// A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
+const linkSecret = ticket ? storage.borrow(`key-${link.id}`, newLinkSecret) : undefined;
 let route = null;
 let hls = null; // Its player, while that is on the screen. The route goes on beside it.
 let endedAt = null; // When the end was last heard of.
@@ -25,26 +27,17 @@ let videoAt = -Infinity; // When video last came.
 let siteIsBehind = false; // Video has begun since it said "ended".
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
+// A page that can remember nothing does not know whether the fan has said no.
 function sharesByDefault() {
   const { saveData, type } = navigator.connection ?? {};
   const isPhone = navigator.userAgentData?.mobile || /Android|iPhone|iPad|Mobile/.test(navigator.userAgent);
-  return !isPhone && !saveData && type !== "cellular";
+  return storage.lasts && !isPhone && !saveData && type !== "cellular";
 }
 
 function uploadLimit(relay) {
   if (relay || !sharing.checked) return 0;
   const kbps = parseInt(link.options.get("upload_kbps"));
   return kbps >= 0 ? Math.min(kbps, 1e6) : undefined;
-}
-
-// A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
-// The key is not in storage while a page uses it, so a second tab is a second viewer.
-function keptLinkSecret() {
-  const name = `key-${link.id}`;
-  const secret = storage.get(name) ?? newLinkSecret();
-  storage.set(name, null);
-  addEventListener("pagehide", () => storage.set(name, secret));
-  return secret;
 }
 
 function openPeer(relay) {

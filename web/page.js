@@ -9,24 +9,6 @@ export function show(texts) {
   }
 }
 
-// Remembers a fan's choices. A page in another site's frame may be refused its storage.
-export const storage = {
-  get(name) {
-    try {
-      return JSON.parse(localStorage.getItem(`mixcast-${name}`));
-    } catch {
-      return null;
-    }
-  },
-  set(name, value) {
-    try {
-      localStorage.setItem(`mixcast-${name}`, JSON.stringify(value));
-    } catch {
-      // The choice then lasts as long as the page.
-    }
-  },
-};
-
 export const seconds = (ms) => `${(ms / 1000).toFixed(2)} s`;
 
 export function rate(kbps) {

@@ -4,6 +4,8 @@ import { byId, rate, seconds, show } from "./page.js";
 import { LivePlayer } from "./player/player.js";
 import { Story, wordsFor } from "./story.js";
 
+// What the audience is doing, as far as a fan in each state can tell. Other states show no count.
+const AUDIENCE = { live: "watching", paused: "watching", buffering: "watching", skipping: "watching", upcoming: "waiting", waiting: "waiting", interrupted: "waiting" };
 const WAYS = ["mesh", "tunneled", "plain", "native"];
 
 export class Screen {
@@ -24,7 +26,8 @@ export class Screen {
   describe(event) {
     this.event = event;
     if (event.title) show({ title: (document.title = event.title) });
-    if (event.poster && byId("poster").hidden) Object.assign(byId("poster"), { src: event.poster, hidden: false });
+    if (event.poster && event.poster !== byId("poster").src) byId("poster").src = event.poster;
+    byId("poster").hidden = !event.poster;
     this.#showState();
   }
 
@@ -42,6 +45,7 @@ export class Screen {
       return;
     }
     this.#status = status;
+    if (status.state === "ended" && this.player.controls.paused) this.player.controls.set({ paused: false }); // The next event plays by itself.
     // A player takes a while to open, so it does that while the first keyframe is on its way.
     if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();
     this.#showState();
@@ -59,7 +63,7 @@ export class Screen {
     document.body.dataset.state = state;
     this.player.controls.available = ["live", "paused", "buffering", "skipping"].includes(state);
     byId("curtain").hidden = state === "live" || state === "paused";
-    show({ badge, headline, detail, viewers: viewers > 0 && state !== "ended" ? `${viewers.toLocaleString()} ${state === "upcoming" ? "waiting" : "watching"}` : "" });
+    show({ badge, headline, detail, viewers: viewers > 0 && AUDIENCE[state] ? `${viewers.toLocaleString()} ${AUDIENCE[state]}` : "" });
     this.onUpdate?.();
   }
 

@@ -1,6 +1,7 @@
 // What a fan is told. The viewer's own reasons change by the second, and are in an engineer's words.
 
 const PATIENCE_MS = 8000; // For every way in to be tried, before the page names a cause.
+const UNKNOWN_EVENT_MS = 6000; // For which a tracker is reached, and ignores this event.
 const HICCUP_MS = 2000; // A shorter break gets only a spinner.
 
 const BROKEN = "the viewer could not be loaded, or has failed";
@@ -19,6 +20,7 @@ const WORDS = {
   busy: () => ["Waiting", "Lots of people are watching", "You are waiting for a place. Keep this page open."],
   blocked: () => ["Waiting", "Your network is in the way", "It blocks the usual way in, and the other one is full. Try another network, or wait here for a place."],
   unreachable: () => ["Waiting", "Can’t reach the stream", "Check your connection. The event may also be off the air. This page keeps trying."],
+  outdated: () => ["No event", "This link may be old", "The server doesn’t know this event. Ask the organizer for the current link. This page keeps trying."],
   refused: ({ reason }) => ["No entry", "You can’t watch with this link", sentence(reason)],
   ended: () => ["Ended", "The event has ended", "Thanks for watching."],
   link: () => ["No event", "This link names no event", "It may have been cut short when it was copied. Ask for it again."],
@@ -43,11 +45,13 @@ export const wordsFor = (state, status, event) => WORDS[state](status, event);
 export class Story {
   reason = ""; // The viewer's last, since it last played.
   #liveAt = null;
+  #ignoredSince = null;
 
   // One of the states above. `status` is the viewer's, `event` is from event.js, and `now` counts from the page's start.
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
     if (status.state === "ended") [this.#liveAt, this.reason] = [null, ""]; // What comes now is another event.
+    if (status.state === "unsupported" && status.canTunnel && event.tunnel === "full") return "blocked";
     if (status.state === "broken") this.reason = BROKEN;
     if (!["broken", "joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
     // "No neighbor answers" comes in turn with its own cause.
@@ -66,12 +70,15 @@ export class Story {
   }
 
   #beforeVideo(now, { connected }, event) {
+    this.#ignoredSince = connected && /no tracker/.test(this.reason) ? (this.#ignoredSince ?? now) : null;
     if (new Date(event.starts_at) > Date.now()) return "upcoming";
+    if (event.interrupted && this.reason) return "interrupted";
     if (/not begun|no video yet/.test(this.reason)) return "waiting";
     if (now < PATIENCE_MS) return "joining";
     if (this.reason === BROKEN) return "broken";
     if (/upload|too many/.test(this.reason)) return "busy";
     if (!/no tracker/.test(this.reason)) return "waiting";
+    if (connected && now - this.#ignoredSince > UNKNOWN_EVENT_MS) return event.tunnel ? "waiting" : "outdated";
     if (connected || event.tunnel === "open") return "joining";
     return event.tunnel === "full" ? "blocked" : "unreachable";
   }

@@ -47,6 +47,15 @@ Result<> check_link_size(const BroadcastOptions& options) {
   return fail("--tracker: a link names at most {} trackers, and this server is one", EventLink::kMaxTrackers);
 }
 
+// In RFC 3339, with or without seconds.
+bool is_moment(const std::string& text) {
+  const std::regex moment{
+      R"((\d{4})-(\d\d)-(\d\d)T([01]\d|2[0-3])(:[0-5]\d){1,2}(Z|[+-]([01]\d|2[0-3]):[0-5]\d))"};
+  std::smatch date;
+  return std::regex_match(text, date, moment) &&
+         (std::chrono::year{std::stoi(date[1])} / std::stoi(date[2]) / std::stoi(date[3])).ok();
+}
+
 Result<> check(BroadcastFlags& flags) {
   BroadcastOptions& options = flags.options;
   for (const std::string& input : flags.inputs) {
@@ -58,8 +67,7 @@ Result<> check(BroadcastFlags& flags) {
     // A script waits for these to finish.
     options.exit_at_end = options.exit_at_end || source->kind == "file" || source->kind == "stdin";
   }
-  const std::regex moment{R"((\d{4}-\d\d-\d\dT\d\d:\d\d(:\d\d)?(Z|[+-]\d\d:\d\d))?)"};
-  if (!std::regex_match(options.page.starts_at, moment))
+  if (!options.page.starts_at.empty() && !is_moment(options.page.starts_at))
     return fail("--starts-at: give a time with its zone, such as 2030-06-01T19:00+02:00");
   if (!options.stream_key.empty() && !is_good_stream_key(options.stream_key)) {
     return fail("--stream-key: use 10 to 64 letters, digits, '-' and '_'");

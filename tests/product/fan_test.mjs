@@ -59,6 +59,9 @@ test("early, during a break, and too late, the page says so in the organizer's n
     await says(page, "#headline", /right back/);
     await says(page, "#reason", /./);
     assert.match(await page.textContent("#headline"), /right back/);
+    await until("the site knows of the break", async () => (await announced()).interrupted, 10);
+    await page.reload();
+    await says(page, "#headline", /right back/);
 
     await show.endEvent();
     await says(page, "#headline", /has ended/);

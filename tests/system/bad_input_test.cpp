@@ -57,6 +57,11 @@ TEST_F(BadInput, CheckRefusesWhatCouldNotStart) {
   put(scratch / "junk", Bytes{'x'});
   expect_refusal(with(check, "--key", scratch / "junk"), "junk");
   expect_refusal(with(check, "--poster", "none.jpg"), "--poster");
+  put(scratch / "sound.wav", Bytes{'R', 'I', 'F', 'F', 4, 0, 0, 0, 'W', 'A', 'V', 'E'});
+  expect_refusal(with(check, "--poster", scratch / "sound.wav"), "--poster");
+  for (const char* time :
+       {"2030-13-01T19:00Z", "2030-02-30T19:00Z", "2030-06-01T25:00Z", "2030-06-01T19:61Z"})
+    expect_refusal(with(check, "--starts-at", time), "--starts-at");
   expect_refusal(with(with(check, "--web-cert", "none.pem"), "--web-key", "none.key"), "none.pem");
   expect_refusal(with(with(with(check, "--key", "none.key"), "--partner", "127.0.0.1:1"), "--etcd",
                       "http://127.0.0.1:1"),

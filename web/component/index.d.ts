@@ -12,6 +12,8 @@ export type PlayerState =
   | "busy"
   | "blocked"
   | "unreachable"
+  // The server does not know the link's event.
+  | "outdated"
   // The ticket is missing, bad or in use.
   | "refused"
   | "ended"

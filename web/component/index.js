@@ -5,20 +5,48 @@ const UNKNOWN = { state: "joining", paused: false, muted: false, volume: 1, titl
 const EVENTS = { state: "statechange", muted: "volumechange", volume: "volumechange", title: "infochange", viewers: "infochange" };
 const STYLE = ":host { display: block; aspect-ratio: 16 / 9; background: #000; } :host([hidden]) { display: none; } iframe { display: block; width: 100%; height: 100%; border: 0; }";
 
+const LOAD_LIMIT_MS = 20_000;
+const REPORT_LIMIT_MS = 2000; // After that, a frame that has loaded and not reported holds the browser's error page.
+
+// The ticket goes after the "#", which a browser sends to no server.
+function withTicket(src, ticket) {
+  if (!ticket) return src;
+  const [, event, query] = src.match(/^([^#]*[^?]*)\??(.*)/s);
+  const others = query.split("&").filter((pair) => pair && !pair.startsWith("ticket="));
+  return `${event}?${[...others, `ticket=${encodeURIComponent(ticket)}`].join("&")}`;
+}
+
+// A browser may refuse the frame its storage. Then this site's keeps the fan's choices for it (web/storage.js).
+// Applies `changes`, and returns what was kept before.
+function keep(link, changes) {
+  try {
+    const name = `mixcast-${new URL(link).origin}`;
+    const kept = JSON.parse(localStorage.getItem(name)) ?? {};
+    const text = JSON.stringify({ ...kept, ...changes });
+    if (text !== JSON.stringify(kept)) localStorage.setItem(name, text);
+    return kept;
+  } catch {
+    return null;
+  }
+}
+
 // A server that renders the site can import this too.
 export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   static observedAttributes = ["src", "ticket", "muted"];
 
-  #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen", title: "Live stream" });
+  #frame = Object.assign(document.createElement("iframe"), { allow: "autoplay; fullscreen; screen-wake-lock", title: "Live stream" });
   #report = UNKNOWN;
   #wishes = {}; // What was asked before the page could hear it. Null once it can.
   #link = null;
+  #borrowed; // What the frame has taken out of storage until it goes.
+  #retry;
 
   constructor() {
     super();
     const sheet = new CSSStyleSheet();
     sheet.replaceSync(STYLE);
     this.attachShadow({ mode: "open" }).adoptedStyleSheets = [sheet];
+    this.#frame.onload = () => this.#wishes && this.#retryAfter(REPORT_LIMIT_MS * (1 + Math.random()));
   }
 
   get src() { return this.getAttribute("src") ?? ""; }
@@ -44,11 +72,14 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
 
   connectedCallback() {
     addEventListener("message", this.#hear);
+    addEventListener("pagehide", this.#giveBack);
     this.#load();
   }
 
   disconnectedCallback() {
     removeEventListener("message", this.#hear);
+    removeEventListener("pagehide", this.#giveBack);
+    this.#giveBack();
     this.#link = undefined; // A frame that is moved loads again, and has forgotten what it was asked.
     this.#load();
   }
@@ -58,17 +89,41 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
     else queueMicrotask(() => this.#load()); // Once, if both change.
   }
 
-  // The ticket goes after the "#", which a browser sends to no server.
   #load() {
-    const ticket = this.ticket && `${/#.*\?/.test(this.src) ? "&" : "?"}ticket=${encodeURIComponent(this.ticket)}`;
-    const link = this.isConnected && /^https?:\/\//i.test(this.src) ? this.src + ticket : null;
-    if (this.#link === link) return;
+    const isWebLink = /^https?:\/\//i.test(this.src);
+    const link = this.isConnected && isWebLink ? withTicket(this.src, this.ticket) : null;
+    if (link && this.#link === link) return;
+    this.#giveBack();
     this.#link = link;
-    this.#wishes ??= { muted: this.muted };
-    this.#frame.remove();
-    this.#take({ ...UNKNOWN, muted: this.muted, volume: this.volume });
-    if (link) this.shadowRoot.append(Object.assign(this.#frame, { src: link }));
+    const { paused, muted, volume } = this;
+    this.#wishes ??= { paused, muted, volume };
+    this.#openFrame();
+    this.#take({ ...UNKNOWN, state: this.src && !isWebLink ? "link" : "joining", paused, muted, volume });
   }
+
+  #openFrame() {
+    clearTimeout(this.#retry);
+    this.#frame.remove();
+    if (!this.#link) return;
+    const kept = keep(this.#link, { borrowed: undefined });
+    this.#borrowed = kept?.borrowed;
+    this.shadowRoot.append(Object.assign(this.#frame, { name: JSON.stringify({ mixcastStorage: kept }), src: this.#link }));
+    this.#retryAfter(LOAD_LIMIT_MS);
+  }
+
+  #retryAfter(ms) {
+    clearTimeout(this.#retry);
+    this.#retry = setTimeout(() => {
+      this.#giveBack();
+      this.#openFrame();
+      this.#take({ ...this.#report, state: "unreachable" });
+    }, ms);
+  }
+
+  #giveBack = () => {
+    if (this.#borrowed) keep(this.#link, { borrowed: this.#borrowed });
+    this.#borrowed = undefined;
+  };
 
   #ask(wishes) {
     if (this.#wishes) Object.assign(this.#wishes, wishes);
@@ -76,7 +131,11 @@ export class MixcastPlayer extends (globalThis.HTMLElement ?? Object) {
   }
 
   #hear = ({ source, origin, data }) => {
-    if (!this.#link || source !== this.#frame.contentWindow || origin !== new URL(this.#link).origin || !data?.mixcast) return;
+    if (!this.#link || source !== this.#frame.contentWindow || origin !== new URL(this.#link).origin) return;
+    if (data?.mixcastStore) keep(this.#link, data.mixcastStore);
+    this.#borrowed = data?.mixcastBorrowed ?? this.#borrowed;
+    if (!data?.mixcast) return;
+    clearTimeout(this.#retry);
     const wishes = this.#wishes;
     this.#wishes = null;
     if (wishes) this.#ask(wishes);

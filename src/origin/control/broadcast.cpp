@@ -75,10 +75,10 @@ class Director {
       take_stock(host_now(), stats);
     };
     return run_origin(origin, options_.config).and_then([&] {
-      if (!stop_requested()) room_.update(kEnded, {});
+      if (!stop_requested()) room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
       if (outcome_)
-        inform(stop_requested() && !ended_ ? kNotEnded
-                                           : fmt::format(kFarewell, options_.origin.data.string()));
+        tell(false,
+             stop_requested() && !ended_ ? kNotEnded : fmt::format(kFarewell, options_.origin.data.string()));
       if (outcome_ && !options_.exit_at_end) tell_latecomers();
       return outcome_;
     });
@@ -138,6 +138,7 @@ class Director {
     if (!options_.uplink_assumed)
       page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps));
     room_.update(verdict, stock.sample);
+    disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.
     if (!stock.conditions.stands_by() || !stock.vitals.ailment || room_.end_requested())
       stock.vitals.ailment = verdict.ailment;
@@ -171,6 +172,7 @@ class Director {
   Stocktaker stocktaker_;
   Judge judge_;
   std::int64_t relays_ = 0;
+  std::int64_t disk_free_mb_ = 0;
   bool ended_ = false;
   bool tunnels_full_ = false;
   bool told_of_tunnels_ = false;

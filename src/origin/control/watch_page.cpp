@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "base/crypto/hex.h"
@@ -16,6 +17,8 @@ using nlohmann::json;
 
 // Everyone who comes early fetches it, over the origin's uplink.
 constexpr std::size_t kMaxPosterBytes = 300'000;
+// A show that began early and has been off the air for this long was a rehearsal.
+constexpr Duration kLongestBreak = 15min;
 
 std::string percent_encoded(std::string_view text) {
   std::string encoded;
@@ -59,7 +62,7 @@ Result<http::Response> read_poster(const Path& path) {
   std::string body{bytes->begin(), bytes->end()};
   const char* type = body.starts_with("\xff\xd8")  ? "image/jpeg"
                      : body.starts_with("\x89PNG") ? "image/png"
-                     : body.starts_with("RIFF")    ? "image/webp"
+                     : body.find("WEBP") == 8      ? "image/webp"
                                                    : nullptr;
   if (type == nullptr) return fail("--poster: give a JPEG, PNG or WebP");
   const auto shared = std::make_shared<const std::string>(std::move(body));
@@ -80,6 +83,7 @@ struct WatchPage::Site {
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
   bool has_origin = true;
+  Instant on_air_at = kLongAgo;
 
   http::Response respond(const http::Request& request) {
     if (request.path == "/socket" && has_origin) return sockets.accept(request, next_guest());
@@ -96,7 +100,10 @@ struct WatchPage::Site {
 
   void note(const News& news) {
     event["viewers"] = news.viewers;
-    event["starts_at"] = news.on_air ? "" : starts_at;  // An event may begin early.
+    if (news.on_air) on_air_at = host_now();
+    const bool begun = host_now() - on_air_at < kLongestBreak;
+    event["starts_at"] = begun ? "" : starts_at;
+    event["interrupted"] = begun && !news.on_air;
     event["tunnel"] = news.ended || news.closing ? "closed" : news.tunnels_full ? "full" : "open";
     if (news.next_is_on) event["tunnel"] = "full";
     event["ended"] = news.ended && !news.next_is_on;
@@ -116,12 +123,13 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
   if (!fragment) return fail("{}", fragment.error());
   auto poster = read_poster(options.poster);
   if (!poster) return fail("{}", poster.error());
-  const std::shared_ptr<Site> site{new Site{.folder = fmt::format("/{}/", to_hex(event.channel)),
-                                            .poster = std::move(*poster),
-                                            .starts_at = options.starts_at,
-                                            .event = {{"title", options.title},
-                                                      {"fallbacks", options.fallbacks},
-                                                      {"poster", options.poster.empty() ? "" : "poster"}}}};
+  // The next event's poster must not come from a browser's cache.
+  const std::string poster_url = options.poster.empty() ? "" : fmt::format("poster?{}", std::time(nullptr));
+  const std::shared_ptr<Site> site{new Site{
+      .folder = fmt::format("/{}/", to_hex(event.channel)),
+      .poster = std::move(*poster),
+      .starts_at = options.starts_at,
+      .event = {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}}}};
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})

@@ -1,0 +1,107 @@
+// <mixcast-player> on another site, a link that is out of date, and the control room when `broadcast` is gone.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { test } from "node:test";
+
+import { hasWasm, launchChromium, openPage, says } from "./browser.mjs";
+import { Show, until } from "./harness.mjs";
+
+const PHONE = { viewport: { width: 390, height: 720 }, isMobile: true, hasTouch: true, userAgent: "Mozilla/5.0 (Linux; Android 14) Chrome/150.0.0.0 Mobile" };
+const story = (name, tell) => test(name, { skip: !hasWasm }, () => Show.of(tell));
+
+async function broadcast(show, ...flags) {
+  await show.makeClip("-y clip.ts", 2);
+  const origin = await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping", ...flags);
+  origin.encoder = show.ffmpeg(`-re -stream_loop -1 -i clip.ts -c copy -f mpegts udp://${show.origin}:5000?pkt_size=1316`);
+  return origin;
+}
+
+// A site that shows the component with these attributes. Its frame is refused storage, as where third-party cookies are blocked.
+async function visitSite(show, attributes, options) {
+  const site = createServer(({ url }, answer) => {
+    if (url === "/player.js") return answer.writeHead(200, { "Content-Type": "text/javascript" }).end(readFileSync(new URL("../../web/component/index.js", import.meta.url)));
+    answer.writeHead(200, { "Content-Type": "text/html" });
+    answer.end(`<meta name="viewport" content="width=device-width"><script type="module" src="player.js"></script><mixcast-player ${attributes}></mixcast-player>`);
+  });
+  await once(site.listen(0, show.newHost()), "listening");
+  show.atEnd(() => site.close().closeAllConnections());
+  const page = await (await launchChromium(show)).newPage(options);
+  await page.addInitScript(() => parent !== window && Object.defineProperty(window, "localStorage", { get() { throw new DOMException("", "SecurityError"); } }));
+  await page.goto(`http://${site.address().address}:${site.address().port}/`);
+  const player = (use, value) => page.$eval("mixcast-player", use, value);
+  const becomes = (state) => until(`the component says ${state}`, async () => assert.equal(await player((element) => element.state), state) ?? true);
+  return { page, player, becomes, frame: () => page.frames().at(-1) };
+}
+
+story("on a phone, a tap on faded buttons only shows them, and upload needs a tap on the switch itself", async (show) => {
+  await broadcast(show);
+  const { page, player, becomes, frame } = await visitSite(show, `src="${show.page}" muted`, PHONE);
+  await becomes("live");
+  const tap = async (selector) => {
+    const { x, y, width, height } = await frame().locator(selector).boundingBox();
+    await page.touchscreen.tap(x + width / 2, y + height / 2);
+  };
+  const hasFaded = () => frame().$eval("#screen", (screen) => screen.matches(".idle"));
+  for (const selector of ["#sharing", "#mesh label", "#pause"]) {
+    await until("the buttons have faded", hasFaded);
+    await tap(selector);
+    await until("the buttons show", async () => !(await hasFaded()), 5);
+  }
+  await tap("#mesh label");
+  assert.deepEqual([await frame().isChecked("#sharing"), await player((element) => element.paused)], [false, false]);
+  await tap("#sharing");
+  await until("the switch is on", () => frame().isChecked("#sharing"), 5);
+});
+
+story("the component says that `broadcast` is down, and plays once it is back", async (show) => {
+  await (await show.broadcast("--input", `udp://${show.origin}:5000`, "--no-port-mapping")).stop();
+  const { player, becomes } = await visitSite(show, `src="${show.link}"`);
+  await becomes("link");
+  await player((element, link) => (element.src = link), show.page);
+  await becomes("unreachable");
+  await broadcast(show);
+  await becomes("live");
+});
+
+story("a frame without storage keeps the fan's choices and seat, and a new ticket changes nothing else", async (show) => {
+  await broadcast(show, "--tickets");
+  const { page, player, becomes, frame } = await visitSite(show, `src="${show.page}?ticket=stale" ticket="${await show.ticket()}"`);
+  await becomes("live");
+  await frame().locator("#sharing").press("Space");
+  for (let reloads = 0; reloads < 8; ++reloads) {
+    await until("a tracker has seated it", () => frame().evaluate(() => window.peer?.status.state === "live"), 20);
+    await page.reload();
+    await becomes("live");
+  }
+  assert.equal(await frame().isChecked("#sharing"), false);
+
+  await player((element) => (Object.assign(element, { volume: 0.2, muted: true }), element.pause()));
+  await becomes("paused");
+  await player((element, ticket) => (element.ticket = ticket), await show.ticket());
+  await becomes("paused");
+  assert.deepEqual(await player(({ volume, muted }) => [volume, muted]), [0.2, true]);
+});
+
+story("a link to an event that the server does not know says that it may be old", async (show) => {
+  await broadcast(show);
+  const page = await openPage(show, show.page.replace(/[0-9a-f]{64}/, "58".padEnd(64, "6")));
+  await says(page, "#headline", /may be old/);
+});
+
+story("the control room shows no false figure after the end, nor when `broadcast` has died", async (show) => {
+  show.atEventEnd = [];
+  const first = await broadcast(show);
+  const room = await openPage(show, show.control);
+  await says(room, "#load", /%/);
+  await Promise.all([first.stop("SIGKILL"), first.encoder.stop("SIGKILL")]);
+  await says(room, "#warnings", /does not answer/);
+  assert.deepEqual([await room.textContent("#load"), await room.textContent("#audience-note"), await room.isVisible("#end")], ["–", "", false]);
+
+  await broadcast(show);
+  await says(room, "#badge", /On air/);
+  await show.endEvent();
+  await says(room, "#notices", /has ended.*archive export/);
+  assert.match(await room.textContent("#disk"), /^[1-9]/);
+});
