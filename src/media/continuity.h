@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <utility>
 
@@ -24,6 +25,21 @@ class Continuity {
   static constexpr int kNullPid = 0x1fff;
 
   std::map<int, int> counters_;
+};
+
+// A muxer may send a packet twice in a row on one PID. The second adds nothing.
+class Repeats {
+ public:
+  [[nodiscard]] bool is_repeat(const TsPacket& packet) {
+    const TsPacket last{last_};
+    const bool same =
+        packet.counter() == last.counter() && std::ranges::equal(packet.payload(), last.payload());
+    copy_bytes(packet.bytes(), last_);
+    return same;
+  }
+
+ private:
+  std::array<std::uint8_t, kTsPacketBytes> last_{};
 };
 
 }  // namespace mixcast

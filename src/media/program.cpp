@@ -1,44 +1,66 @@
 #include "media/program.h"
 
+#include <bitstream/mpeg/psi/pat.h>
+#include <bitstream/mpeg/psi/pmt.h>
+
 #include <algorithm>
 
 namespace mixcast {
 namespace {
 
-constexpr int kPatTable = 0;
-constexpr int kPmtTable = 2;
 constexpr int kPrivateType = 0x06;
 constexpr int kRegistrationDescriptor = 0x05;
+constexpr int kLanguageDescriptor = 0x0a;
+
+using enum ElementaryStream::Syntax;
 
 struct Codec {
   int code;  // A stream type, or for a private stream the tag of a descriptor that it has.
   ElementaryStream::Kind kind;
   std::string_view name;
+  ElementaryStream::Syntax syntax = kPes;
 };
 using enum ElementaryStream::Kind;
-constexpr Codec kByType[] = {
-    {0x01, kVideo, "MPEG-1"},      {0x02, kVideo, "MPEG-2"},     {0x10, kVideo, "MPEG-4 part 2"},
-    {0x1b, kVideo, "H.264"},       {0x24, kVideo, "HEVC"},       {0x33, kVideo, "VVC"},
-    {0x42, kVideo, "AVS"},         {0xd1, kVideo, "Dirac"},      {0xea, kVideo, "VC-1"},
-    {0x03, kAudio, "MPEG audio"},  {0x04, kAudio, "MPEG audio"}, {0x0f, kAudio, "AAC"},
-    {0x11, kAudio, "AAC in LATM"}, {0x81, kAudio, "AC-3"},       {0x87, kAudio, "E-AC-3"}};
+constexpr Codec kByType[] = {{0x01, kVideo, "MPEG-1"},
+                             {0x02, kVideo, "MPEG-2"},
+                             {0x10, kVideo, "MPEG-4 part 2"},
+                             {0x1b, kVideo, "H.264", kH264},
+                             {0x24, kVideo, "HEVC", kHevc},
+                             {0x33, kVideo, "VVC"},
+                             {0x42, kVideo, "AVS"},
+                             {0xd1, kVideo, "Dirac"},
+                             {0xea, kVideo, "VC-1"},
+                             {0x03, kAudio, "MPEG audio"},
+                             {0x04, kAudio, "MPEG audio"},
+                             {0x0f, kAudio, "AAC", kAdts},
+                             {0x11, kAudio, "AAC in LATM"},
+                             {0x81, kAudio, "AC-3"},
+                             {0x87, kAudio, "E-AC-3"},
+                             {0x05, kOther, "private sections", kSections},
+                             {0x15, kOther, "timed metadata"},
+                             {0x86, kOther, "SCTE-35", kSections}};
 constexpr Codec kByDescriptor[] = {{0x6a, kAudio, "AC-3"}, {0x7a, kAudio, "E-AC-3"}};
-constexpr Codec kOpus{0, kAudio, "Opus"};
+constexpr Codec kByRegistration{0, kAudio, "Opus", kOpus};
 
-int pid_at(ByteView bytes, std::size_t at) { return (bytes[at] & 0x1f) << 8 | bytes[at + 1]; }
-std::size_t length_at(ByteView bytes, std::size_t at) { return (bytes[at] & 0x0f) << 8 | bytes[at + 1]; }
 ByteView after(ByteView bytes, std::size_t count) { return bytes.subspan(std::min(count, bytes.size())); }
 
-// What lies between a section's header and its CRC, as far as this packet holds it.
-ByteView section_body(const TsPacket& packet, int table) {
-  constexpr std::size_t kHeader = 8;
-  constexpr std::size_t kCountedOverhead = 9;
-  const ByteView payload = packet.payload();
-  if (!packet.starts_unit() || payload.empty()) return {};
-  const ByteView section = after(payload, 1 + payload[0]);
-  if (section.size() < kHeader || section[0] != table || length_at(section, 1) < kCountedOverhead) return {};
-  return section.subspan(kHeader,
-                         std::min(section.size() - kHeader, length_at(section, 1) - kCountedOverhead));
+// What lies between a section's header and its CRC.
+ByteView body_of(ByteView section, std::size_t header) {
+  return after(section.first(section.size() - PSI_CRC_SIZE), header);
+}
+
+std::vector<ElementaryStream> streams_in(ByteView pmt) {
+  std::vector<ElementaryStream> streams;
+  for (ByteView rest = body_of(pmt, PMT_HEADER_SIZE + pmt_get_desclength(pmt.data()));
+       rest.size() >= PMT_ES_SIZE;) {
+    const ByteView entry =
+        rest.first(std::min<std::size_t>(PMT_ES_SIZE + pmtn_get_desclength(rest.data()), rest.size()));
+    streams.push_back({pmtn_get_pid(entry.data()),
+                       pmtn_get_streamtype(entry.data()),
+                       {entry.begin() + PMT_ES_SIZE, entry.end()}});
+    rest = rest.subspan(entry.size());
+  }
+  return streams;
 }
 
 const Codec* find(std::span<const Codec> codecs, int code) {
@@ -51,8 +73,8 @@ const Codec* codec_of(const ElementaryStream& stream) {
   for (ByteView rest = stream.descriptors; rest.size() >= 2; rest = after(rest, 2 + rest[1])) {
     if (const Codec* codec = find(kByDescriptor, rest[0])) return codec;
     if (rest[0] == kRegistrationDescriptor && rest.size() >= 6 &&
-        std::ranges::equal(rest.subspan(2, 4), kOpus.name))
-      return &kOpus;
+        std::ranges::equal(rest.subspan(2, 4), kByRegistration.name))
+      return &kByRegistration;
   }
   return nullptr;
 }
@@ -69,35 +91,97 @@ std::string ElementaryStream::codec() const {
   return codec != nullptr ? std::string{codec->name} : fmt::format("stream type {:#04x}", type);
 }
 
-void Program::observe(const TsPacket& packet) {
-  if (packet.pid() == kPatPid) {
-    read_pat(section_body(packet, kPatTable));
-  } else if (packet.pid() == pmt_pid_) {
-    read_pmt(section_body(packet, kPmtTable));
-  }
+ElementaryStream::Syntax ElementaryStream::syntax() const {
+  const Codec* codec = codec_of(*this);
+  return codec != nullptr ? codec->syntax : kPes;
 }
 
-const ElementaryStream* Program::first(ElementaryStream::Kind kind) const {
-  const auto found = std::ranges::find(streams_, kind, &ElementaryStream::kind);
-  return found == streams_.end() ? nullptr : &*found;
+std::string ElementaryStream::language() const {
+  const auto is_letter = [](int byte) { return (byte | 0x20) >= 'a' && (byte | 0x20) <= 'z'; };
+  for (ByteView rest = descriptors; rest.size() >= 5; rest = after(rest, 2 + rest[1])) {
+    const ByteView code = rest.subspan(2, 3);
+    if (rest[0] == kLanguageDescriptor && std::ranges::all_of(code, is_letter))
+      return {code.begin(), code.end()};
+  }
+  return {};
 }
 
-void Program::read_pat(ByteView entries) {
-  for (; entries.size() >= 4; entries = entries.subspan(4)) {
-    if (entries[0] == 0 && entries[1] == 0) continue;  // Program 0 is the network's own table.
-    pmt_pid_ = pid_at(entries, 2);
-    return;
-  }
+const ElementaryStream* ProgramMap::first(ElementaryStream::Kind kind) const {
+  const auto found = std::ranges::find(streams, kind, &ElementaryStream::kind);
+  return found == streams.end() ? nullptr : &*found;
 }
 
-void Program::read_pmt(ByteView body) {
-  if (body.size() < 4) return;
-  streams_.clear();
-  for (ByteView rest = after(body, 4 + length_at(body, 2)); rest.size() >= 5;
-       rest = after(rest, 5 + length_at(rest, 3))) {
-    const ByteView descriptors = rest.subspan(5, std::min(length_at(rest, 3), rest.size() - 5));
-    streams_.push_back({pid_at(rest, 1), rest[0], {descriptors.begin(), descriptors.end()}});
+bool ProgramTables::observe(const TsPacket& packet) {
+  if (!is_table(packet)) return false;
+  const bool is_pat = packet.pid() == kPatPid;
+  const std::size_t least = (is_pat ? PAT_HEADER_SIZE : PMT_HEADER_SIZE) + PSI_CRC_SIZE;
+  bool changed = false;
+  for (const auto& [section, first_packet] : readers_[packet.pid()].add(packet)) {
+    if (section.size() < least || psi_get_tableid(section.data()) != (is_pat ? PAT_TABLE_ID : PMT_TABLE_ID))
+      continue;
+    if (!psi_check_crc(section.data())) {
+      ++crc_errors_;
+    } else if (psi_get_current(section.data())) {
+      changed |= is_pat ? read_pat(section) : read_pmt(packet.pid(), section);
+    }
   }
+  return changed;
+}
+
+const ProgramMap& ProgramTables::main() const {
+  static const ProgramMap kNone;
+  const auto found =
+      std::ranges::find_if(programs_, [](const ProgramMap& each) { return each.first(kVideo); });
+  if (found != programs_.end()) return *found;
+  return programs_.empty() ? kNone : programs_.front();
+}
+
+const ElementaryStream* ProgramTables::find(int pid) const {
+  for (const ProgramMap& program : programs_) {
+    const auto found = std::ranges::find(program.streams, pid, &ElementaryStream::pid);
+    if (found != program.streams.end()) return &*found;
+  }
+  return nullptr;
+}
+
+bool ProgramTables::is_table(const TsPacket& packet) const {
+  return packet.pid() == kPatPid || std::ranges::count(programs_, packet.pid(), &ProgramMap::pmt_pid) > 0;
+}
+
+std::optional<int> ProgramTables::transport_stream_id() const {
+  if (pat_.empty()) return std::nullopt;
+  return psi_get_tableidext(pat_.begin()->second.data());
+}
+
+bool ProgramTables::complete() const {
+  return !programs_.empty() &&
+         std::ranges::none_of(programs_, [](const ProgramMap& each) { return each.section.empty(); });
+}
+
+bool ProgramTables::read_pat(const Bytes& section) {
+  if (std::exchange(pat_[psi_get_section(section.data())], section) == section) return false;
+  pat_.erase(pat_.upper_bound(psi_get_lastsection(section.data())), pat_.end());
+  const std::vector<ProgramMap> before = std::exchange(programs_, {});
+  const auto name = [](const ProgramMap& program) { return std::pair{program.number, program.pmt_pid}; };
+  for (const auto& [number, each] : pat_) {
+    for (ByteView rest = body_of(each, PAT_HEADER_SIZE); rest.size() >= PAT_PROGRAM_SIZE;
+         rest = rest.subspan(PAT_PROGRAM_SIZE)) {
+      const ProgramMap listed{.number = patn_get_program(rest.data()), .pmt_pid = patn_get_pid(rest.data())};
+      if (listed.number == 0) continue;  // That is the network's own table.
+      const auto known = std::ranges::find(before, name(listed), name);
+      programs_.push_back(known == before.end() ? listed : *known);
+    }
+  }
+  return !std::ranges::equal(before, programs_, {}, name, name);
+}
+
+bool ProgramTables::read_pmt(int pid, const Bytes& section) {
+  const auto program = std::ranges::find(programs_, psi_get_tableidext(section.data()), &ProgramMap::number);
+  if (program == programs_.end() || program->pmt_pid != pid || program->section == section) return false;
+  program->section = section;
+  program->pcr_pid = pmt_get_pcrpid(section.data());
+  const std::vector<ElementaryStream> before = std::exchange(program->streams, streams_in(section));
+  return before != program->streams;
 }
 
 }  // namespace mixcast

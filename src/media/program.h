@@ -1,46 +1,80 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "media/ts_packet.h"
+#include "media/sections.h"
 
 namespace mixcast {
 
-// One entry of a program map table.
+// One entry of a program map table: a track.
 struct ElementaryStream {
   enum class Kind { kVideo, kAudio, kOther };
+  // How its access units are told apart.
+  enum class Syntax { kH264, kHevc, kAdts, kOpus, kPes, kSections };
 
   int pid = 0;
   int type = 0;
   Bytes descriptors;
 
   [[nodiscard]] Kind kind() const;
+  [[nodiscard]] Syntax syntax() const;
   // As people call it: "H.264", "AAC".
   [[nodiscard]] std::string codec() const;
+  // Three letters of ISO 639-2, or none.
+  [[nodiscard]] std::string language() const;
   bool operator==(const ElementaryStream&) const = default;
 };
 
-// Follows the PAT and the PMT of a transport stream's first program, as far as one packet holds each.
-class Program {
- public:
-  void observe(const TsPacket& packet);
+// One program. Until its PMT has come it has only a number and `pmt_pid`.
+struct ProgramMap {
+  int number = 0;
+  int pmt_pid = 0;
+  int pcr_pid = 0;
+  std::vector<ElementaryStream> streams;
+  Bytes section;  // The latest PMT, whole.
 
-  // Empty until the tables have come.
-  [[nodiscard]] const std::vector<ElementaryStream>& streams() const { return streams_; }
   // Null if there is none.
   [[nodiscard]] const ElementaryStream* first(ElementaryStream::Kind kind) const;
-  [[nodiscard]] bool is_table(const TsPacket& packet) const {
-    return packet.pid() == kPatPid || packet.pid() == pmt_pid_;
+};
+
+// Follows the PAT and every PMT. A section with a wrong CRC, or one that is not current yet, changes nothing.
+class ProgramTables {
+ public:
+  // Returns whether the programs or their tracks have changed.
+  bool observe(const TsPacket& packet);
+
+  // In the PAT's order.
+  [[nodiscard]] const std::vector<ProgramMap>& programs() const { return programs_; }
+  // The one that players show: the first with video, or else the first. It is empty until the tables have
+  // come.
+  [[nodiscard]] const ProgramMap& main() const;
+  [[nodiscard]] const std::vector<ElementaryStream>& streams() const { return main().streams; }
+  [[nodiscard]] const ElementaryStream* first(ElementaryStream::Kind kind) const {
+    return main().first(kind);
   }
+  // In any program. Null if there is none.
+  [[nodiscard]] const ElementaryStream* find(int pid) const;
+  [[nodiscard]] bool is_table(const TsPacket& packet) const;
+  // The latest PAT's sections, by their numbers.
+  [[nodiscard]] const std::map<int, Bytes>& pat() const { return pat_; }
+  [[nodiscard]] std::optional<int> transport_stream_id() const;
+  // Whether the PAT has come, and each PMT that it names.
+  [[nodiscard]] bool complete() const;
+  [[nodiscard]] std::uint64_t crc_errors() const { return crc_errors_; }
 
  private:
-  void read_pat(ByteView entries);
-  void read_pmt(ByteView body);
+  bool read_pat(const Bytes& section);
+  bool read_pmt(int pid, const Bytes& section);
 
-  std::optional<int> pmt_pid_;
-  std::vector<ElementaryStream> streams_;
+  std::map<int, SectionReader> readers_;  // By PID.
+  std::map<int, Bytes> pat_;
+  std::vector<ProgramMap> programs_;
+  std::uint64_t crc_errors_ = 0;
 };
+
+using Program = ProgramTables;
 
 }  // namespace mixcast

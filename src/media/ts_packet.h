@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "base/bytes.h"
 
@@ -62,5 +63,13 @@ class TsPacket {
 
   ByteView bytes_;
 };
+
+// The whole packets in `media`, into which they point.
+inline auto ts_packets(ByteView media) {
+  return std::views::iota(std::size_t{0}, media.size() / kTsPacketBytes) |
+         std::views::transform([media](std::size_t index) {
+           return TsPacket{media.subspan(index * kTsPacketBytes, kTsPacketBytes)};
+         });
+}
 
 }  // namespace mixcast

@@ -74,8 +74,7 @@ struct Scene {
 // Each frame ends in filler, as at a constant bitrate, and is followed by sound.
 inline Footage film(const Scene& scene, int frames = 300) {
   Footage footage;
-  Bytes lead = tables();
-  if (scene.remuxed) std::ranges::copy(Bytes{kRemuxedStreamId >> 8, kRemuxedStreamId & 0xff}, &lead[10]);
+  const Bytes lead = scene.remuxed ? tables(kRemuxedStreamId) : tables();
   for (int i = 0; i < frames; ++i) {
     Bytes picture = frame(8, i % kGop == 0, scene.first_stamp + i * kFrameTime);
     std::ranges::copy(noise(8, scene.encoder * 100'000 + (scene.still ? 0 : i % scene.loop)), &picture[40]);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/crc.hpp>
 #include <initializer_list>
 
 #include "base/units.h"
@@ -29,11 +30,20 @@ inline Bytes packet(int pid, const Bytes& payload = {}, bool random_access = fal
   return bytes;
 }
 
+inline Bytes with_crc(Bytes section) {
+  boost::crc_optimal<32, 0x04c11db7, 0xffffffff> crc;
+  crc.process_bytes(section.data(), section.size());
+  for (const int shift : {24, 16, 8, 0}) section.push_back(crc.checksum() >> shift);
+  return section;
+}
+
 // The PAT, and a PMT that lists the sound first.
-inline Bytes tables() {
-  return join({packet(kPatPid, {0, 0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0}),
-               packet(kPmtPid, {0,    2,    0xb0, 23,   0, 1,    0xc1, 0, 0,    0xe1, 0, 0xf0, 0,  //
-                                0x0f, 0xe1, 1,    0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0})});
+inline Bytes tables(std::uint16_t stream_id = 1) {
+  const std::uint8_t high = stream_id >> 8, low = stream_id & 0xff;
+  const Bytes pat = with_crc({0, 0xb0, 13, high, low, 0xc1, 0, 0, 0, 1, 0xf0, 0});
+  const Bytes pmt = with_crc({2,    0xb0, 23, 0,    1, 0xc1, 0,    0, 0xe1, 0, 0xf0, 0,  //
+                              0x0f, 0xe1, 1,  0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0});
+  return join({packet(kPatPid, join({{0}, pat})), packet(kPmtPid, join({{0}, pmt}))});
 }
 
 inline Bytes frame(int packets, bool keyframe = false, Duration time = {}) {

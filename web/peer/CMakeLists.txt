@@ -9,12 +9,12 @@ project(mixcast_peer LANGUAGES CXX)
 
 get_filename_component(root ${PROJECT_SOURCE_DIR}/../.. ABSOLUTE)
 include(${root}/tools/ccache.cmake)
-set(patterns base protocol viewer/wasm)
+set(patterns base media protocol viewer/wasm)
 list(TRANSFORM patterns REPLACE "(.+)" "${root}/src/\\1/*.cpp")
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 # A browser brings its own DTLS and SCTP.
 list(FILTER sources EXCLUDE REGEX /src/protocol/webrtc/)
-set(others media/latest_tables media/program protocol/webrtc/endpoint protocol/webrtc/switchboard
+set(others protocol/webrtc/endpoint protocol/webrtc/switchboard
   viewer/player/feed viewer/player/progress viewer/player/showing)
 list(TRANSFORM others REPLACE "(.+)" "${root}/src/\\1.cpp")
 add_executable(viewer.wasm ${sources} ${others})
