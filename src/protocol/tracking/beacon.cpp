@@ -11,15 +11,15 @@ constexpr SegmentId kHasTerm = SegmentId{1} << 47;
 // A bit that no delay has.
 constexpr std::uint32_t kHasTickets = 1U << 31;
 
-auto signed_bytes(const Beacon& beacon) {
-  std::array<std::uint8_t, 29 + sizeof(ticket::PublicKeys)> bytes{};
+}  // namespace
+
+Bytes signed_bytes(const Beacon& beacon) {
+  Bytes bytes(29 + sizeof(ticket::PublicKeys));
   Writer out{bytes};
   out.u8(kProtocolVersion);
   write_beacon(out, beacon);
   return bytes;
 }
-
-}  // namespace
 
 void write_beacon(Writer& out, const Beacon& beacon) {
   out.u48(beacon.first_segment | (beacon.term != 0 ? kHasTerm : 0));

@@ -44,6 +44,8 @@ constexpr EventTime proved_by(const Beacon& beacon) {
 void write_beacon(Writer& out, const Beacon& beacon);
 [[nodiscard]] Beacon read_beacon(Reader& in);
 
+// What its signature covers.
+[[nodiscard]] Bytes signed_bytes(const Beacon& beacon);
 [[nodiscard]] SignedBeacon sign_beacon(const Crypto& crypto, const EventKey& key, const Beacon& beacon);
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedBeacon& held);
 
