@@ -29,10 +29,15 @@ struct ServerOptions {
   // It holds nothing private: any site may fetch it or frame it. Otherwise other sites are refused.
   bool is_public = false;
   std::optional<Certificate> certificate;  // With one, it speaks HTTPS.
+  int threads = 1;
+  // In all. By default 64, or for a public server half of the usual limit on open files: strangers must not
+  // take those that an archive needs.
+  int max_connections = is_public ? 512 : 64;
 };
 
-// Serves on a thread of its own, so that no client can delay the mesh. The handler runs on that thread, and
-// what it reads is changed only through post(), so neither side needs a lock.
+// Serves on threads of its own, so that no client can delay the mesh. They share out sockets and TLS. The
+// handler, its responses' callbacks and posted tasks run one at a time, and what they read is changed only
+// through post(), so neither side needs a lock. The handler sees HEAD as GET.
 class Server {
  public:
   // With port 0, any free one.
@@ -42,6 +47,7 @@ class Server {
   ~Server();
 
   void post(std::function<void()> task);
+  void repeat(Duration period, std::function<void()> task);
   // What all sites together may draw, in answers and TLS handshakes. Streams and WebSockets are apart.
   void limit_rate(Rate rate);
   // After what has been posted: see Response::hold.
@@ -49,10 +55,10 @@ class Server {
   [[nodiscard]] Address address() const;
 
  private:
-  class Worker;
-  explicit Server(std::unique_ptr<Worker> worker);
+  class Threads;
+  explicit Server(std::unique_ptr<Threads> threads);
 
-  std::unique_ptr<Worker> worker_;
+  std::unique_ptr<Threads> threads_;
 };
 
 }  // namespace mixcast::http

@@ -1,0 +1,48 @@
+#include "platform/http/chunk_queue.h"
+
+#include <boost/asio/post.hpp>
+
+namespace mixcast::http {
+namespace {
+
+constexpr std::size_t kMaxQueuedChunks = 1024;
+
+}  // namespace
+
+asio::awaitable<std::shared_ptr<const Bytes>> ChunkQueue::take() {
+  const std::shared_ptr<Connection> connection = connection_.lock();
+  for (bool left = false; !left; left = connection->client_has_left()) {
+    if (const auto chunk = pop()) co_return steady_now() <= chunk->latest ? chunk->bytes : nullptr;
+    // While there is nothing to send, no failed write would tell of a client that has left.
+    co_await connection->sleep_until(steady_now() + 1s);
+  }
+  co_return nullptr;
+}
+
+std::size_t ChunkQueue::size() {
+  const std::scoped_lock lock{mutex_};
+  return chunks_.size();
+}
+
+void ChunkQueue::add(Chunk chunk) {
+  const std::scoped_lock lock{mutex_};
+  if (ended_) return;
+  if (chunks_.size() == kMaxQueuedChunks) chunk = {};
+  ended_ = chunk.bytes == nullptr;
+  chunks_.push_back(std::move(chunk));
+  if (!std::exchange(taker_sleeps_, false)) return;
+  asio::post(executor_, [sleeper = connection_] {
+    if (const auto connection = sleeper.lock()) connection->ring();
+  });
+}
+
+std::optional<ChunkQueue::Chunk> ChunkQueue::pop() {
+  const std::scoped_lock lock{mutex_};
+  taker_sleeps_ = chunks_.empty();
+  if (chunks_.empty()) return std::nullopt;
+  Chunk chunk = std::move(chunks_.front());
+  chunks_.pop_front();
+  return chunk;
+}
+
+}  // namespace mixcast::http

@@ -1,0 +1,205 @@
+#include "platform/http/worker.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+
+#include "platform/http/guard.h"
+#include "platform/http/websocket.h"
+
+namespace mixcast::http {
+namespace {
+
+// Each takes up to a millisecond.
+constexpr double kTlsHandshakesPerSecond = 500;
+constexpr std::size_t kTlsHandshakeBytes = 5000;  // With a chain of certificates.
+constexpr Duration kRequestLimit = 5s;
+constexpr Duration kResponseLimit = 20s;
+constexpr Duration kChunkLimit = 2s;
+constexpr Duration kSweepPeriod = 100ms;
+// A WebSocket that is so far behind is not listened to, so its client cannot pile up answers.
+constexpr std::size_t kMaxQueuedAnswers = 128;
+// A few dozen for each of 500 WebSockets.
+constexpr double kSocketMessagesPerSecond = 20'000;
+constexpr Duration kPauseAfterFlood = 200ms;
+
+constexpr Header kPrivateHeaders[] = {
+    {"Cache-Control", "no-store"},
+    {"Content-Security-Policy",
+     "default-src 'self'; img-src 'self' data:; media-src blob:; frame-ancestors 'none'"},
+    {"Cross-Origin-Resource-Policy", "same-origin"},
+    {"Referrer-Policy", "same-origin"},
+    {"X-Content-Type-Options", "nosniff"},
+};
+
+// The page must be of the same version as the mesh, so it is not cached for long. It narrows what may be
+// inline to hashes, by a policy of its own, which holds on any other host too.
+constexpr Header kPublicHeaders[] = {
+    {"Access-Control-Allow-Origin", "*"},
+    {"Cache-Control", "public, max-age=60"},
+    {"Content-Security-Policy",
+     "default-src 'self'; script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval'; connect-src * ws: wss:; "
+     "style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; img-src 'self' data:; media-src * blob:"},
+    {"Referrer-Policy", "same-origin"},
+    {"X-Content-Type-Options", "nosniff"},
+};
+
+// `unread` keeps what has come beyond it.
+asio::awaitable<std::optional<RequestHead>> read_head(Connection& connection, std::string& unread) {
+  constexpr std::string_view kEnd = "\r\n\r\n";
+  connection.set_deadline(steady_now() + kRequestLimit);
+  while (unread.find(kEnd) == std::string::npos) {
+    if (unread.size() >= kMaxHeadBytes) co_return std::nullopt;
+    std::array<char, 2048> piece{};
+    const std::size_t size = co_await connection.read_some(asio::buffer(piece));
+    unread.append(piece.data(), size);
+  }
+  connection.set_deadline(kNever);
+  const std::size_t size = unread.find(kEnd) + kEnd.size();
+  auto head = parse_head({unread.data(), size});
+  unread.erase(0, size);
+  if (head) head->request.from = connection.caller();
+  co_return head;
+}
+
+}  // namespace
+
+Worker::Worker(Service& service, int max_connections)
+    : service_(service),
+      places_(max_connections),
+      tls_handshakes_(kTlsHandshakesPerSecond),
+      messages_(kSocketMessagesPerSecond, 100ms) {
+  sweep();
+}
+
+// Idle connections give way to anyone, since their clients just come again. A WebSocket or a stream has a
+// viewer behind it, and gives way only to a site that holds fewer.
+void Worker::adopt(tcp::socket socket, const Address& caller) {
+  const Address site{caller.ip};
+  if (!places_.has_room_for(site) && (*places_.next_to_go())->is_lasting()) return;
+  if (service_.is_secure && !tls_handshakes_.take(steady_now(), site)) return;
+  const auto forget = [this](Connection* ended) {
+    places_.remove(ended);
+    connections_.erase(ended);
+    delete ended;
+  };
+  std::shared_ptr<Connection> connection{new Connection{std::move(socket), caller, service_.make_transport},
+                                         forget};
+  connections_.insert(connection.get());
+  if (const auto evicted = places_.add(site, connection.get())) (*evicted)->reset();
+  asio::co_spawn(context_, converse(std::move(connection)), asio::detached);
+}
+
+void Worker::ask_again() {
+  for (Connection* connection : held_) connection->ring();
+}
+
+void Worker::sweep() {
+  const Instant now = steady_now();
+  for (Connection* connection : connections_) {
+    if (now >= connection->deadline()) connection->close();
+  }
+  sweep_timer_.expires_after(kSweepPeriod);
+  sweep_timer_.async_wait([this](boost::system::error_code stopped) {
+    if (!stopped) sweep();
+  });
+}
+
+// Any error is thrown, and closes the connection.
+Task Worker::converse(std::shared_ptr<Connection> connection) {
+  if (service_.is_secure) {
+    co_await pacer_.wait_for_turn(*connection, kTlsHandshakeBytes);
+    connection->set_deadline(steady_now() + kRequestLimit);
+    co_await connection->handshake();
+  }
+  const auto headers = service_.is_public ? std::span<const Header>{kPublicHeaders} : kPrivateHeaders;
+  std::string unread;
+  while (const auto head = co_await read_head(*connection, unread)) {
+    const Response response = co_await respond_in_time(*connection, head->request);
+    places_.touch(connection.get());
+    if (response.socket || response.stream) connection->make_lasting();
+    if (response.socket) co_return co_await serve_socket(connection, *head, response);
+    const bool more = head->keep_alive && !response.stream;
+    const bool has_body = head->request.method != "HEAD";
+    const std::string_view body = has_body ? body_of(response) : "";
+    if (response.stream && has_body)
+      co_return co_await serve_stream(connection, response, format_head(response, headers, more));
+    co_await write(*connection, format_head(response, headers, more), body);
+    if (!more) co_return;
+  }
+}
+
+asio::awaitable<Response> Worker::respond_in_time(Connection& connection, const Request& request) {
+  Response response = respond(request);
+  const Instant limit = steady_now() + response.hold;
+  while (response.hold > 0ms && connection.is_open() && steady_now() < limit) {
+    held_.insert(&connection);
+    co_await connection.sleep_until(limit);
+    held_.erase(&connection);
+    response = respond(request);
+  }
+  co_return response;
+}
+
+Response Worker::respond(Request request) {
+  if (!service_.is_public && comes_from_another_site(request, service_.address))
+    return {.status = 403, .body = "not for other sites\n"};
+  if (request.method == "HEAD") request.method = "GET";
+  if (request.method != "GET" && request.method != "POST") return {.status = 405};
+  const std::scoped_lock lock{service_.turn};
+  return service_.handler(request);
+}
+
+// The client's time runs only while it is the client that we wait for.
+Task Worker::write(Connection& connection, std::string head, std::string_view body) {
+  if (body.size() < pacer_.slice()) head += std::exchange(body, {});
+  Duration left = service_.is_public ? kResponseLimit : kRequestLimit;
+  for (std::string_view rest = head; !rest.empty();) {
+    const std::string_view slice = rest.substr(0, pacer_.slice());
+    connection.set_deadline(kNever);
+    co_await pacer_.wait_for_turn(connection, slice.size());
+    const Instant began = steady_now();
+    connection.set_deadline(began + left);
+    co_await connection.write(asio::buffer(slice));
+    left -= steady_now() - began;
+    places_.touch(&connection);
+    rest = slice.size() < rest.size() ? rest.substr(slice.size()) : std::exchange(body, {});
+  }
+}
+
+Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response& response,
+                          std::string head) {
+  const auto queue = std::make_shared<ChunkQueue>(connection);
+  queue->send(std::make_shared<const Bytes>(head.begin(), head.end()));
+  {
+    const std::scoped_lock lock{service_.turn};
+    response.stream(queue);
+  }
+  while (const auto chunk = co_await queue->take()) {
+    connection->set_deadline(steady_now() + kChunkLimit);
+    co_await connection->write(asio::buffer(*chunk));
+    connection->set_deadline(kNever);
+  }
+}
+
+// A site that has had its share of messages is left waiting, so that its flood stays off our thread.
+Task Worker::serve_socket(std::shared_ptr<Connection> connection, const RequestHead& head,
+                          const Response& response) {
+  const auto answers = std::make_shared<ChunkQueue>(connection);
+  std::shared_ptr<Receiver> receiver;
+  WebSocketHooks hooks;
+  hooks.opened = [&] {
+    const std::scoped_lock lock{service_.turn};
+    receiver.reset(response.socket(answers).release(), [this](Receiver* closed) {
+      const std::scoped_lock closing{service_.turn};
+      delete closed;
+    });
+  };
+  hooks.received = [&](Bytes message) {
+    const std::scoped_lock lock{service_.turn};
+    if (answers->size() < kMaxQueuedAnswers) receiver->receive(std::move(message));
+    return messages_.take(steady_now(), {connection->caller().ip}) ? 0ms : kPauseAfterFlood;
+  };
+  co_await serve_websocket(*connection, head, *answers, hooks);
+}
+
+}  // namespace mixcast::http

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <mutex>
+#include <set>
+
+#include "platform/http/framing.h"
+#include "platform/http/pacer.h"
+
+namespace mixcast::http {
+
+// What all of a server's threads share.
+struct Service {
+  Address address;
+  bool is_public = false;
+  bool is_secure = false;
+  Connection::MakeTransport make_transport;
+  Handler handler;
+  std::mutex turn;  // Held while any code of the server's owner runs.
+};
+
+// One thread's connections, from their first byte to their last. Only that thread may call it.
+class Worker {
+ public:
+  Worker(Service& service, int max_connections);
+
+  void adopt(tcp::socket socket, const Address& caller);
+  void limit_rate(Rate rate) { pacer_.set_rate(rate); }
+  // See Response::hold.
+  void ask_again();
+  // From now on its context runs out of work once the connections have ended.
+  void stop() { sweep_timer_.cancel(); }
+  [[nodiscard]] asio::io_context& context() { return context_; }
+
+ private:
+  void sweep();
+  Task converse(std::shared_ptr<Connection> connection);
+  asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
+  Response respond(Request request);
+  Task write(Connection& connection, std::string head, std::string_view body);
+  Task serve_stream(std::shared_ptr<Connection> connection, const Response& response, std::string head);
+  Task serve_socket(std::shared_ptr<Connection> connection, const RequestHead& head,
+                    const Response& response);
+
+  Service& service_;
+  FairTable<Connection*> places_;
+  std::set<Connection*> connections_;
+  std::set<Connection*> held_;  // Their requests wait for a better answer.
+  Pacer pacer_;
+  FairRate tls_handshakes_;
+  FairRate messages_;
+  asio::io_context context_;  // The connections end with it, so all above outlasts them.
+  asio::steady_timer sweep_timer_{context_};
+};
+
+}  // namespace mixcast::http
