@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/random.h"
-#include "origin/archive/archive_chunk.h"
+#include "origin/archive/index.h"
 
 using namespace mixcast;
 
@@ -51,6 +51,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Salt salt{std::hash<std::string>{}({data, data + size})};
   MIXCAST_CHECK(parse_chunk({data, size}, salt).end <= size);
   MIXCAST_CHECK(parse_chunk({data, size}, std::nullopt).end <= size);
+
+  // An entry of the index whose tag is right.
+  const Bytes record = encode_commit(std::array{Segment{.media = {data, data + size}}}, Salt{}, 0);
+  Bytes entry(4);
+  Writer{entry}.u32(record.size());
+  entry.insert(entry.end(), record.begin(), record.end());
+  MIXCAST_CHECK(parse_index(entry).size() == 1 && parse_index({data, size}).size() <= size);
 
   FuzzedDataProvider input{data, size};
   Written written = write_chunk(input, salt);

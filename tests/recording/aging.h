@@ -26,6 +26,9 @@ class Aging : public ::testing::Test {
     last_born = segments.back().born;
     Archive copies = Archive::open_copies(data, disk).value();
     copies.end_chunk();
+    const RunId run =
+        identifies ? RunId{segments.front().id, term, choose_event(data, segments.front()).value()} : RunId{};
+    for (Segment& segment : segments) segment.run = run;
     EXPECT_TRUE(copies.commit(segments));
     const auto chunks = list_chunks(copies_in(data));
     return *std::ranges::find(*chunks, segments.front().id, first_in_chunk);
@@ -43,6 +46,12 @@ class Aging : public ::testing::Test {
     return Recording::open(data, excerpt).value();
   }
 
+  [[nodiscard]] std::vector<std::string> names() const {
+    std::vector<std::string> names;
+    const Recording all = open();
+    for (const Event& event : all.events()) names.push_back(event.name);
+    return names;
+  }
   [[nodiscard]] bool lists() const {
     return list_segments(data, [](const Segment&) { return Result<>{}; })->empty();
   }
@@ -54,7 +63,8 @@ class Aging : public ::testing::Test {
   Disk disk;
   SegmentId last = 0;
   EventTime last_born;
-  Witness known;  // To the next run that is stored.
+  Witness known;           // To the next run that is stored.
+  bool identifies = true;  // Otherwise the records are as in format 3.
 };
 
 }  // namespace mixcast::testing

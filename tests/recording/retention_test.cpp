@@ -153,7 +153,7 @@ TEST_F(Aging, AnEndThatWasTakenBackMovesNoNumberAfterAPrune) {
   ASSERT_EQ(open().events().back().name, "2");
   ASSERT_TRUE(prune_recording(data, 1));
   ASSERT_EQ(open().events().size(), 1);
-  known_issue([&] { EXPECT_EQ(open().events().back().name, "2"); });
+  EXPECT_EQ(open().events().back().name, "2");
 }
 
 // The open term had gone on in the numbers of term 2.

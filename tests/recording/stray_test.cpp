@@ -3,7 +3,6 @@
 
 #include "origin/archive/lone_past.h"
 #include "tests/recording/aging.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -11,10 +10,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 namespace fs = std::filesystem;
-
-void expect_unless(bool is_known_issue, const auto& expectations) {
-  is_known_issue ? known_issue(expectations) : expectations();
-}
 
 class Straying : public Aging {
  protected:
@@ -37,12 +32,6 @@ class Straying : public Aging {
   }
   // As the server does when it comes back.
   void note_false_break() const { ASSERT_TRUE(write_note(data, NoteKind::kBreak, left_at)); }
-  [[nodiscard]] std::vector<std::string> names() const {
-    std::vector<std::string> names;
-    const Recording all = open();
-    for (const Event& event : all.events()) names.push_back(event.name);
-    return names;
-  }
 
   static constexpr std::array<Duration, 4> kLater{5min, 1h, 20h, 7 * 24h};
   std::vector<Path> chunks;
@@ -89,10 +78,10 @@ TEST_F(Straying, ALoneShowThatNobodyEndedIsWholeWhenTheOneBeforeGivesWay) {
     for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
     ASSERT_EQ(names().size(), 2);
     EXPECT_THAT(open({.event = names().front()}).holes(), IsEmpty());
-    expect_unless(later > kLongestBreak, [&] { EXPECT_EQ(names().front(), "2"); });
+    EXPECT_EQ(names().front(), "2");
   }
   ASSERT_TRUE(give_way());
-  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3")); });
+  EXPECT_THAT(names(), ElementsAre("3"));
 }
 
 TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
@@ -105,7 +94,7 @@ TEST_F(Straying, ItKeepsItsNumberAlsoIfNobodyEndedTheFirst) {
     store(200, hour, 1, left_at, Joint::kRestarts);
     store(300, hour + 1, 3, std::max(rest, last), Joint::kLoose);
     for (int i = 0; i < 2; ++i) ASSERT_TRUE(give_way());
-    expect_unless(hour == 1, [&] { EXPECT_EQ(names().front(), "2") << hour; });
+    EXPECT_EQ(names().front(), "2") << hour;
   }
 }
 
@@ -115,7 +104,7 @@ TEST_F(Straying, WhatIsLeftOfTheFirstShowKeepsItsNumber) {
   store(200, 1, 1, left_at, Joint::kRestarts);
   store(300, 2, 1, end(), Joint::kBeginsEvent);
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
-  known_issue([&] { EXPECT_THAT(names(), ElementsAre("1", "3")); });
+  EXPECT_THAT(names(), ElementsAre("1", "3"));
 }
 
 TEST_F(Straying, NoTimeCountsFromWhatAPruneHasLeftOfIt) {
@@ -132,11 +121,9 @@ TEST_F(Straying, EventsKeepTheirNumbersAndStayWholeWhileTheyArePruned) {
       hold_rest(later, ends_second);
       for (const std::string oldest : {"1", "1", "1", "2", "3"}) {
         SCOPED_TRACE(fmt::format("{} {} {}", later / 1s, ends_second, list_archive(data)->size()));
-        // The break that it has noted counts once the run that went on from there is gone.
-        expect_unless(later > kLongestBreak && later < 24h && list_archive(data)->size() <= 3, [&] {
-          EXPECT_EQ(names().front(), oldest);
-          EXPECT_EQ(names().back(), "3");
-        });
+
+        EXPECT_EQ(names().front(), oldest);
+        EXPECT_EQ(names().back(), "3");
         for (const std::string& name : names()) EXPECT_THAT(open({.event = name}).holes(), IsEmpty()) << name;
         std::ignore = give_way();
       }
@@ -152,7 +139,7 @@ TEST_F(Straying, ABreakFromWhichAnotherServerWentOnIsNone) {
   ASSERT_TRUE(give_way());
   EXPECT_THAT(names(), ElementsAre("1", "2", "3"));
   ASSERT_TRUE(prune_archive(data, 0));
-  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3")); });
+  EXPECT_THAT(names(), ElementsAre("3"));
 }
 
 // After a handover the partner goes on in the same numbers, so nothing is a stray.
@@ -208,7 +195,7 @@ TEST_F(Straying, LoneShowsOnAlternatingServersKeepTheirNumbers) {
   store(300, 6, 2, last, Joint::kLoose);
   ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4"));
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(give_way());
-  known_issue([&] { EXPECT_THAT(names(), ElementsAre("3", "4")); });
+  EXPECT_THAT(names(), ElementsAre("3", "4"));
 }
 
 TEST_F(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
@@ -219,7 +206,7 @@ TEST_F(Straying, AnEarlierTakeoverDoesNotBridgeTheBreakAfterALostLoneShow) {
   store(350, 8, 3, first_end, Joint::kLoose);
   ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4", "5"));
   fs::remove(lost);
-  known_issue([&] { EXPECT_EQ(names().back(), "5"); });
+  EXPECT_EQ(names().back(), "5");
 }
 
 TEST_F(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
@@ -231,7 +218,7 @@ TEST_F(Straying, SeveralLoneShowsKeepTheirNumbersWhenTheTakeoverIsPruned) {
   store(350, 8, 3, first_end, Joint::kLoose);
   ASSERT_THAT(names(), ElementsAre("1", "2", "3", "4", "5"));
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
-  known_issue([&] { EXPECT_THAT(names(), ElementsAre("2", "3", "4", "5")); });
+  EXPECT_THAT(names(), ElementsAre("2", "3", "4", "5"));
 }
 
 TEST_F(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
@@ -246,10 +233,9 @@ TEST_F(Straying, LoneShowsOnBothServersStayWholeWhenTheTakeoverIsPruned) {
   end_with_time();
   store(350, 8, 3, third, Joint::kFollowsEnd);
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(give_way());
-  known_issue([&] {
-    const auto recording = Recording::open(data, {.event = "2"});
-    EXPECT_TRUE(recording && recording->holes().empty());
-  });
+
+  const auto recording = Recording::open(data, {.event = "2"});
+  EXPECT_TRUE(recording && recording->holes().empty());
 }
 
 TEST_F(Straying, AShowThatBeganAloneMissesThatHalf) {
@@ -258,7 +244,7 @@ TEST_F(Straying, AShowThatBeganAloneMissesThatHalf) {
   store(250, 2, 3, first_end, Joint::kFollowsEnd);
   end_with_time();
   fs::remove(lost);
-  known_issue([&] { EXPECT_FALSE(open({.event = "last"}).holes().empty()); });
+  EXPECT_FALSE(open({.event = "last"}).holes().empty());
 }
 
 TEST_F(Straying, AnEndAfterARestartIsNotPutIntoAShowThatWasOnlyHeardOf) {

@@ -292,7 +292,7 @@ TEST(KnownIssue, WithoutAnExactSpliceViewersWaitForAKeyframeHoweverFar) {
   known_issue([&] { EXPECT_LE(pause, 3s); });
 }
 
-TEST(KnownIssue, AFrameThatTheEncoderSkipsWhileThePartnerIsDownMarksTheArchive) {
+TEST(Failover, AFrameThatTheEncoderSkipsWhileThePartnerIsDownLeavesNoMark) {
   Show show;
   show.open();
   show.kill(kB);
@@ -302,10 +302,10 @@ TEST(KnownIssue, AFrameThatTheEncoderSkipsWhileThePartnerIsDownMarksTheArchive) 
   show.run_for(kFrameTime);
   show.machine(kA).unfed = 0;
   show.run_for(5s);
-  known_issue([&] { EXPECT_FALSE(show.machine(kA).disk.incomplete); });
+  EXPECT_FALSE(show.machine(kA).disk.incomplete);
 }
 
-TEST(KnownIssue, ATakeoverJustAfterABreakInTheInputLeavesTheMark) {
+TEST(Failover, ATakeoverSecondsAfterABreakInTheInputLeavesNoMark) {
   Show show;
   show.open();
   for (const Host host : {kA, kB}) show.machine(host).unfed = 1;
@@ -315,7 +315,7 @@ TEST(KnownIssue, ATakeoverJustAfterABreakInTheInputLeavesTheMark) {
   show.kill(kA);
   show.run_for(12s);
   ASSERT_TRUE(show.acts(kB));
-  known_issue([&] { EXPECT_FALSE(show.machine(kB).disk.incomplete); });
+  EXPECT_FALSE(show.machine(kB).disk.incomplete);
   show.start(kA);
   show.run_for(12s);
   EXPECT_FALSE(show.machine(kB).disk.incomplete);

@@ -44,6 +44,7 @@ Result<Archive> Archive::open(const Path& folder, Disk& disk, Retention retentio
   return open_in(folder, folder, disk, retention, witnessed).and_then([&](Archive archive) {
     // A server with partners writes nothing while its disk is full, so it cannot wait for the next chunk.
     if (retention.keep_bytes) prune_archive(folder, *retention.keep_bytes, Zeros::kLeaveOut).or_else(warn);
+    compact_index(folder);
     return read_high_water(folder).map([&](const HighWater& water) {
       archive.high_water_ = water;
       return std::move(archive);
@@ -71,7 +72,8 @@ Result<> Archive::commit(std::span<const Segment> segments) {
   if (first <= last_segment_)
     return fail("segment {} is not newer than those in {}", first, folder_.string());
   note_long_break(segments.front());
-  if ((end_ >= full_at_ || was_pruned(chunk_)) && !open_chunk(first)) {
+  const RunId& run = segments.front().run;
+  if ((end_ >= full_at_ || run != summary_.head.run || was_pruned(chunk_)) && !open_chunk(first)) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
   const Bytes records = encode_commit(segments, salt_, end_);
@@ -81,7 +83,10 @@ Result<> Archive::commit(std::span<const Segment> segments) {
     cut_tail();
     return failure;
   }
-  end_ += records.size();
+  for (const Segment& segment : segments)
+    summary_.add(segment, std::exchange(end_, end_ + record_bytes(segment)));
+  if (run.event.ordinal != 0 && run.first == first)
+    write_run_note(root_, {run, segments.front().born}).or_else(warn);
   last_segment_ = segments.back().id;
   newest_.advance(last_segment_);
   for (const Segment& segment : segments) high_water_.add(segment);
@@ -141,7 +146,7 @@ Result<> Archive::note_stop() {
 }
 
 void Archive::end_chunk() {
-  cut_tail();
+  close_chunk();
   if (chunk_)
     std::ignore = disk_.sync(chunk_);  // Or zeros that come back after a power cut would pass for damage.
   full_at_ = 0;
@@ -150,6 +155,12 @@ void Archive::end_chunk() {
 
 void Archive::cut_tail() {
   if (chunk_) std::ignore = ftruncate(chunk_.get(), static_cast<off_t>(end_));
+}
+
+void Archive::close_chunk() {
+  cut_tail();
+  summary_.file.bytes = end_;
+  if (chunk_) add_to_index(root_, std::exchange(summary_, {}));
 }
 
 // Only the newest chunk can be torn, since each run begins a new one after this.
@@ -199,10 +210,12 @@ bool Archive::set_aside(const Path& path, std::size_t offset) {
 }
 
 bool Archive::open_chunk(SegmentId first) {
+  close_chunk();
   full_at_ = retention_.make_room(root_, disk_);
   end_ = zeros_end_ = 0;
   salt_ = Salt{Reader{fresh_seed()}.u64()};
   const Path path = chunk_path(folder_, first, salt_);
+  summary_.file.path = path;
   const auto create = [&] {
     chunk_ = Fd{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)};
     return static_cast<bool>(chunk_);

@@ -6,6 +6,7 @@
 
 #include "origin/archive/archive_chunk.h"
 #include "origin/archive/high_water.h"
+#include "origin/archive/index.h"
 #include "origin/archive/newest.h"
 #include "origin/archive/retention.h"
 
@@ -22,7 +23,7 @@ class Archive {
   // Likewise for the second writer of that folder's archive, which stores the copies.
   static Result<Archive> open_copies(const Path& folder, Disk& disk, Retention retention = {});
   Archive(Archive&&) = default;
-  ~Archive() { cut_tail(); }
+  ~Archive() { close_chunk(); }
 
   // They are durable when it returns.
   Result<> commit(std::span<const Segment> segments);
@@ -31,6 +32,7 @@ class Archive {
   // Notes a clean stop after the last commit, if there was one.
   Result<> note_stop();
 
+  [[nodiscard]] const Path& root() const { return root_; }
   // Of our commits, and of all that open() found, copies included.
   [[nodiscard]] const HighWater& high_water() const { return high_water_; }
 
@@ -53,6 +55,7 @@ class Archive {
   [[nodiscard]] bool write(const Bytes& records);
   [[nodiscard]] bool with_room(const std::function<bool()>& attempt);
   void cut_tail();
+  void close_chunk();
 
   Path root_;    // Of the whole archive.
   Path folder_;  // Where we write.
@@ -61,6 +64,7 @@ class Archive {
   Retention retention_;
   Newest newest_;
   Fd chunk_;
+  ChunkSummary summary_;  // Of that chunk, until it is closed.
   Salt salt_{};
   std::size_t full_at_ = 0;  // A commit that would begin beyond this goes to a new chunk.
   std::size_t end_ = 0;

@@ -20,12 +20,17 @@ constexpr int kOpensCommit = 2;
 constexpr int kFollowsNumberBefore = 4;
 constexpr int kNamesPrevious = 8;
 constexpr int kNamesJoint = 16;
+constexpr int kNamesSource = 32;
+constexpr int kNamesRun = 64;
 constexpr std::size_t kPreviousBytes = 6;
 constexpr std::size_t kJointBytes = 15;
+constexpr std::size_t kSourceBytes = 16;
+constexpr std::size_t kRunBytes = 22;
+constexpr std::size_t kEdgeBytes = kMaxSegmentBytes + 2048;  // More than any record.
 constexpr std::string_view kExtension = ".chunk";
 // Programs that would take a newer field for media refuse a chunk whose name has this after the salt.
-constexpr std::string_view kFormat = "-3";
-constexpr std::string_view kFormatWithoutJoints = "-2";
+constexpr std::string_view kFormat = "-4";
+constexpr std::array<std::string_view, 3> kFormats{"-2", "-3", kFormat};
 constexpr std::string_view kUnsaltedExtension = ".segments";
 
 struct Record {
@@ -54,11 +59,13 @@ bool names_joint(const Segment& segment) {
   return segment.joint != Joint::kUnsaid || segment.known.number != 0;
 }
 
+bool names_run(const Segment& segment) { return segment.run != RunId{}; }
+
 EventTime read_time(Reader& reader) { return EventTime{Duration{static_cast<std::int64_t>(reader.u64())}}; }
 
 std::size_t size_after_fields(const Segment& segment) {
   return (names_previous(segment) ? kPreviousBytes : 0) + (names_joint(segment) ? kJointBytes : 0) +
-         segment.media.size();
+         (segment.source ? kSourceBytes : 0) + (names_run(segment) ? kRunBytes : 0) + segment.media.size();
 }
 
 void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment& segment, bool opens_commit) {
@@ -70,12 +77,23 @@ void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment&
                    : segment.previous != 0 ? kFollowsNumberBefore
                                            : 0;
   body.u8((segment.keyframe ? kKeyframe : 0) | (opens_commit ? kOpensCommit : 0) | link |
-          (names_joint(segment) ? kNamesJoint : 0));
+          (names_joint(segment) ? kNamesJoint : 0) | (segment.source ? kNamesSource : 0) |
+          (names_run(segment) ? kNamesRun : 0));
   if (link == kNamesPrevious) body.u48(segment.previous);
   if (names_joint(segment)) {
     body.u8(static_cast<std::uint8_t>(segment.joint));
     body.u48(segment.known.number);
     body.u64(segment.known.born.time_since_epoch().count());
+  }
+  if (segment.source) {
+    body.u64(static_cast<std::uint64_t>(segment.source.take));
+    body.u64(segment.source.offset);
+  }
+  if (names_run(segment)) {
+    body.u48(segment.run.first);
+    body.u32(segment.run.term);
+    body.u32(segment.run.event.ordinal);
+    body.u64(segment.run.event.random);
   }
   body.bytes(segment.media);
   Writer head{record};
@@ -83,7 +101,9 @@ void write_record(ByteSpan record, Salt salt, std::size_t offset, const Segment&
   head.u64(tag_of(body.written(), salt, offset));
 }
 
-std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std::size_t offset) {
+// `chunk` lacks the first `skipped` bytes of its file.
+std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std::size_t offset,
+                                  std::size_t skipped = 0) {
   Reader reader{chunk.subspan(offset)};
   if (!std::ranges::equal(reader.bytes(kMagic.size()), kMagic)) return std::nullopt;
   const std::uint64_t tag = salt ? reader.u64() : reader.u32();
@@ -93,13 +113,18 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
   const EventTime born = read_time(reader);
   const int flags = reader.u8();
   Reader rest{reader.bytes(size)};
-  if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, offset)) return std::nullopt;
+  if (!reader.ok() || tag != tag_of(body.first(kFieldBytes + size), salt, skipped + offset))
+    return std::nullopt;
   const SegmentId previous = (flags & kNamesPrevious) != 0         ? rest.u48()
                              : (flags & kFollowsNumberBefore) != 0 ? id - 1
                                                                    : 0;
   Reader joining{rest.bytes((flags & kNamesJoint) != 0 ? kJointBytes : 0)};
   const Joint joint{joining.u8()};
   const Witness known{joining.u48(), read_time(joining)};
+  Reader taken{rest.bytes((flags & kNamesSource) != 0 ? kSourceBytes : 0)};
+  const TakeOffset source{TakeId{taken.u64()}, static_cast<std::int64_t>(taken.u64())};
+  Reader running{rest.bytes((flags & kNamesRun) != 0 ? kRunBytes : 0)};
+  const RunId run{running.u48(), running.u32(), {running.u32(), running.u64()}};
   const ByteView media = rest.bytes(rest.remaining());
   return Record{{id,
                  born,
@@ -109,7 +134,9 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
                  {},
                  previous,
                  joint,
-                 known},
+                 known,
+                 source,
+                 run},
                 (flags & kOpensCommit) != 0,
                 chunk.size() - reader.remaining()};
 }
@@ -118,14 +145,24 @@ std::optional<Record> read_record(ByteView chunk, std::optional<Salt> salt, std:
 Result<std::optional<Salt>> salt_in_name(const Path& path) {
   if (path.extension() == kUnsaltedExtension) return std::nullopt;
   std::string name = path.stem();
-  if (name.ends_with(kFormat) || name.ends_with(kFormatWithoutJoints))
+  if (std::ranges::any_of(kFormats, [&](std::string_view each) { return name.ends_with(each); }))
     name.resize(name.size() - kFormat.size());
   const std::string digits = name.substr(name.find('-') + 1);
   std::uint64_t salt = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), salt, 16);
   if (fmt::format("{:016x}", salt) != digits)
-    return fail("{} has been renamed, and cannot be read", path.string());
+    return fail("{} has been renamed, or is from a later version, and cannot be read", path.string());
   return Salt{salt};
+}
+
+std::size_t next_magic(ByteView bytes, std::size_t offset) {
+  return std::ranges::search(bytes.subspan(offset + 1), kMagic).begin() - bytes.begin();
+}
+
+Bytes read_edge(const Fd& file, std::size_t offset, std::size_t size = kEdgeBytes) {
+  Bytes bytes(size);
+  bytes.resize(std::max<ssize_t>(::pread(file.get(), bytes.data(), size, static_cast<off_t>(offset)), 0));
+  return bytes;
 }
 
 Tail kind_of(ByteView tail) {
@@ -135,11 +172,15 @@ Tail kind_of(ByteView tail) {
 
 }  // namespace
 
+std::size_t record_bytes(const Segment& segment) {
+  return kMagic.size() + kTagBytes + kFieldBytes + size_after_fields(segment);
+}
+
 Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset) {
   Bytes bytes;
   for (const Segment& segment : segments) {
     const std::size_t start = bytes.size();
-    bytes.resize(start + kMagic.size() + kTagBytes + kFieldBytes + size_after_fields(segment));
+    bytes.resize(start + record_bytes(segment));
     write_record(ByteSpan{bytes}.subspan(start), salt, offset + start, segment, start == 0);
   }
   return bytes;
@@ -151,11 +192,11 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
   for (std::size_t offset = 0; offset < bytes.size();) {
     auto record = read_record(bytes, salt, offset);
     if (!record) {
-      offset = std::ranges::search(bytes.subspan(offset + 1), kMagic).begin() - bytes.begin();
+      offset = next_magic(bytes, offset);
       continue;
     }
     const bool behind_hole = offset != chunk.end;
-    offset = record->end;
+    chunk.offsets.push_back(std::exchange(offset, record->end));
     doubtful.push_back(std::move(record->segment));
     if (behind_hole && !record->opens_commit && doubtful.back().id > synced) continue;
     if (behind_hole) chunk.damage.push_back(chunk.end);
@@ -163,6 +204,7 @@ Chunk parse_chunk(ByteView bytes, std::optional<Salt> salt, SegmentId synced) {
     doubtful.clear();
     chunk.end = offset;
   }
+  chunk.offsets.resize(chunk.segments.size());
   chunk.tail = kind_of(bytes.subspan(chunk.end));
   chunk.tail_has_records = !doubtful.empty();
   return chunk;
@@ -174,6 +216,34 @@ Result<Chunk> read_chunk(const Path& path, SegmentId synced) {
       return parse_chunk(bytes, salt, synced);
     });
   });
+}
+
+Result<Chunk> read_chunk_edges(const ChunkFile& file) {
+  const auto salt = salt_in_name(file.path);
+  const Fd fd{::open(file.path.c_str(), O_RDONLY | O_CLOEXEC)};
+  auto head = salt ? read_record(read_edge(fd, 0), *salt, 0) : std::nullopt;
+  if (!head || file.bytes < 4 * kEdgeBytes) return read_chunk(file.path, file.synced);
+
+  // An open chunk has zeros ahead of its records.
+  std::size_t from = file.bytes - kEdgeBytes;
+  while (from > 3 * kEdgeBytes && kind_of(read_edge(fd, from)) != Tail::kTorn) from -= kEdgeBytes;
+  from -= kEdgeBytes;
+  const Bytes tail = read_edge(fd, from, 3 * kEdgeBytes);
+  Chunk chunk{.segments = {std::move(head->segment)}, .offsets = {0}};
+  std::size_t end = 0;
+  for (std::size_t offset = 0; offset < tail.size();) {
+    auto record = read_record(tail, *salt, offset, from);
+    if (!record && end != 0) break;
+    if (record) {
+      chunk.segments.push_back(std::move(record->segment));
+      chunk.offsets.push_back(from + offset);
+      end = record->end;
+    }
+    offset = record ? end : next_magic(tail, offset);
+  }
+  if (end == 0 || kind_of(ByteView{tail}.subspan(end)) == Tail::kTorn)
+    return read_chunk(file.path, file.synced);
+  return chunk;
 }
 
 Path chunk_path(const Path& folder, SegmentId first, Salt salt) {

@@ -8,12 +8,13 @@
 
 namespace mixcast {
 
-// An archive is a folder of chunks, each named FIRST-SALT-3.chunk for its first segment, a random salt and
-// the format. The first format has no number, and no `previous`. The second has no joints.
-// A chunk is a run of records. A record, little-endian:
+// An archive is a folder of chunks, each named FIRST-SALT-4.chunk for its first segment, a random salt and
+// the format. The first format has no number, and no `previous`. The second has no joints, and the third no
+// takes or runs. A chunk is a series of records of one run. A record, little-endian:
 //
 //   "MXSG" | tag (8) | size of the rest (4) | segment (6) | birth in µs (8) | flags (1) | [previous (6)] |
-//   [joint (1) | known number (6) | its birth (8)] | media
+//   [joint (1) | known number (6) | its birth (8)] | [take (8) | offset in it (8)] |
+//   [the run's first number (6) | term (4) | the event's ordinal (4) | its random id (8)] | media
 //
 // The tag is SipHash-2-4 of what follows it, keyed by the salt and the record's offset. A reader that has
 // lost its place searches through media for the next record, and an encoder, which never sees the salt,
@@ -22,7 +23,8 @@ namespace mixcast {
 //
 // The flags mark a keyframe, and the first record of each commit: all that lies before such a record had been
 // synced. That tells damage from a write that was torn, whose pages may have reached the disk in any order.
-// They also say whether Segment::previous is the number before, is written out, or is not known.
+// They also say whether Segment::previous is the number before, is written out, or is not known, and
+// which of the other fields in brackets are there.
 //
 // What an origin has copied from its partners is in chunks too, in a folder inside its own.
 
@@ -39,12 +41,14 @@ enum class Tail { kNone, kZeros, kTorn };
 
 struct Chunk {
   std::vector<Segment> segments;
-  std::vector<std::size_t> damage;  // Where unreadable bytes begin that had been synced.
-  std::size_t end = 0;              // Of the last of `segments`.
-  Tail tail = Tail::kNone;          // What follows `end`.
+  std::vector<std::size_t> offsets;  // Of their records.
+  std::vector<std::size_t> damage;   // Where unreadable bytes begin that had been synced.
+  std::size_t end = 0;               // Of the last of `segments`.
+  Tail tail = Tail::kNone;           // What follows `end`.
   bool tail_has_records = false;
 };
 
+[[nodiscard]] std::size_t record_bytes(const Segment& segment);
 // The records of one commit, to be written at `offset`.
 Bytes encode_commit(std::span<const Segment> segments, Salt salt, std::size_t offset);
 // Without a salt, in the earlier format. Unreadable bytes in the last commit are taken for a torn write, and
@@ -70,6 +74,9 @@ struct ChunkFile {
   bool may_be_torn = false;
   SegmentId synced = kAllSynced;  // See parse_chunk().
 };
+
+// Its first record and its last ones. It reads the whole chunk only if one of its ends is damaged.
+Result<Chunk> read_chunk_edges(const ChunkFile& file);
 
 // The one view of an archive: its own chunks and its copies, in the order of their first numbers.
 Result<std::vector<ChunkFile>> list_archive(const Path& folder);

@@ -2,12 +2,18 @@
 
 #include <sys/eventfd.h>
 
+#include "origin/archive/catalog.h"
+
 #include "base/crypto/hex.h"
 
 namespace mixcast {
 namespace {
 
 constexpr std::ptrdiff_t kMaxBatch = 128;
+
+bool continues_run(const Segment& next, SegmentId last, EventTime last_born, Term term) {
+  return next.id == last + 1 && next.run.term == term && next.born - last_born <= kLongestBreak;
+}
 
 }  // namespace
 
@@ -18,7 +24,7 @@ ArchiveThread::ArchiveThread(Archive archive, KeyMark mark)
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void ArchiveThread::store(Segment segment, Term term) {
-  term_ = term;
+  segment.run.term = term;
   pending_bytes_ += segment.size;
   {
     const std::lock_guard lock{mutex_};
@@ -62,19 +68,34 @@ std::vector<Segment> ArchiveThread::wait_for_batch(const std::stop_token& stop) 
   work_.wait(lock, stop, [&] { return !waiting_.empty(); });
   if (waiting_.empty()) return {};
   auto end = waiting_.begin() + 1;
-  while (end != waiting_.end() && end - waiting_.begin() < kMaxBatch && end->id == end[-1].id + 1) ++end;
+  while (end != waiting_.end() && end - waiting_.begin() < kMaxBatch &&
+         continues_run(*end, end[-1].id, end[-1].born, end[-1].run.term))
+    ++end;
   std::vector<Segment> batch{std::move_iterator{waiting_.begin()}, std::move_iterator{end}};
   waiting_.erase(waiting_.begin(), end);
   return batch;
 }
 
-Result<> ArchiveThread::commit(std::vector<Segment> batch) {
-  // Another origin's numbers may lie in between. Readers merge by chunk.
-  if (last_ && batch.front().id > *last_ + 1) archive_.end_chunk();
+Result<> ArchiveThread::assign_run(std::span<Segment> batch) {
+  const Segment& first = batch.front();
+  if (last_ < 0 || !continues_run(first, last_, last_born_, run_.term)) {
+    // Another origin's numbers may lie in between. Readers merge by chunk.
+    if (last_ >= 0 && first.id > last_) archive_.end_chunk();
+    const auto event = choose_event(archive_.root(), first);
+    if (!event) return fail("{}", event.error());
+    run_ = {first.id, first.run.term, *event};
+  }
+  for (Segment& segment : batch) segment.run = run_;
   last_ = batch.back().id;
+  last_born_ = batch.back().born;
+  return {};
+}
+
+Result<> ArchiveThread::commit(std::vector<Segment> batch) {
+  if (auto assigned = assign_run(batch); !assigned) return assigned;
   if (auto committed = archive_.commit(batch); !committed) return committed;
   HighWater reached = archive_.high_water();
-  reached.add(HighWater{.term = term_});
+  reached.add(HighWater{.term = run_.term});
   mark_.advance(reached);
   for (Segment& segment : batch) {
     std::string sha256 = sha256_hex(segment.media);

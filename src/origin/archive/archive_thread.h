@@ -23,7 +23,7 @@ class ArchiveThread {
 
   ArchiveThread(Archive archive, KeyMark mark);
 
-  // The key's mark keeps `term`, which after a handover cannot be told from the number.
+  // The segment's run and the key's mark keep `term`.
   void store(Segment segment, Term term = 0);
   // Those that have become durable, in order. After a failure no more come.
   [[nodiscard]] Result<std::vector<Stored>> take_stored();
@@ -39,16 +39,19 @@ class ArchiveThread {
   void run(const std::stop_token& stop);
   std::vector<Segment> wait_for_batch(const std::stop_token& stop);
   Result<> commit(std::vector<Segment> batch);
+  Result<> assign_run(std::span<Segment> batch);
 
   // The thread's own.
   Archive archive_;
   KeyMark mark_;
-  std::optional<SegmentId> last_;
+  SegmentId last_ = -1;
+  EventTime last_born_;
+  RunId run_;
   // The caller's own.
   std::size_t pending_bytes_ = 0;
   // Shared.
   Fd news_;
-  std::atomic<Term> term_ = 0;
+
   std::atomic<Instant> commit_began_ = kNever;
   std::atomic<Instant> commit_ended_ = kLongAgo;
   std::atomic<Duration> last_commit_took_{};

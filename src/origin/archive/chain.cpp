@@ -97,6 +97,8 @@ void Chain::add(const Segment& segment) {
       segment.id == last_ + 1 && segment.joint == Joint::kUnsaid && segment.known.number == 0;
   if (!goes_on || held_.empty())
     links_.push_back({segment.id, segment.previous, segment.joint, segment.known, segment.born});
+  if (events_.empty() || events_.rbegin()->second != segment.run.event)
+    events_[segment.id] = segment.run.event;
   links_.back().last = segment.id;
   links_.back().last_born = segment.born;
   for (Doubt& doubt : doubts_) follow(doubt, segment);
@@ -327,6 +329,7 @@ Borders Chain::borders(const Notes& notes) const {
     ends.insert(link.last);
   }
   borders.pruned = notes.pruned;
+  borders.events = events_;
   return borders;
 }
 

@@ -23,6 +23,7 @@ class Chain {
   // All that an export lacks: the list's own holes, and those at its beginning, its end, or where only a
   // witness knows of them. Those that were pruned are among them.
   [[nodiscard]] std::vector<Hole> holes(const EditList& list, const Notes& notes) const;
+  [[nodiscard]] bool holds(SegmentId id) const { return contains(held_, id); }
   // Whether the first segment is one that an origin without partners stored in an empty folder.
   [[nodiscard]] bool begins_archive() const {
     return !links_.empty() && links_.front().joint == Joint::kBeginsArchive;
@@ -74,6 +75,7 @@ class Chain {
   bool elected_ = false;        // The last one's origin was.
   std::deque<Segment> recent_;  // They show the frame rate, and the last frame, to a doubt.
   std::vector<Link> links_;
+  std::map<SegmentId, EventId> events_;  // As in Borders.
   std::vector<Doubt> doubts_;
   // After these a show of another day goes on in the same numbers, so each hides a part of the other.
   std::vector<SegmentId> overlaps_;

@@ -50,7 +50,12 @@ class Lister {
 
   [[nodiscard]] bool goes_on_with(const Clip& clip) const {
     return !events_.empty() && events_.back().published() && is_before_end(clip) &&
-           clip.born - events_.back().last_born <= kLongestBreak;
+           (clip.born - events_.back().last_born <= kLongestBreak || names_latest(clip));
+  }
+
+  // Then a long break before it is a loss.
+  [[nodiscard]] bool names_latest(const Clip& clip) const {
+    return events_.back().id.ordinal != 0 && borders_.event_of(clip.segment) == events_.back().id;
   }
 
   // By its number, and of the latest event, which must have been published.
@@ -112,6 +117,7 @@ class Lister {
     end_ = ends_.lower_bound(turn);
     firsts_[events_.size() - 1] = first.segment;
     event.number = 1;  // Until number().
+    event.id = borders_.event_of(first.segment);
     for (const SegmentId last : last_) {
       if (last < first.segment && precedes(last, first.segment)) event.numbers.first = last + 1;
     }
@@ -142,8 +148,8 @@ class Lister {
     event.bytes += clip.size;
   }
 
-  // A server that ran a show alone may have given it lower numbers than the event before has, or had
-  // until it was pruned.
+  // Events of formats 1 to 3 have no ordinal, and are counted. A server that ran a show alone may have given
+  // it lower numbers than the event before has, or had until it was pruned.
   void number() {
     for (std::size_t least = 1; const auto& each : firsts_) {
       Event& event = events_[each.first];
@@ -155,7 +161,7 @@ class Lister {
       event.number -= std::ranges::count_if(events_ | std::views::drop(each.first), [&](const Event& later) {
         return later.numbers.last < event.numbers.first && precedes(later.numbers.last, first);
       });
-      event.number = std::max(event.number, least);
+      event.number = event.id.ordinal != 0 ? event.id.ordinal : std::max(event.number, least);
       least = event.number + 1;
     }
   }
@@ -163,11 +169,22 @@ class Lister {
   void name() {
     const auto first = std::ranges::find_if(events_, &Event::published);
     std::size_t before = first == events_.end() ? last_.size() : first->number - 1;
+    std::set<EventId> named;
     for (std::size_t kept = 0; Event & event : events_) {
-      kept = event.published() ? 0 : kept + 1;
+      // A server that has missed an End goes on under that event's id.
+      const bool has_own = event.published() && (event.id.ordinal == 0 || named.insert(event.id).second);
+      kept = has_own ? 0 : kept + 1;
       before = std::max(before, event.number);
-      event.name = std::to_string(before) + (kept == 0 ? "" : "." + std::to_string(kept));
+      event.name = has_own ? own_name_of(event) : fmt::format("{}.{}", before, kept);
     }
+  }
+
+  [[nodiscard]] std::string own_name_of(const Event& event) const {
+    const auto collides = [&](const Event& other) {
+      return other.number == event.number && other.id != event.id;
+    };
+    if (event.id.random == 0 || std::ranges::none_of(events_, collides)) return std::to_string(event.number);
+    return fmt::format("{}-{:04x}", event.number, event.id.random >> 48);
   }
 
   const EditList& list_;
@@ -183,6 +200,14 @@ class Lister {
 };
 
 }  // namespace
+
+EventId Borders::event_of(SegmentId id) const {
+  for (const auto* each : {&events, &counted}) {
+    const auto above = each->upper_bound(id);
+    if (above != each->begin() && std::prev(above)->second.ordinal != 0) return std::prev(above)->second;
+  }
+  return {};
+}
 
 Borders::Turn Borders::turn_of(SegmentId id) const {
   const auto stray =

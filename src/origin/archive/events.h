@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "origin/archive/catalog.h"
 #include "origin/archive/edit_list.h"
 #include "origin/archive/notes.h"
 
@@ -25,7 +27,10 @@ struct Event {
 
   // From 1. Those that are gone keep theirs. A show that was only kept has 0, since a partner may lack it.
   std::size_t number = 0;
-  std::string name;  // That number, or such as "2.1" for the first show after event 2 that was only kept.
+  // That number. "2.1" is the first show after event 2 that has no ordinal of its own, and "3-7f2c" is one of
+  // two with the same.
+  std::string name;
+  EventId id;                       // That of its first segment.
   std::vector<Keyframe> keyframes;  // At least one. It begins with the first.
   std::size_t edge = 0;  // Its first clip, which lies before that keyframe if the true one is lost.
   Place end;
@@ -38,8 +43,6 @@ struct Event {
   [[nodiscard]] bool ended() const { return numbers.last != SegmentRange{}.last; }
   [[nodiscard]] EventTime began() const { return keyframes.front().born; }
 };
-
-inline constexpr Duration kLongestBreak = 30min;
 
 // Segments of an origin that was out of touch when its event was ended, and so went on.
 struct Overrun {
@@ -66,6 +69,11 @@ struct Borders {
   std::vector<Overrun> overruns;
   std::vector<Stray> strays;
   Numbers pruned;
+  std::map<SegmentId, EventId> events;  // Each holds from that number up to the next.
+
+  std::map<SegmentId, EventId> counted;  // The same for formats 1 to 3, as far as a prune has noted it.
+
+  [[nodiscard]] EventId event_of(SegmentId id) const;
 
   // Sorts numbers by when they were used.
   using Turn = std::pair<SegmentId, SegmentId>;

@@ -15,6 +15,14 @@ Result<Events> choose(Events events, const std::string& name) {
   if (name == "last") return events.last(1);
   if (const auto event = std::ranges::find(events, name, &Event::name); event != events.end())
     return Events{event, 1};
+  std::string offers;
+  for (const Event& event : events) {
+    if (event.name.starts_with(name + '-'))
+      offers += fmt::format("{}{} (from {})", offers.empty() ? "" : " or ", event.name,
+                            to_local_time(event.began()));
+  }
+  if (!offers.empty())
+    return fail("--event: servers that were apart each began an event {}; give {}", name, offers);
   return fail("--event: the archive has events {} to {}, but not '{}'; 'mixcast archive events' lists them",
               events.front().name, events.back().name, name);
 }

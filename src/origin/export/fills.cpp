@@ -44,13 +44,13 @@ bool may_touch(const Held& lost, std::span<const Clip> clips, const ClipRange& r
 
 }  // namespace
 
-void Fills::read(const Path& data, Editor& editor) {
+void Fills::read(const Path& data, const Scope& scope, Editor& editor) {
   const auto add = [&](const Path& file, std::span<const Segment> cuts, bool continues) {
     const std::size_t stretch = editor.add_kept(cuts, continues);
     files_[{stretch, cuts.back().id}] = file;
     beginnings_.emplace(stretch, Held::Edge::of(cuts.front()));
   };
-  const auto losses = read_kept(data, add);
+  const auto losses = read_kept(data, add, scope);
   losses ? void(losses_ = *losses) : void(troubles_.insert(losses.error()));
 }
 

@@ -11,7 +11,7 @@ namespace mixcast {
 // The kept input (origin/archive/kept/files.h) that a recording has between its clips.
 class Fills {
  public:
-  void read(const Path& data, Editor& editor);
+  void read(const Path& data, const Scope& scope, Editor& editor);
   // What was kept from the time of a pruned beginning goes with it.
   void drop_pruned(EditList& list, const Borders& borders);
   void choose(const EditList& list, const ClipRange& range, const Borders& borders);

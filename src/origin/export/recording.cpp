@@ -89,6 +89,24 @@ void settle_floor(Notes& notes, const Path& folder, const Chain& chain) {
   notes.pruned = chain.excused(notes.pruned + read_notes(folder).value_or(Notes{}).pruned);
 }
 
+Scope scope_for(const Path& folder, const Excerpt& excerpt) {
+  if (excerpt.event.empty() || excerpt.segments != SegmentRange{}) return {excerpt.segments};
+  return scope_of(summarize_archive(folder).value_or(std::vector<ChunkSummary>{}), excerpt.event);
+}
+
+// Events of formats 1 to 3 are counted, and what a prune leaves of them may count differently.
+void note_ordinals(const Path& folder, const Recording& all) {
+  for (const Event& event : all.events()) {
+    if (!event.published() || event.id.ordinal != 0) continue;
+    const std::size_t begin = event.keyframes.front().at.clip;
+    for (SegmentId last = -2; const Clip& clip : all.clips().first(event.end.clip).subspan(begin)) {
+      const RunId run{.first = clip.segment, .event{static_cast<std::uint32_t>(event.number)}};
+      if (std::abs(clip.segment - std::exchange(last, clip.segment)) > 1)
+        write_run_note(folder, {run, clip.born}).or_else(warn);
+    }
+  }
+}
+
 // An archive that is read only up to a number shows what is missing there in the next segment, if it has one.
 void look_beyond(const Path& folder, SegmentRange range, Evidence& evidence) {
   const auto take_first = [&](const Segment& next) -> Result<> {
@@ -110,23 +128,33 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
   auto evidence = read_evidence(folder);
   if (!evidence) return fail("{}", evidence.error());
   const auto incomplete = why_incomplete(folder);
+  const SegmentId complete = complete_up_to(folder);
+  const Scope scope = scope_for(folder, excerpt);
+  std::set<RunNote> runs = read_run_notes(folder);
   Editor editor;
   // Before the segments too: kept input is removed only once it is among them.
-  if (excerpt.segments == SegmentRange{}) recording.fills_.read(folder, editor);
+  if (excerpt.segments == SegmentRange{}) recording.fills_.read(folder, scope, editor);
   Chain chain;
   const auto add = [&](const Segment& segment) {
     editor.add(segment);
     chain.add(segment);
     return Result<>{};
   };
-  const Result<> read = read_archive(folder, add, excerpt.segments);
+  const Result<> read = read_archive(folder, add, scope.numbers);
   EditList list = editor.finish();
   if (!read && list.clips.empty()) return fail("{}", read.error());
   if (list.clips.empty() && excerpt.segments != SegmentRange{})
     return fail("--segments: none of those is in the archive");
   settle_floor(evidence->notes, folder, chain);
-  look_beyond(folder, excerpt.segments, *evidence);
-  const Borders borders = chain.borders(evidence->notes);
+  look_beyond(folder, scope.numbers, *evidence);
+  Borders borders = chain.borders(evidence->notes);
+  for (const auto& [run, began] : runs) {
+    if (run.event.random == 0) borders.counted[run.first] = run.event;
+  }
+  std::erase_if(runs, [&](const RunNote& each) {
+    return !excerpt.segments.contains(each.run.first) ||
+           (!scope.numbers.contains(each.run.first) && (each.began <= scope.from || each.began > scope.to));
+  });
   if (!chain.begins_archive()) recording.fills_.drop_pruned(list, borders);
   recording.events_ = list_events(list, borders);
   // Local times ask for all that was published then, also beyond an end.
@@ -153,7 +181,9 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
                            std::ranges::all_of(recording.clips_, [&](const Clip& clip) {
                              return chain.was_published_alone(clip.segment);
                            });
-    if (incomplete && !ran_alone)
+    recording.name_lost_runs(list, range, chain, evidence->notes, runs);
+    const bool had_ended = !excerpt.event.empty() && !range.later && asked.numbers.last <= complete;
+    if (incomplete && !ran_alone && !had_ended)
       recording.holes_.insert("the archive is marked as incomplete: " + *incomplete);
     if (auto judged = recording.judge(list, range, chain, *evidence); !judged)
       return fail("{}", judged.error());
@@ -186,6 +216,26 @@ void Recording::name_input_beside(const Excerpt& excerpt, const EditList& list, 
                               }) == 0;
   if (excerpt.to.empty() && (kept_runs_on || stored_runs_on))
     remarks_.emplace_back("the input ran on after the event's end; only an export without --event has that");
+}
+
+// No segment need name a run that a server had while it was apart. Another version may stand in for it.
+void Recording::name_lost_runs(const EditList& list, const ClipRange& range, const Chain& chain,
+                               const Notes& notes, const std::set<RunNote>& runs) {
+  for (const RunNote& note : runs) {
+    if (chain.holds(note.run.first) || notes.is_pruned(note.run.first)) continue;
+    const auto next =
+        std::ranges::find_if(list.clips, [&](const Clip& clip) { return clip.born > note.began - 1s; });
+    if (next != list.clips.end() && next->born < note.began + 1s) continue;
+    const std::size_t at = next - list.clips.begin();
+    const auto is_asked_for = [&](const Event& event) {
+      return event.id == note.run.event && event.end.clip > range.begin.clip && event.edge < range.end.clip;
+    };
+    const bool is_inside = range.asked.edge <= at && at <= range.asked.far_edge &&
+                           (!range.began || std::ranges::any_of(events_, is_asked_for));
+    if (is_inside || (range.later && at == list.clips.size()))
+      holes_.insert(fmt::format("what a server stored from {} on is missing, beginning with segment {}",
+                                to_local_time(note.began), note.run.first));
+  }
 }
 
 void Recording::name_overrun(const Borders& borders) {
@@ -319,6 +369,7 @@ Result<> Recording::play_rising(std::span<const Clip> clips, const SegmentVisito
 // An origin notes a long break when it ends, but an older one did not. A hole may only look like one.
 Result<> prune_recording(const Path& folder, std::uint64_t keep_bytes) {
   if (const auto all = Recording::open(folder)) {
+    note_ordinals(folder, *all);
     for (const Event& event : all->events()) {
       if (event.published() && !event.ended() && event.end.clip < all->clips().size() &&
           !all->has_hole_before(event.end.clip))

@@ -14,7 +14,8 @@ namespace mixcast {
 // the kept input that was never published.
 class Recording {
  public:
-  // It reads through the archive. What an origin adds later is not part of the recording.
+  // It reads through the archive, or what scope_of() its event says. What an origin adds later is not part of
+  // the recording.
   static Result<Recording> open(const Path& folder, const Excerpt& excerpt = {});
 
   // Visits each clip as a segment of its own. It fails only if `visit` does: damage is added to the holes.
@@ -29,9 +30,9 @@ class Recording {
   [[nodiscard]] const std::vector<std::string>& remarks() const { return remarks_; }
   // After play(): where video had been lost before the origin got it. That is no hole in what was published.
   [[nodiscard]] const std::set<EventTime>& input_gaps() const { return input_gaps_; }
-  // Of the whole archive.
+  // Of all that was read.
   [[nodiscard]] const std::vector<Event>& events() const { return events_; }
-  // Whether segments may be missing before that clip of the whole archive.
+  // Whether segments may be missing before that clip of all that was read.
   [[nodiscard]] bool has_hole_before(std::size_t clip) const { return after_holes_.contains(clip); }
   // As in the edit list.
   [[nodiscard]] const std::vector<SegmentRange>& replaced() const { return replaced_; }
@@ -41,6 +42,8 @@ class Recording {
 
   void choose(const EditList& list, const ClipRange& range);
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
+  void name_lost_runs(const EditList& list, const ClipRange& range, const Chain& chain, const Notes& notes,
+                      const std::set<RunNote>& runs);
   void name_overrun(const Borders& borders);
   Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);

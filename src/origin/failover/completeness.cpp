@@ -90,6 +90,16 @@ void Completeness::advance(Instant now, const Record& record, std::span<const Pa
   if (level_since_ <= now - kAllOffered) has_hole_ = false;
 }
 
+void Completeness::note_break() { is_sole_writer_ ? void(unconfirmed_break_ = kNever) : note_hole(); }
+
+void Completeness::confirm_term(Instant now, Instant confirmed) {
+  is_sole_writer_ = confirmed != kLongAgo && (is_sole_writer_ || level_since_ <= now - kAllOffered);
+  if (!unconfirmed_break_) return;
+  unconfirmed_break_ = std::min(*unconfirmed_break_, now);
+  if (!is_sole_writer_) note_hole();
+  if (!is_sole_writer_ || confirmed > *unconfirmed_break_) unconfirmed_break_.reset();
+}
+
 void Completeness::note_hole() {
   has_hole_ = true;
   level_since_ = kNever;

@@ -22,17 +22,25 @@ class Completeness {
                Cover cover, SegmentId witnessed);
 
   // This member's stream has skipped some moments, which a partner that is out of touch may have published.
-  void note_hole();
+  void note_break();
+  // Before advance(). `confirmed`: when etcd last showed that this member acts in the highest term, or
+  // kLongAgo if it does not now. Nobody else has published during a break that lies within such a time.
+  void confirm_term(Instant now, Instant confirmed);
 
   // Whether its disk and its reserve together reach to the newest segment, so that it can go on without a
   // hole.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  [[nodiscard]] bool incomplete() const { return has_hole_ || lags_; }
+  [[nodiscard]] bool incomplete() const { return has_hole_ || lags_ || unconfirmed_break_; }
   // By others, even if no server has it any more.
   [[nodiscard]] SegmentId highest_published() const { return known_.number; }
   [[nodiscard]] Witness known() const { return {known_.number, known_.born}; }
 
  private:
+  void note_hole();
+
+  // It has had all of every partner's segments in this term, and etcd has confirmed the term ever since.
+  bool is_sole_writer_ = false;
+  std::optional<Instant> unconfirmed_break_;
   bool caught_up_ = false;
   bool lags_ = false;  // Its disk ends early.
   bool has_hole_;      // Only a partner can fill it.

@@ -3,8 +3,8 @@
 namespace mixcast::standby {
 namespace {
 
-// 1 was a segment without its joint.
-enum Kind : std::uint8_t { kNumbers, kSegment = 2, kNotes, kPushed };
+// 1, 2 and 4 had fewer fields.
+enum Kind : std::uint8_t { kNumbers, kNotes = 3, kSegment = 5, kPushed };
 enum Flag : std::uint8_t {
   kKeyframe = 1,
   kDealt = 2,
@@ -16,7 +16,7 @@ enum Flag : std::uint8_t {
 };
 
 constexpr std::size_t kIntervalBytes = 12;
-constexpr std::size_t kSegmentHeaderBytes = 44;
+constexpr std::size_t kSegmentHeaderBytes = 82;
 constexpr std::size_t kNoteBytes = 17;
 
 bool is_shared(const Note& note) {
@@ -58,6 +58,9 @@ Copy read_copy(Reader& in) {
   segment.born = read_time(in);
   segment.joint = Joint{in.u8()};
   segment.known = {in.u48(), read_time(in)};
+  segment.source = {TakeId{in.u64()}, static_cast<std::int64_t>(in.u64())};
+  if (segment.source.offset >> 62 != 0) in.reject();
+  segment.run = {in.u48(), in.u32(), {in.u32(), in.u64()}};
   const int flags = in.u8();
   const Dealing dealing{.first_lane = in.u8(),
                         .stream_rate = Rate{in.u32()},
@@ -100,6 +103,12 @@ Bytes encode(const Copy& copy) {
   out.u8(static_cast<std::uint8_t>(segment.joint));
   out.u48(segment.known.number);
   out.u64(segment.known.born.time_since_epoch().count());
+  out.u64(static_cast<std::uint64_t>(segment.source.take));
+  out.u64(segment.source.offset);
+  out.u48(segment.run.first);
+  out.u32(segment.run.term);
+  out.u32(segment.run.event.ordinal);
+  out.u64(segment.run.event.random);
   const Dealing dealing = segment.dealing.value_or(Dealing{});
   out.u8((segment.keyframe ? kKeyframe : 0) | (segment.dealing ? kDealt : 0) |
          (dealing.resumes ? kResumes : 0) | (copy.from_incomplete ? kFromIncomplete : 0) |

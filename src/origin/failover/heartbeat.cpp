@@ -6,7 +6,14 @@
 namespace mixcast::standby {
 namespace {
 
-constexpr std::uint8_t kVersion = 3;
+// Without the tag, or empty if that is wrong.
+ByteView authentic_part(const Key& key, ByteView datagram) {
+  if (datagram.size() < sizeof(Tag)) return {};
+  const ByteView text = datagram.first(datagram.size() - sizeof(Tag));
+  return sodium_memcmp(real_crypto().mac(key, text).data(), &datagram[text.size()], sizeof(Tag)) == 0
+             ? text
+             : ByteView{};
+}
 
 void write_state(Writer& out, const State& state) {
   out.u8(static_cast<std::uint8_t>(state.role));
@@ -85,7 +92,7 @@ Key partner_key(const EventKey& event, std::string_view purpose) {
 std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer) {
   Writer out{buffer};
   out.u8(kHeartbeatType);
-  out.u8(kVersion);
+  out.u8(kPartnerVersion);
   out.u8(heartbeat.answer ? 1 : 0);
   out.u64(heartbeat.stamp);
   out.u64(static_cast<std::uint64_t>(heartbeat.sender));
@@ -96,14 +103,17 @@ std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer) 
   return out.size();
 }
 
+std::optional<std::string> version_mismatch(const Key& key, ByteView datagram) {
+  const ByteView text = authentic_part(key, datagram);
+  if (text.size() < 2 || text[1] == kPartnerVersion) return std::nullopt;
+  return fmt::format("runs {} version of mixcast (partner protocol {}, and this one has {})",
+                     text[1] < kPartnerVersion ? "an older" : "a newer", text[1], kPartnerVersion);
+}
+
 // Fields that a later version adds at the end are ignored, so that partners can be upgraded one at a time.
 std::optional<Heartbeat> decode(const Key& key, ByteView datagram) {
-  if (datagram.size() < sizeof(Tag)) return std::nullopt;
-  const ByteView text = datagram.first(datagram.size() - sizeof(Tag));
-  if (sodium_memcmp(real_crypto().mac(key, text).data(), &datagram[text.size()], sizeof(Tag)) != 0)
-    return std::nullopt;
-  Reader in{text};
-  if (in.u8() != kHeartbeatType || in.u8() != kVersion) return std::nullopt;
+  Reader in{authentic_part(key, datagram)};
+  if (in.u8() != kHeartbeatType || in.u8() != kPartnerVersion) return std::nullopt;
   const Heartbeat heartbeat{.answer = in.u8() != 0,
                             .stamp = in.u64(),
                             .sender = static_cast<MemberId>(in.u64()),

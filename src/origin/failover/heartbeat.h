@@ -98,6 +98,9 @@ struct Heartbeat {
   State state;
 };
 
+// Of all that partners say to each other, copies included. In every version a heartbeat begins with its type
+// and this, and ends with its tag.
+constexpr std::uint8_t kPartnerVersion = 4;
 constexpr std::uint8_t kHeartbeatType = 0xf0;
 constexpr bool is_heartbeat(ByteView datagram) { return !datagram.empty() && datagram[0] == kHeartbeatType; }
 
@@ -106,6 +109,8 @@ constexpr bool is_heartbeat(ByteView datagram) { return !datagram.empty() && dat
 
 // Returns the datagram's size.
 [[nodiscard]] std::size_t encode(const Key& key, const Heartbeat& heartbeat, ByteSpan buffer);
+// For a true heartbeat of another version: what its sender runs, in the organizer's words.
+[[nodiscard]] std::optional<std::string> version_mismatch(const Key& key, ByteView datagram);
 // Nothing if it is malformed or forged.
 [[nodiscard]] std::optional<Heartbeat> decode(const Key& key, ByteView datagram);
 

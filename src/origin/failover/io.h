@@ -14,6 +14,8 @@ namespace mixcast::standby {
 // An ordered stream of messages between two holders of the event's key. The member numbers those that it
 // dials, oddly. The driver gives even numbers to those that it answers, which begin with their first message.
 enum class LinkId : std::uint64_t {};
+// For a read that only checks the disk.
+inline constexpr LinkId kNoLink{UINT64_MAX};
 
 struct Dial {
   LinkId link;

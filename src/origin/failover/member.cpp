@@ -54,6 +54,9 @@ std::optional<Transmit> Member::poll_transmit(Instant now, ByteSpan buffer) {
 void Member::advance(Instant now, const Health& health) {
   if (const Request request = partners_.take_request(); request != Request::kNone)
     election_.ask(request, now + kRequestLife);
+  const bool holds_record = state().role == Role::kActing && registrar_.record().term == state().term &&
+                            registrar_.up_since(now) < now;
+  completeness_.confirm_term(now, holds_record ? registrar_.asked() : kLongAgo);
   completeness_.advance(now, registrar_.record(), partners_.all(), copier_, health.cover, health.witnessed);
   const Duration span = health.cover.to - health.cover.from;
   const Progress stored = copier_.shelf().stored();

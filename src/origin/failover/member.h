@@ -55,7 +55,7 @@ class Member {
   // Those for which is_heartbeat() holds.
   void handle_datagram(Instant now, const Datagram& datagram);
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
-  void note_break() { completeness_.note_hole(); }
+  void note_break() { completeness_.note_break(); }
   // For a term that we have replaced, and whose holder has not said where it stopped.
   void note_open(Term term, bool fenced);
   // `open`: the terms of that event that are.

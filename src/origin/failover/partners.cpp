@@ -31,6 +31,11 @@ void Partners::set_state(const State& state) {
 
 void Partners::handle_datagram(Instant now, const Datagram& datagram) {
   const auto heartbeat = decode(key_, datagram.bytes);
+  if (const auto other = heartbeat ? std::nullopt : version_mismatch(key_, datagram.bytes)) {
+    const auto partner = std::ranges::find(partners_, datagram.from, &Partner::address);
+    if (partner != partners_.end())
+      std::tie(partner->other_version, partner->other_version_heard) = std::pair{*other, now};
+  }
   if (!state_ || !heartbeat || heartbeat->sender == self_) return;
   if (!heartbeat->answer && outbox_.size() < kMostQueued)
     outbox_.push_back({datagram.from, {.answer = true, .stamp = heartbeat->stamp}});

@@ -20,7 +20,13 @@ struct Partner {
   Instant steady_since = kLongAgo;  // No three answers in a row have been lost since.
   bool heard_before_end = false;    // Otherwise its end is that of an event before our start.
 
+  std::string other_version;  // As version_mismatch() last said, and when.
+  Instant other_version_heard = kLongAgo;
+
   [[nodiscard]] bool alive(Instant now) const { return now - answered < kSilence; }
+  [[nodiscard]] bool has_other_version(Instant now) const {
+    return !alive(now) && now - other_version_heard < kSilence;
+  }
 };
 
 // A request must have this stamp, from an answer that has just come. The server can tell its age, since

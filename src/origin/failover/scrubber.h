@@ -14,7 +14,7 @@ class Scrubber {
 
   [[nodiscard]] std::optional<Read> poll(Instant now, const Numbers& held) {
     if (held.empty() || (due_ != kLongAgo && now < due_)) return std::nullopt;
-    // A start has just read all of it.
+    // The Library verifies all of it after a start.
     if (std::exchange(due_, now + kPeriod) == kLongAgo) return std::nullopt;
     if (next_ > last(held)) next_ = 0;
     const auto run = *(held - from_to(-1, next_ - 1)).begin();
@@ -25,8 +25,6 @@ class Scrubber {
   }
 
  private:
-  static constexpr LinkId kNoLink{UINT64_MAX};
-
   Instant due_ = kLongAgo;
   SegmentId next_ = 0;
 };

@@ -58,7 +58,7 @@ std::optional<Write> Shelf::poll_write() {
   Write write;
   for (; writing_ < std::min(unwritten_.size(), kMostInWrite); ++writing_) {
     const Segment& next = unwritten_[writing_].second;
-    if (writing_ > 0 && next.id != write.copies.back().id + 1) break;
+    if (writing_ > 0 && (next.id != write.copies.back().id + 1 || next.run != write.copies.back().run)) break;
     write.copies.push_back(next);
   }
   return write;

@@ -52,6 +52,12 @@ bool is_unfit(const State& state) {
 std::optional<std::string> why_no_failover(Instant now, const State& own, std::span<const Partner> partners,
                                            const Registrar& registrar) {
   const auto find = [&](const auto& wanted) { return find_alive(now, partners, wanted); };
+  for (const Partner& each : partners) {
+    if (each.has_other_version(now))
+      return fmt::format(
+          "the partner at {} {}; stop all servers between two events, and upgrade them together",
+          each.address.to_string(), each.other_version);
+  }
   if (registrar.up_since(now) == kNever) return fmt::format("etcd does not answer ({})", registrar.trouble());
   if (find([&](const Partner& each) { return each.state.rank == own.rank; }) != nullptr)
     return "the servers disagree on their addresses; give each the one that --partner calls it by";
@@ -85,7 +91,9 @@ Status describe(Instant now, const Election& election, std::span<const Partner> 
   bool others_unfit = true;
   for (std::size_t i = 0; const Partner& partner : partners) {
     const std::string& trouble = copier.trouble(i++);
-    status.partners.push_back({partner.address, partner.alive(now) ? in_a_word(partner.state) : "gone"});
+    status.partners.push_back({partner.address, partner.alive(now)               ? in_a_word(partner.state)
+                                                : partner.has_other_version(now) ? "another version"
+                                                                                 : "gone"});
     if (!partner.alive(now)) continue;
     status.partner_acts = status.partner_acts || partner.state.acts();
     others_unfit = others_unfit && is_unfit(partner.state);

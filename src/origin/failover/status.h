@@ -18,7 +18,8 @@ class Registrar;
 struct Status {
   struct Partner {
     Address address;
-    std::string state;  // "acting", "ready", "catching up", "no input", "not ready" or "gone".
+    std::string
+        state;  // "acting", "ready", "catching up", "no input", "not ready", "another version" or "gone".
   };
 
   bool acting = false;

@@ -68,6 +68,12 @@ std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, cons
                   fmt::format("{} is damaged", file.string())};
 }
 
+// A lone origin's input is placed by the segment that it names, since its clock may have been wrong.
+bool touches(const Held& held, const Scope& scope) {
+  if (held.first.previous == 0) return scope.from <= held.last.born && held.first.born <= scope.to;
+  return scope.numbers.first <= held.last.previous && held.first.previous <= scope.numbers.last;
+}
+
 std::optional<Held> edges_of(const Path& file) {
   const std::vector<Segment> cuts = read_chunk(file).value_or(Chunk{}).segments;
   if (cuts.empty()) return std::nullopt;
@@ -214,7 +220,7 @@ Result<std::vector<Path>> list_kept(const Path& data) {
   return list_chunks(kept_in(data));
 }
 
-Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit) {
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope) {
   const auto files = list_owed(data);
   if (!files) return fail("{}", files.error());
   std::vector<std::vector<Path>> writers;
@@ -229,6 +235,7 @@ Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& vis
   for (const std::vector<Path>& writer : writers) {
     for (SegmentId next = 0; const Path& file : writer) {
       const std::optional<Held> held = read_held(file);
+      if (held && !touches(*held, scope)) continue;
       const Result<Chunk> chunk = read_chunk(file, held ? held->last.id : -1);
       if (auto loss = loss_in(file, held, chunk)) losses.push_back(std::move(*loss));
       if (!chunk || chunk->segments.empty()) continue;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "origin/archive/archive_chunk.h"
+#include "origin/archive/scope.h"
 
 // Input that a server has read, and has not found in its archive, is *kept* in a folder inside the archive's.
 //
@@ -75,6 +76,6 @@ struct KeptLoss {
 };
 
 // Visits all that can be read, also while an origin writes and removes files.
-Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit);
+Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope = {});
 
 }  // namespace mixcast

@@ -68,7 +68,9 @@ Result<Term> request_handover(const EventKey& key, const Address& address, Reque
     }
     if (before) question.state.highest_term = before->highest_term;
   }
-  if (!latest) return fail("no origin with this key and a partner answers at {}", address.to_string());
+  if (!latest)
+    return fail("no origin with this key and a partner answers at {}, or it runs another version of mixcast",
+                address.to_string());
   if (before && (host_now() - answered > kAftermath || is_under_way(*latest, *before)))
     return fail(
         "a server has failed in the middle of it, and the standby may still have got the term; see in the "

@@ -1,5 +1,7 @@
 #include "origin/failover/host/library.h"
 
+#include <ranges>
+
 #include "origin/archive/archive_reader.h"
 #include "origin/archive/incomplete.h"
 
@@ -8,6 +10,10 @@ namespace {
 
 // Some seconds of a stream. A server with less would fail as soon as it had taken over.
 constexpr std::uint64_t kLeastRoom = 2 << 20;
+// Enough for Stock::last.
+constexpr std::uint64_t kReadAtStart = Stock::kLast * kMaxSegmentBytes;
+// An eighth of a slow disk, so that the live stream's syncs seldom wait behind it.
+constexpr Rate kVerifyRate = Rate::kbps(128'000);
 
 }  // namespace
 
@@ -17,17 +23,44 @@ Library::Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_c
       mailbox_(mailbox),
       on_copied_(std::move(on_copied)),
       vouch_file_(VouchFile::open(data_).or_else(warn)) {
-  reader_.post([this](const std::stop_token& stop) { take_stock(stop); });
+  reader_.post([this](const std::stop_token&) { take_stock(); });
 }
 
-// Damage is no failure here: what cannot be read is not held, and so is copied again.
-void Library::take_stock(const std::stop_token& stop) {
+// Damage is no failure here: what cannot be read is not held, and so is copied again. Only the newest chunks
+// are read. The others count as whole until verify() finds otherwise.
+void Library::take_stock() {
+  std::vector<ChunkSummary> chunks = summarize_archive(data_).value_or(std::vector<ChunkSummary>{});
+  SegmentId from = 0;
+  for (std::uint64_t bytes = 0; const ChunkSummary& chunk : std::views::reverse(chunks)) {
+    if (std::exchange(bytes, bytes + chunk.file.bytes) < kReadAtStart) from = chunk.head.id;
+  }
   Stock stock;
-  std::ignore = read_archive(data_, [&](const Segment& segment) -> Result<> {
-    stock.add(segment);
-    return stop.stop_requested() ? Result<>{fail("stopped")} : Result<>{};
-  });
+  std::erase_if(chunks, [&](const ChunkSummary& chunk) { return chunk.head.id >= from; });
+  for (const ChunkSummary& chunk : chunks)
+    stock.held.add(from_to(chunk.head.id, std::min(chunk.last, from - 1)));
+  std::ignore =
+      read_archive(data_, [&](const Segment& segment) { return stock.add(segment), Result<>{}; }, {from});
   mailbox_.put(std::move(stock));
+  verifier_.post([this, chunks = std::move(chunks)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    for (auto chunk = chunks.rbegin(); chunk != chunks.rend() && !stop.stop_requested(); ++chunk) {
+      verify(*chunk);
+      std::condition_variable_any{}.wait_for(
+          lock, stop, kVerifyRate.time_for(static_cast<std::int64_t>(chunk->file.bytes)),
+          [] { return false; });
+    }
+  });
+}
+
+void Library::verify(const ChunkSummary& summary) {
+  const auto chunk = read_chunk(summary.file.path, summary.file.synced);
+  Numbers missing{from_to(summary.head.id, summary.last)};
+  for (const Segment& segment : chunk ? std::span{chunk->segments} : std::span<const Segment>{})
+    missing.subtract(segment.id);
+  if (missing.empty() && !summary.indexed) add_to_index(data_, summarize(summary.file, *chunk));
+  // Another chunk may have them. The Copier asks a partner for what these reads do not bring.
+  for (const auto& each : missing) carry_out(Read{kNoLink, first(each), last(each)});
 }
 
 void Library::carry_out(const Read& read) {

@@ -24,7 +24,8 @@ class Library {
   void inspect(bool probe);
 
  private:
-  void take_stock(const std::stop_token& stop);
+  void take_stock();
+  void verify(const ChunkSummary& summary);
   Result<> store(std::span<const Segment> copies);
   Result<> apply_mark();
 
@@ -42,6 +43,7 @@ class Library {
 
   Worker reader_;
   Worker writer_;
+  Worker verifier_;  // It posts to the reader, and so must stop first.
 };
 
 }  // namespace mixcast::standby

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "origin/archive/edit_list.h"
+#include "origin/archive/index.h"
+
+namespace mixcast {
+
+// The part of an archive that an export has to read.
+struct Scope {
+  SegmentRange numbers;
+  EventTime from = EventTime::min();  // For kept input.
+  EventTime to = EventTime::max();
+};
+
+// For an event's ordinal or "last": its chunks, and one on either side, which show where it ends. Events
+// whose numbers or births interleave are read together. For any other name it is the whole archive.
+[[nodiscard]] Scope scope_of(std::span<const ChunkSummary> chunks, const std::string& event);
+
+}  // namespace mixcast

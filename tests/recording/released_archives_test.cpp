@@ -1,0 +1,87 @@
+// Folders that released versions wrote, on real processes. released_archives/README.md says what is in each.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/crypto/hex.h"
+#include "origin/archive/archive.h"
+#include "origin/export/recording.h"
+#include "platform/os/child.h"
+#include "tests/support/scratch.h"
+
+namespace mixcast::testing {
+namespace {
+
+class ReleasedArchive : public ::testing::TestWithParam<const char*> {
+ protected:
+  struct Export {
+    std::string folder;
+    std::string event;
+    int exit_code = 0;
+    std::size_t bytes = 0;
+    std::string sha256;
+  };
+
+  void SetUp() override {
+    const Path source = Path{MIXCAST_SOURCE_DIR} / "tests/recording/released_archives";
+    const Path packed = source / "folders.tar.gz";
+    ASSERT_TRUE(Child::start({{"tar", "-xzf", packed, "-C", scratch / "", GetParam()}}).value().wait().ok());
+    std::ifstream lines{source / "exports.txt"};
+    for (Export each; lines >> each.folder >> each.event >> each.exit_code >> each.bytes >> each.sha256;) {
+      if (each.folder.starts_with(GetParam())) exports.push_back(each);
+    }
+    ASSERT_FALSE(exports.empty());
+  }
+
+  void expect_as_recorded(const Export& expected) {
+    SCOPED_TRACE(expected.folder + " --event " + expected.event);
+    auto recording =
+        Recording::open(scratch / expected.folder, {.event = expected.event == "all" ? "" : expected.event});
+    ASSERT_TRUE(recording) << recording.error();
+    Bytes stream;
+    ASSERT_TRUE(recording->play([&](const Segment& clip) {
+      stream.insert(stream.end(), clip.media.begin(), clip.media.end());
+      return Result<>{};
+    }));
+    EXPECT_EQ(stream.size(), expected.bytes);
+    EXPECT_EQ(sha256_hex(stream), expected.sha256);
+    EXPECT_EQ(recording->holes().empty() && !recording->open_end(), expected.exit_code == 0)
+        << ::testing::PrintToString(recording->holes());
+  }
+
+  Scratch scratch;
+  std::vector<Export> exports;
+};
+
+TEST_P(ReleasedArchive, ExportsTheSameBytesWithTheSameVerdict) {
+  for (const Export& each : exports) expect_as_recorded(each);
+}
+
+TEST_P(ReleasedArchive, KeepsItsEventsWhenAnotherIsAdded) {
+  Disk disk;
+  for (const Export& each : exports) {
+    if (each.event != "all") continue;
+    const Path data = scratch / each.folder;
+    const std::vector<Event> before = Recording::open(data).value().events();
+    Archive archive = Archive::open(data, disk).value();
+    const HighWater water = archive.high_water();
+    Segment next = noise_segment(water.number + 2h / 1ms, 188);
+    next.born = water.born + 2h;
+    next.keyframe = true;
+    next.previous = water.number;
+    next.run = {next.id, water.term, choose_event(data, next).value()};
+    EXPECT_EQ(next.run.event.ordinal, std::ranges::max(before, {}, &Event::number).number + 1) << each.folder;
+    ASSERT_TRUE(archive.commit({&next, 1}));
+  }
+  for (const Export& each : exports) {
+    if (each.event != "all" && each.event != "last" && each.exit_code == 0) expect_as_recorded(each);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Commit, ReleasedArchive,
+                         ::testing::Values("c39010f", "d3df8346", "4699904", "014d2145"),
+                         [](const auto& each) { return each.param; });
+
+}  // namespace
+}  // namespace mixcast::testing
