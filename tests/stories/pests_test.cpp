@@ -164,12 +164,14 @@ TEST_F(Pests, TwoDozenSitesThatComeFirstDoNotFillTheOriginsLinks) {
 TEST_F(Pests, FalseDeadlinesDoNotSlowTheMesh) {
   const double slowest_ms = begin(Trick::kDeadlines, churn_beside(24)).figure("decode_p99_ms");
   const double in_peace_ms = begin(Trick::kDeadlines, churn_beside(0)).figure("decode_p99_ms");
+  EXPECT_LT(slowest_ms, 2 * in_peace_ms);
   known_issue([&] { EXPECT_LT(slowest_ms, 1.1 * in_peace_ms); });
 }
 
 TEST_F(Pests, PacketsThatNobodyOrderedDoNotMakeOverTwentyNeighbors) {
   Mesh& mesh = begin(Trick::kGifts, churn_beside(24));
   EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LE(mesh.figure("neighbors_max"), 20 + 24) << "Only the pests may come on top.";
   known_issue([&] { EXPECT_LE(mesh.figure("neighbors_max"), 20); });
 }
 
@@ -180,6 +182,7 @@ TEST_F(Pests, OneThatTellsTheTrackersNothingGetsFewStreams) {
   const auto [honest, hostile] = std::pair{mesh.stats(viewer).coded_received, answers.load()};
   mesh.run_for(10s);
   const double streams = 1.0 * (answers - hostile) / (mesh.stats(viewer).coded_received - honest);
+  EXPECT_LT(streams, 5);
   known_issue([&] { EXPECT_LT(streams, 1.5) << "That is what the ledger allows."; });
 }
 

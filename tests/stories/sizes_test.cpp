@@ -31,6 +31,7 @@ TEST(KnownIssue, ACrowdOnSlowLinesStartsWithinFourSecondsWhateverItsLuck) {
     Mesh mesh({.viewers = 60, .duration = 7s, .bitrate_kbps = 500, .options = {.shuffle = shuffle}});
     slowest_ms = mesh.figure("start_p99_ms");
   }
+  EXPECT_LE(slowest_ms, 6000);
   known_issue([&] { EXPECT_LE(slowest_ms, 4000); });
 }
 
