@@ -42,6 +42,26 @@ std::int64_t number_at(const Json& answer, const std::string& path) {
   return std::strtoll(text_at(answer, path).c_str(), nullptr, 10);
 }
 
+// The gateway explains some refusals in plain text. A proxy's page of HTML explains nothing.
+std::string first_line_of(const std::string& body) {
+  constexpr std::size_t kLongest = 160;
+  if (body.starts_with('<')) return "";
+  const auto end = std::ranges::find_if(body, [](char letter) { return letter < ' ' || letter > '~'; });
+  return std::string{body.begin(), end}.substr(0, kLongest);
+}
+
+// For setups in which etcdctl works, since it speaks gRPC, but etcd's JSON gateway does not.
+std::string_view remedy_for(int status, const std::string& message) {
+  if (status == 404) return "; etcd's JSON gateway is off: put enable-grpc-gateway: true in its config file";
+  if (status == 400 && message.starts_with("CommonName"))
+    return "; give --etcd-cert a certificate without a common name, and log in with --etcd-user";
+  if (status == 503 &&
+      (message.starts_with("connection") || message.find("certificate") != std::string::npos))
+    return "; etcd's JSON gateway cannot reach etcd: with --client-cert-auth, etcd's own certificate needs "
+           "clientAuth too";
+  return "";
+}
+
 // One call, as put to several members.
 struct Race {
   std::mutex mutex;
@@ -127,8 +147,9 @@ Result<Etcd::Entry> Etcd::compare_and_swap(const std::string& key, const Entry& 
 Result<Json> Etcd::read_answer(const http::Client::Answer& answer) {
   Json json = Json::parse(answer.body, nullptr, false);
   if (answer.status == 200 && json.is_object()) return json;
-  const std::string message = json.is_object() ? text_at(json, "/message") : "";
-  return fail("{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message);
+  const std::string message = json.is_object() ? text_at(json, "/message") : first_line_of(answer.body);
+  return fail("{}{}", message.empty() ? fmt::format("HTTP status {}", answer.status) : message,
+              remedy_for(answer.status, message));
 }
 
 Etcd::Entry Etcd::entry_in(const Json& answer) {
