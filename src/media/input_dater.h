@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "media/lag_watch.h"
 #include "media/stream_clock.h"
 #include "media/video_finder.h"
 
@@ -16,6 +17,8 @@ namespace mixcast {
 // They never do if the source lost time or input meanwhile. Only its pace tells: a backlog gains on our
 // clock, and live input does not. So old dates are *in doubt* until the next gain confirms them. If none
 // comes for a while they are *retracted*, and that input was born when it was read.
+//
+// A source can also fall behind without a stall. LagWatch sees that, and has the last word.
 class InputDater {
  public:
   // `since`: from when input may have waited unread.
@@ -32,6 +35,8 @@ class InputDater {
   [[nodiscard]] bool take_retraction() { return std::exchange(retracted_, false); }
   // For how long the source had stalled, once it is seen to catch up.
   [[nodiscard]] std::optional<Duration> take_stall() { return std::exchange(stall_, std::nullopt); }
+  // How old the input is, while its source is behind.
+  [[nodiscard]] std::optional<Duration> lag() const;
 
  private:
   struct Pace {
@@ -66,6 +71,7 @@ class InputDater {
 
   VideoFinder video_;
   StreamClock stream_clock_;
+  LagWatch lag_;
   Instant last_look_;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.

@@ -127,13 +127,21 @@ TEST_F(Dating, TimestampsFollowAChangeOfFrameRate) {
   EXPECT_LE(most_early, 50ms);
 }
 
-// It looks just like a source whose clock is slow, which would never play again if its timestamps were
-// believed.
 TEST_F(Dating, ASourceThatFallsBehindWithoutAPauseIsOld) {
   run_for(5s);
   write_time = 50ms;
   run_for(60s);
-  known_issue([&] { EXPECT_LT(most_late, 6s); });
+  EXPECT_LT(most_late, 1600ms);
+}
+
+TEST_F(Dating, ASourceThatHasFallenBehindIsLiveOnceItHasCaughtUp) {
+  run_for(5s);
+  write_time = 80ms;
+  run_for(10s);
+  write_time = 10ms;
+  run_for(10s);
+  EXPECT_LT(most_late, 1600ms);
+  EXPECT_EQ(most_early, 0s);
 }
 
 TEST(InputDater, AFileIsNeverDatedAheadOfTheClock) {
@@ -257,10 +265,8 @@ TEST_F(NarrowLine, OrIfLongBatchesComeSlowly) {
     for (int i = 1; i < 40; ++i) write_batch(1, now + 10ms);
   }
   stay_down_for(6s);
-  known_issue([&] {
-    send_frames(1000);
-    EXPECT_LE(most_late, 3s);
-  });
+  send_frames(1000);
+  EXPECT_LE(most_late, 3s);
 }
 
 // Until then its timestamps have run a quarter too fast, as those of a source with a wrong clock would.
@@ -270,10 +276,8 @@ TEST_F(NarrowLine, OrIfItsFirstBurstHadCreptThroughThatLine) {
   send_frames(290);
   stay_down_for(6s);
   most_late = 0s;
-  known_issue([&] {
-    send_frames(1000);
-    EXPECT_LE(most_late, 1500ms);
-  });
+  send_frames(1000);
+  EXPECT_LE(most_late, 1500ms);
 }
 
 TEST_F(NarrowLine, AlsoIfItBeginsWithOne) {

@@ -1,0 +1,30 @@
+# A slow line must not pass old video off as live
+
+**The problem.** Input was dated by its arrival unless a stall came first. A line at half the stream's rate has no long stall, so after 10 s of it
+viewers played pictures 10.7 s old. We had called that unfixable: such a source looks like one whose clock is slow, which would never play again if
+its timestamps were believed.
+
+**What tells them apart.** A wrong clock is wrong from the start, and a real clock drifts by far less than 1%. A source that has lost time for good
+has a lag that stands still. On a narrow line the lag grows or shrinks.
+
+**Options.**
+
+- **Cap the drift believed, and nothing else.** One pause that is never made up for would then black out the show for minutes.
+- **Forgive the lag whenever `InputDater` sees no gain for 400 ms.** That was the old fault: a growing lag shows no gain either.
+- **Replace `InputDater` by the test for standing still.** It needs three touches of the floor, which at a constant mux rate takes two keyframe intervals. The old rules take one keyframe.
+- **`LagWatch` beside it.** Chosen. Beyond 1.5 s of lag, births advance only by the timestamps. Below that, nothing changes, since an encoder's own buffer swings the lag by as much.
+
+**Results,** simulated. "Too young" is by how much a birth is later than the frame was due.
+
+| Source | Before | Now |
+| --- | --- | --- |
+| A line at 80% for 60 s | 12 s too young | under 1.6 s |
+| Lines at 33 to 89%, with random stalls, 300 seeds | not run | under 3 s |
+| An outage of 6 s on a line with a quarter to spare, after long batches or a slow start | as old as the outage | under 3 s and 1.5 s |
+| Batches of 0.4 to 2 s, after a pause of 4 s | skipped for up to 50 s | live with the fourth batch |
+| Clocks that are 0.01% to 20% slow, for 30 minutes | live | live |
+
+**A wrong guess.** We expected a source that has slowly lost 4 s for good to be live 5 s later. With up to 150 ms of jitter the floor is touched
+seldom, and one of the first 53 seeds took longer. All 300 take under 10 s. Before, such a source was never skipped.
+
+**Cost.** An encoder that kept pace, and then runs over 1% slow for good without dropping frames, is recorded but no longer played. The log says so every 10 s.

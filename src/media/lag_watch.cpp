@@ -1,0 +1,92 @@
+#include "media/lag_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "media/ts_packet.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kMostInnocentLag = 1500ms;
+constexpr Duration kJitter = 30ms;
+constexpr Duration kProof = 3s;  // For which the lag must stand still, or the timestamps keep pace.
+constexpr int kReturns = 2;      // To one floor, each at least this long after the last.
+constexpr Duration kReturnSpacing = 400ms;
+constexpr Duration kDeepestSwing = 4s;  // Between two returns.
+constexpr Duration kGain = 100ms;
+constexpr std::size_t kRecentFrames = 1024;
+constexpr int kMostFramesWithoutTime = 50;
+
+}  // namespace
+
+bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born) {
+  const Duration step{dts && dts_ ? ticks_between(*dts_, *dts) * 1'000'000 / kTsTicksPerSecond : 0};
+  frames_without_time_ = step == 0s ? frames_without_time_ + 1 : 0;
+  if (!dts_ || step < -1s || frames_without_time_ > kMostFramesWithoutTime) {
+    *this = {};
+    dts_ = dts;
+    began_ = due_ = born_ = now;
+    recent_.push_back({now, 0s});
+    return false;
+  }
+  if (step == 0s) return false;
+  dts_ = dts;
+  due_ += step;
+  // Only this frame shows whether the one before was at a floor.
+  const bool forgiven = now - due_ >= recent_.back().lag && recent_.back().lag > 0s && stands_still(now);
+  const bool is_live_again = forgiven && behind_ && recent_.back().lag > kGain;
+  if (forgiven) forgive(recent_.back().lag);
+  if (due_ >= now) forgive(now - due_);
+
+  const Duration lag = now - due_;
+  if (const Duration pause = lag - recent_.back().lag; pause > longest_pause_) {
+    longest_pause_ = pause;
+    after_pause_ = lag;
+    has_gained_ = false;
+  }
+  has_gained_ = has_gained_ || lag < after_pause_ - kGain;
+  recent_.push_back({now, lag});
+  if (recent_.size() > kRecentFrames) recent_.pop_front();
+
+  behind_ = believed_ && (lag > kMostInnocentLag || (behind_ && born_ + step < now));
+  born_ = behind_ ? std::min(born, born_ + step) : born;
+  return is_live_again;
+}
+
+void LagWatch::suggest_live() {
+  if (behind_ && !has_gained_ && after_pause_ - longest_pause_ < kMostInnocentLag &&
+      recent_.back().lag < after_pause_ + kGain)
+    forgive(after_pause_);
+}
+
+std::optional<Instant> LagWatch::latest_birth() const {
+  return behind_ ? std::optional{born_} : std::nullopt;
+}
+
+// Lag that one pause explains needs less proof.
+bool LagWatch::stands_still(Instant now) const {
+  const Sample& floor = recent_.back();
+  const Duration proof = floor.lag <= longest_pause_ + kGain && longest_pause_ > kGain ? 0s : kProof;
+  Instant returned = floor.at;
+  int returns = 0;
+  for (auto later = recent_.rbegin(), each = later + 1; each != recent_.rend(); ++later, ++each) {
+    const Duration above = each->lag - floor.lag;
+    if (above < -kJitter || above > kDeepestSwing) return false;
+    if (above > kJitter || each->lag > later->lag || returned - each->at < kReturnSpacing) continue;
+    returned = each->at;
+    if (++returns >= kReturns && now - returned >= proof) return true;
+  }
+  return false;
+}
+
+void LagWatch::forgive(Duration lag) {
+  due_ += lag;
+  born_ = std::max(born_, recent_.back().at - recent_.back().lag + lag);
+  for (Sample& each : recent_) each.lag -= lag;
+  longest_pause_ = 0s;
+  believed_ = believed_ || recent_.back().at - began_ >= kProof;
+  behind_ = false;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/units.h"
+
+namespace mixcast {
+
+// Follows how far a source lags behind its own timestamps, so that a narrow line cannot pass old video off as
+// live. Once that is more than any encoder's buffer explains, the source is *behind*: births then advance
+// only as fast as the timestamps, until it has caught up.
+//
+// A source that has lost time for good never catches up, and is live all the same. Its lag *stands still*: it
+// keeps coming back to one floor, while on a narrow line it grows or shrinks. Lag that stands still is
+// forgiven, and with it any drift of up to 1%. Timestamps that have never kept pace are not believed.
+class LagWatch {
+ public:
+  // For each frame, with the birth that it would otherwise get. Returns whether a source that seemed behind
+  // has proved to be live.
+  bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born);
+  // Other signs say that the input is live. They are believed if it has only paused, and made up for nothing.
+  void suggest_live();
+
+  // While the source is behind: the latest frame's birth.
+  [[nodiscard]] std::optional<Instant> latest_birth() const;
+
+ private:
+  struct Sample {
+    Instant at;
+    Duration lag;
+  };
+
+  [[nodiscard]] bool stands_still(Instant now) const;
+  void forgive(Duration lag);
+
+  std::optional<std::int64_t> dts_;
+  int frames_without_time_ = 0;
+  Instant began_;
+  Instant due_;   // Of the latest frame, by the timestamps.
+  Instant born_;  // Of the latest frame.
+  std::deque<Sample> recent_;
+  Duration longest_pause_{};  // Since the lag was last nothing.
+  bool has_gained_ = false;   // Since that pause.
+  Duration after_pause_{};    // The lag with which it ended.
+  bool believed_ = false;
+  bool behind_ = false;
+};
+
+}  // namespace mixcast
