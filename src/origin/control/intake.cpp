@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <ranges>
+#include <utility>
 
 namespace mixcast {
 namespace {
@@ -56,7 +57,9 @@ Result<> Intake::await_ready() {
   poll(&news, 1, kStartLimitMs);
   const std::vector<std::string> lines = read_news();
   if (lines.empty()) return fail("mixcast-ingest did not start");
-  return lines.front().starts_with("ready") ? Result<>{} : fail("{}", lines.front());
+  if (!lines.front().starts_with("ready")) return fail("{}", lines.front());
+  early_news_.assign(lines.begin() + 1, lines.end());
+  return {};
 }
 
 Result<std::vector<std::string>> Intake::tend() {
@@ -85,7 +88,7 @@ void Intake::end() {
 std::vector<std::string> Intake::read_news() {
   std::string text(65'536, '\0');
   text.resize(std::max<ssize_t>(read(news_.reading.get(), text.data(), text.size()), 0));
-  std::vector<std::string> lines;
+  std::vector<std::string> lines = std::exchange(early_news_, {});
   for (const auto line : std::views::split(text, '\n')) {
     if (!line.empty() && lines.size() < kMaxNewsPerSecond) lines.emplace_back(line.begin(), line.end());
   }

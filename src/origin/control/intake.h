@@ -33,6 +33,7 @@ class Intake {
 
   Pipe video_;
   Pipe news_;
+  std::vector<std::string> early_news_;  // What came along with "ready".
   Command command_;
   Instant opened_ = kLongAgo;  // Of stdin that is not known.
   bool plays_file_ = false;

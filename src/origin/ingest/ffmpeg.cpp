@@ -1,6 +1,11 @@
 #include "origin/ingest/ffmpeg.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <filesystem>
+#include <map>
+#include <set>
 #include <sstream>
 
 #include "origin/ingest/stage.h"
@@ -57,26 +62,62 @@ void for_each_line(Pipe pipe, const auto& visit) {
     letter == '\n' ? visit(std::exchange(line, {})) : line.push_back(letter);
 }
 
-// Such a file may have H.264's parameter sets only in its header. A pipe cannot be read twice.
-bool is_avc(const std::string& path) {
-  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return false;
+// What ffprobe says of one track, by the names of its fields.
+using Track = std::map<std::string, std::string>;
+
+// None for a pipe, which cannot be read twice.
+std::map<int, Track> tracks_of(const std::string& path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return {};
   Pipe answer = Pipe::open();
-  Command probe{
-      .words = split("ffprobe -v quiet -select_streams v:0 -show_entries stream=is_avc -of csv=p=0"),
-      .output = answer.writing.get()};
+  Command probe{.words = split("ffprobe -v quiet -show_entries stream=codec_type,codec_name,is_avc -of flat"),
+                .output = answer.writing.get()};
   probe.words.push_back("file:" + path);
   const auto child = Child::start(probe);
-  bool avc = false;
-  for_each_line(std::move(answer), [&](const std::string& line) { avc = avc || line.starts_with("true"); });
-  return avc;
+  std::map<int, Track> tracks;
+  for_each_line(std::move(answer), [&](std::string line) {  // streams.stream.0.codec_name="h264"
+    std::ranges::replace_if(
+        line, [](char each) { return each == '.' || each == '=' || each == '"'; }, ' ');
+    const Words words = split(line);
+    if (words.size() == 5 && words[0] == "streams") tracks[std::stoi(words[2])][words[3]] = words[4];
+  });
+  return tracks;
+}
+
+struct Selection {
+  Words options = split("-map 0:v:0? -map 0:a? -c copy");
+  Words left_out;
+};
+
+// The first video and all audio, but for further audio that MPEG-TS has no type for.
+Selection select_tracks(const std::string& path) {
+  const std::set<std::string> portable{"aac", "aac_latm", "mp2", "mp3", "ac3", "eac3", "opus", "dts"};
+  Selection selection;
+  std::set<std::string> types_seen;
+  for (auto& [index, track] : tracks_of(path)) {
+    const std::string& type = track["codec_type"];
+    const std::string& codec = track["codec_name"];
+    const bool first = types_seen.insert(type).second;
+    // By itself FFmpeg repeats the parameter sets only at IDR frames, but viewers start at any keyframe.
+    if (first && track["is_avc"] == "true")
+      selection.options.insert(selection.options.end(), {"-bsf:v", "h264_mp4toannexb,dump_extra"});
+    if (type == "video" ? first : type == "audio" && (first || portable.contains(codec))) continue;
+    if (type == "audio")
+      selection.options.insert(selection.options.end(), {"-map", fmt::format("-0:{}", index)});
+    if (type != "attachment") selection.left_out.push_back(fmt::format("{} ({}, {})", index, type, codec));
+  }
+  return selection;
 }
 
 // FFmpeg takes a read error for the end of `input`, and exits with 0. It only names the input in its log.
-Result<> run_to_end(Command ffmpeg, const std::string& input = "lavfi") {
+Result<> run_to_end(Command ffmpeg, const std::string& input = "lavfi", const Words& left_out = {}) {
   Pipe log = Pipe::open();
   ffmpeg.errors = log.writing.get();
   return Child::start(ffmpeg).and_then([&](Child child) -> Result<> {
     tell("ready: playing the input");
+    if (!left_out.empty()) {
+      tell(fmt::format("left out the file's track(s) {}: only its first video and its audio are sent",
+                       fmt::join(left_out, ", ")));
+    }
     bool unreadable = false;
     for_each_line(std::move(log), [&](const std::string& line) {
       unreadable = unreadable || line.starts_with(input + ": ");
@@ -90,11 +131,9 @@ Result<> run_to_end(Command ffmpeg, const std::string& input = "lavfi") {
 }  // namespace
 
 Result<> play_file(const std::string& path) {
-  // By itself FFmpeg repeats the parameter sets only at IDR frames, but viewers start at any keyframe.
-  const Words headers = is_avc(path) ? split("-bsf:v h264_mp4toannexb,dump_extra") : Words{};
+  const Selection tracks = select_tracks(path);
   const std::string input = "file:" + path;
-  return run_to_end(
-      ffmpeg({{"-re", "-i", input}, split("-map 0:v:0? -map 0:a:0? -c copy"), headers, to_stdout()}), input);
+  return run_to_end(ffmpeg({{"-re", "-i", input}, tracks.options, to_stdout()}), input, tracks.left_out);
 }
 
 Result<> play_test_pattern() {
