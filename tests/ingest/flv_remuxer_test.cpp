@@ -15,7 +15,10 @@ constexpr int kSoundPid = 0x101;
 constexpr int kPmtPid = 0x1000;
 
 struct Remuxing : testing::Test {
-  Remuxing() { video(0, {0x17, 0, 0, 0, 0, 1, 100, 0, 31, 0xff, 0xe1, 0, 2, 0x67, 1, 1, 0, 2, 0x68, 2}); }
+  Remuxing() {
+    video(0, {0x17, 0,    0,  0, 0,  1,    100,  0, 31, 0xff, 0xe1, 0,
+              6,    0x67, 66, 0, 31, 0xda, 0x79, 1, 0,  2,    0x68, 0xce});
+  }
 
   void video(std::uint32_t ms, Bytes body) {
     out = remuxer.remux({RtmpMessage::kVideo, ms, std::move(body)}).value();
@@ -47,12 +50,12 @@ TEST_F(Remuxing, AKeyframeComesOutAtOnceWithItsTablesAndParameterSets) {
   EXPECT_EQ(packet(1).pid(), kPmtPid);
   EXPECT_TRUE(packet(2).random_access());
   EXPECT_EQ(packet(2).dts(), kTsTicksPerSecond);
-  EXPECT_THAT(frame(kVideoPid), ElementsAre(0, 0, 0, 1, 9, 0xf0, 0, 0, 0, 1, 0x67, 1, 0, 0, 0, 1, 0x68, 2, 0,
-                                            0, 0, 1, 0x65, 3));
+  EXPECT_THAT(frame(kVideoPid), ElementsAre(0, 0, 0, 1, 9, 0xf0, 0, 0, 0, 1, 0x67, 66, 0, 31, 0xda, 0x79, 0,
+                                            0, 0, 1, 0x68, 0xce, 0, 0, 0, 1, 0x65, 3));
 }
 
 TEST_F(Remuxing, FramesOfEverySizeComeOutWhole) {
-  for (int size = 1; size < 600; ++size) {
+  for (int size = 2; size <= 600; ++size) {
     Bytes body{0x27, 1, 0, 0, 0};
     append_big_endian(body, size, 4);
     body.resize(body.size() + size, 0x41);
@@ -65,7 +68,7 @@ TEST_F(Remuxing, FramesOfEverySizeComeOutWhole) {
 }
 
 TEST_F(Remuxing, AacGetsItsHeaderAndSoundThatBeginsLateANewPmt) {
-  video(0, {0x17, 1, 0, 0, 0, 0, 0, 0, 1, 0x65});
+  video(0, {0x17, 1, 0, 0, 0, 0, 0, 0, 2, 0x65, 0x88});
   const Bytes without_sound{packet(1).payload().begin(), packet(1).payload().end()};
   sound(0, {0xaf, 0, 0x11, 0x90});
   sound(21, {0xaf, 1, 7, 8});
@@ -79,7 +82,7 @@ TEST_F(Remuxing, LeavesOutAFrameThatIsCutShortAndRefusesOtherCodecs) {
 
   EXPECT_TRUE(out.empty());
   EXPECT_EQ(remuxer.take_left_out(), 1);
-  EXPECT_FALSE(remuxer.remux({RtmpMessage::kVideo, 0, {0x90, 'h', 'v', 'c', '1'}}));
+  EXPECT_FALSE(remuxer.remux({RtmpMessage::kVideo, 0, {0x90, 'a', 'v', '0', '1'}}));
   EXPECT_FALSE(remuxer.remux({RtmpMessage::kAudio, 0, {0xb2, 0}}));
 }
 
@@ -95,6 +98,26 @@ TEST_F(Remuxing, RefusesAacThatAnAdtsHeaderCannotState) {
   EXPECT_FALSE(takes({0x17, 0x80, 0x5d, 0xc0, 0x10}));  // A rate that is spelt out.
   EXPECT_FALSE(takes({0x11, 0x94}));                    // Frames of 960 samples.
   EXPECT_FALSE(takes({0xb9, 0x90}));                    // AAC-LD.
+}
+
+TEST_F(Remuxing, ARefusalNamesTheCodecAndTheTrack) {
+  EXPECT_EQ(remuxer.remux({RtmpMessage::kAudio, 0, {0x95, 0, 'O', 'p', 'u', 's', 1, 9}}).error(),
+            "its sound is neither AAC nor MP3, but Opus (track 1)");
+  EXPECT_EQ(remuxer.remux({RtmpMessage::kVideo, 0, {0x90, 'v', 'p', '0', '9'}}).error(),
+            "its video is not H.264 or HEVC, but VP9");
+}
+
+TEST_F(Remuxing, EachKindOfDataThatIsLeftOutIsNamedOnce) {
+  const auto dropped = [&](std::string_view name) {
+    Bytes body{2, 0, static_cast<std::uint8_t>(name.size())};
+    std::ranges::copy(name, std::back_inserter(body));
+    EXPECT_EQ(remuxer.remux({RtmpMessage::kData, 0, body}), Bytes{});
+    return remuxer.take_dropped_data();
+  };
+  EXPECT_EQ(dropped("onMetaData"), std::nullopt);
+  EXPECT_EQ(dropped("onCuePoint"), "onCuePoint");
+  EXPECT_EQ(dropped("onCuePoint"), std::nullopt);
+  EXPECT_EQ(dropped("onTextData"), "onTextData");
 }
 
 }  // namespace

@@ -43,11 +43,29 @@ TEST(RtmpChunks, ChannelsInterleaveAndTimestampsOutgrowThreeBytes) {
       ElementsAre(FieldsAre(kAudio, 1, Bytes{'x'}), FieldsAre(kVideo, 0x01000007, Bytes{'a', 'b', 'c'})));
 }
 
-TEST(RtmpChunks, ANewLengthInMidMessageBeginsAnother) {
+TEST(RtmpChunks, AnAbortedMessageMakesWayForAnother) {
   EXPECT_THAT(read({kChunksOfTwo,
                     {6, 0, 0, 0, 0, 0, 9, kVideo, 1, 0, 0, 0, 'a', 'b'},
+                    {2, 0, 0, 0, 0, 0, 4, RtmpMessage::kAbort, 0, 0, 0, 0, 0, 0, 0xc2, 0, 6},
                     {0x46, 0, 0, 0, 0, 0, 1, kVideo, 'c'}}),
               ElementsAre(FieldsAre(kVideo, 0, Bytes{'c'})));
+}
+
+TEST(RtmpChunks, FramingThatHasSlippedIsNamedAndYieldsNothingMore) {
+  const auto error_after = [](const Bytes& chunk) {
+    RtmpChunkReader reader;
+    reader.feed(kChunksOfTwo);
+    reader.feed(Bytes{6, 0, 0, 0, 0, 0, 9, kVideo, 1, 0, 0, 0, 'a', 'b'});
+    reader.feed(chunk);
+    reader.feed(Bytes{4, 0, 0, 0, 0, 0, 1, kAudio, 1, 0, 0, 0, 'a'});
+    EXPECT_FALSE(reader.poll_message());
+    return reader.error().value_or("");
+  };
+  EXPECT_EQ(error_after({0x46, 0, 0, 0, 0, 0, 1, kVideo, 'c'}), "a message begins inside another");
+  EXPECT_EQ(error_after({0x47, 0, 0, 0, 0, 0, 1, 77, 'c'}), "a message has the unknown type 77");
+  EXPECT_EQ(error_after({0xc7}), "a chunk continues a stream that never began");
+  EXPECT_EQ(error_after({0x47, 0, 0, 0, 0, 1, 0, RtmpMessage::kChunkSize}),
+            "a control message has 256 bytes");
 }
 
 TEST(RtmpChunks, ReadsWhatItWrites) {

@@ -1,6 +1,7 @@
 #include "origin/ingest/rtmp_session.h"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -53,8 +54,76 @@ TEST(RtmpSession, UnpacksAggregateMessagesAndNamesOneThatIsMalformed) {
   using Fields = std::tuple<int, int, Bytes>;
   std::vector<Fields> got;
   while (const auto each = session.read_media()) got.emplace_back(each->type, each->timestamp_ms, each->body);
-  EXPECT_EQ(got, (std::vector<Fields>{{9, 0, {'a', 'b'}}, {8, 20, {'c'}}}));
+  EXPECT_EQ(got, (std::vector<Fields>{{9, 0, {'a', 'b'}}, {18, 0, {}}, {8, 20, {'c'}}}));
   EXPECT_TRUE(session.breakage());
+}
+
+struct RtmpTalk : testing::Test {
+  RtmpTalk() {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    encoder = Fd{ends[0]};
+    session.emplace(Fd{ends[1]});
+    Bytes handshake(1 + 2 * 1536);
+    handshake[0] = 3;
+    write_all(encoder.get(), handshake);
+  }
+  void call(const AmfWriter& command, RtmpMessage::Type type = RtmpMessage::kCommand) const {
+    Bytes body = command.bytes();
+    if (type == RtmpMessage::kAmf3Command) body.insert(body.begin(), 0);
+    body.insert(body.end(), {5, 2, 0, 3, 'k', 'e', 'y'});
+    write_all(encoder.get(), to_chunks({type, 0, body}, 0));
+  }
+  // Each as its name and transaction, or as its type and last byte.
+  std::vector<std::string> answers() {
+    Bytes bytes(8192);
+    bytes.resize(recv(encoder.get(), bytes.data(), bytes.size(), 0));
+    RtmpChunkReader reader;
+    reader.feed(ByteView{bytes}.subspan(1 + 2 * 1536));
+    std::vector<std::string> all;
+    while (const auto message = reader.poll_message()) {
+      const AmfCall answer = parse_call(message->body);
+      all.push_back(message->type == RtmpMessage::kCommand
+                        ? fmt::format("{} {}", answer.name, answer.transaction)
+                        : fmt::format("{}:{}", int{message->type}, message->body.back()));
+      last_answer.assign(message->body.begin(), message->body.end());
+    }
+    return all;
+  }
+
+  Fd encoder;
+  std::optional<RtmpSession> session;
+  std::string last_answer;
+};
+
+TEST_F(RtmpTalk, AnswersWhatEncodersWaitForAndGivesTheReasonOfARefusal) {
+  call({"connect", 1});
+  call({"releaseStream", 2});
+  call({"FCPublish", 3});
+  call({"createStream", 4}, RtmpMessage::kAmf3Command);
+  call({"publish", 5}, RtmpMessage::kAmf3Command);
+  write_all(encoder.get(), to_chunks({RtmpMessage::kUserControl, 0, {0, 6, 0, 0, 0, 42}}, 0));
+  call({"FCUnpublish", 6});
+  shutdown(encoder.get(), SHUT_WR);
+
+  EXPECT_EQ(session->await_publish(), "key");
+  session->accept();
+  EXPECT_FALSE(session->read_media());
+  session->refuse("No AV1.");
+
+  EXPECT_EQ(session->breakage(), std::nullopt);
+  EXPECT_THAT(answers(), testing::ElementsAre("5:160", "6:2", "_result 1", "_result 2", "_result 3",
+                                              "onFCPublish 0", "_result 4", "4:1", "onStatus 0", "4:42",
+                                              "onFCUnpublish 0", "onStatus 0"));
+  EXPECT_THAT(last_answer, testing::HasSubstr("No AV1."));
+}
+
+TEST_F(RtmpTalk, FramingThatSlipsEndsTheSessionThoughTheEncoderStays) {
+  call({"publish", 1});
+  write_all(encoder.get(), Bytes{0xf7});
+  ASSERT_TRUE(session->await_publish());
+  EXPECT_FALSE(session->read_media());
+  EXPECT_THAT(session->breakage().value_or(""), testing::HasSubstr("framing has slipped"));
 }
 
 }  // namespace

@@ -1,97 +1,64 @@
 #include "origin/ingest/flv_remuxer.h"
 
+#include "origin/ingest/amf.h"
+
 namespace mixcast::ingest {
 namespace {
 
-// From Adobe's FLV specification, 10.1, annex E.
-constexpr int kKeyframe = 1;
-constexpr int kCommandFrame = 5;
-constexpr int kEnhanced = 8;  // A later extension, for HEVC and AV1.
-constexpr int kAvc = 7;
-constexpr int kMp3 = 2;
-constexpr int kAac = 10;
-constexpr int kConfig = 0;
-constexpr int kFrame = 1;
-
-constexpr int kNalDelimiter = 9;
-constexpr std::uint8_t kAnyPictureFollows[] = {kNalDelimiter, 0xf0};
 constexpr int kAdtsBytes = 7;
 constexpr std::size_t kMaxAdtsFrame = (1 << 13) - 1;
-
-void append_nal(Bytes& out, ByteView nal) {
-  append_big_endian(out, 1, 4);
-  out.insert(out.end(), nal.begin(), nal.end());
-}
+constexpr std::size_t kMaxDataNames = 16;
 
 }  // namespace
 
 Result<Bytes> FlvRemuxer::remux(const RtmpMessage& message) {
-  if (message.body.empty()) return Bytes{};
-  const Reader in{message.body};
-  const bool video = message.type == RtmpMessage::kVideo;
-  return (video ? add_video(message.timestamp_ms, in) : add_sound(message.timestamp_ms, in)).map([&] {
-    return muxer_.take();
-  });
+  if (message.type != RtmpMessage::kVideo && message.type != RtmpMessage::kAudio) {
+    drop_data(message.body);
+    return Bytes{};
+  }
+  const auto packets =
+      (message.type == RtmpMessage::kVideo ? parse_video_tag : parse_audio_tag)(message.body);
+  if (!packets) return fail("{}", packets.error());
+  for (const FlvPacket& packet : *packets) {
+    if (const auto added = add(message.timestamp_ms, packet); !added) return fail("{}", added.error());
+  }
+  return muxer_.take();
 }
 
-Result<> FlvRemuxer::add_video(std::int64_t dts_ms, Reader in) {
-  const int head = in.u8();
-  const int frame_type = head >> 4;
-  if (frame_type == kCommandFrame) return {};
-  if (frame_type >= kEnhanced || (head & 15) != kAvc) return fail("its video is not H.264");
-  const int kind = in.u8();
-  const std::int32_t reorder_ms = static_cast<std::int32_t>(read_big_endian(in, 3) << 8) >> 8;
-  if (kind == kConfig) read_avc_config(in);
-  if (kind != kFrame || in.remaining() == 0) return {};
-  if (const auto unit = access_unit(in, frame_type == kKeyframe)) {
-    muxer_.add_picture({dts_ms, dts_ms + reorder_ms, frame_type == kKeyframe, *unit});
-  } else {
+Bytes FlvRemuxer::finish() {
+  for (auto& [track, joiner] : video_) joiner.flush(muxer_);
+  return muxer_.take();
+}
+
+Result<> FlvRemuxer::add(std::int64_t time_ms, const FlvPacket& packet) {
+  if (packet.kind == FlvPacket::Kind::kMalformed) {
+    ++left_out_;
+    return {};
+  }
+  if (!muxer_.declare(packet.track, packet.codec))
+    return fail("it has more than {} tracks of video or of audio", TsMuxer::kMaxTracks);
+  if (packet.codec == TsMuxer::Codec::kMp3) {
+    if (packet.kind == FlvPacket::Kind::kFrame) muxer_.add_sound(packet.track, time_ms, packet.data);
+  } else if (packet.codec == TsMuxer::Codec::kAac) {
+    if (packet.kind == FlvPacket::Kind::kConfig) return read_aac_config(packet.track, Reader{packet.data});
+    add_aac(packet.track, time_ms, packet.data);
+  } else if (!video_[packet.track].add(time_ms, packet, muxer_)) {
     ++left_out_;
   }
   return {};
 }
 
-// An AVCDecoderConfigurationRecord: a list of sequence parameter sets, and one of picture parameter sets.
-void FlvRemuxer::read_avc_config(Reader in) {
-  in.bytes(4);
-  length_bytes_ = 1 + (in.u8() & 3);
-  parameter_sets_.clear();
-  for (const int count_mask : {0x1f, 0xff}) {
-    for (int left = in.u8() & count_mask; left > 0 && in.ok(); --left)
-      append_nal(parameter_sets_, in.bytes(read_big_endian(in, 2)));
-  }
-  if (!in.ok()) parameter_sets_.clear();
-}
-
-// Every keyframe gets the parameter sets, since playback may start at any.
-std::optional<Bytes> FlvRemuxer::access_unit(Reader in, bool keyframe) const {
-  Bytes unit;
-  append_nal(unit, kAnyPictureFollows);
-  if (keyframe) unit.insert(unit.end(), parameter_sets_.begin(), parameter_sets_.end());
-  while (in.remaining() > 0) {
-    const ByteView nal = in.bytes(read_big_endian(in, length_bytes_));
-    if (!nal.empty() && (nal[0] & 0x1f) != kNalDelimiter) append_nal(unit, nal);
-  }
-  return in.ok() ? std::optional{std::move(unit)} : std::nullopt;
-}
-
-Result<> FlvRemuxer::add_sound(std::int64_t pts_ms, Reader in) {
-  const int codec = in.u8() >> 4;
-  if (codec != kAac && codec != kMp3) return fail("its sound is neither AAC nor MP3");
-  muxer_.declare(codec == kAac ? TsMuxer::SoundCodec::kAac : TsMuxer::SoundCodec::kMp3);
-  if (codec == kMp3) {
-    muxer_.add_sound(pts_ms, in.bytes(in.remaining()));
-  } else if (in.u8() == kConfig) {
-    return read_aac_config(in);
-  } else {
-    add_aac(pts_ms, in.bytes(in.remaining()));
-  }
-  return {};
+// The stream's description says nothing that its bitstreams do not.
+void FlvRemuxer::drop_data(ByteView body) {
+  const std::string name = printable(parse_data_name(body));
+  if (name == "onMetaData" || name == "@clearDataFrame" || name == "|RtmpSampleAccess") return;
+  if (data_names_.size() < kMaxDataNames && data_names_.insert(name).second)
+    dropped_data_ = name.empty() ? "data" : name;
 }
 
 // An AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1), of which ADTS can state only the usual ones. HE-AAC goes
 // as its core, and decoders find the extension by themselves.
-Result<> FlvRemuxer::read_aac_config(Reader in) {
+Result<> FlvRemuxer::read_aac_config(std::uint8_t track, Reader in) {
   constexpr std::uint64_t kSyncAndFullness = 0xff'f100'0000'1ffc;
   constexpr std::uint64_t kHighEfficiency = 5, kHighEfficiency2 = 29, kLastRate = 12;
   if (in.remaining() < 2) return {};
@@ -110,18 +77,18 @@ Result<> FlvRemuxer::read_aac_config(Reader in) {
     return fail("its kind of AAC cannot be carried; send AAC-LC at 44.1 or 48 kHz");
   if (channels < 1 || channels > 7)
     return fail("its layout of sound channels cannot be carried; send mono, stereo or plain 5.1");
-  adts_header_ = kSyncAndFullness | (type - 1) << 38 | rate << 34 | channels << 30;
+  adts_headers_[track] = kSyncAndFullness | (type - 1) << 38 | rate << 34 | channels << 30;
   return {};
 }
 
-void FlvRemuxer::add_aac(std::int64_t pts_ms, ByteView frame) {
+void FlvRemuxer::add_aac(std::uint8_t track, std::int64_t pts_ms, ByteView frame) {
   const std::size_t length = kAdtsBytes + frame.size();
   if (frame.empty()) return;
-  if (!adts_header_ || length > kMaxAdtsFrame) return void(++left_out_);
+  if (!adts_headers_.contains(track) || length > kMaxAdtsFrame) return void(++left_out_);
   Bytes framed;
-  append_big_endian(framed, *adts_header_ | length << 13, kAdtsBytes);
+  append_big_endian(framed, adts_headers_[track] | length << 13, kAdtsBytes);
   framed.insert(framed.end(), frame.begin(), frame.end());
-  muxer_.add_sound(pts_ms, framed);
+  muxer_.add_sound(track, pts_ms, framed);
 }
 
 }  // namespace mixcast::ingest

@@ -49,7 +49,8 @@ bool same_secret(const std::string& given, const std::string& wanted) {
   return given.size() == wanted.size() && sodium_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
 }
 
-void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
+// Fails with what the encoder should be told.
+Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
   FlvRemuxer remuxer;
   Instant next_report = kLongAgo;
   const auto tell_of_malformed = [&] {
@@ -59,15 +60,23 @@ void publish(RtmpSession& session, const std::string& who, Stage::Turn& turn) {
     next_report = host_now() + 10s;
   };
   session.on_reading = [&turn](bool waits) { turn.expect_more(waits); };
-  while (const auto message = session.read_media()) {
-    const auto packets = remuxer.remux(*message);
-    if (!packets) return tell_refusal(who, packets.error());
-    turn.write(*packets);
+  Result<> outcome;
+  while (const auto message = outcome ? session.read_media() : std::nullopt) {
+    outcome = remuxer.remux(*message).map([&](const Bytes& packets) { turn.write(packets); });
+    if (const auto name = remuxer.take_dropped_data()) {
+      tell(fmt::format("left out the {} messages of {}: send cues and captions by SRT, or inside the video",
+                       *name, who));
+    }
     if (host_now() >= next_report) tell_of_malformed();
   }
+  turn.write(remuxer.finish());
   tell_of_malformed();
-  if (const auto& why = session.breakage())
+  if (!outcome) tell_refusal(who, outcome.error());
+  if (const auto& why = session.breakage()) {
     tell(fmt::format("lost {} ({}), and with it what it had not yet delivered", who, *why));
+    if (session.has_slipped()) return fail("{}", *why);
+  }
+  return outcome;
 }
 
 void serve(Fd caller, const std::string& who, const std::string& stream_key, Stage& stage,
@@ -82,10 +91,12 @@ void serve(Fd caller, const std::string& who, const std::string& stream_key, Sta
     return session.refuse("Wrong stream key.");
   }
   stage.wait_while_faltering();
-  const auto turn = stage.claim(who, [&] { session.hang_up(); });
+  auto turn = stage.claim(who, [&] { session.hang_up(); });
   if (!turn) return session.refuse("Another encoder is already publishing.");
   session.accept();
-  publish(session, who, *turn);
+  const Result<> outcome = publish(session, who, *turn);
+  turn.reset();
+  if (!outcome) session.refuse(fmt::format("The stream is refused: {}.", outcome.error()));
 }
 
 [[noreturn]] void accept_encoders(const Fd& listening, const std::string& stream_key, Stage& stage) {

@@ -16,90 +16,71 @@ namespace {
 constexpr std::uint64_t kMaxUntrustedBytes = 4096;
 constexpr std::uint64_t kWindowBytes = 2'500'000;
 constexpr std::uint8_t kMediaStream = 1;
+// An encoder may answer the peer bandwidth by asking for an acknowledgement that often. See read().
+constexpr std::uint64_t kPeerBandwidthBytes = 1 << 30;
+constexpr std::uint64_t kDynamicLimit = 2;
+constexpr std::uint64_t kStreamBegin = 0, kPingRequest = 6, kPingResponse = 7;
 
-// Commands are written in AMF 0, where each value begins with its kind.
-enum Amf : std::uint8_t { kNumber = 0, kString = 2, kObject = 3, kNull = 5, kObjectEnd = 9 };
-
-struct Call {
-  std::string name;
-  double transaction = 0;
-  std::string argument;  // If the first is a string.
-};
-
-bool is_media(RtmpMessage::Type type) { return type == RtmpMessage::kAudio || type == RtmpMessage::kVideo; }
-
-std::string read_string(Reader& in) {
-  if (in.u8() != kString) in.reject();
-  const ByteView text = in.bytes(read_big_endian(in, 2));
-  return {text.begin(), text.end()};
+bool is_media(RtmpMessage::Type type) {
+  return type == RtmpMessage::kAudio || type == RtmpMessage::kVideo || type == RtmpMessage::kData ||
+         type == RtmpMessage::kAmf3Data;
 }
 
-Call parse_call(ByteView body) {
-  Reader in{body};
-  Call call{.name = read_string(in)};
-  if (in.u8() == kNumber) call.transaction = std::bit_cast<double>(read_big_endian(in, 8));
-  if (in.u8() == kNull) call.argument = read_string(in);
-  return call;
+bool is_command(RtmpMessage::Type type) {
+  return type == RtmpMessage::kCommand || type == RtmpMessage::kAmf3Command;
 }
-
-class Reply {
- public:
-  Reply(std::string_view name, double transaction) {
-    string(name).number(transaction).bytes_.push_back(kNull);
-  }
-
-  Reply& number(double value) {
-    bytes_.push_back(kNumber);
-    append_big_endian(bytes_, std::bit_cast<std::uint64_t>(value), 8);
-    return *this;
-  }
-  Reply& status(std::string_view level, std::string_view code, std::string_view description) {
-    bytes_.push_back(kObject);
-    text("level").string(level).text("code").string(code).text("description").string(description).text("");
-    bytes_.push_back(kObjectEnd);
-    return *this;
-  }
-  [[nodiscard]] const Bytes& bytes() const { return bytes_; }
-
- private:
-  Reply& string(std::string_view value) {
-    bytes_.push_back(kString);
-    return text(value);
-  }
-  Reply& text(std::string_view value) {
-    append_big_endian(bytes_, value.size(), 2);
-    bytes_.insert(bytes_.end(), value.begin(), value.end());
-    return *this;
-  }
-
-  Bytes bytes_;
-};
 
 }  // namespace
 
 std::optional<std::string> RtmpSession::await_publish() {
   if (!shake_hands()) return std::nullopt;
   while (const auto message = read()) {
-    if (message->type != RtmpMessage::kCommand) continue;
-    const Call call = parse_call(message->body);
+    if (!is_command(message->type)) continue;
+    const AmfCall call = parse_call(message->body);
     if (call.name == "publish") return call.argument;
-    Reply reply{"_result", call.transaction};
-    if (call.name == "createStream") send_command(reply.number(kMediaStream).bytes(), 0);
-    if (call.name != "connect") continue;
-    send_number(RtmpMessage::kWindowSize, kWindowBytes);
-    send_command(reply.status("status", "NetConnection.Connect.Success", "Connected.").bytes(), 0);
+    answer(call);
   }
   return std::nullopt;
 }
 
+void RtmpSession::answer(const AmfCall& call) {
+  AmfWriter result{"_result", call.transaction};
+  if (call.name == "connect") {
+    send_number(RtmpMessage::kWindowSize, kWindowBytes);
+    send_number(RtmpMessage::kPeerBandwidth, kPeerBandwidthBytes << 8 | kDynamicLimit, 5);
+    send_command(result.server_properties().status("status", "NetConnection.Connect.Success", "Connected."));
+  } else if (call.name == "createStream") {
+    send_command(result.null().number(kMediaStream));
+  } else if (call.name == "FCUnpublish" || call.name == "closeStream" || call.name == "deleteStream") {
+    unpublished_ = trusted_;
+  } else if (call.transaction != 0 && call.name != "_result" && call.name != "_error") {
+    send_command(result.null());
+  }
+  if (call.name == "FCPublish")
+    send_command(
+        AmfWriter{"onFCPublish", 0}.null().status("status", "NetStream.Publish.Start", call.argument));
+  if (call.name == "FCUnpublish")
+    send_command(
+        AmfWriter{"onFCUnpublish", 0}.null().status("status", "NetStream.Unpublish.Success", call.argument));
+}
+
 void RtmpSession::accept() {
   trusted_ = true;
-  send_command(Reply{"onStatus", 0}.status("status", "NetStream.Publish.Start", "Publishing.").bytes(),
+  send_number(RtmpMessage::kUserControl, kStreamBegin << 32 | kMediaStream, 6);
+  send_command(AmfWriter{"onStatus", 0}.null().status("status", "NetStream.Publish.Start", "Publishing."),
                kMediaStream);
 }
 
+// To close with input unread would reset the connection, and the encoder would report only that.
 void RtmpSession::refuse(std::string_view why) {
-  send_command(Reply{"onStatus", 0}.status("error", "NetStream.Publish.BadName", why).bytes(), kMediaStream);
+  const std::string_view code = trusted_ ? "NetStream.Failed" : "NetStream.Publish.BadName";
+  send_command(AmfWriter{"onStatus", 0}.null().status("error", code, why), kMediaStream);
+  if (!trusted_) return;  // It is waiting for this answer.
+  limit_silence(socket_, 1s);
+  std::array<std::uint8_t, 16'384> unwanted;
+  for (const Instant until = host_now() + 1s; host_now() < until;) {
+    if (recv(socket_.get(), unwanted.data(), unwanted.size(), 0) <= 0) break;
+  }
 }
 
 void RtmpSession::hang_up() { shutdown(socket_.get(), SHUT_RDWR); }
@@ -108,6 +89,7 @@ std::optional<RtmpMessage> RtmpSession::read_media() {
   while (unpacked_.empty()) {
     auto message = breakage_ ? std::nullopt : read();
     if (!message || is_media(message->type)) return message;
+    if (is_command(message->type)) answer(parse_call(message->body));
     if (message->type == RtmpMessage::kAggregate && !unpack(*message))
       breakage_ = "it sent a malformed aggregate message";
   }
@@ -152,14 +134,19 @@ std::optional<RtmpMessage> RtmpSession::read() {
   std::array<std::uint8_t, 16'384> buffer;
   for (;;) {
     if (auto message = chunks_.poll_message()) {
-      Reader body{message->body};
-      if (message->type == RtmpMessage::kWindowSize) window_ = read_big_endian(body, 4);
+      handle_control(*message);
       return message;
+    }
+    if (const auto& error = chunks_.error()) {
+      breakage_ = "its RTMP framing has slipped: " + *error;
+      return std::nullopt;
     }
     if (on_reading) on_reading(unread_bytes(socket_.get()) > 0);
     const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
-    if (count < 0) breakage_ = errno == EAGAIN ? "it fell silent" : std::generic_category().message(errno);
-    if (count <= 0) return std::nullopt;
+    if (count <= 0) {
+      note_end(count < 0 ? errno : 0);
+      return std::nullopt;
+    }
     acknowledge_at_once(socket_);
     received_ += count;
     if (!trusted_ && received_ > kMaxUntrustedBytes) return std::nullopt;
@@ -171,14 +158,30 @@ std::optional<RtmpMessage> RtmpSession::read() {
   }
 }
 
-void RtmpSession::send_number(RtmpMessage::Type type, std::uint64_t value) {
+void RtmpSession::handle_control(const RtmpMessage& message) {
+  Reader body{message.body};
+  if (message.type == RtmpMessage::kWindowSize) window_ = read_big_endian(body, 4);
+  if (message.type == RtmpMessage::kUserControl && read_big_endian(body, 2) == kPingRequest)
+    send_number(RtmpMessage::kUserControl, kPingResponse << 32 | read_big_endian(body, 4), 6);
+}
+
+void RtmpSession::note_end(int error) {
+  if (unpublished_) return;
+  if (error != 0) {
+    breakage_ = error == EAGAIN ? "it fell silent" : std::generic_category().message(error);
+  } else if (chunks_.is_in_mid_message()) {
+    breakage_ = "it closed in the middle of a message";
+  }
+}
+
+void RtmpSession::send_number(RtmpMessage::Type type, std::uint64_t value, int width) {
   RtmpMessage message{.type = type};
-  append_big_endian(message.body, value, 4);
+  append_big_endian(message.body, value, width);
   write_all(socket_.get(), to_chunks(message, 0));
 }
 
-void RtmpSession::send_command(Bytes body, std::uint8_t stream) {
-  write_all(socket_.get(), to_chunks({.type = RtmpMessage::kCommand, .body = std::move(body)}, stream));
+void RtmpSession::send_command(const AmfWriter& command, std::uint8_t stream) {
+  write_all(socket_.get(), to_chunks({.type = RtmpMessage::kCommand, .body = command.bytes()}, stream));
 }
 
 }  // namespace mixcast::ingest

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "origin/ingest/amf.h"
 #include "origin/ingest/rtmp_chunks.h"
 #include "platform/os/system.h"
 
@@ -19,14 +20,16 @@ class RtmpSession {
   // Answers the encoder until it asks to publish. Returns the stream key that it gave.
   [[nodiscard]] std::optional<std::string> await_publish();
   void accept();
+  // Tells the encoder why, before or after accept(), and gives it a second to read that and leave.
   void refuse(std::string_view why);
   // Safe from another thread.
   void hang_up();
 
-  // The next audio or video message, or nothing once the encoder is gone.
+  // The next audio, video or data message, or nothing once the encoder is gone.
   [[nodiscard]] std::optional<RtmpMessage> read_media();
   // Why the connection ended, unless the encoder closed it.
   [[nodiscard]] const std::optional<std::string>& breakage() const { return breakage_; }
+  [[nodiscard]] bool has_slipped() const { return chunks_.error().has_value(); }
 
   // Optional. Before each read of the socket, when all earlier messages have been taken: whether more waits.
   std::function<void(bool waits)> on_reading;
@@ -35,8 +38,11 @@ class RtmpSession {
   bool shake_hands();
   std::optional<RtmpMessage> read();
   bool unpack(const RtmpMessage& aggregate);
-  void send_number(RtmpMessage::Type type, std::uint64_t value);
-  void send_command(Bytes body, std::uint8_t stream);
+  void answer(const AmfCall& call);
+  void handle_control(const RtmpMessage& message);
+  void note_end(int error);
+  void send_number(RtmpMessage::Type type, std::uint64_t value, int width = 4);
+  void send_command(const AmfWriter& command, std::uint8_t stream = 0);
 
   Fd socket_;
   RtmpChunkReader chunks_;
@@ -46,6 +52,7 @@ class RtmpSession {
   std::uint64_t window_ = 0;  // The encoder expects an acknowledgement within so many bytes.
   std::optional<std::string> breakage_;
   bool trusted_ = false;
+  bool unpublished_ = false;  // The encoder has said that it has sent all.
 };
 
 }  // namespace mixcast::ingest

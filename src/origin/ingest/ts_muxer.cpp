@@ -10,11 +10,14 @@ namespace mixcast::ingest {
 namespace {
 
 constexpr std::size_t kPayloadBytes = kTsPacketBytes - 4;
-constexpr std::uint8_t kH264 = 0x1b;
 constexpr std::uint8_t kVideoStream = 0xe0;
 constexpr std::uint8_t kSoundStream = 0xc0;
 constexpr std::uint8_t kRandomAccess = 0x40;
 constexpr std::uint8_t kHasPcr = 0x10;
+
+int pmt_pid(int track) { return 0x1000 + track; }
+int video_pid(int track) { return track == 0 ? 0x100 : 0x200 + track; }
+int audio_pid(int track) { return 0x101 + track; }
 
 std::uint64_t ticks(std::int64_t ms) { return ms * (kTsTicksPerSecond / 1000) & 0x1'ffff'ffff; }
 
@@ -26,17 +29,23 @@ void append_stamp(Bytes& out, std::uint64_t prefix, std::int64_t ms) {
       5);
 }
 
-Bytes pes_packet(std::uint8_t stream, std::int64_t pts_ms, std::int64_t dts_ms, ByteView frame) {
-  const bool reordered = dts_ms != pts_ms;
-  const std::uint8_t stamp_bytes = reordered ? 10 : 5;
-  const std::size_t length = 3 + stamp_bytes + frame.size();
+// `stamps` has none, a PTS, or a PTS and a DTS.
+Bytes pes_packet(std::uint8_t stream, const Bytes& stamps, ByteView frame) {
+  const std::size_t length = 3 + stamps.size() + frame.size();
+  const std::uint64_t flags = stamps.size() > 5 ? 0x84c000 : 0x848000;
   Bytes pes{0, 0, 1, stream};
   append_big_endian(pes, length <= UINT16_MAX ? length : 0, 2);
-  append_big_endian(pes, (reordered ? 0x84c000 : 0x848000) | stamp_bytes, 3);
-  append_stamp(pes, reordered ? 3 : 2, pts_ms);
-  if (reordered) append_stamp(pes, 1, dts_ms);
+  append_big_endian(pes, stamps.empty() ? 0x800000 : flags | stamps.size(), 3);
+  pes.insert(pes.end(), stamps.begin(), stamps.end());
   pes.insert(pes.end(), frame.begin(), frame.end());
   return pes;
+}
+
+Bytes stamps_of(std::int64_t pts_ms, std::int64_t dts_ms) {
+  Bytes stamps;
+  append_stamp(stamps, dts_ms != pts_ms ? 3 : 2, pts_ms);
+  if (dts_ms != pts_ms) append_stamp(stamps, 1, dts_ms);
+  return stamps;
 }
 
 // Without its CRC. `id` is the stream's in the PAT, and the program's in the PMT.
@@ -58,43 +67,63 @@ void append_pid_without_descriptors(Bytes& rows, int pid) {
 
 }  // namespace
 
-void TsMuxer::declare(SoundCodec codec) {
-  if (std::exchange(sound_codec_, codec) == codec) return;
-  if (!std::exchange(tables_due_, true)) ++pmt_version_;
+bool TsMuxer::declare(std::uint8_t track, Codec codec) {
+  const bool is_video = codec == Codec::kH264 || codec == Codec::kHevc;
+  Tracks& tracks = is_video ? video_ : audio_;
+  if (!tracks.contains(track)) {
+    if (tracks.size() == kMaxTracks) return false;
+    // Until there is video, the tables name its track 0.
+    if (is_video && began_ && (track != 0 || !video_.empty())) ++pat_version_;
+  }
+  if (std::exchange(tracks[track], codec) != codec && !std::exchange(tables_due_, true)) ++pmt_version_;
+  return true;
 }
 
-void TsMuxer::add_picture(const Picture& picture) {
-  if (picture.keyframe || tables_due_) add_tables();
+void TsMuxer::add_picture(std::uint8_t track, const Picture& picture) {
+  if (tables_due_ || (picture.keyframe && track == video_.begin()->first)) add_tables();
   Bytes adaptation{static_cast<std::uint8_t>(kHasPcr | (picture.keyframe ? kRandomAccess : 0))};
   append_big_endian(adaptation, ticks(picture.dts_ms) << 15 | 0x7e00, 6);
-  add_unit(video_, pes_packet(kVideoStream, picture.pts_ms, picture.dts_ms, picture.access_unit), adaptation);
+  add_unit(video_pid(track),
+           pes_packet(kVideoStream, stamps_of(picture.pts_ms, picture.dts_ms), picture.access_unit),
+           adaptation);
 }
 
-void TsMuxer::add_sound(std::int64_t pts_ms, ByteView frame) {
+void TsMuxer::continue_picture(std::uint8_t track, ByteView nal_units) {
+  add_unit(video_pid(track), pes_packet(kVideoStream, {}, nal_units));
+}
+
+void TsMuxer::add_sound(std::uint8_t track, std::int64_t pts_ms, ByteView frame) {
   if (tables_due_) add_tables();
-  add_unit(sound_, pes_packet(kSoundStream, pts_ms, pts_ms, frame));
+  add_unit(audio_pid(track), pes_packet(kSoundStream, stamps_of(pts_ms, pts_ms), frame));
 }
 
 Bytes TsMuxer::take() { return std::exchange(out_, {}); }
 
 void TsMuxer::add_tables() {
-  Bytes programs{0, 1};
-  append_pid(programs, pmt_.number);
-  add_section(pat_, section_of(0, kRemuxedStreamId, 0, programs));
-
-  Bytes tracks;
-  append_pid_without_descriptors(tracks, video_.number);  // It carries the clock.
-  tracks.push_back(kH264);
-  append_pid_without_descriptors(tracks, video_.number);
-  if (sound_codec_) {
-    tracks.push_back(static_cast<std::uint8_t>(*sound_codec_));
-    append_pid_without_descriptors(tracks, sound_.number);
+  const Tracks video = video_.empty() ? Tracks{{0, Codec::kH264}} : video_;
+  Bytes programs;
+  for (const auto& [track, codec] : video) {
+    append_big_endian(programs, 1 + track, 2);
+    append_pid(programs, pmt_pid(track));
   }
-  add_section(pmt_, section_of(2, 1, pmt_version_, tracks));
+  add_section(kPatPid, section_of(0, kRemuxedStreamId, pat_version_, programs));
+
+  for (const auto& [track, codec] : video) {
+    Bytes rows;
+    append_pid_without_descriptors(rows, video_pid(track));  // It carries the clock.
+    rows.push_back(static_cast<std::uint8_t>(codec));
+    append_pid_without_descriptors(rows, video_pid(track));
+    for (const auto& [audio_track, audio_codec] : audio_) {
+      rows.push_back(static_cast<std::uint8_t>(audio_codec));
+      append_pid_without_descriptors(rows, audio_pid(audio_track));
+    }
+    add_section(pmt_pid(track), section_of(2, 1 + track, pmt_version_, rows));
+  }
+  began_ = true;
   tables_due_ = false;
 }
 
-void TsMuxer::add_section(Pid& pid, Bytes section) {
+void TsMuxer::add_section(int pid, Bytes section) {
   boost::crc_optimal<32, 0x04c11db7, 0xffffffff> crc;
   crc.process_bytes(section.data(), section.size());
   append_big_endian(section, crc.checksum(), 4);
@@ -103,25 +132,28 @@ void TsMuxer::add_section(Pid& pid, Bytes section) {
   add_unit(pid, section);
 }
 
-void TsMuxer::add_unit(Pid& pid, ByteView unit, Bytes adaptation) {
-  for (bool first = true; !unit.empty(); first = false) {
-    const std::size_t size =
-        std::min(unit.size(), kPayloadBytes - (adaptation.empty() ? 0 : 1 + adaptation.size()));
-    const bool adapted = size < kPayloadBytes;
-    out_.push_back(kTsSyncByte);
-    append_big_endian(out_, (first ? 0x4000 : 0) | pid.number, 2);
-    out_.push_back((adapted ? 0x30 : 0x10) | pid.continuity);
-    pid.continuity = (pid.continuity + 1) % 16;
-    if (adapted) {  // The adaptation field also takes up what the payload leaves.
-      if (adaptation.empty()) adaptation.push_back(0);
-      adaptation.resize(kPayloadBytes - size - 1, 0xff);
-      out_.push_back(static_cast<std::uint8_t>(adaptation.size()));
-      out_.insert(out_.end(), adaptation.begin(), adaptation.end());
-      adaptation.clear();
-    }
-    out_.insert(out_.end(), unit.data(), unit.data() + size);
-    unit = unit.subspan(size);
+void TsMuxer::add_unit(int pid, ByteView unit, const Bytes& adaptation) {
+  int& counter = counters_[pid];
+  for (bool first = true; !unit.empty(); first = false, counter = (counter + 1) % 16)
+    unit = append_ts_packet(out_, pid, counter, first, first ? ByteView{adaptation} : ByteView{}, unit);
+}
+
+ByteView append_ts_packet(Bytes& out, int pid, int counter, bool starts_unit, ByteView adaptation,
+                          ByteView payload) {
+  const std::size_t size =
+      std::min(payload.size(), kPayloadBytes - (adaptation.empty() ? 0 : 1 + adaptation.size()));
+  const bool adapted = size < kPayloadBytes;
+  out.push_back(kTsSyncByte);
+  append_big_endian(out, (starts_unit ? 0x4000 : 0) | pid, 2);
+  out.push_back((adapted ? 0x30 : 0x10) | (counter & 15));
+  if (adapted) {  // The adaptation field also takes up what the payload leaves.
+    Bytes field = adaptation.empty() ? Bytes{0} : Bytes{adaptation.begin(), adaptation.end()};
+    field.resize(kPayloadBytes - size - 1, 0xff);
+    out.push_back(static_cast<std::uint8_t>(field.size()));
+    out.insert(out.end(), field.begin(), field.end());
   }
+  out.insert(out.end(), payload.data(), payload.data() + size);
+  return payload.subspan(size);
 }
 
 }  // namespace mixcast::ingest

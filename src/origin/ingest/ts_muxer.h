@@ -1,16 +1,20 @@
 #pragma once
 
-#include <optional>
+#include <map>
 
 #include "base/bytes.h"
 
 namespace mixcast::ingest {
 
-// Packs one H.264 track and at most one of sound into MPEG-TS (ISO/IEC 13818-1). It holds nothing back, and
-// each frame states its length, so that a player need not wait for the next.
+// Packs tracks of video and audio into MPEG-TS (ISO/IEC 13818-1). Each video track is a program, in the order
+// of their numbers, and all programs share the audio. It holds nothing back, and each frame states its
+// length, so that a player need not wait for the next.
 class TsMuxer {
  public:
-  enum class SoundCodec : std::uint8_t { kMp3 = 0x03, kAac = 0x0f };  // As the PMT names them.
+  // As the PMT names them.
+  enum class Codec : std::uint8_t { kMp3 = 0x03, kAac = 0x0f, kH264 = 0x1b, kHevc = 0x24 };
+  // Of video, and of audio. Each table then fits one packet.
+  static constexpr std::size_t kMaxTracks = 16;
 
   struct Picture {
     std::int64_t dts_ms = 0;
@@ -20,30 +24,34 @@ class TsMuxer {
   };
 
   // Before its first frame. Sooner is better: a player may read only the first PMT.
-  void declare(SoundCodec codec);
-  void add_picture(const Picture& picture);
-  void add_sound(std::int64_t pts_ms, ByteView frame);
+  // Video and audio number their tracks apart. False if that is one too many.
+  [[nodiscard]] bool declare(std::uint8_t track, Codec codec);
+  void add_picture(std::uint8_t track, const Picture& picture);
+  // More of the last picture, as a PES packet without a timestamp.
+  void continue_picture(std::uint8_t track, ByteView nal_units);
+  void add_sound(std::uint8_t track, std::int64_t pts_ms, ByteView frame);
   [[nodiscard]] Bytes take();
 
  private:
-  struct Pid {
-    int number;
-    int continuity = 0;
-  };
+  using Tracks = std::map<std::uint8_t, Codec>;
 
   void add_tables();
-  void add_section(Pid& pid, Bytes section);
+  void add_section(int pid, Bytes section);
   // `adaptation` is the first packet's flags and what they announce.
-  void add_unit(Pid& pid, ByteView unit, Bytes adaptation = {});
+  void add_unit(int pid, ByteView unit, const Bytes& adaptation = {});
 
-  Pid pat_{0};
-  Pid pmt_{0x1000};
-  Pid video_{0x100};
-  Pid sound_{0x101};
-  std::optional<SoundCodec> sound_codec_;
+  Tracks video_;
+  Tracks audio_;
+  std::map<int, int> counters_;  // By PID.
+  int pat_version_ = 0;
   int pmt_version_ = 0;
+  bool began_ = false;
   bool tables_due_ = true;
   Bytes out_;
 };
+
+// Appends one TS packet with as much of `payload` as fits, and returns the rest.
+ByteView append_ts_packet(Bytes& out, int pid, int counter, bool starts_unit, ByteView adaptation,
+                          ByteView payload);
 
 }  // namespace mixcast::ingest
