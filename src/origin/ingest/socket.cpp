@@ -12,20 +12,35 @@ void allow_sharing(const Fd& port, int allowed) {
   setsockopt(port.get(), SOL_SOCKET, SO_REUSEADDR, &allowed, sizeof allowed);
 }
 
+bool is_multicast(const Address& address) {
+  return address.is_v4() ? IN_MULTICAST(address.v4_ip()) : address.ip[0] == 0xff;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address) {
   const SocketAddress local = to_socket_address(address, address.is_v4());
   auto port = std::make_shared<Fd>(socket(local.any.sa_family, type | SOCK_CLOEXEC, 0));
-  const int yes = 1;
   const int keyframe_room = 4 << 20;
-  if (type == SOCK_STREAM) setsockopt(port->get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  if (type == SOCK_STREAM || is_multicast(address)) allow_sharing(*port, 1);
   if (type == SOCK_DGRAM)
     setsockopt(port->get(), SOL_SOCKET, SO_RCVBUF, &keyframe_room, sizeof keyframe_room);
   if (bind(port->get(), &local.any, sizeof local) != 0 ||
       (type == SOCK_STREAM && listen(port->get(), SOMAXCONN) != 0)) {
     return fail_errno("cannot listen for encoders on {}", address.to_string());
   }
+  return port;
+}
+
+Result<std::shared_ptr<Fd>> open_udp_input(const Address& address) {
+  auto port = open_port(SOCK_DGRAM, address);
+  if (!port || !is_multicast(address)) return port;
+  const SocketAddress group = to_socket_address(address, address.is_v4());
+  group_req request{};
+  std::memcpy(&request.gr_group, &group, sizeof group);
+  const int level = address.is_v4() ? IPPROTO_IP : IPPROTO_IPV6;
+  if (setsockopt((*port)->get(), level, MCAST_JOIN_GROUP, &request, sizeof request) != 0)
+    return fail_errno("cannot join the multicast group {}, which needs a route", address.to_string());
   return port;
 }
 

@@ -14,6 +14,9 @@ namespace mixcast::ingest {
 // A blocking socket, SOCK_STREAM or SOCK_DGRAM, that encoders can reach.
 Result<std::shared_ptr<Fd>> open_port(int type, const Address& address);
 
+// A multicast group is joined, on the interface that its route names. Other programs may receive it too.
+Result<std::shared_ptr<Fd>> open_udp_input(const Address& address);
+
 // For a library that cannot choose the address that it answers from. A wildcard gets a further UDP socket for
 // each address that the host has now, which the kernel prefers.
 Result<std::vector<Fd>> open_port_at_each_address(const Address& address);

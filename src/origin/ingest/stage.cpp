@@ -41,8 +41,8 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 }
 
 Stage::Turn::~Turn() {
+  junk_bytes_ += take_stream().partial.size();
   expect_more(false);
-  junk_bytes_ += partial_.size();
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
   tell(fmt::format("{} has stopped publishing", who_));
@@ -52,14 +52,24 @@ Stage::Turn::~Turn() {
 
 void Stage::Turn::write(ByteView bytes) {
   heard_ = kNever;
-  partial_.insert(partial_.end(), bytes.begin(), bytes.end());
-  const std::size_t before = partial_.size();
-  const Bytes packets = take_whole_packets(partial_);
-  junk_bytes_ += before - packets.size() - partial_.size();
+  stream_.partial.insert(stream_.partial.end(), bytes.begin(), bytes.end());
+  const std::size_t before = stream_.partial.size();
+  const Bytes whole = take_whole_packets(stream_.partial);
+  junk_bytes_ += before - whole.size() - stream_.partial.size();
+  const bool had_added = stream_.repeater.has_added();
+  const Bytes packets = stream_.repeater.pass(whole);
+  if (stream_.repeater.has_added() && !had_added)
+    tell(fmt::format("the keyframes of {} lack their parameter sets (SPS and PPS), so mixcast adds them",
+                     who_));
   if (unread_bytes(STDOUT_FILENO) + packets.size() >= kBacklogBytes) expect_more(true);
   write_all(STDOUT_FILENO, packets);
   heard_ = host_now();
   if (heard_.load() >= next_junk_report_) tell_of_junk();
+}
+
+Stage::Stream Stage::Turn::take_stream() {
+  write_all(STDOUT_FILENO, stream_.repeater.flush());
+  return std::exchange(stream_, {});
 }
 
 void Stage::Turn::expect_more(bool waits) {

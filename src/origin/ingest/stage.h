@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "origin/ingest/parameter_set_repeater.h"
 
 namespace mixcast::ingest {
 
@@ -27,6 +28,11 @@ void tell_refusal(std::string_view who, std::string_view why);
 // Our stdout, which one publisher at a time may write MPEG-TS to. Shared between threads.
 class Stage {
  public:
+  struct Stream {
+    Bytes partial;  // What may yet become a packet.
+    ParameterSetRepeater repeater;
+  };
+
   // The right to write, for as long as it lives.
   class Turn {
    public:
@@ -34,13 +40,15 @@ class Stage {
     Turn(const Turn&) = delete;
     ~Turn();
 
-    // Passes on whole TS packets only, so that a broken encoder cannot stop the origin.
+    // Passes on whole TS packets only, so that a broken encoder cannot stop the origin. Keyframes get the
+    // parameter sets that they lack.
     void write(ByteView bytes);
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     // A write that may have to wait says so itself, and it is for the caller to take that back.
     void expect_more(bool waits);
-    // What may yet become a packet, for the same sender's next turn.
-    [[nodiscard]] Bytes take_partial() { return std::exchange(partial_, {}); }
+    // For a sender that goes on with the same stream in its next turn.
+    [[nodiscard]] Stream take_stream();
+    void resume(Stream stream) { stream_ = std::move(stream); }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
@@ -54,7 +62,7 @@ class Stage {
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
     std::atomic<bool> expects_more_ = false;
-    Bytes partial_;
+    Stream stream_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
     Instant next_junk_report_ = kLongAgo;
   };

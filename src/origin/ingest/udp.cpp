@@ -19,7 +19,7 @@ class UdpPublisher {
         return;
       }
       turn_ = std::move(turn);
-      if (std::exchange(sender_, from) == from) turn_->write(partial_);
+      if (std::exchange(sender_, from) == from) turn_->resume(std::exchange(stream_, {}));
     }
     turn_->write(datagram);
   }
@@ -30,7 +30,7 @@ class UdpPublisher {
 
   void drop_if_silent() {
     if (!turn_ || !turn_->silent()) return;
-    partial_ = turn_->take_partial();
+    stream_ = turn_->take_stream();
     turn_.reset();
   }
   [[nodiscard]] const Address& sender() const { return sender_; }
@@ -39,7 +39,7 @@ class UdpPublisher {
   Stage& stage_;
   std::unique_ptr<Stage::Turn> turn_;
   Address sender_;
-  Bytes partial_;  // Of its last turn. Datagrams need not end where packets do.
+  Stage::Stream stream_;  // Of its last turn. Datagrams need not end where packets do.
   Instant next_claim_;
 };
 
@@ -63,7 +63,7 @@ class UdpPublisher {
 }  // namespace
 
 Result<Listener> listen_udp(const Address& address, Stage& stage) {
-  return open_port(SOCK_DGRAM, address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
+  return open_udp_input(address).map([&](const std::shared_ptr<Fd>& port) -> Listener {
     return [port, &stage] { receive_forever(*port, stage); };
   });
 }
