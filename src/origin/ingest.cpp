@@ -14,6 +14,8 @@ constexpr Duration kWarningInterval = 10s;
 // A source that falls silent again leaves the doubt open, but its input is due on the disk.
 constexpr Duration kLongestDoubt = 1s;
 constexpr Duration kNoticeableStall = 500ms;
+constexpr Duration kUnplayableLag = 1s;
+constexpr Duration kLongestLag = 2s;
 constexpr Duration kLongestCatchingUp = 500ms;  // A stop has 2 s.
 constexpr int kReadsOfAPipe = 4;
 constexpr Duration kRefill = 200ms;  // For what waits behind the pipe, on a busy machine.
@@ -81,6 +83,13 @@ void Ingest::note_awake(Instant now) {
     awake_by_ += now - before;
 }
 
+bool Ingest::writer_owes_input() {
+  // One that has filled the pipe since then has had the CPU to announce a backlog.
+  writer_was_idle_ =
+      writer_was_idle_ || ended_ || read_since_end_ > std::size_t{kPipeBytes} || !writer_has_work(fd_);
+  return !writer_was_idle_;
+}
+
 bool Ingest::has_backlog() const {
   return !ended_ && (writer_is_paused() || backlog_is_announced(fd_) || unread_bytes(fd_) >= kBacklogBytes);
 }
@@ -99,6 +108,8 @@ void Ingest::catch_up_and_close() {
   note_awake(host_now());
   const bool piled_up = !ended_ && unread_bytes(fd_) >= kBacklogBytes;
   const Instant until = host_now() + kLongestCatchingUp;
+  while (!piled_up && writer_owes_input() && host_now() < until) poll(nullptr, 0, 2);
+  if (!piled_up && writer_owes_input() && !is_behind(host_now())) warnings_.emplace_back(kUnread);
   for (int reads = 0; piled_up || is_behind(host_now()); ++reads) {
     const Duration left = until - host_now();
     pollfd input = interest();
@@ -111,12 +122,12 @@ void Ingest::catch_up_and_close() {
 
 void Ingest::close_once_read(Instant now) {
   note_awake(now);
-  if (!is_behind(now) || !has_patience(now, false)) finish(now);
+  if (!(writer_owes_input() || is_behind(now)) || !has_patience(now, false)) finish(now);
 }
 
 bool Ingest::owes_backlog(Instant now) {
   note_awake(now);
-  return (is_waking(now) || has_backlog()) && has_patience(now, true);
+  return (writer_owes_input() || is_waking(now) || has_backlog()) && has_patience(now, true);
 }
 
 bool Ingest::has_patience(Instant now, bool waits_for_room) {
@@ -222,6 +233,16 @@ void Ingest::warn_of_oddities(Instant now) {
         fmt::format("the encoder stalled for {:.1f} s and then caught up; what came too late to play "
                     "is recorded, but viewers miss it. Check the encoder's load and its network",
                     to_seconds(std::exchange(longest_stall_, 0s))));
+  }
+  // A backlog that is soon made up for is named as a stall.
+  const auto lag = dater_.lag();
+  lagging_since_ = lag > kUnplayableLag ? std::min(lagging_since_, now) : kNever;
+  if (lag && last_progress_ - kLongestLag > lagging_since_ && now >= next_lag_warning_) {
+    next_lag_warning_ = now + kWarningInterval;
+    warnings_.push_back(fmt::format(
+        "the encoder's video arrives {:.1f} s late; it is recorded, but viewers miss it. Its line "
+        "or its computer is too slow: lower its bitrate, or let it drop frames",
+        to_seconds(*lag)));
   }
   const bool only_sound = !cutter_.saw_keyframe() && is_only_sound(cutter_.program());
   if (!std::exchange(only_sound_, only_sound) && only_sound) warnings_.emplace_back(kOnlySound);

@@ -57,6 +57,8 @@ class Ingest {
 
   [[nodiscard]] bool reading() const;
   [[nodiscard]] bool writer_is_paused() const { return writer_is_paused_ && writer_is_paused_(); }
+  // For an End or a stop: whether the writer has yet to pass on what had arrived by then.
+  bool writer_owes_input();
   [[nodiscard]] bool has_backlog() const;
   // Whether anything waits to be read, or was still coming at full speed a moment ago.
   [[nodiscard]] bool is_behind(Instant now) const;
@@ -88,6 +90,7 @@ class Ingest {
   bool catching_up_ = false;
   std::optional<std::size_t> read_since_end_;
   Instant last_progress_ = kLongAgo;
+  bool writer_was_idle_ = false;  // Since the End or the stop.
   bool gave_up_ = false;
   bool ended_ = false;
   bool empty_ = true;
@@ -95,6 +98,8 @@ class Ingest {
   std::deque<std::string> warnings_;
   Duration longest_stall_{};  // Not yet warned of.
   Instant next_stall_warning_ = kLongAgo;
+  Instant lagging_since_ = kNever;
+  Instant next_lag_warning_ = kLongAgo;
   Instant next_warning_;
   std::uint64_t junk_reported_ = 0;
   Continuity continuity_;

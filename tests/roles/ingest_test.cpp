@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <condition_variable>
 
@@ -130,11 +131,43 @@ TEST_F(Ingesting, PausesAfterAnEndPutItOffOnlyByTheirLength) {
   EXPECT_EQ(ingest.poll_warning().value_or("").find("lost input"), std::string::npos);
 }
 
-TEST_F(Ingesting, NorDoesItEndBeforeAWriterThatGetsNoCpuForASecond) {
+// To the kernel, a process that waits for the CPU is as runnable as this one, which spins.
+TEST_F(Ingesting, AnEndWaitsForAWriterThatGetsNoCpu) {
+  const Bytes last = frame(1);
+  const Pipe go = Pipe::open();
+  const pid_t writer = fork();
+  if (writer == 0) {
+    alarm(60);
+    announce_writer(source.writing.get());
+    while (unread_bytes(go.reading.get()) == 0) continue;
+    write_all(source.writing.get(), last);
+    _exit(0);
+  }
+  for (const Instant until = host_now() + 30s; !writer_has_work(source.reading.get()) && host_now() < until;)
+    std::this_thread::sleep_for(1ms);
   write(keyframe(3));
   ingest.close_once_read(now += 3s);
-  for (int i = 0; i < 10 && !ingest.ended(); ++i) ingest.close_once_read(now += 100ms);
-  known_issue([&] { EXPECT_FALSE(ingest.ended()); });
+  for (int i = 0; i < 50; ++i) {
+    EXPECT_TRUE(ingest.owes_backlog(now += 100ms));
+    ingest.close_once_read(now);
+  }
+  EXPECT_FALSE(ingest.ended());
+
+  write_all(go.writing.get(), last);
+  waitpid(writer, nullptr, 0);
+  ASSERT_TRUE(ingest.advance(now, true));
+  ingest.close_once_read(now);
+  EXPECT_TRUE(ingest.ended());
+  EXPECT_EQ(ingest.poll_cut().value().media, keyframe(3));
+  EXPECT_EQ(ingest.poll_cut().value().media, last);
+}
+
+TEST_F(Ingesting, AnEncoderThatFallsBehindIsNamed) {
+  write(keyframe(3));
+  for (int i = 1; i <= 50; ++i) write(frame(1, false, i * 100ms));
+  EXPECT_EQ(ingest.poll_warning(), std::nullopt);
+  for (int i = 1; i <= 100; ++i) write(frame(1, false, 5s + i * 50ms));
+  EXPECT_THAT(ingest.poll_warning().value_or(""), HasSubstr("s late"));
 }
 
 TEST_F(Ingesting, AnEndWaitsForAPausedWriterAndNamesOneThatStaysSo) {

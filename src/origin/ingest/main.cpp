@@ -6,6 +6,7 @@
 
 #include "origin/ingest/ffmpeg.h"
 #include "origin/ingest/listeners.h"
+#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -32,6 +33,7 @@ Result<> serve_encoders(Words words) {
     if (!listener) return tl::unexpected{listener.error()};
     listeners.push_back(*listener);
   }
+  announce_writer(STDOUT_FILENO);
   tell("ready: waiting for an encoder");
   const std::vector<std::jthread> threads{listeners.begin(), listeners.end()};
   return {};

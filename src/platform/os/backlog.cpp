@@ -4,19 +4,61 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <optional>
 
 namespace mixcast {
+namespace {
 
-void announce_backlog(int writing, bool waits) {
+// Each is a lock on one byte.
+enum Sign : off_t { kBacklog, kWriter };
+
+void set_sign(int writing, Sign sign, bool raised) {
   struct flock lock {};
-  lock.l_type = waits ? F_WRLCK : F_UNLCK;
+  lock.l_type = raised ? F_WRLCK : F_UNLCK;
+  lock.l_start = sign;
+  lock.l_len = 1;
   fcntl(writing, F_SETLK, &lock);
 }
 
-bool backlog_is_announced(int reading) {
+std::optional<pid_t> holder_of(int reading, Sign sign) {
   struct flock lock {};
   lock.l_type = F_RDLCK;
-  return fcntl(reading, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  lock.l_start = sign;
+  lock.l_len = 1;
+  if (fcntl(reading, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_pid;
+}
+
+bool has_waking_thread(pid_t process) {
+  std::error_code error;
+  std::filesystem::directory_iterator thread{"/proc/" + std::to_string(process) + "/task", error};
+  for (; !error && thread != end(thread); thread.increment(error)) {
+    std::string line;  // "PID (NAME) STATE ..."
+    std::getline(std::ifstream{thread->path() / "stat"}, line);
+    const std::size_t name_end = line.rfind(") ");
+    if (name_end != std::string::npos && (line[name_end + 2] == 'R' || line[name_end + 2] == 'D'))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void announce_backlog(int writing, bool waits) { set_sign(writing, kBacklog, waits); }
+
+bool backlog_is_announced(int reading) { return holder_of(reading, kBacklog).has_value(); }
+
+void announce_writer(int writing) { set_sign(writing, kWriter, true); }
+
+bool writer_has_work(int reading) {
+  const auto writer = holder_of(reading, kWriter);
+  // Twice, since work may pass to a thread that has been looked at.
+  for (int look = 0; writer && look < 2; ++look) {
+    if (has_waking_thread(*writer)) return true;
+  }
+  return false;
 }
 
 std::size_t unread_bytes(int fd) {

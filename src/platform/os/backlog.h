@@ -15,6 +15,10 @@ inline constexpr std::size_t kMostBacklogBytes = 320 << 20;
 void announce_backlog(int writing, bool waits);
 // Ask this before looking into the pipe.
 [[nodiscard]] bool backlog_is_announced(int reading);
+// A writer that gets no CPU announces nothing. So it makes itself known once, and the reader asks the kernel.
+void announce_writer(int writing);
+// Whether that writer has a thread that is not asleep. Ask this before the other two.
+[[nodiscard]] bool writer_has_work(int reading);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 
