@@ -14,4 +14,4 @@ export names video that was lost" in `ingest_test.mjs`.
 
 **Found by.** An outside review.
 
-**Cost.** SRT's `latency` has no effect. A lost packet holds up those behind it, as with RTMP, for up to 10 s. Not measured.
+**Cost.** SRT's `latency` had no effect, and a lost packet held up those behind it. [Both were measured and mended later](../srt-senders.md).

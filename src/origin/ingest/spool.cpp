@@ -1,12 +1,15 @@
 #include "origin/ingest/spool.h"
 
 #include "platform/os/backlog.h"
+#include "platform/os/system.h"
 
 namespace mixcast::ingest {
 namespace {
 
 constexpr std::size_t kMaxWaitingBytes = 128 << 20;
-static_assert(2 * kMaxWaitingBytes < kMostBacklogBytes);  // As much again is being written.
+static_assert(kMaxWaitingBytes < kMostBacklogBytes);
+// End must not wait for what is held of an encoder that goes on sending, since that never runs out.
+constexpr Duration kEncoderHasStopped = 100ms;
 
 }  // namespace
 
@@ -16,29 +19,43 @@ Spool::~Spool() {
   changed_.notify_all();
 }
 
-void Spool::write(ByteView bytes) {
+void Spool::write(ByteView bytes, Instant due) {
   std::unique_lock lock{mutex_};
-  if (waiting_.size() >= kMaxWaitingBytes)
+  if (waiting_bytes_ >= kMaxWaitingBytes)
     tell("lost the room for more input: the origin has not read for minutes");
-  changed_.wait(lock, [&] { return waiting_.size() < kMaxWaitingBytes; });
-  waiting_.insert(waiting_.end(), bytes.begin(), bytes.end());
-  turn_.expect_more(true);
+  changed_.wait(lock, [&] { return waiting_bytes_ < kMaxWaitingBytes; });
+  waiting_.push_back({due, {bytes.begin(), bytes.end()}});
+  waiting_bytes_ += bytes.size();
+  last_write_ = host_now();
+  if (waiting_.front().due <= last_write_) turn_.expect_more(true);
   changed_.notify_all();
 }
 
 void Spool::run() {
+  for (Bytes bytes = await_due(); !bytes.empty(); bytes = await_due()) turn_.write(bytes);
+}
+
+Bytes Spool::await_due() {
+  // More at once, and the pipe would stand empty while all is checked. A stop has no time for that.
   constexpr std::size_t kSlice = 64 << 10;
-  for (;;) {
-    std::unique_lock lock{mutex_};
-    turn_.expect_more(!waiting_.empty());
-    changed_.wait(lock, [&] { return closed_ || !waiting_.empty(); });
-    if (waiting_.empty()) return;
-    const Bytes bytes = std::exchange(waiting_, {});
-    changed_.notify_all();
-    lock.unlock();
-    // In slices, or the pipe would stand empty while all is checked, and a stop has no time for that.
-    for (std::size_t at = 0; at < bytes.size(); at += kSlice)
-      turn_.write(ByteView{bytes}.subspan(at, std::min(kSlice, bytes.size() - at)));
+  std::unique_lock lock{mutex_};
+  for (Bytes bytes;;) {
+    const Instant now = host_now();
+    for (; !waiting_.empty() && bytes.size() < kSlice && (closed_ || waiting_.front().due <= now);
+         waiting_.pop_front())
+      bytes.insert(bytes.end(), waiting_.front().bytes.begin(), waiting_.front().bytes.end());
+    const Instant stopped = last_write_ + kEncoderHasStopped;
+    turn_.expect_more(!bytes.empty() || (!waiting_.empty() && now >= stopped));
+    if (!bytes.empty() || closed_) {
+      waiting_bytes_ -= bytes.size();
+      changed_.notify_all();
+      return bytes;
+    }
+    if (waiting_.empty()) {
+      changed_.wait(lock);
+    } else {
+      changed_.wait_for(lock, std::min(waiting_.front().due, now < stopped ? stopped : kNever) - now);
+    }
   }
 }
 

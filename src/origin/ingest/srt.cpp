@@ -7,10 +7,12 @@
 
 #include "base/fair_share.h"
 #include "origin/ingest/handshake_filter.h"
+#include "origin/ingest/jitter_clock.h"
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/socket.h"
 #include "origin/ingest/spool.h"
-#include "origin/ingest/srt_asker.h"
+#include "origin/ingest/srt_hole_judge.h"
+#include "origin/ingest/srt_tap.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -23,6 +25,7 @@ constexpr double kCallsPerSecond = 20;
 // How often, and for how long, we ask for a packet that may not exist.
 constexpr Duration kAskingInterval = 100ms;
 constexpr Duration kLongestAsking = 1500ms;
+constexpr Duration kLeastLatency = SRT_LIVE_DEF_LATENCY_MS * 1ms;
 
 struct Door {
   Door(Stage& shared, std::vector<Fd> sockets, std::string id)
@@ -51,7 +54,11 @@ int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, 
   Door& door = *static_cast<Door*>(context);
   const bool heard = door.hears(to_address(caller), stream_id);
   if (!heard) door.filter.mute(to_address(caller), stream_id == door.stream_id);
-  if (heard && !door.stage.turns_away(describe(caller))) return 0;
+  if (heard && !door.stage.turns_away(describe(caller))) {
+    // With timed delivery off, libsrt only keeps this for us.
+    const auto latency_ms = static_cast<int>(latency_of_caller() / 1ms);
+    return srt_setsockflag(socket, SRTO_RCVLATENCY, &latency_ms, sizeof latency_ms);
+  }
   srt_setrejectreason(socket, heard ? SRT_REJX_CONFLICT : SRT_REJX_OVERLOAD);
   return -1;
 }
@@ -97,6 +104,7 @@ class Reorderer {
   Reorderer(SRTSOCKET socket, const std::string& who, Spool& spool)
       : who_(who),
         spool_(spool),
+        clock_(std::max<Duration>(option_of(socket, SRTO_RCVLATENCY) * 1ms, kLeastLatency)),
         first_packet_(fec_of(socket).empty() ? std::nullopt : std::optional{option_of(socket, SRTO_ISN)}) {}
 
   void add(const SRT_MSGCTRL& about, ByteView message) {
@@ -104,12 +112,15 @@ class Reorderer {
     const std::int64_t period = first_packet_ ? kPacketNumbers : kMessageNumbers;
     const std::int64_t ahead = ((number - next_) % period + period) % period;
     if (ahead > period / 2) return;  // It had been given up.
-    if (waiting_.empty()) moved_ = host_now();
-    waiting_.try_emplace(next_ + ahead, message.begin(), message.end());
+    waiting_.try_emplace(next_ + ahead, Message{static_cast<std::uint32_t>(about.pktseq),
+                                                static_cast<std::uint32_t>(about.srctime),
+                                                {message.begin(), message.end()}});
     pass_on();
-    // An encoder may have given up on it.
-    if (!waiting_.empty() && (host_now() - moved_ > kLongestHole || waiting_.size() > kPacketsInFlight))
-      skip_hole();
+    if (waiting_.size() > kPacketsInFlight) skip_hole();
+  }
+  // Once libsrt has handed over all that it will ever have before that packet.
+  void give_up_before(std::uint32_t packet) {
+    while (!waiting_.empty() && packets_between(waiting_.begin()->second.packet, packet) > 0) skip_hole();
   }
   void finish() {
     while (!waiting_.empty()) skip_hole();
@@ -119,11 +130,18 @@ class Reorderer {
  private:
   static constexpr std::int64_t kMessageNumbers = (1 << 26) - 1;  // They count from 1, and begin again at 1.
   static constexpr std::int64_t kPacketNumbers = 1LL << 31;
-  static constexpr Duration kLongestHole = 10s;
+
+  struct Message {
+    std::uint32_t packet;
+    std::uint32_t timestamp_us;
+    Bytes bytes;
+  };
 
   void pass_on() {
-    for (; !waiting_.empty() && waiting_.begin()->first == next_; ++next_, moved_ = host_now())
-      spool_.write(waiting_.extract(waiting_.begin()).mapped());
+    for (; !waiting_.empty() && waiting_.begin()->first == next_; ++next_) {
+      const Message message = std::move(waiting_.extract(waiting_.begin()).mapped());
+      spool_.write(message.bytes, clock_.due(host_now(), message.timestamp_us));
+    }
   }
   void skip_hole() {
     tell(fmt::format("lost {} packet(s) of {}, which never came", waiting_.begin()->first - next_, who_));
@@ -133,10 +151,10 @@ class Reorderer {
 
   const std::string& who_;
   Spool& spool_;
+  JitterClock clock_;
   const std::optional<int> first_packet_;
-  std::map<std::int64_t, Bytes> waiting_;
+  std::map<std::int64_t, Message> waiting_;
   std::int64_t next_ = 0;
-  Instant moved_;
 };
 
 // A read that is blocked at the close throws a message away, so none may block.
@@ -154,6 +172,7 @@ class Receiver {
   // Whether a message came within that time, and was passed on.
   bool receive(Duration patience) {
     for (const Instant until = host_now() + patience; open_ && host_now() < until;) {
+      const std::uint32_t acknowledged = SrtTap::acknowledged();
       SRT_MSGCTRL about = srt_msgctrl_default;
       const int size =
           srt_recvmsg2(socket_, reinterpret_cast<char*>(message_.data()), message_.size(), &about);
@@ -162,6 +181,7 @@ class Receiver {
         return true;
       }
       open_ = srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+      if (open_ && option_of(socket_, SRTO_RCVDATA) == 0) reorderer_.give_up_before(acknowledged);
       SRT_EPOLL_EVENT event{};
       if (open_) srt_epoll_uwait(poller_, &event, 1, 10);
     }
@@ -181,13 +201,13 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
   // libsrt throws away what we leave unread after a close, and never goes on once its buffer has filled.
   Spool spool{turn};
   Reorderer reorderer{socket, who, spool};
+  const SrtTap tap{encoder, socket, static_cast<std::uint32_t>(option_of(socket, SRTO_ISN))};
   Receiver receiver{socket, reorderer};
-  const SrtAsker asker{encoder};
   Instant heard = host_now();
   while (receiver.receive(kDropAfterSilence)) heard = host_now();
   // An encoder that is silent, but still there, may be waiting for us to confirm its last packets.
   for (Instant answered = host_now(); receiver.open() && host_now() < answered + kLongestAsking;) {
-    asker.ask_for(option_of(socket, SRTO_ISN) + reorderer.passed());
+    SrtTap::ask_for(option_of(socket, SRTO_ISN) + reorderer.passed());
     if (receiver.receive(kAskingInterval)) answered = host_now();
   }
   reorderer.finish();

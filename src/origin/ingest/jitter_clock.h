@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/units.h"
+
+namespace mixcast::ingest {
+
+// Says when to pass on each SRT packet, so that they leave as evenly as they were sent. Frames are born when
+// the origin reads them, so a resend's delay would otherwise be a hole in every viewer's sound.
+//
+// It delays by twice the worst lateness so far, and at most by the latency that the encoder asked for. A line
+// that loses nothing is hardly delayed at all.
+class JitterClock {
+ public:
+  explicit JitterClock(Duration latency) : latency_(latency) {}
+
+  // For each packet, in order. `timestamp_us` is SRT's: when the packet was first sent.
+  [[nodiscard]] Instant due(Instant now, std::uint32_t timestamp_us);
+
+ private:
+  Duration latency_;
+  Duration delay_{};
+  std::optional<std::uint32_t> timestamp_us_;
+  Instant on_time_;       // When that packet would have come by the quickest passage.
+  Duration uncounted_{};  // Time that has not yet been allowed its drift.
+};
+
+}  // namespace mixcast::ingest

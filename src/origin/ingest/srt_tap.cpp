@@ -1,0 +1,203 @@
+#include "origin/ingest/srt_tap.h"
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "origin/ingest/srt_hole_judge.h"
+#include "platform/net/socket_address.h"
+#include "platform/os/system.h"
+
+namespace mixcast::ingest {
+namespace {
+
+// The words of a packet (draft-sharabayko-srt, section 3). A data packet's first is its number.
+enum Word : std::uint8_t {
+  kKind = 0,
+  kDetail = 1,
+  kTime = 2,
+  kSocketId = 3,
+  kBody = 4,
+  kFirstExtension = 16
+};
+constexpr std::uint32_t kHandshake = 0x8000'0000, kAck = 0x8002'0000, kLossReport = 0x8003'0000,
+                        kDropRequest = 0x8007'0000;
+constexpr std::uint32_t kRequestExtension = 1, kResponseExtension = 2;
+constexpr std::uint32_t kTimedAndDropping = 0x01 | 0x02 | 0x08;
+constexpr std::uint32_t kStatedLatencyMs = 60'000;
+
+// libsrt passes a packet as two buffers: its header and its body.
+class Packet {
+ public:
+  static std::optional<Packet> of(const msghdr& message, std::size_t size) {
+    if (message.msg_name == nullptr || message.msg_namelen > sizeof(SocketAddress) ||
+        message.msg_iovlen != 2 || message.msg_iov[0].iov_len != kHeaderBytes || size < kHeaderBytes)
+      return std::nullopt;
+    return Packet{message, std::min(size, kHeaderBytes + message.msg_iov[1].iov_len) / 4};
+  }
+
+  [[nodiscard]] std::uint32_t at(std::size_t index) const {
+    std::uint32_t word = 0;
+    if (index < words_) std::memcpy(&word, place(index), 4);
+    return ntohl(word);
+  }
+  void set(std::size_t index, std::uint32_t value) const {
+    const std::uint32_t word = htonl(value);
+    if (index < words_) std::memcpy(place(index), &word, 4);
+  }
+  // Where a handshake has SRT's version, then its flags, and then its two latencies.
+  [[nodiscard]] std::optional<std::size_t> extension(std::uint32_t type) const {
+    for (std::size_t index = kFirstExtension; index + 3 < words_; index += 1 + (at(index) & 0xffff)) {
+      if (at(index) >> 16 == type) return index + 1;
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] Address peer() const { return to_address(static_cast<const sockaddr*>(message_->msg_name)); }
+
+ private:
+  static constexpr std::size_t kHeaderBytes = 16;
+
+  Packet(const msghdr& message, std::size_t words) : message_(&message), words_(words) {}
+  [[nodiscard]] char* place(std::size_t index) const {
+    const bool in_body = index >= kBody;
+    return static_cast<char*>(message_->msg_iov[in_body ? 1 : 0].iov_base) +
+           4 * (in_body ? index - kBody : index);
+  }
+
+  const msghdr* message_;
+  std::size_t words_;
+};
+
+struct Connection {
+  Address encoder;
+  std::uint32_t our_id = 0;
+  SrtHoleJudge holes;
+  std::vector<std::uint32_t> drop_request;
+  // As in the last packet that libsrt sent, which it does at least once a second.
+  int socket = -1;
+  std::uint32_t time = 0;
+  std::uint32_t encoder_id = 0;
+  SocketAddress to{};
+  socklen_t to_size = 0;
+
+  void ask_for(std::uint32_t packet_number) const {
+    const std::array<std::uint32_t, 5> report{htonl(kLossReport), 0, htonl(time), htonl(encoder_id),
+                                              htonl(packet_number)};
+    if (socket >= 0) sendto(socket, report.data(), sizeof report, MSG_DONTWAIT, &to.any, to_size);
+  }
+};
+
+std::mutex mutex;
+std::optional<Connection> connection;
+thread_local Duration asked_latency{};
+
+void handle_outgoing(int socket, const msghdr& message) {
+  const auto packet = Packet::of(message, SIZE_MAX);
+  if (!packet) return;
+  if (packet->at(kKind) == kHandshake) {
+    if (const auto options = packet->extension(kResponseExtension)) {
+      packet->set(*options + 1, packet->at(*options + 1) | kTimedAndDropping);
+      packet->set(*options + 2, kStatedLatencyMs << 16 | (packet->at(*options + 2) & 0xffff));
+    }
+    return;  // Anybody can get a handshake sent to the encoder's address.
+  }
+  const std::lock_guard lock{mutex};
+  if (!connection || connection->encoder != packet->peer()) return;
+  connection->socket = socket;
+  connection->time = packet->at(kTime);
+  connection->encoder_id = packet->at(kSocketId);
+  connection->to_size = message.msg_namelen;
+  std::memcpy(&connection->to, message.msg_name, message.msg_namelen);
+  if (packet->at(kKind) == kAck) connection->holes.handle_ack(packet->at(kBody));
+}
+
+// Some versions of libsrt let such a packet, which anybody can forge, take the true one's place.
+bool is_data_in_the_clear(const msghdr& message, std::size_t size) {
+  constexpr std::uint32_t kKeyFlags = 0x1800'0000;
+  constexpr std::uint32_t kMessageNumber = 0x03ff'ffff;  // FEC's packets have none.
+  const auto packet = Packet::of(message, size);
+  return packet && packet->at(kKind) < kHandshake && (packet->at(kDetail) & kKeyFlags) == 0 &&
+         (packet->at(kDetail) & kMessageNumber) != 0;
+}
+
+void handle_incoming(const msghdr& message, std::size_t size) {
+  const auto packet = Packet::of(message, size);
+  if (!packet) return;
+  if (packet->at(kKind) == kHandshake) {
+    const auto options = packet->extension(kRequestExtension);
+    asked_latency = options ? (packet->at(*options + 2) & 0xffff) * 1ms : 0ms;
+  }
+  if (packet->at(kKind) >= kHandshake) return;
+  const std::lock_guard lock{mutex};
+  if (!connection || packet->at(kSocketId) != connection->our_id || packet->peer() != connection->encoder)
+    return;
+  const SrtHoleJudge::Verdict verdict = connection->holes.handle_data(host_now(), packet->at(kKind));
+  if (verdict.ask_for) connection->ask_for(*verdict.ask_for);
+  if (verdict.give_up_before) {
+    connection->drop_request = {
+        kDropRequest,           0, packet->at(kTime), connection->our_id, connection->holes.acknowledged(),
+        *verdict.give_up_before};
+  }
+}
+
+// Hands libsrt the drop request that the encoder should have sent, if one is due. Returns its size.
+std::size_t receive_drop_request(int socket, msghdr& message) {
+  const std::lock_guard lock{mutex};
+  if (!connection || connection->drop_request.empty() || socket != connection->socket) return 0;
+  const auto packet = Packet::of(message, SIZE_MAX);
+  if (!packet || message.msg_namelen < connection->to_size) return 0;
+  const std::vector<std::uint32_t> words = std::exchange(connection->drop_request, {});
+  for (std::size_t index = 0; index < words.size(); ++index) packet->set(index, words[index]);
+  std::memcpy(message.msg_name, &connection->to, connection->to_size);
+  message.msg_namelen = connection->to_size;
+  message.msg_controllen = 0;
+  message.msg_flags = 0;
+  return 4 * words.size();
+}
+
+}  // namespace
+
+SrtTap::SrtTap(const Address& encoder, int socket, std::uint32_t first_packet) {
+  const std::lock_guard lock{mutex};
+  connection = Connection{encoder, static_cast<std::uint32_t>(socket), SrtHoleJudge{first_packet}};
+}
+
+SrtTap::~SrtTap() {
+  const std::lock_guard lock{mutex};
+  connection.reset();
+}
+
+void SrtTap::ask_for(std::int64_t packet_number) {
+  const std::lock_guard lock{mutex};
+  connection->ask_for(static_cast<std::uint32_t>(packet_number & 0x7fff'ffff));
+}
+
+std::uint32_t SrtTap::acknowledged() {
+  const std::lock_guard lock{mutex};
+  return connection->holes.acknowledged();
+}
+
+Duration latency_of_caller() { return asked_latency; }
+
+}  // namespace mixcast::ingest
+
+extern "C" ssize_t sendmsg(int fd, const msghdr* message, int flags) {
+  mixcast::ingest::handle_outgoing(fd, *message);
+  return syscall(SYS_sendmsg, fd, message, flags);
+}
+
+extern "C" ssize_t recvmsg(int fd, msghdr* message, int flags) {
+  if (const auto size = mixcast::ingest::receive_drop_request(fd, *message))
+    return static_cast<ssize_t>(size);
+  const ssize_t size = syscall(SYS_recvmsg, fd, message, flags);
+  if (size > 0 && mixcast::ingest::is_data_in_the_clear(*message, size)) {
+    errno = EAGAIN;
+    return -1;
+  }
+  if (size > 0) mixcast::ingest::handle_incoming(*message, size);
+  return size;
+}
