@@ -78,12 +78,14 @@ void ExactChecker::skipped(const Skipped& skip) {
 
 void ExactChecker::played(const Moment& now, const Output& output, const Publication& original,
                           std::optional<std::size_t> index) {
-  if (output.size != original.size || output.fingerprint != original.fingerprint ||
+  if (original.in(output.rung) != Publication::Content{output.size, output.fingerprint} ||
       (!index && !original.is_input)) {
     now.broke(Promise::kExact, "played wrong bytes for segment {}", output.segment);
   }
   if (last_ == nullptr && !original.keyframe)
     now.broke(Promise::kExact, "began with segment {}, which is no keyframe", output.segment);
+  if (std::exchange(rung_, output.rung) != output.rung && last_ != nullptr && !original.keyframe)
+    now.broke(Promise::kExact, "changed its rung at segment {}, which is no switch point", output.segment);
   if (last_ != nullptr && is_new_term(last_->segment, original.segment) &&
       original.offset < last_->offset + last_->size)
     now.broke(Promise::kExact, "played a moment again, as segment {}", output.segment);

@@ -16,6 +16,7 @@ class ExactChecker {
   void check_gap(const Moment& now, std::size_t from, std::size_t to) const;
 
   const Publication* last_ = nullptr;
+  Rung rung_ = kWholeStream;    // In which that was played.
   std::size_t next_ = 0;        // The index of the first publication after that one.
   std::vector<Skipped> skips_;  // Since then.
 };

@@ -28,21 +28,38 @@ std::vector<Span> trackerless(const RunFacts& facts) {
   return outages;
 }
 
+// Stops at the first span for which `visit` returns true, and tells whether there was one.
+bool find_excuse(const RunFacts& facts, const auto& visit) {
+  const auto failover = [&](Duration at) { return visit(Span{at - kOriginGrace, at + kFailoverGrace}); };
+  const auto outage = [&](Span span) {
+    return visit(Span{span.from - kOriginGrace, span.to + kOriginGrace});
+  };
+  const auto overload = [&](Span span) {
+    return visit(span) || visit(Span{span.from - facts.delay, span.to - facts.delay});
+  };
+  return std::ranges::any_of(facts.failovers, failover) ||
+         std::ranges::any_of(facts.origin_outages, outage) ||
+         (facts.overload && overload(with_aftermath(*facts.overload)));
+}
+
 }  // namespace
 
 bool is_excused(const RunFacts& facts, const Publication& segment) {
-  const Duration born = segment.born;
-  const auto near_failover = [born](Duration at) {
-    return Span{at - kOriginGrace, at + kFailoverGrace}.contains(born);
-  };
-  if (segment.written_late || std::ranges::any_of(facts.failovers, near_failover)) return true;
-  if (facts.overload) {
-    const Span overload = with_aftermath(*facts.overload);
-    if (overload.contains(born) || overload.contains(born + facts.delay)) return true;
-  }
-  return std::ranges::any_of(facts.origin_outages, [born](Span outage) {
-    return Span{outage.from - kOriginGrace, outage.to + kOriginGrace}.contains(born);
+  return segment.written_late ||
+         find_excuse(facts, [&](Span births) { return births.contains(segment.born); });
+}
+
+std::vector<Span> excused_births(const RunFacts& facts) {
+  std::vector<Span> all;
+  find_excuse(facts, [&](Span births) {
+    all.push_back(births);
+    return false;
   });
+  return all;
+}
+
+Span excused_by_narrowing(const RunFacts& facts, Duration at) {
+  return {at - 1s, at + facts.keyframe_interval + 2s};
 }
 
 Duration tracker_up_from(const RunFacts& facts, Duration at) {

@@ -11,6 +11,11 @@ inline constexpr Duration kOriginGrace = 2s;
 // Whether promise 3 excuses a segment.
 bool is_excused(const RunFacts& facts, const Publication& segment);
 
+// The births that it excuses for all viewers,
+std::vector<Span> excused_births(const RunFacts& facts);
+// and for one whose downlink narrows at that time.
+Span excused_by_narrowing(const RunFacts& facts, Duration at);
+
 // The first moment from then on at which any tracker is up.
 Duration tracker_up_from(const RunFacts& facts, Duration at);
 

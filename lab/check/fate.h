@@ -16,6 +16,8 @@ struct Fate {
   bool played : 1 = false;
   bool on_time : 1 = false;
   bool catching_up : 1 = false;
+  Rung rung : 3 = kWholeStream;  // If it was not played: that of the last one that was.
+  bool narrowed : 1 = false;     // Its downlink had just narrowed, which excuses it.
 
   [[nodiscard]] Play play_of(const Publication& segment) const {
     return {.born = segment.born, .age = 1ms * play_ms, .catching_up = catching_up};

@@ -20,6 +20,9 @@ class FirstPicture {
     confirmed_ = keyframe_ && play.born >= keyframe_->born + 1s;
   }
 
+  // Instead, for an empty version.
+  void passed(std::size_t index) { next_index_ += next_index_ == index ? 1 : 0; }
+
   // When that keyframe was played.
   [[nodiscard]] std::optional<Duration> at() const {
     return confirmed_ ? std::optional{keyframe_->born + keyframe_->age} : std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "lab/check/excuses.h"
+
 namespace mixcast::lab {
 namespace {
 
@@ -39,7 +41,7 @@ void SmoothChecker::decoded(const Moment& now, std::size_t index, const Decoded&
   fate->holdup = event.holdup;
 }
 
-void SmoothChecker::played(const Moment& now, std::size_t index) {
+void SmoothChecker::played(const Moment& now, std::size_t index, Rung rung) {
   if (!first_played_at_ && free_since_) stretch_.emplace(now.at, Stretch::Join{started_, index});
   first_played_at_ = first_played_at_.value_or(now.at);
   last_played_ = index;
@@ -49,11 +51,12 @@ void SmoothChecker::played(const Moment& now, std::size_t index) {
   const Play play{.born = segment.born,
                   .age = now.at - segment.born,
                   .catching_up = stretch_ && now.at <= stretch_->began() + kCatchUp};
-  first_picture_.played(index, segment, play);
+  segment.empty_in(rung) ? first_picture_.passed(index) : first_picture_.played(index, segment, play);
   Fate* fate = fate_of(index);
   if (!fate || fate->played) return;
   if (stretch_) stretch_->note_age(play.age);
   fate->played = true;
+  fate->rung = rung;
   fate->play_ms = whole_ms(play.age);
   fate->catching_up = play.catching_up;
   fate->on_time = play.age <= now.record.facts.delay + kOnTimeSlack + now.record.facts.clock_error ||
@@ -66,6 +69,8 @@ void SmoothChecker::told_to_retry(const Moment& now, Duration after) {
 
 void SmoothChecker::changed(const Moment& now, Change change) {
   if (change == Change::kThrottled) return;
+  if (change == Change::kNarrowed)
+    return narrowings_.push_back(excused_by_narrowing(now.record.facts, now.at));
   if (change == Change::kExited) now.broke(Promise::kSmooth, "exited by itself");
   if (change != Change::kRecovered) return end_stretch(now);
   if (free_since_) return;
@@ -85,9 +90,14 @@ void SmoothChecker::list_hot(HotMemory& hot) const {
 }
 
 void SmoothChecker::settle_next(const Moment& now) {
-  const Fate fate = fates_.empty() ? Fate{} : fates_.front();
-  if (stretch_) stretch_->settle(now, settled_, fate);
-  if (windows_) windows_->settle(now, now.record.publications.all()[settled_], fate, free_since_);
+  Fate fate = fates_.empty() ? Fate{} : fates_.front();
+  const Publication& segment = now.record.publications.all()[settled_];
+  if (fate.played) settled_rung_ = fate.rung;
+  fate.rung = settled_rung_;
+  fate.narrowed =
+      std::ranges::any_of(narrowings_, [&](Span births) { return births.contains(segment.born); });
+  if (stretch_ && !segment.empty_in(fate.rung)) stretch_->settle(now, settled_, fate);
+  if (windows_ && !segment.empty_in(fate.rung)) windows_->settle(now, segment, fate, free_since_);
   if (!fates_.empty()) fates_.pop_front();
   ++settled_;
 }

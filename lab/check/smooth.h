@@ -21,7 +21,7 @@ class SmoothChecker {
   void advance(const Moment& now);
   // `index` is the segment's place among the publications.
   void decoded(const Moment& now, std::size_t index, const Decoded& event);
-  void played(const Moment& now, std::size_t index);
+  void played(const Moment& now, std::size_t index, Rung rung);
   void told_to_retry(const Moment& now, Duration after);
   void changed(const Moment& now, Change change);
 
@@ -43,6 +43,8 @@ class SmoothChecker {
   std::optional<Stretch> stretch_;
   std::optional<StartLimit> start_limit_;  // While it is free to play, and never has.
   FirstPicture first_picture_;
+  Rung settled_rung_ = kWholeStream;
+  std::vector<Span> narrowings_;              // The births that they excuse.
   std::unique_ptr<OverloadWindows> windows_;  // If the scenario declares an overload.
 };
 

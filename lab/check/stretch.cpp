@@ -9,16 +9,22 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kBacklogAfterStart = 1s;
 constexpr Duration kFreeAgeAfterFault = 2s;
 constexpr Duration kFreeLoss = 3s;
+constexpr Duration kLadderSettling = 30s;
 
 void Stretch::settle(const Moment& now, std::size_t index, const Fate& fate) {
   const Publication& segment = now.record.publications.all()[index];
   if (join_ ? index < join_->first_played : segment.born <= began_) return;
-  if (is_excused(now.record.facts, segment)) return picture_.excuse(segment, fate);
+  if (fate.narrowed || is_excused(now.record.facts, segment)) return picture_.excuse(segment, fate);
 
   if (due_++ == 0 && fate.played) first_due_age_ = 1ms * fate.play_ms;
   count_ages(now, segment, fate);
   count_timeliness(now, segment, fate);
-  if (!picture_.see(segment, fate)) return;
+  const Duration seen = picture_.span();
+  const Rung shown = picture_.broken() ? kWholeStream : Rung{fate.rung};
+  const bool glitch = picture_.see(segment, fate);
+  if (segment.born >= now.record.facts.ramp + kLadderSettling)
+    now.tally.experience.classes[now.viewer.audience_class].in_rung[shown] += picture_.span() - seen;
+  if (!glitch) return;
   ++glitches_;
   ++now.tally.second(segment.born)[Count::kGlitches];
 }

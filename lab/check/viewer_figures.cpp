@@ -24,6 +24,7 @@ constexpr std::pair<Count, std::uint64_t ViewerStats::*> kSampled[] = {
 void ViewerFigures::played(const Moment& now, const Output& output) {
   first_played_at_ = first_played_at_.value_or(now.at);
   newest_played_ = output.segment;
+  rung_ = output.rung;
   now.tally.second(now.at)[Count::kBytesPlayed] += static_cast<std::int64_t>(output.size);
 }
 
@@ -34,7 +35,8 @@ void ViewerFigures::cut_short(const Moment& now) const {
   const auto all = now.record.publications.all();
   for (auto index = *decoded;
        index > *played && all[*decoded].born - all[index].born < now.record.facts.delay; --index)
-    now.tally.second(now.at)[Count::kBytesLeftToPlay] += static_cast<std::int64_t>(all[index].size);
+    now.tally.second(now.at)[Count::kBytesLeftToPlay] +=
+        static_cast<std::int64_t>(all[index].in(rung_).value_or(Publication::Content{}).size);
 }
 
 void ViewerFigures::retried(const Moment& now) {
@@ -94,7 +96,10 @@ void ViewerFigures::count_life(const Moment& now, std::optional<Duration> first_
   second[Count::kJoinersRetriedInCalm] += retried_in_calm_ ? 1 : 0;
   if (hit_early_) return;
   now.tally.first_play.add(first_played_at_ ? *first_played_at_ - started_ : kNeverStarted);
-  now.tally.start.add(first_picture_at ? *first_picture_at - started_ : kNeverStarted);
+  const Duration wait = first_picture_at ? *first_picture_at - started_ : kNeverStarted;
+  now.tally.start.add(wait);
+  now.tally.experience.starts.emplace_back(started_, wait);
+  now.tally.experience.unhindered_retries += retried_ ? 1 : 0;
 }
 
 }  // namespace mixcast::lab

@@ -26,6 +26,7 @@ class ViewerFigures {
   Duration started_;
   SegmentId newest_decoded_ = 0;
   SegmentId newest_played_ = 0;
+  Rung rung_ = kWholeStream;
   Duration sampled_at_ = started_;
   Duration admitted_at_ = started_;  // When it last did not wait for a place.
   std::optional<Duration> first_played_at_;

@@ -7,7 +7,9 @@ ViewerJudge::ViewerJudge(const Record& record, const ViewerFacts& viewer, Durati
       viewer_(viewer),
       smooth_(record.facts, viewer, started),
       stall_(started),
-      figures_(started) {}
+      figures_(started),
+      minutes_(started),
+      switches_(started) {}
 
 void ViewerJudge::observe(Tally& tally, Duration at, const Observation& observation) {
   if (running_ && at > record_->facts.duration) finish(tally, at);
@@ -57,7 +59,9 @@ void ViewerJudge::see(const Moment& now, const Output& output) {
     return now.broke(Promise::kExact, "played segment {}, which was never published", output.segment);
   exact_.played(now, output, *original, index);
   order_.played(now, *original);
-  if (index && running_) smooth_.played(now, *index);
+  if (!index || !running_) return;
+  smooth_.played(now, *index, output.rung);
+  switches_.played(now, *original, output.rung, minutes_.played(now, *index, output.rung));
 }
 
 void ViewerJudge::see(const Moment& now, const Skipped& skip) {
@@ -81,6 +85,12 @@ void ViewerJudge::see(const Moment& now, Change change) {
   if (viewer_.honest) smooth_.changed(now, change);
   running_ = change != Change::kStopped && change != Change::kExited;
   if (!running_) figures_.count_life(now, smooth_.first_picture_at());
+  if (!viewer_.honest) return;
+  minutes_.changed(now, change);
+  switches_.changed(now, change);
+  if (running_) return;
+  minutes_.finish(now, smooth_.first_picture_at());
+  switches_.finish(now, minutes_);
 }
 
 }  // namespace mixcast::lab

@@ -4,6 +4,7 @@
 #include "lab/check/order.h"
 #include "lab/check/smooth.h"
 #include "lab/check/stall.h"
+#include "lab/check/switch_figures.h"
 #include "lab/check/viewer_figures.h"
 
 namespace mixcast::lab {
@@ -39,6 +40,8 @@ class ViewerJudge {
   SmoothChecker smooth_;
   StallChecker stall_;
   ViewerFigures figures_;
+  BadMinutes minutes_;
+  SwitchFigures switches_;
 };
 
 }  // namespace mixcast::lab

@@ -23,7 +23,8 @@ Network::Network(const Scenario& scenario, const std::vector<Host>& hosts)
                        .jitter_ms = static_cast<float>(to_ms(host.jitter)),
                        .reorder = static_cast<float>(host.reorder)});
     lines_.push_back(
-        {.upload = host.upload,
+        {.download = host.download.value_or(Rate{}),
+         .upload = host.upload,
          .uplink{host.upload, host.queue},
          .loss{host.loss, host.loss_burst},
          .random = random_for(scenario, "line", lines_.size()),
@@ -87,6 +88,12 @@ void Network::apply(const Step& step) {
       break;
     case Step::kUnthrottle:
       line.uplink.set_rate(line.upload);
+      break;
+    case Step::kNarrow:
+      line.downlink->set_rate(std::min(step.downlink, line.download));
+      break;
+    case Step::kWiden:
+      line.downlink->set_rate(line.download);
       break;
     default:
       break;

@@ -66,6 +66,7 @@ class Network final : public RecentTraffic {
     float reorder;
   };
   struct alignas(64) Line {
+    Rate download;
     Rate upload;
     DropTailQueue uplink;
     std::optional<DropTailQueue> downlink;

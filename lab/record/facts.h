@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "lab/source/frames.h"
 
 // Every time in the lab is a Duration since time 0, when the source starts.
 namespace mixcast::lab {
@@ -44,6 +45,9 @@ struct RunFacts {
   std::vector<std::vector<Span>> tracker_outages{{}};  // One list for each tracker.
   std::vector<Mark> marks;
   std::vector<bool> hostile;  // By host.
+  Duration ramp{};
+  std::vector<RungShape> rungs;
+  std::vector<std::pair<Span, Rate>> narrowings;  // When downlinks begin to fall, and to what.
 };
 
 struct ViewerFacts {
@@ -52,6 +56,8 @@ struct ViewerFacts {
   int audience_class = 0;  // An index into RunFacts::classes.
   bool honest = true;      // Nothing is owed to the others.
   Rate uplink;             // While it is not throttled.
+  Rate downlink;
+  int max_height = 0;
 };
 
 }  // namespace mixcast::lab

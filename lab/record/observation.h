@@ -12,6 +12,7 @@ struct Output {
   SegmentId segment = 0;
   std::size_t size = 0;
   Fingerprint fingerprint = 0;
+  Rung rung = kWholeStream;
 };
 
 struct Retry {
@@ -23,7 +24,8 @@ enum class Change {
   kPaused,
   kCutOff,  // By a cut or a partition.
   kThrottled,
-  kRecovered,  // From any of those three.
+  kNarrowed,
+  kRecovered,  // From any of those four.
   kStopped,    // Told to leave, or killed. What it still plays must be exact and in order.
   kExited,     // By itself.
 };

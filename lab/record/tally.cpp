@@ -2,7 +2,7 @@
 
 namespace mixcast::lab {
 
-Tally::Tally(const RunFacts& facts) : seconds(facts.duration / 1s + 1), decode(facts) {}
+Tally::Tally(const RunFacts& facts) : seconds(facts.duration / 1s + 1), decode(facts), experience(facts) {}
 
 Counts Tally::total() const {
   Counts sum;
@@ -15,6 +15,7 @@ void Tally::merge(const Tally& other) {
   violations.merge(other.violations);
   for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i].merge(other.seconds[i]);
   decode.merge(other.decode);
+  experience.merge(other.experience);
   play.merge(other.play);
   backlog_decode.merge(other.backlog_decode);
   backlog_wait.merge(other.backlog_wait);

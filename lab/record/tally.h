@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/record/decode_ages.h"
+#include "lab/record/experience.h"
 #include "lab/record/facts.h"
 #include "lab/record/traffic.h"
 #include "lab/record/violations.h"
@@ -92,6 +93,7 @@ struct alignas(64) Tally {
   WorstStretch most_missed;     // The share not played on time.
   WorstStretch slowest_decode;  // The 99th percentile of decode age, in ms.
   WorstStretch most_lost;       // Time, in ms.
+  Experience experience;
 };
 
 }  // namespace mixcast::lab

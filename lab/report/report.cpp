@@ -4,6 +4,7 @@
 #include "lab/check/exact.h"
 #include "lab/check/room.h"
 #include "lab/report/details.h"
+#include "lab/report/experience.h"
 
 namespace mixcast::lab {
 namespace {
@@ -70,6 +71,7 @@ Json playback(const Tally& tally, const Counts& total) {
           {"missed", total[Count::kDue] - total[Count::kOnTime]},
           {"play_age_max_ms", std::chrono::ceil<std::chrono::milliseconds>(tally.play_age_max).count()},
           {"start_p50_ms", tally.start.percentile(0.5) / 1ms},
+          {"start_p95_ms", tally.start.percentile(0.95) / 1ms},
           {"start_p99_ms", tally.start.percentile(0.99) / 1ms},
           {"first_play_p99_ms", tally.first_play.percentile(0.99) / 1ms},
           {"start_max_ms", tally.start.percentile(1) / 1ms}};
@@ -141,6 +143,7 @@ Json make_report(const Record& record, const Tally& tally) {
   report.update(ages(tally));
   report.update(playback(tally, total));
   report.update(glitches(tally, total));
+  report.update(experience_figures(record.facts, tally.experience));
   report["waited_with_room_s"] = seconds_waited_with_room(record, tally);
   report.update(costs(tally, total));
   report.update(uplinks(tally.uplink_estimate));

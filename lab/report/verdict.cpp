@@ -48,6 +48,21 @@ std::string picture_lines(const Json& r) {
                              percent(r["patchy_share"]));
 }
 
+std::string experience_lines(const Json& r) {
+  std::string lines = fmt::format("  bad minutes {}  worst class {}\n", percent(r["bad_minutes_share"], 2),
+                                  percent(r["worst_class_bad_minutes_share"], 2));
+  if (!r.contains("rung_shares")) return lines;
+  lines += fmt::format("  ladder      mean {} kbit/s  geometric {}", text(r["mean_kbps"]),
+                       text(r["geomean_kbps"]));
+  for (const auto& [name, share] : r["rung_shares"].items())
+    lines += fmt::format("  {} {}", name, percent(share));
+  return lines +
+         fmt::format(
+             "\n  switches    {:.2f} a minute  with a glitch {}  reversed {}  down p99 {} ms  up p50 {} ms\n",
+             r["switches_per_min"].get<double>(), percent(r["switch_glitch_share"]),
+             percent(r["reversal_share"]), text(r["step_down_p99_ms"]), text(r["step_up_p50_ms"]));
+}
+
 std::string playback_lines(const Json& r) {
   return fmt::format(
       "  on time     {} ({} missed)  worst stretch {}  oldest played {} ms\n"
@@ -108,8 +123,9 @@ std::string outcome(const Json& r) {
 }  // namespace
 
 std::string make_verdict(const Json& report) {
-  return heading(report) + decode_lines(report) + picture_lines(report) + playback_lines(report) +
-         cost_lines(report) + takeover_lines(report) + trouble_lines(report) + outcome(report);
+  return heading(report) + decode_lines(report) + picture_lines(report) + experience_lines(report) +
+         playback_lines(report) + cost_lines(report) + takeover_lines(report) + trouble_lines(report) +
+         outcome(report);
 }
 
 }  // namespace mixcast::lab

@@ -48,6 +48,12 @@ RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode) {
     if (event.action >= Action::kOriginCrash && event.action <= Action::kOriginCut)
       std::ranges::copy(server_fault_times(event), std::back_inserter(facts.failovers));
   }
+  facts.ramp = scenario.audience.ramp;
+  facts.rungs = scenario.stream.rungs;
+  for (const EventSpec& event : scenario.events) {
+    if (event.action == Action::kNarrow)
+      facts.narrowings.emplace_back(mark_of(event).span, event.narrowed_to);
+  }
   for (const Host& host : draw_hosts(scenario))
     facts.hostile.push_back(host.behavior >= Behavior::kFreeRider);
   return facts;
@@ -58,7 +64,9 @@ ViewerFacts facts_of(HostId id, const Host& viewer) {
           .region = viewer.region,
           .audience_class = viewer.viewer_class,
           .honest = viewer.behavior == Behavior::kHonest,
-          .uplink = viewer.upload};
+          .uplink = viewer.uploads ? viewer.upload : Rate{},
+          .downlink = viewer.download.value_or(Rate{}),
+          .max_height = viewer.max_height};
 }
 
 std::optional<Change> change_of(Step::Kind kind) {
@@ -75,6 +83,8 @@ std::optional<Change> change_of(Step::Kind kind) {
       return Change::kCutOff;
     case Step::kThrottle:
       return Change::kThrottled;
+    case Step::kNarrow:
+      return Change::kNarrowed;
     default:
       return Change::kRecovered;
   }

@@ -62,7 +62,9 @@ Host draw_viewer(const Scenario& scenario, const Arrival& arrival, Random& rando
       .clock_skew = random.between(kind.clock_skew.low, kind.clock_skew.high),
       .nat = kind.nat,
       .client = kind.client,
-      .behavior = particular(kind.behavior, random)};
+      .behavior = particular(kind.behavior, random),
+      .max_height = kind.max_height,
+      .uploads = kind.uploads && kind.client != Client::kPhone};
 }
 
 void draw_unsteadiness(const ViewerClass& kind, Random random, Host& host) {

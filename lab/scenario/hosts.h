@@ -38,6 +38,8 @@ struct Host {
   Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
   int member = 0;  // How many earlier hosts have its behavior.
+  int max_height = 0;
+  bool uploads = true;
 };
 
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.

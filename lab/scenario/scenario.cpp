@@ -20,6 +20,25 @@ constexpr Bounds kShare{0, 1};
 
 bool is_whole(double total_share) { return std::abs(total_share - 1) < 1e-6; }
 
+RungShape read_rung(Section& section, const StreamShape& stream) {
+  RungShape rung{.fps = stream.fps};
+  section.read("name", rung.info.name);
+  section.read("height", rung.info.height, {1, 10'000});
+  section.read("bitrate_kbps", rung.bitrate, {10, 100'000});
+  section.read("fps", rung.fps, {1, 240});
+  section.reject_unknown_keys();
+  for (const char* key : {"name", "height", "bitrate_kbps"}) section.require(key);
+  if (!is_rung_name(rung.info.name)) section.reject("name", kRungNameRule);
+  if (find_rung(stream.ladder(), rung.info.name)) section.reject("name", "is used twice");
+  if (!stream.rungs.empty() && rung.bitrate >= stream.rungs.back().bitrate)
+    section.reject("bitrate_kbps", "must be below that of the rung before");
+  const double frames = rung.fps * to_seconds(stream.keyframe_interval);
+  if (std::abs(frames - std::round(frames)) > 1e-3)
+    section.reject(
+        "fps", "must give a whole number of frames in stream.keyframe_interval_s, so that keyframes line up");
+  return rung;
+}
+
 void read_stream(Section section, StreamShape& stream) {
   section.read("bitrate_kbps", stream.bitrate, {10, 100'000});
   section.read("fps", stream.fps, {1, 240});
@@ -28,6 +47,12 @@ void read_stream(Section section, StreamShape& stream) {
   section.read("swing", stream.swing, {0, 0.99});
   section.read("frame_spread", stream.frame_spread, {0, 3});
   section.read("constant_rate", stream.constant_rate);
+  for (Section& rung : section.tables("rung")) stream.rungs.push_back(read_rung(rung, stream));
+  if (stream.rungs.size() == 1 || stream.rungs.size() > kMaxRungs)
+    section.reject("rung", "must be given 2 to 7 times");
+  for (const char* key : {"bitrate_kbps", "constant_rate"}) {
+    if (!stream.rungs.empty() && section.has(key)) section.reject(key, "does not go with stream.rung");
+  }
   section.reject_unknown_keys();
 }
 
@@ -83,6 +108,8 @@ ViewerClass read_class(Section& section) {
   section.read_one_or_range("hiccup_ms", kind.hiccup, {1, 10'000});
   section.read("per_address", kind.per_address, {1, 10'000});
   section.read("clock_skew_s", kind.clock_skew, {-1e9, 1e9});
+  section.read("max_height", kind.max_height, {1, 10'000});
+  section.read("uploads", kind.uploads);
   section.choose("nat", kind.nat, kNatNames);
   section.choose("client", kind.client, kClientNames);
   section.choose("behavior", kind.behavior, kBehaviorNames);
@@ -149,6 +176,8 @@ EventSpec read_event(Section& section, const Scenario& scenario) {
   read_pick(section, scenario, event);
   section.read("for_s", event.lasts, kSeconds);
   section.read("factor", event.factor, {0.0001, 1});
+  section.read("to_kbps", event.narrowed_to, kKbps);
+  if (event.action == Action::kNarrow) section.require("to_kbps");
   section.choose("disk", event.disk, kDiskNames);
   section.read("count", event.count, {1, concerns_pair(event.action) ? 1000.0 : scenario.origin.trackers});
   if (scenario.origin.standbys == 0 ? concerns_pair(event.action) : event.action == Action::kOriginRestart)
@@ -165,6 +194,9 @@ Result<Scenario> read_scenario(const toml::table& table) {
   top.read("duration_s", scenario.duration, {1, kDaySeconds});
   if (top.has("overload_s")) top.read("overload_s", scenario.overload.emplace(), kSeconds);
   read_stream(top.table("stream"), scenario.stream);
+  if (!scenario.stream.rungs.empty()) scenario.origin.min_upload = {};
+  for (const RungShape& rung : scenario.stream.rungs)
+    scenario.origin.min_upload.bits_per_second += 4 * rung.bitrate.bits_per_second;
   read_origin(top.table("origin"), scenario.origin);
   read_stuffers(top.table("stuffers"), scenario.stuffers);
   read_network(top.table("network"), scenario.network);

@@ -75,6 +75,8 @@ struct ViewerClass {
   int per_address = 1;
   Client client = Client::kNative;
   Behavior behavior = Behavior::kHonest;
+  int max_height = 0;  // 0: no limit.
+  bool uploads = true;
 };
 
 struct AudienceSpec {
@@ -94,6 +96,7 @@ enum class Action {
   kPartition,
   kOriginRestart,
   kTrackerRestart,
+  kNarrow,
   // These need a standby.
   kOriginCrash,
   kOriginPause,
@@ -101,23 +104,13 @@ enum class Action {
   kOriginHandover,
   kEtcdLeaderCrash,
 };
-inline constexpr std::array<std::string_view, 14> kAllActionNames{"join",
-                                                                  "leave",
-                                                                  "crash",
-                                                                  "pause",
-                                                                  "cut",
-                                                                  "throttle",
-                                                                  "partition",
-                                                                  "origin_restart",
-                                                                  "tracker_restart",
-                                                                  "origin_crash",
-                                                                  "origin_pause",
-                                                                  "origin_cut",
-                                                                  "origin_handover",
-                                                                  "etcd_leader_crash"};
-// Those that any scenario may have.
+inline constexpr std::array<std::string_view, 15> kAllActionNames{
+    "join",         "leave",        "crash",          "pause",           "cut",
+    "throttle",     "partition",    "origin_restart", "tracker_restart", "narrow",
+    "origin_crash", "origin_pause", "origin_cut",     "origin_handover", "etcd_leader_crash"};
+// Those that any scenario can survive, with or without a ladder or a standby.
 inline constexpr auto kActionNames =
-    std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kOriginCrash)>();
+    std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kNarrow)>();
 constexpr bool concerns_pair(Action action) { return action >= Action::kOriginCrash; }
 
 enum class Disk { kKept, kOld, kEmpty };
@@ -142,6 +135,7 @@ struct EventSpec {
   double factor = 0.25;
   Disk disk = Disk::kKept;
   int count = 1;
+  Rate narrowed_to;
 };
 
 struct Scenario {

@@ -24,6 +24,8 @@ Effect effect_of(Action action) {
       return {Step::kCut, Step::kReconnect};
     case Action::kThrottle:
       return {Step::kThrottle, Step::kUnthrottle};
+    case Action::kNarrow:
+      return {Step::kNarrow, Step::kWiden};
     case Action::kPartition:
       return {Step::kPartition, Step::kReconnect};
     case Action::kOriginRestart:
@@ -92,7 +94,8 @@ std::optional<Step> Timeline::begin(const Fault& fault, const RecentTraffic& tra
                   .host = *victim,
                   .side = fault.event + 1,
                   .factor = event.factor,
-                  .disk = event.disk};
+                  .disk = event.disk,
+                  .downlink = event.narrowed_to};
   if (effect.end) {
     const Duration ends = fault.at + draw_length(fault);
     starts_.emplace(ends, Step{.at = ends, .kind = *effect.end, .host = *victim, .disk = event.disk});

@@ -23,6 +23,8 @@ struct Step {
     kReconnect,  // Ends a cut or a partition.
     kThrottle,
     kUnthrottle,
+    kNarrow,
+    kWiden,
   };
 
   Duration at{};
@@ -31,6 +33,7 @@ struct Step {
   int side = 0;             // kPartition: from 1. Hosts of one side reach each other.
   double factor = 1;        // kThrottle.
   Disk disk = Disk::kKept;  // kKill and the next kStart of the origin.
+  Rate downlink;            // kNarrow.
 };
 
 [[nodiscard]] std::vector<Duration> server_fault_times(const EventSpec& event);

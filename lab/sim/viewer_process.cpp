@@ -29,7 +29,7 @@ ViewerConfig config_of(const World& world, HostId host) {
     const auto first = random_for(world.scenario, "first tracker", host).below(config.trackers.size());
     std::swap(config.trackers.front(), config.trackers[first]);
   }
-  if (self.client == Client::kPhone) config.max_upload = Rate{};
+  if (!self.uploads) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
 }

@@ -44,9 +44,36 @@ void pace_evenly(std::span<Frame> frames, double fps) {
   }
 }
 
+std::vector<Frame> plan_ladder(const StreamShape& shape, Duration duration, std::uint64_t seed) {
+  std::vector<Frame> frames;
+  StreamShape single = shape;
+  single.rungs.clear();
+  for (Rung rung = kTopRung; rung <= shape.rungs.size(); ++rung) {
+    single.bitrate = shape.rungs[rung - kTopRung].bitrate;
+    single.fps = shape.rungs[rung - kTopRung].fps;
+    for (Frame frame : plan_frames(single, duration, seed)) {
+      frame.rung = rung;
+      if (frame.keyframe) frame.size -= kTablePackets * kTsPacketBytes;
+      if (frame.begins_group()) frame.size += (1 + shape.rungs.size()) * kTsPacketBytes;
+      frames.push_back(frame);
+    }
+  }
+  std::ranges::stable_sort(frames, {}, &Frame::due);
+  std::size_t offset = 0;
+  for (Frame& frame : frames) frame.offset = std::exchange(offset, offset + frame.size);
+  return frames;
+}
+
 }  // namespace
 
+Ladder StreamShape::ladder() const {
+  Ladder ladder;
+  for (const RungShape& rung : rungs) ladder.push_back(rung.info);
+  return ladder;
+}
+
 std::vector<Frame> plan_frames(const StreamShape& shape, Duration duration, std::uint64_t seed) {
+  if (!shape.rungs.empty()) return plan_ladder(shape, duration, seed);
   const long group = std::max(1L, std::lround(to_seconds(shape.keyframe_interval) * shape.fps));
   Random random(Random(~seed).next());
   std::vector<double> sizes;

@@ -12,11 +12,6 @@ constexpr int kPmtPid = 0x1000;
 constexpr int kVideoPid = 0x100;
 constexpr std::size_t kCrcBytes = 4;
 
-// One program, whose one stream is H.264 on kVideoPid.
-constexpr std::uint8_t kPat[] = {0x00, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0x00};
-constexpr std::uint8_t kPmt[] = {0x02, 0xb0, 18, 0,    1,    0xc1, 0,    0, 0xe1,
-                                 0x00, 0xf0, 0,  0x1b, 0xe1, 0x00, 0xf0, 0};
-
 void append_big_endian(Bytes& out, std::uint64_t value, int width) {
   for (int shift = 8 * (width - 1); shift >= 0; shift -= 8) out.push_back(value >> shift);
 }
@@ -28,21 +23,39 @@ void append_crc(Bytes& out, std::size_t from) {
   append_big_endian(out, crc.checksum(), kCrcBytes);
 }
 
+Bytes pat_of(int programs) {
+  Bytes pat{0x00, 0xb0, static_cast<std::uint8_t>(9 + 4 * programs), 0, 1, 0xc1, 0, 0};
+  for (int program = 0; program < programs; ++program) {
+    append_big_endian(pat, program + 1, 2);
+    append_big_endian(pat, 0xe000 | (kPmtPid + program), 2);
+  }
+  return pat;
+}
+
+// Its one stream is H.264.
+Bytes pmt_of(std::uint8_t program) {
+  return {0x02, 0xb0, 18,   0,    static_cast<std::uint8_t>(program + 1),
+          0xc1, 0,    0,    0xe1, program,
+          0xf0, 0,    0x1b, 0xe1, program,
+          0xf0, 0};
+}
+
 class Muxer {
  public:
-  explicit Muxer(std::uint64_t seed) : random_(seed) {}
+  Muxer(int programs, std::uint64_t seed) : programs_(programs), random_(seed) {}
 
   void add(const Frame& frame) {
     const std::size_t end = out_.size() + frame.size;
-    if (frame.keyframe) {
-      table(kPatPid, kPat);
-      table(kPmtPid, kPmt);
+    program_ = std::max(frame.rung - kTopRung, 0);
+    if (frame.begins_group()) {
+      table(kPatPid, pat_of(programs_));
+      for (int program = 0; program < programs_; ++program) table(kPmtPid + program, pmt_of(program));
       ++table_count_;
     }
     const std::size_t begin = out_.size();
     begin_picture(frame);
     for (noise_until(end - kCrcBytes); out_.size() < end - kCrcBytes; noise_until(end - kCrcBytes)) {
-      header(kVideoPid, 0x10 | (video_count_++ % 16), false);
+      header(kVideoPid + program_, 0x10 | (video_counts_[program_]++ % 16), false);
     }
     append_crc(out_, begin);
   }
@@ -66,7 +79,7 @@ class Muxer {
 
   // An adaptation field with the random access flag, and a PES header with the time stamp.
   void begin_picture(const Frame& frame) {
-    header(kVideoPid, 0x30 | (video_count_++ % 16), true);
+    header(kVideoPid + program_, 0x30 | (video_counts_[program_]++ % 16), true);
     append_big_endian(out_, frame.keyframe ? 0x0140 : 0x0100, 2);
     out_.insert(out_.end(), {0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5});
     const std::uint64_t pts = (frame.due - frame.queued).count() * 9 / 100;
@@ -79,16 +92,20 @@ class Muxer {
     while (out_.size() < end && out_.size() % kTsPacketBytes != 0) out_.push_back(random_.next());
   }
 
+  int programs_;
+  int program_ = 0;  // Of the frame that is being written.
   Random random_;
   Bytes out_;
   int table_count_ = 0;
-  int video_count_ = 0;
+  std::array<int, kMaxRungs> video_counts_{};
 };
 
 }  // namespace
 
 Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed) {
-  Muxer muxer(seed);
+  int programs = 1;
+  for (const Frame& frame : frames) programs = std::max<int>(programs, frame.rung);
+  Muxer muxer(programs, seed);
   for (const Frame& frame : frames) muxer.add(frame);
   return muxer.take();
 }

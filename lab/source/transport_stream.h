@@ -8,7 +8,7 @@
 namespace mixcast::lab {
 
 // The frames as MPEG-TS. Each is one PES packet of noise that ends in its CRC-32, so no two are alike.
-// A keyframe follows a PAT and a PMT, and sets random_access_indicator.
+// A keyframe follows a PAT and a PMT, and sets random_access_indicator. Each rung of a ladder is a program.
 Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed);
 
 }  // namespace mixcast::lab

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "lab/report/report.h"
+
+namespace mixcast::lab {
+
+// The report's figures on bad minutes, on starts in a crowd, and on a ladder if there is one.
+Json experience_figures(const RunFacts& facts, const Experience& experience);
+
+}  // namespace mixcast::lab
