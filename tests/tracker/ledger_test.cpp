@@ -44,6 +44,21 @@ class Accounts : public testing::Test {
   Instant now_{1h};
 };
 
+TEST_F(Accounts, TheOriginsStatementsCostLittleMoreWhenItHasHadManyCallers) {
+  const auto cpu_time_among = [&](int callers) {
+    const std::clock_t began = std::clock();
+    for (int host = 0; host < 200'000; now_ += 1ms) {
+      Statement statement;
+      while (statement.dealings.size() < kMaxDealings)
+        statement.dealings.push_back({PeerId{Random(++host % callers).next()}, 0s, 1});
+      std::ignore = ledger_.hear_origin(now_, {}, statement, kPeriod);
+    }
+    return std::clock() - began;
+  };
+  const std::clock_t among_few = cpu_time_among(500);
+  EXPECT_LT(cpu_time_among(100'000), 30 * among_few);
+}
+
 TEST_F(Accounts, OneStreamAndItsRepairsAreNoOverdraft) {
   for (int supplier = 1; supplier <= 7; ++supplier) feed(supplier, 50, 0.2);
   run_for(10min);

@@ -25,6 +25,8 @@ constexpr double kLeastCoverage = 0.7;
 constexpr double kFamine = 3;
 constexpr double kLeastGrowth = 0.1;  // Of those who have the stream, in a period.
 
+constexpr std::size_t kSurveyedPerStatement = 512;
+
 // The accounts that a site may open. Its members need one each, and a few for neighbors that never state.
 int quota(int site_members) { return 64 + 2 * site_members; }
 
@@ -63,6 +65,7 @@ Verdicts Ledger::hear_origin(Instant now, const Address& from, const Statement& 
     reach.served = (reach.asked == now ? reach.served : 0) | dealing.lanes;  // Two may share a tag.
     reach.asked = now;
   }
+  update_survey(now, period);
   const double least = least_reach(now, statement, period);
   watch_for_famine(now, statement, period);
   Verdicts verdicts{statement.token, statement.serial, period};
@@ -179,14 +182,26 @@ Verdict Ledger::verdict(Instant now, PeerId peer, PeerId asker, Duration period)
   return verdict;
 }
 
-// The sites that each root of the lane reaches.
-std::vector<double> Ledger::roots_of(Instant now, int lane, Duration period) const {
-  std::vector<double> roots;
+// It looks at every host that the origin has asked about, and the origin's statements grow in number with
+// those. So each statement pays for only a few.
+void Ledger::update_survey(Instant now, Duration period) {
+  if (++survey_.statements * kSurveyedPerStatement < reach_.size() && now - survey_.taken < period / 4)
+    return;
+  survey_ = {.taken = now};
+  std::vector<double> reaching;
   for (const auto& [tag, reach] : reach_) {
-    if ((reach.served >> lane & 1) != 0 && now - reach.asked < period)
-      roots.push_back(reach.lanes[lane].value(now, period));
+    for (int lane = 0; lane < kLanes && now - reach.asked < period; ++lane) {
+      if ((reach.served >> lane & 1) == 0) continue;
+      const double sites = reach.lanes[lane].value(now, period);
+      Survey::Lane& sums = survey_.lanes[lane];
+      sums = {sums.roots + 1, sums.all + sites, std::max(sums.best, sites)};
+      if (sites > kLeastReach) reaching.push_back(sites);
+    }
   }
-  return roots;
+  if (reaching.empty()) return;
+  const auto median = reaching.begin() + std::ssize(reaching) / 2;
+  std::ranges::nth_element(reaching, median);
+  survey_.median = *median;
 }
 
 // In an outage nobody has the stream, and of a crowd that is merely sudden some get in every second.
@@ -194,21 +209,17 @@ void Ledger::watch_for_famine(Instant now, const Statement& statement, Duration 
   // A caller is sent away soon after it counts as starving, so one statement sees few of them.
   starving_.add(now, period, statement.starving);
   if (starving_.sum < kFamine) return;
-  std::array<double, kLanes> reached{};
-  for (int lane = 0; lane < kLanes; ++lane) {
-    for (const double sites : roots_of(now, lane, period)) reached[lane] += sites;
-  }
-  const auto [worst, best] = std::ranges::minmax(reached);
+  const auto [worst, best] = std::ranges::minmax(survey_.lanes, {}, &Survey::Lane::all);
   const double fed = fed_.value(now, period);
-  const bool famine = worst < kLeastCoverage * audience_.value(now, period) && best >= kLeastCoverage * fed &&
-                      newly_fed_.value(now, period) < kLeastGrowth * fed;
+  const bool famine = worst.all < kLeastCoverage * audience_.value(now, period) &&
+                      best.all >= kLeastCoverage * fed && newly_fed_.value(now, period) < kLeastGrowth * fed;
   if (famine && now - std::exchange(famine_seen_, now) >= period) famine_began_ = now;
 }
 
 double Ledger::least_reach_of_insider(Instant now, int lane, Duration period) const {
-  const std::vector<double> roots = roots_of(now, lane, period);
+  const Survey::Lane& sums = survey_.lanes[lane];
   const double all = kLeastCoverage * audience_.value(now, period);
-  return roots.size() < 2 ? all : std::min(all / static_cast<double>(roots.size()), std::ranges::max(roots));
+  return sums.roots < 2 ? all : std::min(all / sums.roots, sums.best);
 }
 
 // Made-up sites can swell the audience until no root serves its share, so a root that is near the median is
@@ -216,16 +227,8 @@ double Ledger::least_reach_of_insider(Instant now, int lane, Duration period) co
 // and only the origin can tell them apart: a real crowd that is left out comes to it, and starves before its
 // eyes.
 double Ledger::least_reach(Instant now, const Statement& statement, Duration period) const {
-  std::vector<double> roots;  // Of those that reach anybody.
-  for (int lane = 0; lane < kLanes; ++lane) {
-    std::ranges::copy_if(roots_of(now, lane, period), std::back_inserter(roots),
-                         [](double sites) { return sites > kLeastReach; });
-  }
-  if (roots.empty()) roots.push_back(0);
-  const auto median = roots.begin() + std::ssize(roots) / 2;
-  std::ranges::nth_element(roots, median);
   return std::min(statement.least_reach * audience_.value(now, period),
-                  std::max(*median * kFairReach, kLeastReach + kSitesPerWitness * statement.starving));
+                  std::max(survey_.median * kFairReach, kLeastReach + kSitesPerWitness * statement.starving));
 }
 
 }  // namespace mixcast::tracking

@@ -84,6 +84,18 @@ class Ledger {
     Instant rooted = kNever;
     Instant asked;
   };
+  // What the origin's roots reach, in sites.
+  struct Survey {
+    struct Lane {
+      int roots = 0;
+      double all = 0;
+      double best = 0;
+    };
+    std::array<Lane, kLanes> lanes;
+    double median = 0;  // Of the roots that reach anybody.
+    Instant taken = kLongAgo;
+    std::size_t statements = 0;  // Of the origin, since then.
+  };
   // Keyed, so that nobody can choose ids that collide.
   struct PeerHash {
     std::uint64_t key = 0;
@@ -97,7 +109,7 @@ class Ledger {
   void take_dealings(Instant now, const Witness& supplier, const Statement& statement, Duration period);
   void debit(Instant now, const Witness& supplier, const Dealing& dealing, Duration period);
   [[nodiscard]] Verdict verdict(Instant now, PeerId peer, PeerId asker, Duration period) const;
-  [[nodiscard]] std::vector<double> roots_of(Instant now, int lane, Duration period) const;
+  void update_survey(Instant now, Duration period);
   void watch_for_famine(Instant now, const Statement& statement, Duration period);
   [[nodiscard]] double least_reach_of_insider(Instant now, int lane, Duration period) const;
   [[nodiscard]] double least_reach(Instant now, const Statement& statement, Duration period) const;
@@ -106,6 +118,7 @@ class Ledger {
   std::unordered_map<PeerId, Account, PeerHash> accounts_;
   std::map<Address, int> opened_;         // How many of them, by site.
   std::map<std::uint16_t, Reach> reach_;  // By tag, for the hosts that the origin asks about.
+  Survey survey_;
   // In sites: all, those that have had the stream, and those that have just got it.
   Tally audience_;
   Tally fed_;
