@@ -27,6 +27,16 @@ TEST(Limits, OneAddressGetsAHouseholdsShare) {
   EXPECT_EQ(admitted(20, "198.51.100.1:{}", 32), linking::kMaxPerSite);
 }
 
+TEST(Limits, AServerLinksACarriersThousandPhones) {
+  Net net{lab::stand_in_crypto()};
+  Host& server = net.add(at("192.0.2.1:7000"), {.max_links = 2128, .serves_carriers = true});
+  for (int n = 1; n <= 1000; ++n) {
+    net.dial(net.add(at(fmt::format("198.51.100.1:{}", n))), server);
+    if (n % 50 == 0) net.run_for(500ms);
+  }
+  EXPECT_EQ(server.opened.size(), 1000);
+}
+
 TEST(Limits, SoDoesOneIpv6Network) {
   EXPECT_EQ(admitted(20, "[2001:db8::{}]:7000", 32), linking::kMaxPerSite);
   EXPECT_EQ(admitted(20, "[2001:db8:{}::1]:7000", 32), 20);

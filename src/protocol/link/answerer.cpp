@@ -1,6 +1,5 @@
 #include "protocol/link/answerer.h"
 
-#include "protocol/link/site.h"
 #include "protocol/link/timing.h"
 
 namespace mixcast::linking {
@@ -59,7 +58,8 @@ Instant Answerer::next_wakeup() const {
 }
 
 const Answerer::Answer* Answerer::answer(Instant now, const Contact& caller, const Hello& hello) {
-  if (unfinished_.held_by(caller.address) >= kMaxPerSite || !gate_.admit_hello(now, caller.address))
+  if (std::cmp_greater_equal(unfinished_.held_by(caller.address), table_.per_site()) ||
+      !gate_.admit_hello(now, caller.address))
     return nullptr;
   if (table_.is_full()) make_room_for(now, caller.address);
   const auto route = table_.reserve(now, caller);

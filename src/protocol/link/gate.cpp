@@ -1,7 +1,5 @@
 #include "protocol/link/gate.h"
 
-#include "protocol/link/site.h"
-
 namespace mixcast::linking {
 namespace {
 
@@ -12,11 +10,11 @@ constexpr int kRepliesPerHello = 8;
 
 }  // namespace
 
-Gate::Gate(const Crypto& crypto, const Seed& seed, int max_links)
+Gate::Gate(const Crypto& crypto, const Seed& seed, int max_links, int per_site)
     : crypto_(crypto),
       key_(crypto.derive(seed, "link cookies")),
       replies_(kRepliesPerHello * hellos_per_second(max_links), 500ms),
-      hellos_(hellos_per_second(max_links), 1s, kMaxPerSite) {}
+      hellos_(hellos_per_second(max_links), 1s, per_site) {}
 
 Cookie Gate::cookie(Instant now, const Address& address, Token token) const {
   return Cookie{

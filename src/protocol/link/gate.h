@@ -8,7 +8,7 @@ namespace mixcast::linking {
 // Decides what a stranger may cost us, before anything is kept for it.
 class Gate {
  public:
-  Gate(const Crypto& crypto, const Seed& seed, int max_links);
+  Gate(const Crypto& crypto, const Seed& seed, int max_links, int per_site);
 
   // Good for 4 to 8 s, from that address and with that token.
   [[nodiscard]] Cookie cookie(Instant now, const Address& address, Token token) const;

@@ -1,6 +1,7 @@
 #include "protocol/link/links.h"
 
 #include "base/amplification.h"
+#include "protocol/link/site.h"
 #include "protocol/link/timing.h"
 
 namespace mixcast {
@@ -13,11 +14,11 @@ linking::Token token_of(PeerId peer) { return linking::Token{static_cast<std::ui
 
 Links::Links(const Crypto& crypto, const LinkConfig& config, const Seed& seed)
     : crypto_(crypto),
-      table_(config.max_links),
+      table_(config.max_links, linking::most_per_site(config.max_links, config.serves_carriers)),
       outbox_(crypto, config.max_links),
       in_browser_(config.in_browser),
       noise_(crypto, config.channel, seed, config.secret),
-      gate_(crypto, seed, config.max_links),
+      gate_(crypto, seed, config.max_links, table_.per_site()),
       dialer_(crypto, seed, config.in_browser, noise_, table_, outbox_),
       answerer_(noise_, gate_, table_, outbox_),
       puncher_(noise_.self(), outbox_) {

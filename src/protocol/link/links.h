@@ -22,8 +22,9 @@ inline constexpr std::size_t kMaxPlaintext = kMaxDatagram - kLinkHeaderBytes - k
 struct LinkConfig {
   ChannelId channel{};
   int max_links = 0;
-  std::optional<Key> secret;  // Of the static key. By default it follows from the seed.
-  bool in_browser = false;    // Every datagram goes by a data channel, which the first one opens.
+  std::optional<Key> secret;     // Of the static key. By default it follows from the seed.
+  bool in_browser = false;       // Every datagram goes by a data channel, which the first one opens.
+  bool serves_carriers = false;  // See most_per_site().
 };
 
 struct LinkOpened {

@@ -2,7 +2,6 @@
 
 #include "base/amplification.h"
 #include "base/guest.h"
-#include "protocol/link/site.h"
 #include "protocol/link/timing.h"
 
 namespace mixcast::linking {
@@ -25,7 +24,8 @@ std::optional<std::uint8_t> take_generation(Table::Slot& slot) {
 
 }  // namespace
 
-Table::Table(int max_peers) : slots_(max_peers + kMostDisplaced), places_(max_peers) {
+Table::Table(int max_peers, int per_site)
+    : slots_(max_peers + kMostDisplaced), places_(max_peers), per_site_(per_site) {
   MIXCAST_CHECK(size() <= 1 << 16);
 }
 
@@ -91,7 +91,7 @@ bool Table::is_linked(PeerId peer) const {
 bool Table::has_room_at_site(int index, const Address& address) const {
   const Address site = site_of(address);
   const bool is_there = places_.contains(index) && site_of(slots_[index].peer.address) == site;
-  return is_there || places_.held_by(site) < (is_guest(site) ? 1 : kMaxPerSite);
+  return is_there || std::cmp_less(places_.held_by(site), is_guest(site) ? 1 : per_site_);
 }
 
 // A site's own links give way only when they have had their turn, or its hosts would push each other out

@@ -28,7 +28,9 @@ class Table {
     std::int64_t credit = 0;  // Bytes that we may yet send to addresses that the peer names.
   };
 
-  explicit Table(int max_peers);
+  Table(int max_peers, int per_site);
+
+  [[nodiscard]] int per_site() const { return per_site_; }
 
   // A route for a handshake, unless there is no room and no link gives way.
   [[nodiscard]] std::optional<Route> reserve(Instant now, const Contact& peer);
@@ -64,6 +66,7 @@ class Table {
 
   std::vector<Slot> slots_;
   FairTable<int> places_;  // The slots that are taken, and not displaced.
+  int per_site_;
   std::vector<int> displaced_;
 };
 
