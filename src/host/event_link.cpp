@@ -18,6 +18,8 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n>)]\"'.,;:!/") + 1);
 }
 
+}  // namespace
+
 std::string option_in(std::string_view options, std::string_view prefix) {
   for (const auto part : std::views::split(options, '&')) {
     const std::string option{part.begin(), part.end()};
@@ -25,8 +27,6 @@ std::string option_in(std::string_view options, std::string_view prefix) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<EventLink> EventLink::parse(std::string_view text) {
   text = trimmed(text);

@@ -25,6 +25,9 @@ struct EventLink {
   [[nodiscard]] Result<std::vector<Address>> resolve_trackers(Duration patience = 1500ms) const;
 };
 
+// The value in "a=1&b=2" that follows `prefix`, such as "b=". Empty if there is none.
+std::string option_in(std::string_view options, std::string_view prefix);
+
 // Any port, in a family that reaches all of these.
 Address any_address_for(const std::vector<Address>& trackers);
 

@@ -51,6 +51,8 @@ class ViewerHost {
       if (options_.on_event) options_.on_event(*event);
       std::visit([&](auto& kind) { handle(std::move(kind)); }, *event);
     }
+    // No event tells of the segment that ends the stream.
+    if (const SegmentId newest = viewer_.store().holdings().newest; newest > passed_on_) pass_on(newest);
     if (const auto advanced = playout_.advance(); !advanced) {
       outcome_ = fail("--output: {}", advanced.error());
       loop_.stop();
@@ -65,14 +67,18 @@ class ViewerHost {
 
   void handle(const Decoded& event) {
     events_.add(event);
-    const HeldSegment* held = viewer_.store().find(event.segment);
-    if (options_.on_verified && held != nullptr && held->body())
-      options_.on_verified(*held->body(), viewer_.trackers().wallet().secrets());
+    pass_on(event.segment);
   }
   void handle(const RetryLater& event) { playout_.add(host_now(), event); }
   void handle(Played event) { playout_.add(host_now(), std::move(event)); }
   void handle(const Skipped& event) { playout_.add(event); }
   void handle(const Ended& /*event*/) { loop_.stop(); }
+
+  void pass_on(SegmentId id) {
+    const HeldSegment* held = viewer_.store().find(id);
+    if (options_.on_verified && held != nullptr && held->body()) options_.on_verified(*held);
+    passed_on_ = std::max(passed_on_, id);
+  }
 
   void tend_mapping() {
     if (!mapper_) return;
@@ -99,6 +105,7 @@ class ViewerHost {
   Loop loop_;
   Playout playout_;
   SecondTicker ticker_;
+  SegmentId passed_on_ = 0;
   std::optional<ticket::Flaw> ticket_flaw_;
   Result<> outcome_;
 };

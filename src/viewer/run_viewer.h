@@ -8,7 +8,7 @@
 
 namespace mixcast {
 
-class Body;
+class HeldSegment;
 class Node;
 class Viewer;
 
@@ -21,8 +21,8 @@ struct ViewerOptions {
   std::function<std::unique_ptr<Node>(Viewer&)> tunnels;
   // Optional. They are called on the loop's thread, and must not block.
   std::function<void(const ViewerEvent&)> on_event;
-  // With each Decoded. The secrets are null unless its ticket is a relay's.
-  std::function<void(const Body&, const ticket::Secrets*)> on_verified;
+  // With each segment that has been verified, and the one that ends the event.
+  std::function<void(const HeldSegment&)> on_verified;
   std::function<void(const ViewerStats&)> on_stats;  // Once a second.
 };
 

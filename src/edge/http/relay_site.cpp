@@ -5,6 +5,7 @@
 
 #include "edge/http/hls_site.h"
 #include "edge/http/net_site.h"
+#include "edge/websocket/relay_tunnels.h"
 #include "edge/websocket/tunnel_sockets.h"
 #include "platform/os/stop.h"
 #include "platform/os/system.h"
@@ -12,44 +13,107 @@
 namespace mixcast {
 
 struct RelaySite::Site {
-  explicit Site(const ChannelId& channel) : hls(channel, fresh_seed()), net(channel) {}
+  // A player asks for the playlist at least once a chunk.
+  static constexpr Duration kPlayerGone = 15s;
+  static constexpr std::size_t kMaxPlayers = 100'000;
 
+  explicit Site(const ChannelId& id) : channel(id), hls(id, fresh_seed()), net(id), stream(id) {}
+
+  ChannelId channel;
   HlsSite hls;
   NetSite net;
+  StreamSite stream;
   TunnelSockets sockets;
+  std::map<Address, Instant> hls_players;  // By IP address, since HLS tells no two apart.
+  std::mutex stats_mutex;
+  StreamSite::Stats stats;
 
   http::Response respond(const http::Request& request) {
     if (request.path == "/socket") return sockets.accept(request, {request.from.ip, request.from.port, true});
+    if (request.path.starts_with(StreamSite::kRoot)) return stream.respond(host_now(), wall_clock(), request);
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
-    return hls.respond(host_now(), wall_clock(), request);
+    http::Response response = hls.respond(host_now(), wall_clock(), request);
+    if (response.status == 200 && hls_players.size() < kMaxPlayers)
+      hls_players[{request.from.ip}] = host_now();
+    return response;
+  }
+
+  void tick(Instant now) {
+    stream.tick(now, wall_clock());
+    std::erase_if(hls_players, [&](const auto& player) { return now - player.second > kPlayerGone; });
+    const std::scoped_lock lock{stats_mutex};
+    stats = stream.stats(now);
+    stats.viewers += sockets.size() + static_cast<int>(hls_players.size());
   }
 };
 
 Result<RelaySite> RelaySite::open(const ChannelId& channel, const Address& address,
-                                  const std::optional<http::Certificate>& certificate) {
+                                  const http::ServerOptions& options) {
   const auto site = std::make_shared<Site>(channel);
-  return http::Server::start(address, std::bind_front(&Site::respond, site),
-                             {.is_public = true, .certificate = certificate})
+  return http::Server::start(address, std::bind_front(&Site::respond, site), options)
       .map([&](http::Server server) {
         return RelaySite{site, std::move(server)};
       });
 }
 
-void RelaySite::show(const ViewerEvent& event) {
-  if (!std::holds_alternative<Decoded>(event)) server_.post([site = site_, event] { site->hls.show(event); });
+RelaySite::RelaySite(std::shared_ptr<Site> site, http::Server server)
+    : site_(std::move(site)), server_(std::move(server)) {
+  server_.repeat(StreamSite::kTick, [site = site_] { site->tick(host_now()); });
 }
 
-void RelaySite::add(const Body& body, const ticket::Secrets* secrets) {
-  server_.post([site = site_, body, secrets = secrets ? std::optional{*secrets} : std::nullopt] {
-    site->net.add(host_now(), body, secrets);
+void RelaySite::attach(ViewerOptions& relay) {
+  relay.tunnels = [this](Viewer& viewer) {
+    relay_ = &viewer;
+    return std::make_unique<RelayTunnels>(viewer, site_->channel, site_->sockets.connect_mail(server_));
+  };
+  relay.on_event = [this, also = relay.on_event](const ViewerEvent& event) {
+    if (!std::holds_alternative<Decoded>(event))
+      server_.post([site = site_, event] { site->hls.show(event); });
+    if (also) also(event);
+  };
+  relay.on_verified = [this, also = relay.on_verified](const HeldSegment& segment) {
+    if (also) also(segment);
+    add(*segment.body());
+  };
+  relay.on_stats = [this, also = relay.on_stats](const ViewerStats& stats) {
+    update(stats);
+    if (also) also(stats);
+  };
+}
+
+void RelaySite::set_stream_bandwidth(Rate bandwidth) {
+  server_.post([site = site_, bandwidth] { site->stream.set_bandwidth(bandwidth); });
+}
+
+void RelaySite::set_route(const StreamSite::Route& route) {
+  server_.post([site = site_, route] { site->stream.set_route(route); });
+}
+
+void RelaySite::drain() {
+  server_.post([site = site_] { site->stream.drain(); });
+}
+
+void RelaySite::count_viewers_at_trackers() { relay_->set_http_viewers(stats().viewers); }
+
+StreamSite::Stats RelaySite::stats() const {
+  const std::scoped_lock lock{site_->stats_mutex};
+  return site_->stats;
+}
+
+void RelaySite::add(const Body& body) {
+  server_.post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
+    site->stream.set_event(event);
+    site->stream.add(host_now(), body);
+    if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
   server_.ask_again();
 }
 
 void RelaySite::update(const ViewerStats& stats) {
-  server_.post([site = site_, entry = stats.entry] {
+  server_.post([site = site_, entry = stats.entry, event = relay_->trackers().event_state(host_now())] {
     site->hls.set_entry(entry);
     site->net.set_open(entry.open);
+    site->stream.set_event(event);
   });
 }
 
@@ -60,7 +124,5 @@ void RelaySite::see_players_out() {
   for (const Instant until = host_now() + answer.get(); host_now() < until && !stop_requested();)
     std::this_thread::sleep_for(100ms);
 }
-
-TunnelMail& RelaySite::connect_mail() { return site_->sockets.connect_mail(server_); }
 
 }  // namespace mixcast

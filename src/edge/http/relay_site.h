@@ -1,34 +1,39 @@
 #pragma once
 
-#include "edge/websocket/tunnels.h"
+#include "edge/http/stream_site.h"
 #include "platform/http/server.h"
-#include "protocol/mesh/segments/layout.h"
-#include "protocol/mesh/viewer_types.h"
+#include "viewer/run_viewer.h"
 
 namespace mixcast {
 
-// What a relay serves over TCP, to those who cannot join the mesh: at /socket, a WebSocket that is a tunnel,
-// at /live.m3u8, HLS, and under /net/, the safety net.
+// What a relay or an edge serves over TCP: under /stream/, the HTTP stream, at /socket, a WebSocket that is a
+// tunnel, at /live.m3u8, HLS, and under /net/, the safety net.
 class RelaySite {
  public:
   static Result<RelaySite> open(const ChannelId& channel, const Address& address,
-                                const std::optional<http::Certificate>& certificate);
+                                const http::ServerOptions& options);
 
-  // For the relay's loop, which must end before this object moves or goes.
-  [[nodiscard]] TunnelMail& connect_mail();
-  void show(const ViewerEvent& event);
-  void add(const Body& body, const ticket::Secrets* secrets);
-  void update(const ViewerStats& stats);
+  // Has the relay feed it. The relay's loop must end before this object moves or goes.
+  void attach(ViewerOptions& relay);
+  void set_stream_bandwidth(Rate bandwidth);
+  void set_route(const StreamSite::Route& route);
+  void drain();
+  // Has the relay report them. Call it on the relay's thread.
+  void count_viewers_at_trackers();
+  // As of a moment ago. Its `viewers` include those of HLS and WebSockets.
+  [[nodiscard]] StreamSite::Stats stats() const;
   // After the event: serves on until HLS players have had its end, or a stop is requested.
   void see_players_out();
 
  private:
   struct Site;
-  RelaySite(std::shared_ptr<Site> site, http::Server server)
-      : site_(std::move(site)), server_(std::move(server)) {}
+  RelaySite(std::shared_ptr<Site> site, http::Server server);
+  void add(const Body& body);
+  void update(const ViewerStats& stats);
 
   std::shared_ptr<Site> site_;
   http::Server server_;
+  Viewer* relay_ = nullptr;
 };
 
 }  // namespace mixcast

@@ -169,6 +169,10 @@ void Roster::count_in(const Entry& entry, int sign) {
   }
   if (!entry.presence.relay) return;
   relays_ += sign;
+  // Anyone can say that it is a relay, so a site is believed for no more than it could have as members.
+  http_viewers_ -= std::min(entry.site->http_viewers, kMostMembersPerSite);
+  entry.site->http_viewers += sign * std::min(entry.presence.http_viewers, kMostMembersPerSite);
+  http_viewers_ += std::min(entry.site->http_viewers, kMostMembersPerSite);
   if ((relays_by_ip_[entry.address.ip] += sign) == 0) relays_by_ip_.erase(entry.address.ip);
 }
 

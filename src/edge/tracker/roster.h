@@ -73,6 +73,10 @@ class Roster {
   // Counts a drawn member's spare upload down, so that askers do not all flock to it.
   void note_offered(Member& member);
 
+  void for_each(const auto& visit) const {
+    for (const Member& member : entries_) visit(member);
+  }
+
   // How many share its site, itself included.
   [[nodiscard]] static int site_members(const Member& member);
 
@@ -83,6 +87,7 @@ class Roster {
   // Those of them that a sibling has.
   [[nodiscard]] int elsewhere() const { return elsewhere_; }
   [[nodiscard]] int relays() const { return relays_; }
+  [[nodiscard]] int http_viewers() const { return http_viewers_; }
   // The port does not count.
   [[nodiscard]] bool has_relay_at(const Address& address) const { return relays_by_ip_.contains(address.ip); }
   // As in the census, only a few of a site count.
@@ -107,6 +112,7 @@ class Roster {
     int listed = 0;
     int counted = 0;
     int shed = 0;
+    int http_viewers = 0;
     Votes::Ballot ballot;
     Rate net_rate;
   };
@@ -162,6 +168,7 @@ class Roster {
   Rate net_cap_;
   int relays_ = 0;
   std::map<decltype(Address::ip), int> relays_by_ip_;
+  int http_viewers_ = 0;
   int open_ = 0;
   int browsers_ = 0;
   int elsewhere_ = 0;

@@ -31,6 +31,10 @@ class TicketDesk {
   void take_secrets(const ticket::PublicKeys& keys, const ticket::Envelope& envelope);
   void set_secrets(const ticket::Secrets& secrets);
 
+  [[nodiscard]] std::optional<ticket::Secrets> secrets(const std::optional<ticket::PublicKeys>& keys) const {
+    return has_secrets(keys) ? secrets_ : std::nullopt;
+  }
+
   // For a proven request. It lets everyone into an event without tickets.
   [[nodiscard]] Refusal admit(Instant now, const Event& event, const Address& from, const Request& request,
                               Reply& reply);

@@ -56,6 +56,7 @@ Tracker::Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config,
       outbox_(config.channel),
       load_(config.joins_per_second),
       copies_(kCopiesPerSecond, 1s, kCopiesPerSecondOfSite),
+      edges_(crypto, config.channel, derive_random(crypto, seed, "edges")),
       next_sweep_(now + kSweepInterval) {}
 
 void Tracker::handle_datagram(Instant now, const Datagram& datagram) {
@@ -85,6 +86,8 @@ bool Tracker::is_proven(Instant now, const Address& from, const Message& message
   if (from.browser) return true;  // By its channel's handshake.
   if (const auto* request = std::get_if<Request>(&message))
     return cookies_.check(now, from, request->cookie).has_value();
+  if (const auto* edge = std::get_if<SignedEdgeReport>(&message))
+    return cookies_.check(now, from, edge->report.cookie).has_value();
   const auto* announce = std::get_if<Announce>(&message);
   return announce == nullptr ||
          (announce->signed_claim && cookies_.check(now, from, announce->signed_claim->claim.cookie));
@@ -96,7 +99,9 @@ void Tracker::serve(Instant now, const Datagram& datagram, const std::optional<M
   if (message && std::holds_alternative<Request>(*message)) {
     load_.note_request(now, now - datagram.arrived + outbox_.lag(now));
     handle_request(now, datagram.from, std::get<Request>(*message));
-  } else if (message && std::holds_alternative<Announce>(*message)) {
+  } else if (message && std::holds_alternative<SignedEdgeReport>(*message) && !config_.shard_relay) {
+    handle_edge(now, datagram.from, std::get<SignedEdgeReport>(*message));
+  } else if (message && std::holds_alternative<Announce>(*message) && !config_.shard_relay) {
     handle_announce(now, datagram, std::get<Announce>(*message));
   } else if (message && std::holds_alternative<Statement>(*message)) {
     handle_statement(now, datagram.from, std::get<Statement>(*message));
@@ -117,12 +122,15 @@ void Tracker::handle_wakeup(Instant now) {
   if (now < next_sweep_) return;
   roster_.sweep(now, roster_.size() / kSweepsPerRound + kSmallAudience);
   desk_.sweep(now, 0.01);
+  edges_.sweep(now);
   ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   next_sweep_ = now + kSweepInterval;
 }
 
+// A shard's uplink is far wider than the least that Load allows for.
 void Tracker::note_overhead(Instant now, std::size_t bytes) {
-  if (2 * roster_.browsers() > roster_.size()) load_.note_sent(now, bytes, roster_.size());
+  if (!config_.shard_relay && 2 * roster_.browsers() > roster_.size())
+    load_.note_sent(now, bytes, roster_.size());
 }
 
 void Tracker::handle_stop(Instant) { stopped_ = true; }
@@ -144,6 +152,13 @@ Instant Tracker::next_wakeup() const { return next_sweep_; }
 
 bool Tracker::finished() const { return stopped_; }
 
+std::optional<EventState> Tracker::event_state(Instant now) const {
+  if (!origin_.on_air(now)) return std::nullopt;
+  return EventState{*origin_.beacon(),
+                    origin_.run()->clock.estimate(now).time_since_epoch() - now.time_since_epoch(),
+                    desk_.secrets(origin_.ticket_keys())};
+}
+
 AudienceSummary Tracker::audience() const {
   AudienceSummary summary = roster_.census().summary(roster_.size() - roster_.relays(), roster_.relays());
   summary.shed = roster_.shed();
@@ -151,7 +166,8 @@ AudienceSummary Tracker::audience() const {
   summary.net_rate = roster_.net_rate();
   summary.playing_share = roster_.votes().playing_share();
   summary.on_time_share = roster_.votes().on_time_share();
-  return summary;
+  summary.http_viewers = roster_.http_viewers();
+  return edges_.with_audiences(summary);
 }
 
 TrackerStats Tracker::stats() const {
@@ -170,6 +186,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     if (!accepted) ++stats_.dropped;
     if (accepted) first_announced_ = std::min(first_announced_, now);
     if (accepted) roster_.set_net_cap(held->claim.net_cap);
+    if (accepted) edges_.set_revoked(held->claim.revoked_edges);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
       desk_.take_secrets(*keys, *announce.secrets);
   }
@@ -209,6 +226,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
               .proven = proven,
               .heartbeat = (from.browser ? Load::browser_heartbeat : Load::heartbeat)(roster_.size())};
   if (from.browser && request.presence.receiving) reply.heartbeat = load_.stretched(now, reply.heartbeat);
+  reply.shard_relay = config_.shard_relay;
+  if (refer(now, from, request, reply)) return;
   if (!origin_.on_air(now) && request.edition == 0) {
     refuse(Refusal::kNoOrigin, reply);
   } else if (proven) {
@@ -223,8 +242,8 @@ void Tracker::handle_request(Instant now, const Address& from, const Request& re
 // The token proves the sender, and the answer is shorter than the statement. Joiners come first.
 void Tracker::handle_statement(Instant now, const Address& from, const Statement& statement) {
   const auto& run = origin_.run();
-  if (run && run->address == from && run->token == statement.token)
-    return send(now, from, ledger_.hear_origin(now, from, statement, statement_period(now)));
+  if (!config_.shard_relay && run && run->address == from && run->token == statement.token)
+    return send(now, from, hear_origin(now, from, statement));
   if (const auto verdicts = hear_member(now, from, statement)) {
     send(now, from, *verdicts);
     if (!load_.line_is_short(now)) tell_siblings(now, {.browser = from, .statement = statement});
@@ -272,7 +291,7 @@ void Tracker::tell_siblings(Instant now, Copy copy) {
 }
 
 bool Tracker::is_sibling(std::uint64_t secret) const {
-  return origin_.run() && origin_.run()->siblings.secret == secret;
+  return !config_.shard_relay && origin_.run() && origin_.run()->siblings.secret == secret;
 }
 
 // A browser asks no other tracker, and the siblings take our word. So we must have heard from every holder.
@@ -309,6 +328,7 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
     if (!admit(now, from, request)) return refuse(Refusal::kBusy, reply);
     if (!from.browser) newest_members_ = {from, newest_members_[0]};
     ++stats_.joins;
+    room_ = std::max(room_ - 1, 0);
   }
   Member& member = roster_.hear(now, from, request, reply.heartbeat);
   reply.net_closed = member.presence.net_rate == Rate{} && request.presence.net_rate > Rate{};
@@ -340,7 +360,7 @@ void Tracker::describe_event(Instant now, const Address& from, const Request& re
   if (reply.edition > request.edition) reply.beacon = origin_.beacon();
   if (!origin_.run()) return;
   reply.time = origin_.run()->clock.estimate(now);
-  if (reply.beacon || reply.batch) reply.origin = origin_.run()->address;
+  if ((reply.beacon || reply.batch) && !config_.shard_relay) reply.origin = origin_.run()->address;
 }
 
 void Tracker::refuse(Refusal refusal, Reply& reply) {
@@ -361,6 +381,7 @@ bool Tracker::admit(Instant now, const Address& from, const Request& request) {
 // Other browsers have each other, and get only their share.
 Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
   Batch batch;
+  if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
   if (offers_origin()) batch.candidates.push_back(origin_.contact());
   const std::size_t room = kMaxCandidates - batch.candidates.size();
   const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
@@ -385,6 +406,7 @@ Batch Tracker::first_batch(Instant now, const Address& from, const Request& requ
 Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
                                 std::size_t count) {
   Batch batch;
+  if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
   if (offers_origin()) {
     batch.candidates.push_back(origin_.contact());
     origin_.note_offered();
@@ -394,7 +416,7 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
   for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
     if (caller.address.browser) {
       // A browser cannot punch. Its call is its introduction.
-      load_.note_calls(now, member->address.browser, roster_.size());
+      if (!config_.shard_relay) load_.note_calls(now, member->address.browser, roster_.size());
     } else if (member->reach != Reach::kOpen) {
       if (introductions_left-- <= 0) continue;
       introduce(now, member->address, member->token, caller);
@@ -455,7 +477,8 @@ void Tracker::show_origin_from_inside(Reply& reply) const {
 }
 
 bool Tracker::offers_origin() const {
-  return origin_.run() && (roster_.census().receiving() < kSmallAudience || origin_.run()->offers_left > 0);
+  return !config_.shard_relay && origin_.run() &&
+         (roster_.census().receiving() < kSmallAudience || origin_.run()->offers_left > 0);
 }
 
 void Tracker::introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller) {

@@ -6,11 +6,13 @@
 #include "base/answer_budget.h"
 #include "base/crypto/crypto.h"
 #include "base/node.h"
+#include "edge/tracker/edge_directory.h"
 #include "edge/tracker/ledger.h"
 #include "edge/tracker/load.h"
 #include "edge/tracker/roster.h"
 #include "edge/tracker/ticket_desk.h"
 #include "protocol/tracking/cookie_jar.h"
+#include "protocol/tracking/event_state.h"
 #include "protocol/tracking/origin_record.h"
 #include "protocol/tracking/outbox.h"
 
@@ -25,6 +27,7 @@ struct TrackerConfig {
   // For one that shares its origin's port: that port as the audience reaches it.
   std::optional<Address> public_address;
   std::shared_ptr<AnswerBudget> budget;  // And what it may take of the origin's uplink.
+  std::optional<PeerId> shard_relay;     // For one in an edge's shard: the relay behind the same port.
 };
 
 // A request from a host that has proved its address.
@@ -40,6 +43,7 @@ struct TrackerStats {
   std::uint64_t requests = 0;
   std::uint64_t joins = 0;
   std::uint64_t refusals = 0;
+  std::uint64_t referrals = 0;
   std::uint64_t introductions = 0;
   std::uint64_t errands = 0;         // Run for siblings.
   std::uint64_t bytes_sent = 0;      // Whole IP packets.
@@ -58,7 +62,10 @@ struct TrackerStats {
 // soon tell it again. docs/tracker.md describes the protocol.
 //
 // A native viewer talks to every tracker, and a browser to one, which copies what it hears to its *siblings*.
-// So each of them knows the whole audience.
+// So each of them knows the whole of the origin's mesh.
+//
+// While an edge has room, joiners are referred to it instead. Each of its shards has a tracker of its own,
+// which knows only that shard's viewers.
 class Tracker final : public Node {
  public:
   Tracker(Instant now, const Crypto& crypto, const TrackerConfig& config, const Seed& seed);
@@ -78,6 +85,18 @@ class Tracker final : public Node {
   void tell_latecomers() { origin_.tell_latecomers(); }
   void note_caller(const Address& guest, const Address& caller) { roster_.note_caller(guest, caller); }
 
+  // These four are for a shard, which no origin announces to.
+  void follow(Instant now, const EventState& event);
+  // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
+  void set_room(int joiners, std::vector<Address> elsewhere);
+  void refer_all(Instant now);
+  [[nodiscard]] tracking::Verdicts hear_shard_relay(Instant now, const tracking::Statement& statement);
+
+  [[nodiscard]] int room() const { return room_; }
+  [[nodiscard]] const tracking::EdgeDirectory& edges() const { return edges_; }
+  // None unless an event is on.
+  [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
+  // With the edges' audiences.
   [[nodiscard]] AudienceSummary audience() const;
   [[nodiscard]] bool has_relay_at(const Address& ip) const { return roster_.has_relay_at(ip); }
   // Whether that host is in the audience. While no event is on, whoever waits for one is.
@@ -101,6 +120,11 @@ class Tracker final : public Node {
   void handle_announce(Instant now, const Datagram& datagram, const tracking::Announce& announce);
   void handle_request(Instant now, const Address& from, const Request& request);
   void handle_statement(Instant now, const Address& from, const tracking::Statement& statement);
+  void handle_edge(Instant now, const Address& from, const tracking::SignedEdgeReport& held);
+  [[nodiscard]] bool refer(Instant now, const Address& from, const Request& request, Reply& reply);
+  [[nodiscard]] std::optional<Address> draw_elsewhere();
+  [[nodiscard]] tracking::Verdicts hear_origin(Instant now, const Address& from,
+                                               const tracking::Statement& statement);
   void handle_copy(Instant now, const Address& sibling, const tracking::Copy& copy);
   [[nodiscard]] std::optional<tracking::Verdicts> hear_member(Instant now, const Address& from,
                                                               const tracking::Statement& statement);
@@ -138,6 +162,11 @@ class Tracker final : public Node {
   tracking::Outbox outbox_;
   tracking::Load load_;
   FairRate copies_;
+  tracking::EdgeDirectory edges_;
+  int room_ = 0;
+  std::vector<Address> elsewhere_;
+  tracking::Ledger::Voter shard_voter_;
+  bool draining_ = false;
   std::array<std::optional<Address>, 2> newest_members_;
   TrackerStats stats_;
   Instant first_announced_ = kNever;

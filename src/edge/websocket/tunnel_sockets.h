@@ -13,6 +13,7 @@ class TunnelSockets {
   // The answer to a request for one. The host will know that browser as `guest`.
   [[nodiscard]] http::Response accept(const http::Request& request, const Address& guest);
   [[nodiscard]] bool has(const Address& guest) const { return sockets_.contains(guest); }
+  [[nodiscard]] int size() const { return static_cast<int>(sockets_.size()); }
   void note_visit(const http::Request& request) { mail_.note_visit(request.from); }
 
   // For the host's loop, which must end before `server` moves or goes.

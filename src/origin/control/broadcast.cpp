@@ -74,7 +74,12 @@ class Director {
       tend_input();
       take_stock(host_now(), stats);
     };
-    return run_origin(origin, options_.config).and_then([&] {
+    OriginConfig config = options_.config;
+    config.on_signed = [&](const Body& body) {
+      if (tracker_ != nullptr) page_.set_event(tracker_->event_state(host_now()));
+      page_.add(body);
+    };
+    return run_origin(origin, config).and_then([&] {
       if (!stop_requested()) room_.update(kEnded, {.disk_free_mb = disk_free_mb_});
       if (outcome_)
         tell(false,
@@ -89,6 +94,7 @@ class Director {
     if (stop_requested()) return;
     intake_.end();
     page_.update({.ended = true});
+    page_.set_event({});
     inform("the link now tells latecomers so, until this command is stopped");
     const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
     kept_tracker_->tell_latecomers();
@@ -123,7 +129,8 @@ class Director {
   }
 
   void take_stock(Instant now, const OriginStats& stats) {
-    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_);
+    Stocktaker::Stock stock = stocktaker_.take(now, stats, *tracker_, page_.http_viewers());
+    page_.set_event(tracker_->event_state(now));
     const Verdict verdict = weigh(stock);
     for (const Judge::News& news : judge_.take_news()) news.bad ? warn(news.text) : tell(false, news.text);
     if (const auto news = identity_.mapping.poll_news()) tell(false, *news);
@@ -133,10 +140,9 @@ class Director {
     page_.update({.viewers = stock.sample.viewers,
                   .on_air = stock.has_input,
                   .tunnels_full = tunnels_full_,
-                  .closing = ended_});
-    // Held to a guess, the page would take seconds on a line that has room.
-    if (!options_.uplink_assumed)
-      page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps));
+                  .closing = ended_,
+                  .edges = urls_of(tracker_->edges().neighbors_of(now, ""))});
+    page_.share_uplink(options_.config.uplink, Rate::kbps(stock.sample.origin_kbps), options_.uplink_assumed);
     room_.update(verdict, stock.sample);
     disk_free_mb_ = stock.sample.disk_free_mb;
     // The badge waits for a complaint to last. A standby's health cannot, since people act on it.

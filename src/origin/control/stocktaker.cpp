@@ -27,14 +27,16 @@ std::vector<Metric> metrics_of(const Conditions& now) {
 
 }  // namespace
 
-Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const Tracker& own) {
+Stocktaker::Stock Stocktaker::take(Instant now, const OriginStats& stats, const Tracker& own,
+                                   int http_viewers) {
   sent_.note(now, stats.bytes_sent);
   // Viewers who joined under another machine's address know only the other trackers.
-  const AudienceSummary audience = stats.audience.value_or(own.audience());
+  AudienceSummary audience = stats.audience.value_or(own.audience());
+  audience.http_viewers += http_viewers;
   Stock stock{.has_input = gauge_.input().live(now), .vitals = gauge_.vitals(now, stats)};
   stock.conditions = conditions(now, stats, own, audience);
   stock.sample = sample(audience, stock.conditions);
-  stock.sample.browsers = own.stats().browsers;
+  stock.sample.browsers = own.audience().browsers;
   stock.vitals.add(tracker_vitals(own, audience));
   stock.vitals.add({metrics_of(stock.conditions)});
   return stock;
@@ -87,8 +89,8 @@ Conditions::Door Stocktaker::door(Instant now, const Tracker& own) const {
 }
 
 Sample Stocktaker::sample(const AudienceSummary& audience, const Conditions& conditions) const {
-  return {.viewers = audience.viewers,
-          .playing = std::lround(audience.viewers * audience.playing_share),
+  return {.viewers = audience.viewers + audience.http_viewers,
+          .playing = std::lround(audience.viewers * audience.playing_share) + audience.http_viewers,
           .waiting = audience.shed,
           .relays = audience.relays,
           .decode_p50_ms = audience.decode_age_p50 / 1ms,

@@ -26,7 +26,7 @@ class Stocktaker {
   }
   void note(const InputWait& wait) { gauge_.note(wait); }
   // Once a second.
-  [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own);
+  [[nodiscard]] Stock take(Instant now, const OriginStats& stats, const Tracker& own, int http_viewers);
 
  private:
   [[nodiscard]] Conditions conditions(Instant now, const OriginStats& stats, const Tracker& own,

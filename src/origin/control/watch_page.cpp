@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <ctime>
 #include <nlohmann/json.hpp>
 
@@ -9,6 +10,7 @@
 #include "base/guest.h"
 #include "edge/websocket/tunnel_sockets.h"
 #include "platform/http/assets.h"
+#include "protocol/mesh/segments/layout.h"
 
 namespace mixcast {
 namespace {
@@ -17,6 +19,8 @@ using nlohmann::json;
 
 // Everyone who comes early fetches it, over the origin's uplink.
 constexpr std::size_t kMaxPosterBytes = 300'000;
+// Of the uplink, for HTTP streams. The rest is the mesh's.
+constexpr double kStreamShare = 1.0 / 3;
 // A show that began early and has been off the air for this long was a rehearsal.
 constexpr Duration kLongestBreak = 15min;
 
@@ -79,7 +83,9 @@ struct WatchPage::Site {
   const std::string folder;  // Only those who have the link know it.
   const http::Response poster;
   const std::string starts_at;
+  StreamSite stream;
   json event;
+  std::atomic<int> http_viewers = 0;
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
   bool has_origin = true;
@@ -87,6 +93,7 @@ struct WatchPage::Site {
 
   http::Response respond(const http::Request& request) {
     if (request.path == "/socket" && has_origin) return sockets.accept(request, next_guest());
+    if (request.path.starts_with(StreamSite::kRoot)) return stream.respond(host_now(), wall_clock(), request);
     if (request.path == folder + "poster") return poster;
     if (request.path == folder + "event.json") {
       sockets.note_visit(request);
@@ -107,6 +114,8 @@ struct WatchPage::Site {
     event["tunnel"] = news.ended || news.closing ? "closed" : news.tunnels_full ? "full" : "open";
     if (news.next_is_on) event["tunnel"] = "full";
     event["ended"] = news.ended && !news.next_is_on;
+    event["edges"] = news.edges;
+    stream.set_route({.edges = news.edges});
     has_origin = !news.ended;
   }
 
@@ -129,12 +138,17 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
       .folder = fmt::format("/{}/", to_hex(event.channel)),
       .poster = std::move(*poster),
       .starts_at = options.starts_at,
+      .stream = StreamSite{event.channel},
       .event = {{"title", options.title}, {"fallbacks", options.fallbacks}, {"poster", poster_url}}}};
   site->note({});
   return http::Server::start(options.web.listen.value_or(mesh_port), std::bind_front(&Site::respond, site),
                              {.is_public = true, .certificate = options.web.certificate})
       .map([&](http::Server server) {
         std::string link = url_of(options, event.trackers.front(), server.address().port) + "#" + *fragment;
+        server.repeat(StreamSite::kTick, [site] {
+          site->stream.tick(host_now(), wall_clock());
+          site->http_viewers = site->stream.stats(host_now()).viewers;
+        });
         return WatchPage{site, std::move(server), std::move(link)};
       });
 }
@@ -142,10 +156,24 @@ Result<WatchPage> WatchPage::open(const WatchPageOptions& options, const Address
 TunnelMail& WatchPage::connect_mail() { return site_->sockets.connect_mail(server_); }
 
 // The rest is for keyframes and repairs. Without a floor, nobody could join an event that is full.
-void WatchPage::share_uplink(Rate uplink, Rate used) {
+void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
   const Rate unused{uplink.bits_per_second - used.bits_per_second};
-  server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
+  // Held to a guess, the page would take seconds on a line that has room.
+  if (!is_assumed) server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
+  server_.post([site = site_, most = std::min(unused * (2.0 / 3), uplink * kStreamShare)] {
+    site->stream.set_bandwidth(most);
+  });
 }
+
+void WatchPage::set_event(const std::optional<EventState>& event) {
+  server_.post([site = site_, event] { site->stream.set_event(event); });
+}
+
+void WatchPage::add(const Body& body) {
+  server_.post([site = site_, body] { site->stream.add(host_now(), body); });
+}
+
+int WatchPage::http_viewers() const { return site_->http_viewers; }
 
 void WatchPage::update(const News& news) {
   server_.post([site = site_, news] { site->note(news); });

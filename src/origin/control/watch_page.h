@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/http/stream_site.h"
 #include "edge/websocket/tunnels.h"
 #include "host/event_link.h"
 #include "platform/http/server.h"
@@ -21,7 +22,7 @@ Result<> check_poster(const Path& poster);
 
 // Serves the page that makes a browser a viewer. The page is the same for every event: the link names the
 // event after its "#". Anyone can edit a link, so the page takes what it says about the event from
-// CHANNEL/event.json here. At /socket are the origin's tunnels.
+// CHANNEL/event.json here. At /socket are the origin's tunnels, and under /stream/ is the HTTP stream.
 class WatchPage {
  public:
   struct News {
@@ -30,7 +31,8 @@ class WatchPage {
     bool tunnels_full = false;
     bool closing = false;  // The event has ended, but viewers are still playing its last seconds.
     bool ended = false;
-    bool next_is_on = false;  // Since then, at another server. This one has no tunnels to it.
+    bool next_is_on = false;         // Since then, at another server. This one has no tunnels to it.
+    std::vector<std::string> edges;  // The URLs of some that have room.
   };
 
   // `event`'s first tracker is this machine, by the name under which the audience reaches `mesh_port`.
@@ -40,8 +42,13 @@ class WatchPage {
   // For the origin's loop, which must end before this object moves or goes.
   [[nodiscard]] TunnelMail& connect_mail();
   void update(const News& news);
-  // Holds the page's downloads to what the mesh, which now sends at `used`, can spare of `uplink`.
-  void share_uplink(Rate uplink, Rate used);
+  void set_event(const std::optional<EventState>& event);
+  void add(const Body& body);
+  // Of the HTTP stream, whom no tracker counts.
+  [[nodiscard]] int http_viewers() const;
+  // Holds the page's downloads and the HTTP streams to what the mesh, which now sends at `used`, can spare of
+  // `uplink`.
+  void share_uplink(Rate uplink, Rate used, bool is_assumed);
   [[nodiscard]] const std::string& link() const { return link_; }
 
  private:

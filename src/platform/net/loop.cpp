@@ -33,7 +33,9 @@ Loop::Loop(UdpSocket& socket, Node& node, const LoopOptions& options)
 }
 
 void Loop::turn(Instant deadline, std::span<pollfd> others) {
+  const Instant began = host_now();
   const bool readable = sleep(deadline, others);
+  slept_ += host_now() - began;
   const std::size_t received = readable ? receive() : 0;
   more_to_read_ = received == UdpSocket::kBatch;
   wake();

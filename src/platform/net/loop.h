@@ -34,6 +34,8 @@ class Loop {
   void stop();
 
   [[nodiscard]] bool stopping() const { return stopping_; }
+  // In all.
+  [[nodiscard]] Duration slept() const { return slept_; }
 
  private:
   bool sleep(Instant deadline, std::span<pollfd> others);
@@ -45,6 +47,7 @@ class Loop {
   std::optional<ParallelSender> sender_;
   std::optional<Batcher> batcher_;
   std::function<bool()> puts_off_stop_;
+  Duration slept_{};
   bool stopping_ = false;
   bool more_to_read_ = false;
   bool more_to_send_ = true;

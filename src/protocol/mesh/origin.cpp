@@ -34,7 +34,8 @@ wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
 }  // namespace
 
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
-    : key_(config.event.key),
+    : on_signed_(std::move(config.on_signed)),
+      key_(config.event.key),
       channel_{crypto, key_.channel, config.omit_media},
       fixed_delay_(config.event.delay),
       delay_(config.event.delay.value_or(kMaxDelay)),
@@ -62,7 +63,12 @@ Segment Origin::number(Cut cut) {
   last_born_ = std::max(announcer_.event_time(cut.born), last_born_ + 1us);
   if (const Duration waited = last_born_ - announcer_.event_time(cut.born); waited >= Dealing::kWaitingStep)
     waited_[last_number_] = waited;
-  return {last_number_, last_born_, cut.keyframe, cut.size, std::move(cut.media)};
+  return {.id = last_number_,
+          .born = last_born_,
+          .keyframe = cut.keyframe,
+          .size = cut.size,
+          .media = std::move(cut.media),
+          .source = cut.source};
 }
 
 std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
@@ -236,6 +242,7 @@ void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing)
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   store_.note_verified(now, *held);
   exchange_.release(now, *held);
+  if (on_signed_) on_signed_(*held->body());
 }
 
 // The age up to which a segment is pushed. Uplinks are usually booked nearly full, so a backlog holds up the

@@ -16,6 +16,8 @@ struct OriginConfig {
   Rate uplink;
   std::vector<Address> relays;  // Served first, from any port.
   bool omit_media = false;      // For simulations: segments are manifests that stand for their media.
+  std::function<void(const Body&)>
+      on_signed;  // Optional. With each segment that is pushed. It must not block.
 };
 
 struct OriginStats {
@@ -96,6 +98,7 @@ class Origin final : public Node {
   void knock_at_roots(Instant now);
   void part_with_idlers(Instant now);
 
+  std::function<void(const Body&)> on_signed_;
   EventKey key_;
   Channel channel_;
   std::optional<Duration> fixed_delay_;

@@ -217,7 +217,7 @@ void Swarm::describe(ViewerStats& stats) const {
 
 Situation Swarm::situation(Instant now) const {
   Situation situation = player_.situation(*this);
-  situation.wary = assembler_.alarm().on(now) || !exchange_.mixes();
+  situation.wary = assembler_.alarm().on(now) || !exchange_.mixes() || host_.wants_seals;
   situation.duty = succession_.duty(now);
   situation.captive = captive();
   situation.admission = admission_.state();

@@ -19,6 +19,7 @@ class Swarm {
     Channel channel;
     Seed seed{};
     Duration (*stopwatch)() = nullptr;
+    bool wants_seals = false;
     Random random;
     std::shared_ptr<LinkTable> table;
     ExchangeConfig exchange;  // It holds the uplink.

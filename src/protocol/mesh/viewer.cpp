@@ -16,12 +16,13 @@ Seed link_seed(const Crypto& crypto, const ViewerConfig& config, const Seed& see
 
 Swarm::Host host_of(Instant now, const Crypto& crypto, ViewerConfig& config, const Seed& seed) {
   const LinkConfig links{config.channel, config.relay_uplink ? server_links(*config.relay_uplink) : kMaxLinks,
-                         config.link_secret, config.held_back != nullptr};
+                         config.link_secret, config.held_back != nullptr, config.relay_uplink.has_value()};
   auto table = std::make_shared<LinkTable>(crypto, links, config.relay_uplink ? INT_MAX : kViewerSeats,
                                            link_seed(crypto, config, seed));
   return {.channel = {crypto, config.channel, config.omit_media},
           .seed = seed,
           .stopwatch = config.stopwatch,
+          .wants_seals = config.wants_seals,
           .random = derive_random(crypto, seed, "choices"),
           .table = table,
           .exchange = {.known_uplink = config.relay_uplink,
@@ -43,6 +44,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
       next_tick_(now) {
   playback_.set_least_delay(config.least_delay);
   playback_.set_most_delay(config.most_delay);
+  trackers_.set_presence({.relay = config.relay_uplink.has_value()});
   trackers_.set_ticket(std::move(config.ticket));
   if (watched_->exchange().in_browser()) trackers_.keep_to_one_tracker(now);
 }
@@ -126,6 +128,7 @@ ViewerStats Viewer::take_stats() {
 }
 
 void Viewer::handle_tracker_news(Instant now) {
+  host_.table->edge = trackers_.edge() ? std::optional{trackers_.edge()->id} : std::nullopt;
   while (const auto news = trackers_.poll_news()) {
     if (const auto* candidates = std::get_if<Candidates>(&*news)) {
       for (const Contact& contact : candidates->contacts)

@@ -29,6 +29,7 @@ class Viewer final : public Node, private Swarm::Player {
   void limit_upload(std::optional<Rate> most) { watched_->exchange().limit_upload(most); }
   void note_channel_open(Instant now, const Address& to) { watched_->neighbors().skip_knock(now, to); }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
+  void set_http_viewers(int count) { trackers_.set_http_viewers(count); }
 
   // The one way in for segments that come whole, from an edge or a CDN.
   void handle_whole(Instant now, Body body);

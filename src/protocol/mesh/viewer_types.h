@@ -27,6 +27,8 @@ struct ViewerConfig {
   std::function<std::size_t(const Address&)> held_back;
   // Makes it a relay: it is told its uplink, and serves every lane to as many hosts as that allows.
   std::optional<Rate> relay_uplink;
+  // For an edge: it always orders its lanes sealed, so that its shards can seal theirs.
+  bool wants_seals = false;
   std::string ticket;  // For an event that needs one.
   // A ticket's seat belongs to a link key. A viewer that comes back with the same one has its seat at once.
   std::optional<Key> link_secret;

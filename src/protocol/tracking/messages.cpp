@@ -1,135 +1,13 @@
 #include "protocol/tracking/messages.h"
 
-#include <cmath>
+#include "protocol/tracking/fields.h"
 
 namespace mixcast::tracking {
 namespace {
 
 constexpr std::uint8_t kFirstType = 0x80;  // The others follow in the order of Message.
 constexpr std::string_view kClaimContext = "mixcast announce";
-// Times take 56 bits, so that no sum of a few of them overflows.
-constexpr std::uint64_t kTimeLimit = std::uint64_t{1} << 56;
-
-// Each layout is written once, as a function that both an Encoder and a Decoder can walk.
-template <typename Io, typename T>
-using Field = std::conditional_t<Io::kWrites, const T, T>;
-
-class Encoder {
- public:
-  static constexpr bool kWrites = true;
-  explicit Encoder(ByteSpan buffer) : out_(buffer) {}
-
-  void u8(int value) { out_.u8(std::clamp(value, 0, 0xff)); }
-  void u16(std::uint16_t value) { out_.u16(value); }
-  void u32(std::int64_t value) { out_.u32(std::clamp<std::int64_t>(value, 0, 0xffff'ffff)); }
-  void u48(std::int64_t value) { out_.u48(value); }
-  void u64(auto value) { out_.u64(static_cast<std::uint64_t>(value)); }
-  void choice(auto value, auto /*last*/) { out_.u8(static_cast<std::uint8_t>(value)); }
-  void millis(Duration value) { out_.u16(std::clamp<std::int64_t>(value / 1ms, 0, 0xffff)); }
-  void kbps(Rate value) { u32(value.bits_per_second / 1000); }
-  void share(double value) { out_.u16(std::lround((value > 0 ? std::min(value, 1.0) : 0) * 0xffff)); }
-  void time(EventTime value) { u64(value.time_since_epoch().count()); }
-  void address(const Address& value) { out_.address(value); }
-  void bytes(ByteView value) { out_.bytes(value); }
-  void beacon(const Beacon& value) { write_beacon(out_, value); }
-  // One byte, with a bit for each bool, or for each optional part that is present.
-  void flags(const auto&... flag) {
-    int bits = 0;
-    int place = 0;
-    ((bits |= (flag ? 1 : 0) << place++), ...);
-    out_.u8(bits);
-  }
-  // Unless one is set, the datagram ends here. So an event without a safety net spends nothing on one.
-  void last_flags(const auto&... flag) {
-    if ((flag || ...)) flags(flag...);
-  }
-  void count(const auto& list, std::size_t limit) {
-    MIXCAST_CHECK(list.size() <= limit);
-    out_.u8(list.size());
-  }
-  void sized(const Bytes& value, std::size_t limit) {
-    MIXCAST_CHECK(value.size() <= limit);
-    out_.u16(value.size());
-    out_.bytes(value);
-  }
-  void pad() { std::ranges::fill(out_.reserve(std::max(kPaddedBytes, out_.size()) - out_.size()), 0); }
-
-  [[nodiscard]] ByteView written() const { return out_.written(); }
-
- private:
-  Writer out_;
-};
-
-class Decoder {
- public:
-  static constexpr bool kWrites = false;
-  explicit Decoder(ByteView datagram) : in_(datagram), size_(datagram.size()) {}
-
-  void u8(int& value) { value = in_.u8(); }
-  void u16(std::uint16_t& value) { value = in_.u16(); }
-  void u32(std::uint32_t& value) { value = in_.u32(); }
-  void u32(int& value) { value = static_cast<int>(in_.u32() & 0x7fff'ffff); }
-  void u48(std::int64_t& value) { value = in_.u48(); }
-  template <typename T>
-  void u64(T& value) {
-    value = T{in_.u64()};
-  }
-  template <typename T>
-  void choice(T& value, T last) {
-    value = T{in_.u8()};
-    require(value <= last);
-  }
-  void millis(Duration& value) { value = in_.u16() * 1ms; }
-  void kbps(Rate& value) { value = {std::int64_t{in_.u32()} * 1000}; }
-  void share(double& value) { value = in_.u16() / double{0xffff}; }
-  void time(EventTime& value) {
-    const std::uint64_t micros = in_.u64();
-    require(micros < kTimeLimit);
-    value = EventTime{Duration{micros}};
-  }
-  void address(Address& value) { value = in_.address(); }
-  void bytes(ByteSpan value) { in_.copy_to(value); }
-  void beacon(Beacon& value) { value = read_beacon(in_); }
-  void flags(auto&... flag) {
-    int bits = in_.u8();
-    ((set(flag, bits & 1), bits >>= 1), ...);
-    require(bits == 0);
-  }
-  void last_flags(auto&... flag) {
-    if (in_.remaining() == 0) return;
-    flags(flag...);
-    require((flag || ...));
-  }
-  void count(auto& list, std::size_t limit) {
-    const std::size_t size = in_.u8();
-    require(size <= limit);
-    list.resize(std::min(size, limit));
-  }
-  void sized(Bytes& value, std::size_t limit) {
-    const ByteView read = in_.bytes(in_.u16());
-    require(read.size() <= limit);
-    value.assign(read.begin(), read.end());
-  }
-  void pad() {
-    require(size_ == std::max(kPaddedBytes, size_ - in_.remaining()));
-    in_.bytes(in_.remaining());
-  }
-
-  [[nodiscard]] bool complete() const { return in_.ok() && in_.remaining() == 0; }
-
- private:
-  static void set(bool& flag, bool on) { flag = on; }
-  template <typename T>
-  static void set(std::optional<T>& part, bool on) {
-    if (on) part.emplace();
-  }
-  void require(bool condition) {
-    if (!condition) in_.reject();
-  }
-
-  Reader in_;
-  std::size_t size_;
-};
+constexpr std::string_view kReportContext = "mixcast edge report";
 
 template <typename Io>
 void layout(Io& io, Field<Io, Cookie>& cookie) {
@@ -176,7 +54,8 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.choice(request.reach, Reach::kSymmetric);
   io.millis(request.round_trip);
   bool on_net = presence.net_rate != Rate{};
-  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt);
+  bool serves_http = presence.http_viewers != 0;
+  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -184,6 +63,7 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.millis(presence.play_age);
   io.share(presence.on_time_share);
   if (on_net) io.kbps(presence.net_rate);
+  if (serves_http) io.u32(presence.http_viewers);
   if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {
     layout(io, request.retelling->beacon);
@@ -225,7 +105,8 @@ void layout(Io& io, Field<Io, Reply>& reply) {
     if (reply.secrets) layout(io, *reply.secrets);
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
-  io.last_flags(reply.net_closed);
+  io.last_flags(reply.net_closed, reply.shard_relay);
+  if (reply.shard_relay) io.u64(*reply.shard_relay);
 }
 
 template <typename Io>
@@ -252,6 +133,8 @@ void layout(Io& io, Field<Io, Claim>& claim) {
   for (auto& address : claim.siblings.addresses) io.address(address);
   io.kbps(claim.net_cap);
   io.u48(claim.published);
+  io.count(claim.revoked_edges, kMaxRevokedEdges);
+  for (auto& tag : claim.revoked_edges) io.u64(tag);
 }
 
 template <typename Io>
@@ -300,7 +183,9 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.key) io.bytes(*status.key);
   if (status.published) io.u48(*status.published);
   bool on_net = status.audience && status.audience->net_rate != Rate{};
-  io.last_flags(on_net, status.receipt);
+  bool by_http = status.audience && status.audience->http_viewers != 0;
+  io.last_flags(on_net, status.receipt, by_http);
+  if (by_http && status.audience) io.u32(status.audience->http_viewers);
   if (on_net && status.audience) io.kbps(status.audience->net_rate);
   if (status.receipt) layout(io, *status.receipt);
 }
@@ -366,6 +251,55 @@ void layout(Io& io, Field<Io, Errand>& errand) {
   io.sized(errand.message, kMaxErrand);
 }
 
+template <typename Io>
+void layout(Io& io, Field<Io, Referral>& referral) {
+  io.u32(referral.token);
+  io.flags(referral.shard);
+  if (referral.shard) io.address(*referral.shard);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeReport>& report) {
+  io.u32(report.token);
+  io.u32(report.serial);
+  layout(io, report.cookie);
+  io.sized(report.certificate.name, kMaxEdgeNameBytes);
+  io.bytes(report.certificate.key);
+  io.time(report.certificate.expires);
+  io.bytes(report.certificate.signature);
+  io.address(report.first_shard);
+  io.count(report.rooms, kMaxShards);
+  for (auto& room : report.rooms) io.u16(room);
+  io.sized(report.url, kMaxEdgeUrlBytes);
+  io.u64(report.feeder);
+  io.u48(report.newest);
+  layout(io, report.audience);
+  io.u32(report.audience.http_viewers);
+  io.kbps(report.audience.net_rate);
+  io.kbps(report.sending);
+  io.share(report.busy);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, SignedEdgeReport>& held) {
+  layout(io, held.report);
+  io.bytes(held.signature);
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, EdgeAnswer>& answer) {
+  io.u32(answer.token);
+  layout(io, answer.cookie);
+  io.choice(answer.standing, EdgeStanding::kNameInUse);
+  io.address(answer.seen_as);
+  io.count(answer.neighbors, kMaxEdgeNeighbors);
+  for (auto& edge : answer.neighbors) {
+    io.address(edge.first_shard);
+    io.u8(edge.shards);
+    io.sized(edge.url, kMaxEdgeUrlBytes);
+  }
+}
+
 template <std::size_t kIndex = 0>
 std::optional<Message> decode_body(int index, Decoder& decoder) {
   if constexpr (kIndex == std::variant_size_v<Message>) {
@@ -378,10 +312,10 @@ std::optional<Message> decode_body(int index, Decoder& decoder) {
   }
 }
 
-ByteView signed_bytes(const Claim& claim, ByteSpan buffer) {
+ByteView signed_bytes(const auto& part, ByteSpan buffer) {
   Encoder encoder{buffer};
   encoder.u8(kProtocolVersion);
-  layout(encoder, claim);
+  layout(encoder, part);
   return encoder.written();
 }
 
@@ -416,6 +350,18 @@ SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& c
 bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held) {
   std::array<std::uint8_t, kMaxDatagram> buffer;
   return crypto.verify(channel, kClaimContext, signed_bytes(held.claim, buffer), held.signature);
+}
+
+SignedEdgeReport sign_report(const Crypto& crypto, const EventKey& edge, const EdgeReport& report) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  return {report, crypto.sign(edge, kReportContext, signed_bytes(report, buffer))};
+}
+
+bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedEdgeReport& held) {
+  std::array<std::uint8_t, kMaxDatagram> buffer;
+  const EdgeCertificate& certificate = held.report.certificate;
+  return is_authentic(crypto, channel, certificate) &&
+         crypto.verify(certificate.key, kReportContext, signed_bytes(held.report, buffer), held.signature);
 }
 
 }  // namespace mixcast::tracking

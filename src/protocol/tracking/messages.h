@@ -8,6 +8,7 @@
 #include "protocol/ticket/jwt.h"
 #include "protocol/ticket/pass.h"
 #include "protocol/tracking/beacon.h"
+#include "protocol/tracking/edge_credential.h"
 #include "protocol/tracking/presence.h"
 #include "protocol/tracking/receipt.h"
 #include "protocol/tracking/statement.h"
@@ -22,6 +23,11 @@ inline constexpr std::size_t kMaxCandidates = 10;
 inline constexpr std::size_t kMaxStrangers = 3;
 inline constexpr std::size_t kMaxSiblings = 15;
 inline constexpr std::size_t kMaxErrand = 640;
+inline constexpr std::size_t kMaxShards = 128;
+inline constexpr std::size_t kMaxEdgeNeighbors = 4;
+inline constexpr std::size_t kMaxEdgeUrlBytes = 200;
+inline constexpr std::size_t kMaxRevokedEdges = 32;
+inline constexpr Duration kEdgeReportPeriod = 250ms;
 
 // In place of the origin's address: "where you have reached this tracker".
 inline constexpr Address kAtTracker{};
@@ -85,6 +91,7 @@ struct Reply {
   Tag net_folder{};                         // With a pass, and masked: see ticket::mask_folder().
   std::optional<ticket::Envelope> secrets;  // With a relay's pass.
   std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
+  std::optional<PeerId> shard_relay;        // From a shard of an edge: the relay behind the same port.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.
@@ -114,8 +121,9 @@ struct Claim {
   int spare_lanes = 0;
   SignedBeacon beacon;
   Siblings siblings;
-  Rate net_cap;             // On what all viewers take from the safety net. Zero: none.
-  SegmentId published = 0;  // Its highest number so far.
+  Rate net_cap;                              // On what all viewers take from the safety net. Zero: none.
+  SegmentId published = 0;                   // Its highest number so far.
+  std::vector<std::uint64_t> revoked_edges;  // See tag_of_edge().
 };
 
 struct SignedClaim {
@@ -173,8 +181,53 @@ struct Errand {
   Bytes message;
 };
 
+// Tracker to viewer: join at that shard of an edge, or without one, ask the link's trackers again.
+struct Referral {
+  std::uint32_t token = 0;
+  std::optional<Address> shard;
+};
+
+// An edge's sums.
+struct EdgeReport {
+  std::uint32_t token = 0;
+  std::uint32_t serial = 0;
+  Cookie cookie;
+  EdgeCertificate certificate;
+  Address first_shard;               // The others have the ports after it.
+  std::vector<std::uint16_t> rooms;  // For how many joiners, at each shard.
+  std::string url;                   // Of its HTTP stream, if it has one.
+  PeerId feeder{};                   // Its relay, which takes the stream from the origin.
+  SegmentId newest = 0;
+  AudienceSummary audience;
+  Rate sending;
+  double busy = 0;  // Its busiest shard's share of a core.
+};
+
+// Edge to each tracker, every kEdgeReportPeriod.
+struct SignedEdgeReport {
+  EdgeReport report;
+  Signature signature{};  // By its certificate's key.
+};
+
+enum class EdgeStanding : std::uint8_t { kUnproven, kListed, kForged, kExpired, kRevoked, kNameInUse };
+
+struct EdgeContact {
+  Address first_shard;
+  int shards = 0;
+  std::string url;
+};
+
+// Tracker to edge. Unless the edge is listed, it is shorter than any report.
+struct EdgeAnswer {
+  std::uint32_t token = 0;
+  Cookie cookie;
+  EdgeStanding standing = EdgeStanding::kUnproven;
+  Address seen_as;
+  std::vector<EdgeContact> neighbors;  // Other edges that have room.
+};
+
 using Message = std::variant<Request, Reply, Introduce, Knock, Announce, Status, Statement, Verdicts,
-                             VersionNotice, Copy, Errand>;
+                             VersionNotice, Copy, Errand, Referral, SignedEdgeReport, EdgeAnswer>;
 
 // Of what comes from a host that has a tracker, these are for our tracker: an Announce, a Copy or an Errand.
 constexpr bool is_for_tracker(ByteView datagram) {
@@ -188,5 +241,9 @@ constexpr bool is_for_tracker(ByteView datagram) {
 
 [[nodiscard]] SignedClaim sign_claim(const Crypto& crypto, const EventKey& key, const Claim& claim);
 [[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedClaim& held);
+[[nodiscard]] SignedEdgeReport sign_report(const Crypto& crypto, const EventKey& edge,
+                                           const EdgeReport& report);
+// Its certificate too.
+[[nodiscard]] bool is_authentic(const Crypto& crypto, const ChannelId& channel, const SignedEdgeReport& held);
 
 }  // namespace mixcast::tracking

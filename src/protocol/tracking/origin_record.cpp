@@ -45,6 +45,13 @@ bool OriginRecord::accept(const Datagram& datagram, const SignedClaim& held, Ins
   return true;
 }
 
+void OriginRecord::follow(Instant now, const SignedBeacon& beacon, EventTime time) {
+  adopt(beacon);
+  if (beacon.beacon.first_segment != beacon_->beacon.first_segment) return;
+  run_ = Run{.heard = now};
+  run_->clock.observe(now, time, now);
+}
+
 void OriginRecord::hear_retelling(Instant now, const Address& from, const Retelling& retelling) {
   const SignedBeacon& told = retelling.beacon;
   if (edition_of(told.beacon) > edition_of(beacon_)) {

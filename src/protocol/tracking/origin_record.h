@@ -25,6 +25,8 @@ class OriginRecord {
 
   // The claim's cookie, issued at `issued`, has proved its address. False if it is forged, old or a rival's.
   bool accept(const Datagram& datagram, const SignedClaim& held, Instant issued);
+  // In place of announcements, for a shard: what its edge has verified.
+  void follow(Instant now, const SignedBeacon& beacon, EventTime time);
   // From a viewer at a proven address.
   void hear_retelling(Instant now, const Address& from, const Retelling& retelling);
   void hear_receipt(Instant now, const Address& from, const Receipt& receipt);

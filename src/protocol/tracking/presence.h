@@ -15,7 +15,8 @@ struct Presence {
   double on_time_share = 1;
   bool waiting = false;  // It has no picture yet, or has been told to wait.
   bool relay = false;
-  bool shed = false;  // It waits for a place, since upload is short.
+  bool shed = false;     // It waits for a place, since upload is short.
+  int http_viewers = 0;  // Whom a relay serves by WebSocket, HLS or the HTTP stream.
   Duration play_age{};
   Rate net_rate;  // What it takes from the safety net, or would if it were let.
 };
@@ -44,8 +45,9 @@ struct AudienceSummary {
   Rate upload_median;        // Of one viewer's capacity.
   double playing_share = 1;  // Of the viewers. `on_time_share` is over these.
   int relays = 0;
-  int browsers = 0;  // Among the viewers.
-  Rate net_rate;     // From the safety net, in all.
+  int browsers = 0;      // Among the viewers.
+  Rate net_rate;         // From the safety net, in all.
+  int http_viewers = 0;  // Beside the viewers, and outside the mesh.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }
 };

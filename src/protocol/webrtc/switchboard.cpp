@@ -143,6 +143,8 @@ void Switchboard::tick(Instant now) {
   }
   if (expects_calls_ && trackers_.size() > 1 && !std::exchange(tested_nat_, true))
     add_spare(now, std::span{trackers_}.first(2));
+  if (expects_calls_ && shard_ && !std::exchange(tested_nat_, true))
+    add_spare(now, std::array{*shard_, trackers_.front()});
   while (!spares_.empty() && now - spares_.front().created > kSpareLife) handle_close(spares_.front().id);
   keep_spares(now, kSpares);
 }
@@ -308,7 +310,7 @@ bool Switchboard::is_worth_calling() const {
 }
 
 bool Switchboard::is_tracker(const Address& address) const {
-  return std::ranges::count(trackers_, address) > 0;
+  return address == shard_ || std::ranges::count(trackers_, address) > 0;
 }
 
 Switchboard::Channel* Switchboard::find(const Address& address) {

@@ -42,6 +42,9 @@ class Switchboard {
   // `expects_calls`: it keeps connections ready for them. Through a tunnel there are none.
   Switchboard(Connections& connections, std::vector<Address> trackers, bool expects_calls);
 
+  // The shard that the viewer has been referred to. It counts as a tracker.
+  void set_shard(const std::optional<Address>& shard) { shard_ = shard; }
+
   // Without an introducer, a datagram for a browser goes only over a channel that is there already.
   void send(Instant now, const Address& to, ByteView datagram, const std::optional<Address>& introducer);
   // The sender, if the message is a datagram for the viewer.
@@ -112,6 +115,7 @@ class Switchboard {
 
   Connections& connections_;
   std::vector<Address> trackers_;
+  std::optional<Address> shard_;
   bool expects_calls_;
   std::list<Channel> channels_;
   std::vector<Spare> spares_;  // Oldest first.

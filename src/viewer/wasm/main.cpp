@@ -137,6 +137,7 @@ class Peer {
   }
 
   void transmit(Instant now) {
+    switchboard_.set_shard(viewer_.trackers().shard());
     std::array<std::uint8_t, kMaxDatagram> buffer;
     while (const auto transmit = viewer_.poll_transmit(now, buffer)) {
       if (tunneled_ && transmit->to != rtc::tunnel_end()) continue;

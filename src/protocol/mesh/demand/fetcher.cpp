@@ -5,6 +5,8 @@
 namespace mixcast {
 namespace {
 
+// A repair that can wait is left to viewers, since a server's bytes cost money.
+constexpr Duration kEdgeToll = 200ms;
 constexpr std::size_t kMaxWants = 1024;
 // In ordinary frames, until its first packet tells. Few keyframes are smaller.
 constexpr int kKeyframeSize = 4;
@@ -337,7 +339,8 @@ std::optional<Duration> Fetcher::wait_for(Instant now, const Neighbor& neighbor,
   const bool hub = store_.headroom().steps > 0 && neighbor.offer.room == 0 &&
                    store_.stream_rate().bytes_in(neighbor.offer.packet_time * kHubStreams) < kPacketBytes;
   return neighbor.path.round_trip() + neighbor.offer.packet_time + neighbor.path.penalty() + *more +
-         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms);
+         (busy ? kBusy : 0ms) + (hub ? kHubQueue : 0ms) +
+         (neighbors_.is_edge(neighbor.peer) && shortfall.slack > 2 * kEdgeToll ? kEdgeToll : 0ms);
 }
 
 // For a neighbor whose last advert is older than the segment: how much longer it will take than one that has

@@ -22,6 +22,10 @@ constexpr Duration kPause = 600ms;
 constexpr Duration kFurthestStart = 2s;
 constexpr int kFewPaused = 2;  // For a hole that one pause will fill.
 
+// A server's bytes cost money, so the edge counts as this much later than it is. It is less for a viewer that
+// passes the lane on, since its delay is that of many.
+Duration edge_toll(int receivers) { return std::max<Duration>(450ms - receivers * 25ms, 60ms); }
+
 }  // namespace
 
 Lanes::Lanes(Neighborhood& neighbors, const Store& store, Exchange& exchange, ViewerPolicy& policy,
@@ -137,7 +141,8 @@ Duration Lanes::cost(Instant now, wire::Lane lane) const {
   if (supplier == nullptr || urgent(now, lane)) return kMaxDelay;
   const Duration offered = supplier->offer.lanes[lane].age.value_or(0ms) + supplier->path.one_way();
   const Duration age = std::max(lanes_[lane].age(now), offered) + wait_for_window(*supplier, lane);
-  return current->standing == Standing::kCrowded ? age + kCrowdedPenalty : age;
+  if (current->standing != Standing::kCrowded) return age;
+  return age + (neighbors_.is_edge(supplier->peer) ? edge_toll(bidder_.receivers(lane)) : kCrowdedPenalty);
 }
 
 // Of several lanes on a windowed link, all but the first are worth moving before a keyframe shows it.
@@ -180,6 +185,11 @@ std::optional<Duration> Lanes::offered_age(Instant now, const Neighbor& neighbor
                                            bool pressed) const {
   const auto& offer = neighbor.offer.lanes[lane];
   if (!offer.age) return std::nullopt;
+  // The edge is always there, and is the last choice, unless it would make us a root.
+  if (neighbors_.is_edge(neighbor.peer) && neighbor.offer.urgent_room > 0) {
+    const bool root = lane == home() && bid(lane) >= tuning::kRelayBid && offer.affordable(bid(lane));
+    return *offer.age + neighbor.path.one_way() + (root ? 0ms : edge_toll(bidder_.receivers(lane)));
+  }
   // It has kept a place for us, which it offers to nobody.
   if (lanes_[lane].falling_back(now) && lanes_[lane].fallback(now) == neighbor.peer) return 0ms;
   // A newcomer gives before it takes: it competes only for the lane that it will pass on. A crowd that fought
@@ -225,7 +235,9 @@ bool Lanes::add_options(Instant now, const Neighbor& neighbor, const Needs& need
       if (!neighbors_.seats().available(now, neighbor.id, pressed ? SeatUse::kBrokenLane : SeatUse::kLane))
         continue;
       snapshot.options.push_back({lane, index, *age + margin(lane) + sharing});
-      added_room = std::max({added_room, 1, int{pressed ? neighbor.offer.urgent_room : neighbor.offer.room}});
+      added_room = std::max({added_room, 1,
+                             int{pressed || neighbors_.is_edge(neighbor.peer) ? neighbor.offer.urgent_room
+                                                                              : neighbor.offer.room}});
       promising = promising || *age + margin(lane) + sharing < to_beat;
     }
   }
@@ -253,14 +265,14 @@ void Lanes::order(Instant now, const Neighbor& supplier, wire::Lane lane, const 
   const wire::StandingOrder order{
       .lane = lane,
       .bid = bid(lane),
-      .urgent = urgent(now, lane),
+      .urgent = urgent(now, lane) || neighbors_.is_edge(supplier.peer),
       .sealed = now < sealed_until_[lane],
       .from = start_point(now, neighbors_, store_, supplier, lane, lanes_[lane], situation)};
   const Duration promised = *supplier.offer.lanes[lane].age + supplier.path.one_way();
   MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", supplier.peer}, {"urgent", order.urgent},
                 {"bid", order.bid}, {"from", order.from}, {"promised_ms", promised},
                 {"age_ms", lanes_[lane].age(now)});
-  if (!order.urgent) moved_until_ = std::max(moved_until_, now) + kMovePeriod;
+  if (!urgent(now, lane)) moved_until_ = std::max(moved_until_, now) + kMovePeriod;
   lanes_[lane].place(now, supplier, order, promised, neighbors_);
 }
 

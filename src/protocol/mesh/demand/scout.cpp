@@ -23,6 +23,7 @@ constexpr int kFruitlessBatches = 3;
 constexpr Duration kTrial = 1200ms;
 // A captive joiner has nobody else to turn to until its tracker lets it ask again.
 constexpr Duration kCaptiveTrial = 6s;
+constexpr Duration kEdgeSilence = tuning::kIdleStatusPeriod + 200ms;
 constexpr Duration kDoubtful = 300ms;
 // Those who count on a standby are idle links to it.
 constexpr int kStandbyNeighbors = kViewerSeats + 9;
@@ -49,12 +50,25 @@ void Scout::handle_candidates(Instant now, const Candidates& candidates) {
   // In a tiny audience it has few neighbors, and yet has reached all.
   const auto reached = [&](const Contact& contact) { return neighbors_.find(contact.id) != nullptr; };
   fruitless_batches_ = std::ranges::all_of(candidates.contacts, reached) ? 0 : fruitless_batches_ + 1;
+  dial_edge(now);
   int wanted = std::max(kEnoughNeighbors - neighbors_.size(), lanes_.any_urgent(now) ? 4 : 0);
   for (const Contact& contact : candidates.contacts) {
-    if (!reached(contact) && wanted-- > 0) neighbors_.dial(now, contact);
+    if (!reached(contact) && !neighbors_.is_edge(contact.id) && wanted-- > 0) neighbors_.dial(now, contact);
     // A host is dialed at one address at a time, so redialing the one that it has left would keep us from it.
     for (Contact& old : old_friends_) old = old.id == contact.id ? contact : old;
   }
+}
+
+// The channel to the shard's tracker leads to its relay too.
+void Scout::dial_edge(Instant now) {
+  const auto edge = trackers_.edge();
+  if (!edge || neighbors_.find(edge->id) != nullptr) return;
+  neighbors_.dial(now, *edge);
+  if (exchange_.in_browser()) neighbors_.skip_knock(now, edge->address);
+}
+
+const Neighbor* Scout::edge() const {
+  return trackers_.edge() ? neighbors_.find(trackers_.edge()->id) : nullptr;
 }
 
 void Scout::handle_lead(Instant now, const Neighbor& from, const wire::Lead& lead) {
@@ -99,6 +113,7 @@ Duration Scout::rest() const {
 
 Duration Scout::search_period(Instant now, const Situation& situation) const {
   if (lanes_.any_urgent(now)) return kUrgentSearchPeriod;
+  if (edge() != nullptr && edge()->ordered_lanes != 0 && !situation.captive) return kEagerSearchPeriod;
   if (searches_ < kEagerSearches || situation.overdue() > 0ms) return kEagerSearchPeriod;
   const auto& home = lanes_[lanes_.home()].current();
   const bool climbing = lanes_.bid(lanes_.home()) >= kStrongBid && home && home->path.size() >= 2;
@@ -156,7 +171,9 @@ void Scout::call_for_help(Instant now) {
   // A tracker pays for each call that it suggests. So a browser that is in finds the rest through leads.
   const bool is_in = exchange_.in_browser() && in_reach && neighbors_.size() >= kHandful - 1;
   const Duration gap = is_in ? (deprived ? 6s : few ? 15s : 60s) : (deprived ? 500ms : few ? 2s : 15s);
-  if (stranded || now - asked_trackers_ > gap + 2 * rest()) {
+  const bool misses_edge =
+      trackers_.edge() && (edge() == nullptr || now - edge()->path.heard() > kEdgeSilence);
+  if (stranded || misses_edge || now - asked_trackers_ > gap + 2 * rest()) {
     asked_trackers_ = now;
     trackers_.want_candidates(now);
   }
@@ -174,6 +191,7 @@ void Scout::call_for_help(Instant now) {
 }
 
 bool Scout::is_idle(Instant now, const Neighbor& neighbor) const {
+  if (neighbors_.is_edge(neighbor.peer)) return false;
   const Duration trial = neighbor.offer.captive && !neighbor.offer.plays ? kCaptiveTrial : kTrial;
   return !neighbors_.seats().held_by(now, neighbor.id) && now - neighbor.opened >= trial &&
          !lanes_.falls_back_on(now, neighbor.peer);

@@ -23,6 +23,8 @@ class Scout {
   [[nodiscard]] Duration rest() const;
   [[nodiscard]] Duration search_period(Instant now, const Situation& situation) const;
   [[nodiscard]] wire::Lane neediest_lane(Instant now);
+  void dial_edge(Instant now);
+  [[nodiscard]] const Neighbor* edge() const;
   void search(Instant now);
   void call_for_help(Instant now);
   [[nodiscard]] bool is_idle(Instant now, const Neighbor& neighbor) const;

@@ -26,6 +26,7 @@ class LinkTable {
   std::vector<std::pair<Address, Bytes>> goodbyes;
   std::uint32_t epoch = 0;
   std::optional<PeerId> origin;
+  std::optional<PeerId> edge;
   std::uint64_t malformed = 0;
 
   ReceiveClock clock;

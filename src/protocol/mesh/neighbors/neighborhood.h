@@ -91,6 +91,8 @@ class Neighborhood {
   void avoid(Instant now, PeerId peer, Duration span);
   // The origin may be slow or silent, but there is no other to turn to.
   void never_avoid(PeerId origin) { table_->origin = origin; }
+  // Whether it is the relay of our shard, by the word of that shard's tracker.
+  [[nodiscard]] bool is_edge(PeerId peer) const { return peer == table_->edge; }
   // Neighbors that fell silent. If the fault was ours, they are the quickest way back.
   [[nodiscard]] std::vector<Contact> take_lost() { return std::exchange(lost_, {}); }
 

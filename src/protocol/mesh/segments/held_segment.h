@@ -73,6 +73,9 @@ class HeldSegment {
   [[nodiscard]] std::size_t omitted_bytes() const { return omitted_bytes_; }
   [[nodiscard]] int deficit() const;
   [[nodiscard]] const std::optional<Body>& body() const { return body_; }
+  [[nodiscard]] std::optional<Signature> seal_signature() const {
+    return seals_ ? std::optional{seals_->root.signature} : std::nullopt;
+  }
   [[nodiscard]] bool has_root(const SignedRoot& root) const { return seals_ && seals_->root == root; }
   // The sender of each claim.
   [[nodiscard]] std::vector<PeerId> claimers() const;

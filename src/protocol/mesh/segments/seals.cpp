@@ -45,10 +45,8 @@ wire::Lane lane_of(const wire::SegmentHeader& header, int turn) {
   return (header.first_lane + turn) % wire::kLanes;
 }
 
-}  // namespace
-
-Seals seal_rows(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
-                const Body& body) {
+Seals make_seals(const Channel& channel, const wire::SegmentHeader& header, const Body& body,
+                 const auto& sign) {
   const coding::Shape shape = channel.stored_shape(header);
   const int dealt = shape.blocks + header.spares;
   const int first = first_leaf(dealt);
@@ -64,10 +62,22 @@ Seals seal_rows(const Channel& channel, const EventKey& key, const wire::Segment
     tree[position] = join(channel.crypto, header, position, tree[left], tree[left + 1]);
   }
 
-  seals.root = {tree[1], channel.crypto.sign(key, kContext, signed_bytes(header, tree[1]))};
+  seals.root = {tree[1], sign(signed_bytes(header, tree[1]))};
   for (int turn = 0; turn < dealt; ++turn)
     seals.rows[turn].seal = seal_at(first + turn, tree, seals.root.signature);
   return seals;
+}
+
+}  // namespace
+
+Seals seal_rows(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
+                const Body& body) {
+  return make_seals(channel, header, body,
+                    [&](ByteView root) { return channel.crypto.sign(key, kContext, root); });
+}
+
+Seals seal_rows(const Channel& channel, const Signature& signature, const Body& body) {
+  return make_seals(channel, body.header(), body, [&](ByteView) { return signature; });
 }
 
 std::optional<wire::Coded> with_coefficients(const Channel& channel, wire::Coded packet, ByteSpan buffer) {

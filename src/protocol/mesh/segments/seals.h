@@ -39,6 +39,8 @@ struct Seals {
 
 [[nodiscard]] Seals seal_rows(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
                               const Body& body);
+// The same without the key, for one who has had any of the segment's seals.
+[[nodiscard]] Seals seal_rows(const Channel& channel, const Signature& signature, const Body& body);
 
 // A sealed packet as it came, with its coefficients put back, in `buffer`. None if it is not of its header's
 // deal.

@@ -17,6 +17,7 @@ constexpr double kHushOfUplink = 0.1;
 // late. So beyond this it answers only their statuses, and its receivers.
 constexpr double kSiege = 0.1;
 constexpr std::size_t kLeads = 3;
+constexpr std::size_t kEdgeSearch = 400;
 
 // A root's trial is short, so the origin asks the trackers this many times as often.
 constexpr int kOriginPace = 4;
@@ -73,7 +74,7 @@ void Exchange::tick(Instant now) {
   hushed_ = uplink_.capacity() > Rate{} &&
             control > std::max(store_.stream_rate() * kHushOfStream, uplink_.capacity() * kHushOfUplink);
   besieged_ = config_.known_uplink && control > std::max(uplink_.capacity() * kSiege, ControlLoad::kCalm * 2);
-  audit_.tick(now, neighbors_, store_.flowing(now), supplier_.free_places());
+  audit_.tick(now, neighbors_, store_.flowing(now), config_.is_edge ? INT_MAX : supplier_.free_places());
   supplier_.tick(now, uplink_.capacity() * share_, control * share_);
   pusher_.tick(now);
   if (measures_) uplink_.tick(now);
@@ -199,8 +200,13 @@ void Exchange::handle_wish(const Neighbor& from, const wire::Wish& wish) {
     if (!neighbors_.contact(other).address.browser) return true;
     return neighbors_.contact(from).address.browser && !from.offer.captive && !other.offer.captive;
   };
-  for (const Neighbor* other : neighbors_.all()) {
-    if (!in_reach(*other)) continue;
+  // An edge knows every offer in its shard. It gives the best of a few, or all would flock to the same.
+  const auto& all = neighbors_.all();
+  const std::size_t first = config_.is_edge ? random_.below(all.size()) : 0;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const Neighbor* other = all[(first + i) % all.size()];
+    if (config_.is_edge && (leads.size() == 2 * kLeads || i == kEdgeSearch)) break;
+    if ((config_.is_edge && other->offer.room == 0) || !in_reach(*other)) continue;
     const auto& offer = other->offer.lanes[wish.lane];
     const auto& age = offer.age;
     const bool affordable = offer.affordable(wish.bid) || (wish.urgent && other->offer.urgent_room > 0);

@@ -36,6 +36,7 @@ struct ExchangeConfig {
   std::shared_ptr<Conduct> conduct;
   std::function<std::size_t(const Address&)> held_back;  // See ViewerConfig.
   std::shared_ptr<Egress> egress;                        // By default it has one of its own.
+  bool is_edge = false;
 };
 
 // Enough for a server to fill its uplink with hosts that each take one lane, and for their standbys. The rest

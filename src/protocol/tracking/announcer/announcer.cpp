@@ -386,7 +386,8 @@ Announce Announcer::announcement(Instant now, Session& session) {
                                         .beacon = *beacon_,
                                         .siblings = siblings_of(session.address),
                                         .net_cap = config_.net_cap,
-                                        .published = published_});
+                                        .published = published_,
+                                        .revoked_edges = config_.revoked_edges});
   }
   return announce;
 }

@@ -18,16 +18,17 @@ namespace mixcast {
 struct AnnouncerConfig {
   EventKey key;
   std::vector<Address> trackers;
-  std::optional<Duration> delay;         // See Beacon.
-  EventTime wall_clock;                  // This host's wall clock at `now`. It may be wrong.
-  std::optional<EventTime> last_stored;  // The birth of the newest segment on disk. The disk may be old.
-  bool key_is_new = false;               // It is known never to have published.
-  Term last_term = 0;                    // On disk.
-  bool elected = false;                  // It begins only when it is appointed.
-  std::optional<Key> ticket_issuer;      // Watching needs a ticket that this key has signed,
-  bool own_tickets = false;              // or else one from ticket::own_issuer().
-  Rate net_cap;                          // See Claim.
-  std::optional<Address> own_tracker;    // The one that shares this host, and so its wall clock.
+  std::optional<Duration> delay;             // See Beacon.
+  EventTime wall_clock;                      // This host's wall clock at `now`. It may be wrong.
+  std::optional<EventTime> last_stored;      // The birth of the newest segment on disk. The disk may be old.
+  bool key_is_new = false;                   // It is known never to have published.
+  Term last_term = 0;                        // On disk.
+  bool elected = false;                      // It begins only when it is appointed.
+  std::optional<Key> ticket_issuer;          // Watching needs a ticket that this key has signed,
+  bool own_tickets = false;                  // or else one from ticket::own_issuer().
+  Rate net_cap;                              // See Claim.
+  std::optional<Address> own_tracker;        // The one that shares this host, and so its wall clock.
+  std::vector<std::uint64_t> revoked_edges;  // See Claim.
 };
 
 // The outcome of an election.

@@ -11,6 +11,8 @@ constexpr Duration kSlowRepeat = 2s;
 // So each gets three seconds to open its channel.
 constexpr std::size_t kMostAtOnce = 3;
 constexpr Duration kMoveLimit = 4s;
+// For a shard to answer, after a channel has been opened to it.
+constexpr Duration kReferralLimit = 2500ms;
 // Without the stream. It doubles, since a whole audience may be waiting for the event to begin.
 constexpr Duration kLeastPatience = 5s;
 constexpr Duration kMostPatience = 1min;
@@ -24,6 +26,22 @@ Homing::Homing(Instant now, Sessions& sessions, Random random) : random_(random)
   starve_after(now, kLeastPatience);
 }
 
+// Its present home stays until the shard has answered.
+void Homing::move_to(Instant now, Sessions& sessions, const Address& shard) {
+  if (std::ranges::count(sessions, shard, &TrackerSession::address) > 0) return;
+  others_.push_front(shard);
+  shards_.push_back(shard);
+  referred_ = now;
+  try_another(now, sessions);
+}
+
+void Homing::go_back(Instant now, Sessions& sessions) {
+  if (others_.empty()) return;
+  try_another(now, sessions);
+  std::erase_if(sessions,
+                [&](const TrackerSession& each) { return std::erase(shards_, each.address()) > 0; });
+}
+
 void Homing::note_request(Instant now, const TrackerSession& session) {
   if (repeat_at_ == kNever)
     repeat_at_ = now + session.round_trip() + (repeats_ < kQuickRepeats ? kRepeat : kSlowRepeat);
@@ -33,13 +51,17 @@ void Homing::note_request(Instant now, const TrackerSession& session) {
 // unless it has had its time.
 void Homing::note_reply(Instant now, Sessions& sessions, Address from) {
   repeat_at_ = kNever;
-  if (std::exchange(repeats_, 0) < 2 && from != sessions.back().address() && now < tried_ + kMoveLimit)
+  const bool meant = std::exchange(repeats_, 0) < 2 && now < tried_ + kMoveLimit;
+  if (is_moving(now) ? from != shards_.back() : meant && from != sessions.back().address() && shards_.empty())
     return;
+  referred_ = kLongAgo;
   std::erase_if(sessions, [&](const TrackerSession& session) {
-    if (session.address() != from) others_.push_back(session.address());
+    if (session.address() != from) set_aside(session.address());
     return session.address() != from;
   });
 }
+
+bool Homing::is_moving(Instant now) const { return !shards_.empty() && now < referred_ + kReferralLimit; }
 
 void Homing::note_fed(Instant now) {
   if (patience_ > kLeastPatience || now > starved_at_ - kLeastPatience) starve_after(now, kLeastPatience);
@@ -52,20 +74,24 @@ void Homing::try_another(Instant now, Sessions& sessions) {
   others_.pop_front();
   tried_ = now;
   if (sessions.size() <= kMostAtOnce) return;
-  others_.push_back(sessions.front().address());
+  set_aside(sessions.front().address());
   sessions.erase(sessions.begin());
 }
 
 void Homing::handle_wakeup(Instant now, Sessions& sessions) {
   if (now >= repeat_at_) {
     repeat_at_ = kNever;
-    if (++repeats_ % 2 == 0) try_another(now, sessions);
+    if (++repeats_ % 2 == 0 && !is_moving(now)) try_another(now, sessions);
     for (TrackerSession& session : sessions) session.report_now();
   }
   if (now >= starved_at_) {
     starve_after(now, std::min(2 * patience_, kMostPatience));
     try_another(now, sessions);
   }
+}
+
+void Homing::set_aside(const Address& tracker) {
+  if (std::erase(shards_, tracker) == 0) others_.push_back(tracker);
 }
 
 void Homing::starve_after(Instant now, Duration patience) {

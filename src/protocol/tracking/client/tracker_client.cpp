@@ -71,7 +71,7 @@ void TrackerClient::set_presence(const Presence& presence) {
   const bool began = presence.receiving && !presence_.receiving;
   const bool changed = presence.receiving != presence_.receiving || presence.shed != presence_.shed ||
                        (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
-  presence_ = presence;
+  presence_.http_viewers = std::exchange(presence_, presence).http_viewers;
   if (!changed || leaving_) return;
   for (TrackerSession& session : sessions_) began ? session.report_now() : session.report_soon();
   reschedule(rescheduled_);
@@ -205,12 +205,21 @@ std::optional<Contact> TrackerClient::origin() const {
   return Contact{*origin_, beacon_->origin};
 }
 
+std::optional<EventState> TrackerClient::event_state(Instant now) const {
+  if (!beacon_ || !clock_.known()) return std::nullopt;
+  EventState state{{*beacon_, beacon_signature_},
+                   clock_.estimate(now).time_since_epoch() - now.time_since_epoch()};
+  if (const auto* secrets = wallet_.secrets()) state.secrets = *secrets;
+  return state;
+}
+
 Reach TrackerClient::reach() const {
   if (reaches_browsers_) return *reaches_browsers_ ? Reach::kGuarded : Reach::kSymmetric;
   if (nat_.open()) return Reach::kOpen;
   // A firewall on this host may still be in the way. Knocks will tell.
   if (mapped_port()) return Reach::kGuarded;
   const Address* first = nullptr;
+  if (referrals_ && referrals_->seen_at_other_ports) return Reach::kSymmetric;
   for (const TrackerSession& session : sessions_) {
     const std::optional<Address>& seen = session.seen_as();
     if (!seen) continue;
@@ -241,7 +250,13 @@ bool TrackerClient::handle_message(Instant now, const Datagram& datagram, Messag
   if (reply) {
     const bool genuine = handle_reply(now, datagram.arrived, *session, *reply);
     if (genuine && homing_) homing_->note_reply(now, sessions_, datagram.from);
+    if (genuine) note_home(now, datagram.from, *reply);
     return genuine;
+  }
+  if (const auto* referral = std::get_if<Referral>(&message);
+      referral && referral->token == session->token()) {
+    follow_referral(now, *session, *referral);
+    return true;
   }
 
   if (auto* verdicts = std::get_if<Verdicts>(&message); verdicts && verdicts->token == session->token()) {

@@ -13,6 +13,7 @@
 #include "protocol/tracking/client/tracker_session.h"
 #include "protocol/tracking/client/wallet.h"
 #include "protocol/tracking/clock_bounds.h"
+#include "protocol/tracking/event_state.h"
 #include "protocol/tracking/presence.h"
 
 namespace mixcast {
@@ -43,6 +44,7 @@ class TrackerClient {
   // For a browser, before anything is sent: see Homing.
   void keep_to_one_tracker(Instant now);
   void set_presence(const Presence& presence);
+  void set_http_viewers(int count) { presence_.http_viewers = count; }
   // The outer end of the port that the home's router has opened for us, if any.
   void set_mapping(const std::optional<Address>& outer);
   // Only a browser calls this, and from the start. Each of its channels has a port of its own, so the
@@ -91,6 +93,11 @@ class TrackerClient {
   [[nodiscard]] Duration clock_doubt(Instant now) const { return clock_.latest(now) - clock_.estimate(now); }
   // Where the trackers last saw the origin.
   [[nodiscard]] std::optional<Contact> origin() const;
+  // The relay of the shard that we are at, if any.
+  [[nodiscard]] std::optional<Contact> edge() const { return referrals_ ? referrals_->edge : std::nullopt; }
+  // The shard that we were last referred to.
+  [[nodiscard]] std::optional<Address> shard() const { return referrals_ ? referrals_->shard : std::nullopt; }
+  [[nodiscard]] std::optional<EventState> event_state(Instant now) const;
   [[nodiscard]] const Crypto& crypto() const { return *crypto_; }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
   [[nodiscard]] const tracking::Wallet& wallet() const { return wallet_; }
@@ -111,7 +118,16 @@ class TrackerClient {
     Receipt highest;
     Receipt earlier;  // The last of the run before.
   };
+  struct Referrals {
+    std::vector<tracking::TrackerSession> entry;  // With the link's trackers, as they were at the first.
+    std::optional<Address> shard;
+    std::optional<Contact> edge;
+    std::optional<Address> seen_by_referrer;
+    bool seen_at_other_ports = false;  // By the referrer and the shard.
+  };
 
+  void follow_referral(Instant now, tracking::TrackerSession& from, const tracking::Referral& referral);
+  void note_home(Instant now, const Address& tracker, const Reply& reply);
   [[nodiscard]] bool handle_message(Instant now, const Datagram& datagram, tracking::Message& message);
   [[nodiscard]] bool handle_reply(Instant now, Instant arrived, tracking::TrackerSession& session,
                                   Reply& reply);
@@ -140,15 +156,17 @@ class TrackerClient {
   Random random_;
   tracking::Wallet wallet_;
   std::vector<tracking::TrackerSession> sessions_;
-  std::unique_ptr<tracking::Homing> homing_;  // Only in a browser that has a choice.
+  std::unique_ptr<tracking::Homing> homing_;  // In a browser that has a choice, and at an edge.
+  std::unique_ptr<Referrals> referrals_;
   Presence presence_;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
+  std::optional<Address> origin_;
+  int asks_ = 0;  // For candidates, since the last came.
 
   std::optional<Beacon> beacon_;
   Signature beacon_signature_{};
   std::unique_ptr<Receipts> receipts_;  // From the first segment on.
-  std::optional<Address> origin_;
   tracking::Matcher with_origin_;
   Instant checked_origin_ = kLongAgo;
   tracking::ClockBounds clock_;
@@ -159,14 +177,13 @@ class TrackerClient {
   std::optional<std::string> version_mismatch_;
 
   // The present wish for candidates.
-  bool wanting_ = true;
-  bool echo_asks_ = false;  // The echo of some tracker's cookie is asking for them.
-  int asks_ = 0;
   Instant last_ask_ = kLongAgo;
   Instant last_unanswered_ = kNever;
   Instant may_ask_;
   Instant patience_ends_;
-  bool joined_ = false;  // We have had candidates.
+  bool wanting_ : 1 = true;
+  bool echo_asks_ : 1 = false;  // The echo of some tracker's cookie is asking for them.
+  bool joined_ = false;         // We have had candidates.
   bool leaving_ = false;
   bool asking_origin_ = false;
   bool beside_origin_ = true;

@@ -1,0 +1,138 @@
+#include "edge/tracker/edge_directory.h"
+
+#include <numeric>
+
+namespace mixcast::tracking {
+namespace {
+
+// Less than its viewers take to give it up, so that none is sent back to it.
+constexpr Duration kSilence = 3 * kEdgeReportPeriod;
+constexpr Duration kGone = 2s;
+// An edge that is so many segments behind the origin, for so long, has lost the stream.
+constexpr SegmentId kFarBehind = 100;
+constexpr Duration kCatchingUp = 2s;
+
+Address shard_at(const EdgeReport& report, std::size_t index) {
+  return {report.first_shard.ip, static_cast<std::uint16_t>(report.first_shard.port + index)};
+}
+
+}  // namespace
+
+AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
+  using Summary = AudienceSummary;
+  const auto mean = [](double of_a, double weight_a, double of_b, double weight_b) {
+    return weight_b > 0 ? (of_a * weight_a + of_b * weight_b) / (weight_a + weight_b) : of_a;
+  };
+  Summary all = a;
+  for (const auto count : {&Summary::viewers, &Summary::receiving, &Summary::shed, &Summary::relays,
+                           &Summary::browsers, &Summary::http_viewers})
+    all.*count = static_cast<int>(std::min<std::int64_t>(std::int64_t{a.*count} + b.*count, INT32_MAX / 2));
+  for (const auto rate : {&Summary::upload_capacity, &Summary::upload_used, &Summary::net_rate})
+    (all.*rate).bits_per_second += (b.*rate).bits_per_second;
+  for (const auto age : {&Summary::decode_age_p50, &Summary::decode_age_p90, &Summary::decode_age_p99})
+    all.*age = from_ms(mean(to_ms(a.*age), a.receiving, to_ms(b.*age), b.receiving));
+  all.upload_median =
+      Rate::kbps(mean(a.upload_median.to_kbps(), a.receiving, b.upload_median.to_kbps(), b.receiving));
+  all.playing_share = mean(a.playing_share, a.viewers, b.playing_share, b.viewers);
+  all.on_time_share =
+      mean(a.on_time_share, a.viewers * a.playing_share, b.on_time_share, b.viewers * b.playing_share);
+  return all;
+}
+
+std::vector<std::string> urls_of(const std::vector<EdgeContact>& edges) {
+  std::vector<std::string> urls;
+  for (const EdgeContact& edge : edges) {
+    if (!edge.url.empty()) urls.push_back(edge.url);
+  }
+  return urls;
+}
+
+int EdgeDirectory::Entry::room(Instant now) const {
+  if (now - heard > kSilence || now - had_stream > kCatchingUp) return 0;
+  return std::accumulate(report.rooms.begin(), report.rooms.end(), 0);
+}
+
+void EdgeDirectory::set_revoked(const std::vector<std::uint64_t>& tags) {
+  if (std::exchange(revoked_, tags) == tags) return;
+  std::erase_if(edges_, [&](const auto& edge) {
+    return std::ranges::count(tags, tag_of_edge(crypto_, edge.first)) > 0;
+  });
+}
+
+EdgeStanding EdgeDirectory::hear(Instant now, const Event& event, const Address& from,
+                                 const SignedEdgeReport& held) {
+  const EdgeCertificate& certificate = held.report.certificate;
+  const auto known = edges_.find(certificate.name);
+  const bool familiar = known != edges_.end() && known->second.from == from;
+  if (!familiar && !verifications_.take(now, from)) return EdgeStanding::kUnproven;
+  if (!is_authentic(crypto_, channel_, held)) return EdgeStanding::kForged;
+  if (event.wall_clock >= certificate.expires) return EdgeStanding::kExpired;
+  if (std::ranges::count(revoked_, tag_of_edge(crypto_, certificate.name)) > 0) return EdgeStanding::kRevoked;
+  if (known != edges_.end() && !familiar && now - known->second.heard <= kSilence)
+    return EdgeStanding::kNameInUse;
+  if (familiar && held.report.token == known->second.report.token &&
+      held.report.serial <= known->second.report.serial)
+    return EdgeStanding::kUnproven;
+
+  Entry& entry = edges_[certificate.name];
+  entry.report = held.report;
+  entry.from = from;
+  entry.heard = now;
+  if (!familiar) entry.had_stream = kLongAgo;
+  if (event.published - held.report.newest < kFarBehind) entry.had_stream = now;
+  return EdgeStanding::kListed;
+}
+
+void EdgeDirectory::sweep(Instant now) {
+  std::erase_if(edges_, [&](const auto& edge) { return now - edge.second.heard > kGone; });
+}
+
+std::optional<Address> EdgeDirectory::take_place(Instant now) {
+  Entry* chosen = nullptr;
+  std::int64_t seen = 0;
+  for (auto& [name, entry] : edges_) {
+    const int room = entry.room(now);
+    if (room > 0 && std::cmp_less(random_.below(seen += room), room)) chosen = &entry;
+  }
+  if (chosen == nullptr) return std::nullopt;
+  const std::size_t shard = draw_shard(now, *chosen);
+  --chosen->report.rooms[shard];
+  return shard_at(chosen->report, shard);
+}
+
+std::vector<EdgeContact> EdgeDirectory::neighbors_of(Instant now, const std::string& name) const {
+  std::vector<EdgeContact> neighbors;
+  auto next = edges_.upper_bound(name);
+  for (std::size_t left = edges_.size(); left > 0 && neighbors.size() < kMaxEdgeNeighbors; --left, ++next) {
+    if (next == edges_.end()) next = edges_.begin();
+    const auto& [other, entry] = *next;
+    if (other != name && entry.room(now) > 0)
+      neighbors.push_back(
+          {entry.report.first_shard, static_cast<int>(entry.report.rooms.size()), entry.report.url});
+  }
+  return neighbors;
+}
+
+bool EdgeDirectory::is_feeder(PeerId peer) const {
+  return std::ranges::any_of(edges_, [&](const auto& edge) { return edge.second.report.feeder == peer; });
+}
+
+std::vector<EdgeReport> EdgeDirectory::reports() const {
+  std::vector<EdgeReport> reports;
+  for (const auto& [name, entry] : edges_) reports.push_back(entry.report);
+  return reports;
+}
+
+AudienceSummary EdgeDirectory::with_audiences(AudienceSummary own) const {
+  for (const auto& [name, entry] : edges_) own = sum(own, entry.report.audience);
+  return own;
+}
+
+std::size_t EdgeDirectory::draw_shard(Instant now, const Entry& entry) {
+  std::size_t shard = 0;
+  for (auto place = random_.below(entry.room(now)); place >= entry.report.rooms[shard]; ++shard)
+    place -= entry.report.rooms[shard];
+  return shard;
+}
+
+}  // namespace mixcast::tracking

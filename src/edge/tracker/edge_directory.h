@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "base/fair_share.h"
+#include "protocol/tracking/messages.h"
+
+namespace mixcast::tracking {
+
+// Two audiences as one. The medians and percentiles are only means of theirs, by size.
+[[nodiscard]] AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b);
+
+// Of those that have an HTTP stream.
+[[nodiscard]] std::vector<std::string> urls_of(const std::vector<EdgeContact>& edges);
+
+// The event's edges, as they report to a tracker. It holds only sums, and no viewer.
+class EdgeDirectory {
+ public:
+  // What a report is judged by.
+  struct Event {
+    EventTime wall_clock;
+    SegmentId published = 0;
+  };
+
+  EdgeDirectory(const Crypto& crypto, const ChannelId& channel, Random random)
+      : crypto_(crypto), channel_(channel), random_(random) {}
+
+  void set_revoked(const std::vector<std::uint64_t>& tags);
+  // From a proven address.
+  [[nodiscard]] EdgeStanding hear(Instant now, const Event& event, const Address& from,
+                                  const SignedEdgeReport& held);
+  void sweep(Instant now);
+
+  // A shard for a joiner, drawn by how much room each has.
+  [[nodiscard]] std::optional<Address> take_place(Instant now);
+  // A few edges with room, the same for as long as those have any.
+  [[nodiscard]] std::vector<EdgeContact> neighbors_of(Instant now, const std::string& name) const;
+  [[nodiscard]] bool is_feeder(PeerId peer) const;
+  [[nodiscard]] std::vector<EdgeReport> reports() const;
+  [[nodiscard]] AudienceSummary with_audiences(AudienceSummary own) const;
+
+ private:
+  struct Entry {
+    EdgeReport report;
+    Address from;
+    Instant heard = kLongAgo;
+    Instant had_stream = kLongAgo;
+
+    [[nodiscard]] int room(Instant now) const;
+  };
+
+  [[nodiscard]] std::size_t draw_shard(Instant now, const Entry& entry);
+
+  const Crypto& crypto_;
+  ChannelId channel_;
+  Random random_;
+  std::map<std::string, Entry> edges_;  // By name.
+  std::vector<std::uint64_t> revoked_;
+  FairRate verifications_{1000};
+};
+
+}  // namespace mixcast::tracking

@@ -1,0 +1,76 @@
+// What a Tracker does for edges: the link's trackers list them and refer joiners, and a shard's follows its
+// edge.
+#include "base/guest.h"
+#include "edge/tracker/tracker.h"
+
+namespace mixcast {
+
+using namespace tracking;
+
+void Tracker::follow(Instant now, const EventState& event) {
+  origin_.follow(now, event.beacon, event.time(now));
+  if (event.secrets) desk_.set_secrets(*event.secrets);
+}
+
+void Tracker::set_room(int joiners, std::vector<Address> elsewhere) {
+  room_ = joiners;
+  elsewhere_ = std::move(elsewhere);
+}
+
+void Tracker::refer_all(Instant now) {
+  draining_ = true;
+  roster_.for_each([&](const Member& member) {
+    send(now, member.address, Referral{member.token, draw_elsewhere()});
+  });
+}
+
+Verdicts Tracker::hear_shard_relay(Instant now, const Statement& statement) {
+  return ledger_.hear(now, {{kAtTracker, *config_.shard_relay}, shard_voter_, config_.max_viewers}, statement,
+                      statement_period(now));
+}
+
+void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeReport& held) {
+  EdgeAnswer answer{.token = held.report.token, .cookie = cookies_.issue(now, from), .seen_as = from};
+  if (cookies_.check(now, from, held.report.cookie))
+    answer.standing = edges_.hear(now, {origin_.wall_clock(now), published(now)}, from, held);
+  if (answer.standing == EdgeStanding::kListed)
+    answer.neighbors = edges_.neighbors_of(now, held.report.certificate.name);
+  send(now, from, answer);
+}
+
+// Whether the viewer was sent on. The reply tells it the event, and does not take it for a member.
+bool Tracker::refer(Instant now, const Address& from, const Request& request, Reply& reply) {
+  if ((!reply.proven && !request.padded) || is_guest(from) || (roster_.find(from) && !draining_))
+    return false;
+  Referral referral{request.token};
+  if (config_.shard_relay) {
+    if (room_ > 0 && !draining_) return false;
+    referral.shard = draw_elsewhere();
+  } else {
+    if (!request.presence.relay) referral.shard = edges_.take_place(now);
+    if (!referral.shard) return false;
+  }
+  reply.proven = false;
+  origin_.on_air(now) ? describe_event(now, from, request, reply) : refuse(Refusal::kNoOrigin, reply);
+  send(now, from, reply);
+  send(now, from, referral);
+  ++stats_.referrals;
+  return true;
+}
+
+// An edge's viewers vote in its shards. Here its credential speaks for it.
+Verdicts Tracker::hear_origin(Instant now, const Address& from, const Statement& statement) {
+  Verdicts verdicts = ledger_.hear_origin(now, from, statement, statement_period(now));
+  for (std::size_t i = 0; i < statement.dealings.size(); ++i) {
+    if (edges_.is_feeder(statement.dealings[i].peer))
+      verdicts.peers[i] = {.given = UINT8_MAX, .lanes = (1 << kLanes) - 1};
+  }
+  return verdicts;
+}
+
+std::optional<Address> Tracker::draw_elsewhere() {
+  if (elsewhere_.empty()) return std::nullopt;
+  return elsewhere_[random_.below(elsewhere_.size())];
+}
+
+}  // namespace mixcast

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "protocol/tracking/beacon.h"
+
+namespace mixcast {
+
+// What a server must know of the event to let viewers in.
+struct EventState {
+  SignedBeacon beacon;
+  Duration clock_offset{};                 // From this host's clock to the event's.
+  std::optional<ticket::Secrets> secrets;  // For an event with tickets.
+
+  [[nodiscard]] EventTime time(Instant now) const { return EventTime{now.time_since_epoch() + clock_offset}; }
+};
+
+}  // namespace mixcast

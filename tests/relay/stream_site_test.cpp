@@ -1,0 +1,182 @@
+#include "edge/http/stream_site.h"
+
+#include <gmock/gmock.h>
+
+#include "base/crypto/hex.h"
+#include "protocol/mesh/segments/layout.h"
+
+namespace mixcast {
+namespace {
+
+using stream::FrameType;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const EventKey kKey = real_crypto().event_key({});
+const Channel kChannel{real_crypto(), kKey.channel};
+
+// Reads frames as a client would, and checks each segment's signature.
+struct Client final : http::Stream {
+  void send(std::shared_ptr<const Bytes> chunk) override {
+    Reader in{*chunk};
+    const std::uint32_t head = in.u32();
+    EXPECT_EQ(head >> 8, in.remaining());
+    types.push_back(static_cast<FrameType>(head & 0xff));
+    if (types.back() == FrameType::kSegment) segments.push_back(Body::read(kChannel, in).value().header().id);
+    if (types.back() == FrameType::kLeave) farewell.assign(chunk->begin() + 4, chunk->end());
+  }
+  void end() override { ended = true; }
+
+  http::Response response;
+  std::vector<FrameType> types;
+  std::vector<SegmentId> segments;
+  std::string farewell;
+  bool ended = false;
+};
+
+// Segments come ten a second, and every tenth is a keyframe.
+class HttpStream : public testing::Test {
+ protected:
+  HttpStream() {
+    site_.set_event(EventState{});
+    site_.set_bandwidth(Rate::kbps(100'000));
+    site_.set_route({.edges = {"https://other.example/"}});
+  }
+
+  void add(std::initializer_list<SegmentId> ids) {
+    for (const SegmentId id : ids) {
+      now_ += 100ms;
+      const Segment segment{.born = time(), .media = Bytes(188)};
+      site_.add(now_, Body::sign(kChannel, kKey, {.id = id, .size = 188, .keyframe = id % 10 == 0}, segment,
+                                 {.stream_rate = Rate::kbps(1000)}));
+    }
+  }
+  void wait(Duration span) {
+    now_ += span;
+    site_.tick(now_, time());
+  }
+  std::shared_ptr<Client> open(const std::string& query = {}, std::uint32_t host = 1) {
+    auto client = std::make_shared<Client>();
+    client->response = site_.respond(now_, time(),
+                                     {.from = Address::v4(0xc0000200 + host, 1),
+                                      .path = "/stream/" + to_hex(kKey.channel),
+                                      .query = query});
+    if (client->response.stream) client->response.stream(client);
+    return client;
+  }
+  std::string require_tickets(Duration valid) {
+    const EventKey issuer = ticket::own_issuer(real_crypto(), kKey);
+    const auto secrets = ticket::Secrets::of_event(real_crypto(), kKey, issuer.channel);
+    site_.set_event(EventState{.beacon = {{.tickets = secrets.public_keys()}}, .secrets = secrets});
+    return "ticket=" + ticket::write_ticket(real_crypto(), issuer, kKey.channel, {"seat", time() + valid});
+  }
+  EventTime time() const { return EventTime{now_.time_since_epoch()}; }
+
+  StreamSite site_{kKey.channel};
+  Instant now_{1h};
+};
+
+TEST_F(HttpStream, StartsWithTheTimeTheBeaconAndTheNewestKeyframe) {
+  add({9, 10, 11, 12});
+  const auto client = open();
+  add({13});
+  client->types.resize(3);
+  EXPECT_THAT(client->types, ElementsAre(FrameType::kClock, FrameType::kBeacon, FrameType::kRoute));
+  EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 13));
+}
+
+TEST_F(HttpStream, WaitsForAKeyframeIfTheNewestIsOld) {
+  add({10, 11});
+  wait(4s);
+  const auto client = open();
+  add({12, 1019, 1020, 1021});
+  EXPECT_THAT(client->segments, ElementsAre(1020, 1021));
+}
+
+TEST_F(HttpStream, ResumesFromANumberThatItHoldsOrAwaits) {
+  add({8, 9, 10, 11});
+  EXPECT_THAT(open("from=9")->segments, ElementsAre(9, 10, 11));
+  EXPECT_THAT(open("from=3")->segments, ElementsAre(10, 11));
+  const auto ahead = open("from=13");
+  add({12, 13});
+  EXPECT_THAT(ahead->segments, ElementsAre(13));
+  EXPECT_EQ(open("from=1e3")->response.status, 400);
+  EXPECT_EQ(open("rung=7")->response.status, 404);
+}
+
+TEST_F(HttpStream, PutsSegmentsInOrderAndGivesUpOneThatStaysAway) {
+  const auto client = open();
+  add({10, 12, 11, 14, 15});
+  EXPECT_THAT(client->segments, ElementsAre(10, 11, 12));
+  wait(1500ms);
+  add({13, 16});
+  EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 14, 15, 16));
+}
+
+TEST_F(HttpStream, RefusesBeyondItsBandwidthNamesOtherEdgesAndServesThoseItHas) {
+  site_.set_bandwidth(Rate::kbps(2500));
+  add({10});
+  const auto first = open("", 1);
+  auto second = open("", 2);
+  const auto third = open("", 3);
+  EXPECT_EQ(third->response.status, 503);
+  EXPECT_THAT(third->response.body, HasSubstr("https://other.example/"));
+  add({11});
+  EXPECT_THAT(second->segments, ElementsAre(10, 11));
+  second.reset();
+  wait(StreamSite::kTick);
+  EXPECT_EQ(open("", 3)->response.status, 200);
+}
+
+TEST_F(HttpStream, ASiteThatHoldsMostStreamsGivesWay) {
+  site_.set_bandwidth(Rate::kbps(2500));
+  add({10});
+  const auto oldest = open("", 1);
+  const auto newer = open("", 1);
+  EXPECT_EQ(open("", 2)->response.status, 200);
+  EXPECT_TRUE(oldest->ended);
+  EXPECT_FALSE(newer->ended);
+}
+
+TEST_F(HttpStream, SendsNoVideoWithoutAGoodTicket) {
+  const auto earlier = open();
+  const std::string ticket = require_tickets(1min);
+  add({10});
+  EXPECT_THAT(earlier->segments, IsEmpty());
+  EXPECT_EQ(open()->response.status, 403);
+  EXPECT_EQ(open(ticket.substr(0, ticket.size() - 4) + "AAAA")->response.status, 403);
+  const auto holder = open(ticket);
+  wait(1min);
+  add({11});
+  EXPECT_THAT(holder->segments, ElementsAre(10));
+  EXPECT_THAT(holder->farewell, HasSubstr("expired"));
+}
+
+TEST_F(HttpStream, ATicketHasOneStream) {
+  const std::string ticket = require_tickets(1h);
+  const auto first = open(ticket, 1);
+  EXPECT_THAT(open(ticket, 2)->response.body, HasSubstr("in use"));
+  EXPECT_EQ(open(ticket, 1)->response.status, 200);
+  EXPECT_TRUE(first->ended);
+}
+
+TEST_F(HttpStream, CountsThoseWhoStayAndWhomNoTrackerCounts) {
+  const auto stays = open();
+  const auto tracked = open("tracked=1");
+  wait(5s);
+  const auto joiner = open();
+  EXPECT_EQ(site_.stats(now_).viewers, 1);
+}
+
+TEST_F(HttpStream, DrainingSendsViewersOnAndServesThemMeanwhile) {
+  const auto client = open();
+  site_.drain();
+  add({10});
+  EXPECT_THAT(client->farewell, HasSubstr("https://other.example/"));
+  EXPECT_THAT(client->segments, ElementsAre(10));
+  EXPECT_THAT(open()->response.body, HasSubstr("draining"));
+}
+
+}  // namespace
+}  // namespace mixcast
