@@ -94,7 +94,7 @@ TEST(OriginPolicy, ARootsQueueDoesNotCountAsDistance) {
     const wire::Stamp stamp = wire::stamp_of(kNow);
     std::ignore = root.path.note_datagram(kNow + round_trip, round_trip / 1ms, stamp);
     root.path.note_echo(kNow + round_trip, {stamp, stamp});
-    return policy.handicap(root, {.ceiling = wire::kHighestBid}, 0, {});
+    return policy.handicap(root, {.ceiling = wire::kHighestBid}, 0, {}).relay;
   };
   const int idle = handicap_at(40ms);
   EXPECT_EQ(handicap_at(300ms), idle);

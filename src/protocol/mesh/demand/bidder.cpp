@@ -6,9 +6,6 @@ namespace mixcast {
 namespace {
 
 constexpr double kGuessedLanes = 5;  // What a viewer bids before it has measured its uplink.
-// Of a viewer that can reach only open hosts. It displaces any leaf there, since a leaf has the whole
-// audience to turn to.
-constexpr int kCaptiveBid = urgent_bid(leaf_bid(UINT8_MAX)) + 1;
 
 // Those who play come first. A joiner that is kept waiting catches up with them, and sooner if it would give
 // more than it takes.
@@ -53,14 +50,11 @@ void Bidder::set_bids(const Situation& situation) {
   const bool entitled = situation.admission == Admission::State::kWatching ||
                         (situation.admission == Admission::State::kTrying && !has_played_);
   const int seniority = is_senior(situation, entitled, bookable) ? tuning::kPlayingBid : 0;
-  // A joiner that is kept waiting bids as an ordinary viewer, or a shortage would shed a weak one unserved.
-  const bool overdue = entitled && situation.overdue() > 0ms;
-  const double giving =
-      leaf_bid(static_cast<int>(std::max(bookable, overdue ? kGuessedLanes : 0))) - tuning::kPlayingBid;
+  const double giving = leaf_bid(static_cast<int>(bookable)) - tuning::kPlayingBid;
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use = std::max({worth, 10.0 * receivers_[lane], giving});
-    const double bid = std::max(seniority + use, situation.captive ? kCaptiveBid + giving / 2 : 0);
+    const double bid = seniority + use;
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }

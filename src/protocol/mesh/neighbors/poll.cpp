@@ -38,9 +38,10 @@ bool polled_cheats(std::span<const Neighbor* const> neighbors) {
   return cheated >= std::max<int>(neighbors.size() / 4, 3);
 }
 
+// Captives starve for lack of open hosts, so they say nothing about the mesh.
 int count_starving(Instant now, std::span<const Neighbor* const> neighbors) {
   return std::ranges::count_if(neighbors, [&](const Neighbor* each) {
-    return !each->offer.plays && now - each->opened > tuning::kLongWait;
+    return !each->offer.plays && !each->offer.captive && now - each->opened > tuning::kLongWait;
   });
 }
 

@@ -7,12 +7,16 @@ namespace {
 
 using wire::Standing;
 
+Auction::Claim claim_of(const Neighbor& neighbor) {
+  return {neighbor.offer.plays, std::popcount(neighbor.served_lanes), kLongAgo - neighbor.opened};
+}
+
 bool ranks_before(const Auction::Place& a, const Auction::Place& b) {
   const auto key = [](const Auction::Place& place) {
-    return std::tuple{place.standing == Standing::kEvicted, -place.score(), place.since, place.order.lane,
-                      place.neighbor.link};
+    return std::tuple{place.standing != Standing::kEvicted, place.score(), place.claim, -place.order.lane,
+                      -place.neighbor.link};
   };
-  return key(a) < key(b);
+  return key(a) > key(b);
 }
 
 auto held_by(const Neighbor& holder, wire::Lane lane) {
@@ -23,15 +27,18 @@ auto held_by(const Neighbor& holder, wire::Lane lane) {
 
 }  // namespace
 
-bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const {
+bool Auction::admits(const Neighbor& bidder, const wire::StandingOrder& order, Handicap handicap) const {
   if (order.urgent && urgent_room(bidder) > 0) return true;
   const wire::Bid least = price(bidder, handicap);
   return (order.urgent ? urgent_bid(order.bid) : order.bid) >= least && least < UINT8_MAX;
 }
 
-wire::Bid Auction::price(const Neighbor& bidder, int handicap) const {
+wire::Bid Auction::price(const Neighbor& bidder, Handicap handicap) const {
   if (normal_room(bidder) > 0) return contested_ && credits_[bidder].ceiling < reserve_ ? reserve_ : 0;
-  return to_beat_ ? std::clamp<int>(*to_beat_ + handicap, least_price_, UINT8_MAX) : UINT8_MAX;
+  if (!to_beat_) return UINT8_MAX;
+  const Neighbor* rival = bidder.served_lanes != 0 ? neighbors_.find(lowest_) : nullptr;
+  const bool wins_tie = rival != nullptr && !rival->offer.plays && claim_of(bidder) > claim_of(*rival);
+  return std::clamp<int>(handicap.least_bid_for(*to_beat_ - (wins_tie ? 1 : 0)), least_price_, UINT8_MAX);
 }
 
 const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) const {
@@ -39,13 +46,13 @@ const Auction::Place* Auction::find(const Neighbor& holder, wire::Lane lane) con
                                              : nullptr;
 }
 
-void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap) {
+void Auction::add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, Handicap handicap) {
   places_.push_back({.neighbor = bidder.id, .order = order, .handicap = handicap, .since = now});
   held_[bidder] |= wire::only(order.lane);
   settle(now);
 }
 
-void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, int handicap) {
+void Auction::update(const Neighbor& holder, const wire::StandingOrder& order, Handicap handicap) {
   Place& place = *std::ranges::find_if(places_, held_by(holder, order.lane));
   place.order.bid = order.bid;
   place.order.lean = order.lean;
@@ -67,7 +74,7 @@ void Auction::settle(Instant now) {
   drop_lapsed(now);
   if (!std::ranges::is_sorted(places_, ranks_before)) std::ranges::sort(places_, ranks_before);
 
-  least_price_ = now < reserved_until_ ? reserve_ : 1;
+  least_price_ = now < reserved_until_ ? reserve_ : 0;
   taken_ = {};
   to_beat_.reset();
   wire::Few<NeighborId, kViewerSeats> hosts;  // A server's room is never bound by hosts.
@@ -97,8 +104,9 @@ void Auction::settle(Instant now) {
     }
     taken_ = needed;
     if (new_host) hosts.push_back(place.neighbor);
-    if (standing == Standing::kGranted)
-      to_beat_ = place.score() + static_cast<int>(place.order.bid * (tuning::kOutbid - 1)) + 4;
+    if (standing != Standing::kGranted) continue;
+    to_beat_ = place.score() + margin_over(place.order.bid);
+    lowest_ = place.neighbor;
   }
   note_contest(now);
 }
@@ -131,6 +139,7 @@ void Auction::drop_lapsed(Instant now) {
     if (holder == nullptr) continue;
     // Credit that runs out must not wait for the bidder's next status, which it could withhold.
     place.order.bid = std::min(place.order.bid, credits_[*holder].highest(place.order.lane));
+    place.claim = claim_of(*holder);
     const bool was_silent = std::exchange(place.silent, neighbors_.suspects(*holder, cadence_));
     if (place.silent && !was_silent) reserved_until_ = now + tuning::kSuccession;
     if (place.silent) last_loss_ = now;

@@ -15,19 +15,43 @@ struct Rooms {
   Room urgent;
 };
 
+// What a supplier takes off a neighbor's bid.
+struct Handicap {
+  int leaf = 0;
+  int relay = 0;  // If the bid says that it passes the lane on to several. Never more than `leaf`.
+
+  [[nodiscard]] int score(int bid) const { return bid - (bid >= tuning::kRelayBid ? relay : leaf); }
+  [[nodiscard]] int least_bid_for(int score) const {
+    return std::min(score + leaf, std::max(score + relay, tuning::kRelayBid));
+  }
+};
+
 // Decides whose standing orders a sender serves. The highest bids win, and a bid is how many others the
 // bidder can pass the lane on to. Whoever is outbid moves down, often to the very host that displaced it. So
 // every lane sorts itself into a tree with the strongest uplinks nearest the origin, and nobody sees more
 // than its own neighbors.
 //
+// Half a stream is worth nothing. So equal bids rank alike in every lane: those who have a picture, then
+// those who hold more lanes here, then the older link. Among viewers without a picture, that order also
+// displaces.
+//
 // Past the normal room there is urgent room. Orders there are served but asked to move, which keeps a place
 // for a receiver whose supplier has just died, and lets a mesh that is short of upload use all that it has.
 class Auction {
  public:
+  // What decides between equal bids. The greater comes first.
+  struct Claim {
+    bool plays = false;
+    int lanes = 0;
+    Duration seniority{};
+
+    auto operator<=>(const Claim&) const = default;
+  };
   struct Place {
     NeighborId neighbor;
     wire::StandingOrder order;
-    int handicap = 0;
+    Handicap handicap;
+    Claim claim;
     wire::Standing standing = wire::Standing::kGranted;
     Instant since;    // Of its admission, or its eviction.
     double rank = 0;  // From 0 for the highest bidder to 1 for the lowest.
@@ -38,7 +62,7 @@ class Auction {
     [[nodiscard]] bool stays_in(wire::Lane lane) const {
       return order.lane == lane && standing != wire::Standing::kEvicted;
     }
-    [[nodiscard]] int score() const { return silent ? -1000 : order.bid - handicap; }
+    [[nodiscard]] int score() const { return silent ? -1000 : handicap.score(order.bid); }
   };
 
   // A receiver that falls short of its `cadence` is probably gone, and is the first to make way.
@@ -51,9 +75,9 @@ class Auction {
         held_(neighbors.max_links()) {}
 
   void set_room(const Rooms& rooms) { rooms_ = rooms; }
-  void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, int handicap);
+  void add(Instant now, const Neighbor& bidder, const wire::StandingOrder& order, Handicap handicap);
   // For an order that is repeated under its old serial.
-  void update(const Neighbor& holder, const wire::StandingOrder& order, int handicap);
+  void update(const Neighbor& holder, const wire::StandingOrder& order, Handicap handicap);
   void remove(const Neighbor& holder, wire::Lane lane);
   // Removes a place whose holder is taken for dead.
   void give_up(Instant now, const Neighbor& holder, wire::Lane lane);
@@ -62,9 +86,10 @@ class Auction {
   // Drops one evicted place at once, or else one that ends: its end may be as far off as its holder likes.
   void end_grace(Instant now);
 
-  [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order, int handicap) const;
+  [[nodiscard]] bool admits(const Neighbor& bidder, const wire::StandingOrder& order,
+                            Handicap handicap) const;
   // The least bid that admits() would take without urgency. 0 if there is room.
-  [[nodiscard]] wire::Bid price(const Neighbor& bidder, int handicap) const;
+  [[nodiscard]] wire::Bid price(const Neighbor& bidder, Handicap handicap) const;
   [[nodiscard]] int normal_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.normal); }
   [[nodiscard]] int urgent_room(const Neighbor& bidder) const { return room_for(bidder, rooms_.urgent); }
   [[nodiscard]] int free_places() const { return std::max(rooms_.normal.places - taken_.places, 0); }
@@ -91,6 +116,7 @@ class Auction {
   Rooms rooms_;
   Room taken_;
   std::optional<int> to_beat_;  // What displaces the lowest granted place.
+  NeighborId lowest_;           // That place's holder.
   std::vector<Place> places_;
   PerNeighbor<wire::LaneSet> held_;  // An index of the places.
 };

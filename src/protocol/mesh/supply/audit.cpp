@@ -30,7 +30,13 @@ void Audit::tick(Instant now, Neighborhood& neighbors, bool flowing, int free_pl
       std::clamp<std::int64_t>((books_.period() + kUsualPeriod / 2) / kUsualPeriod, 1, has_browsers_ ? 3 : 1);
   for (const Neighbor* neighbor : neighbors.all()) {
     const bool was_rationed = credits_[*neighbor].rationed;
+    const bool was_believed = credits_[*neighbor].ceiling > tuning::kPlayingBid;
     assess(now, *neighbor, neighbors.contact(*neighbor).address, in_session ? elapsed / slowness : 0ms);
+    if (relays_ && was_believed && credits_[*neighbor].ceiling <= tuning::kPlayingBid) {
+      const auto& verdict = books_.record(*neighbor).verdict;
+      MIXCAST_TRACE("trial.failed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
+                    {"lanes", neighbor->served_lanes}, {"famine", verdict && verdict->insider});
+    }
     if (credits_[*neighbor].rationed == was_rationed) continue;
     MIXCAST_TRACE("credit.changed", {"peer", neighbor->peer}, {"given", credits_[*neighbor].given},
                   {"rationed", !was_rationed});

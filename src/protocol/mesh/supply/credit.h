@@ -11,10 +11,14 @@ inline constexpr std::uint8_t kAllLanes = (1 << wire::kLanes) - 1;
 // moves.
 constexpr int leaf_bid(int given) { return tuning::kPlayingBid + std::min(given, 10); }
 
+// By how much a newcomer must exceed a bid in order to displace it.
+constexpr int margin_over(int bid) { return static_cast<int>(bid * (tuning::kOutbid - 1)) + 4; }
+
 // What a bid counts for in an urgent order. Among leaves the margin is waived, so a viewer that finds no room
 // displaces one that gives less, and that chain ends at one who gives least.
 constexpr int urgent_bid(int bid) {
-  return std::max(bid, static_cast<int>(std::min(bid, leaf_bid(UINT8_MAX)) * tuning::kOutbid) + 3);
+  const int as_leaf = std::min(bid, leaf_bid(UINT8_MAX));
+  return std::max(bid, as_leaf + margin_over(as_leaf) - 1);
 }
 
 // What a supplier believes of one neighbor's bids, and what it lets it order. Only Audit writes it.

@@ -29,6 +29,21 @@ OriginPolicy::OriginPolicy(const Neighborhood& neighbors)
       neighbors_(neighbors),
       roots_(neighbors.max_links()) {}
 
+// A captive gets its bonus only in a lane in which two roots have room: one that it may displace, and one
+// that then takes over. So it never takes a lane's last relay, nor the place of a viewer with nowhere else to
+// go.
+void OriginPolicy::tick(std::span<const Auction> auctions) {
+  const auto has_room = [&](const Auction::Place& place) {
+    const Neighbor* root = neighbors_.find(place.neighbor);
+    return place.standing != wire::Standing::kEvicted && root != nullptr && root->offer.urgent_room > 0 &&
+           !root->offer.captive;
+  };
+  roomy_ = 0;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    if (std::ranges::count_if(auctions[lane].places(), has_room) >= 2) roomy_ |= wire::only(lane);
+  }
+}
+
 // No room is kept for urgent orders: whoever got it would stay for good, and every keyframe would drain more
 // slowly for all. The urgent room is only what the normal one would be without a burst of control traffic.
 Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity) const {
@@ -41,16 +56,13 @@ Rooms OriginPolicy::rooms(Instant /*now*/, int auction, const Capacity& capacity
   return {share_of(capacity.lanes), share_of(std::max(capacity.lanes, capacity.lanes_when_calm))};
 }
 
-int OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
-                           const Feed& /*feed*/) const {
-  if (credit.appointed) return -wire::kHighestBid;
-  // Whoever has failed its trial keeps a place only while nobody else calls, however near it is.
-  if (credit.ceiling <= tuning::kPlayingBid && !bidder.offer.captive && !wire::contains(credit.vouched, lane))
-    return UINT8_MAX;
-  // It has no tree to add its distance to, and nobody else to turn to.
-  if (bidder.offer.captive && bidder.offer.isolated) return 0;
+Handicap OriginPolicy::handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                const Feed& /*feed*/) const {
+  const int leaf = bidder.offer.captive && wire::contains(roomy_, lane) ? -kCaptiveBonus : 0;
+  if (credit.appointed) return {leaf, -wire::kHighestBid - kRelayPrecedence};
   // Being a root lengthens its queues. If that counted as distance, every root would soon be outbid.
-  return static_cast<int>(to_ms(bidder.path.least_round_trip()) * kFarHandicap);
+  const int distance = static_cast<int>(to_ms(bidder.path.least_round_trip()) * kFarHandicap);
+  return {leaf, std::min(distance, kRelayPrecedence / 2) - kRelayPrecedence};
 }
 
 Policy::Ruling OriginPolicy::rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,

@@ -21,9 +21,10 @@ class OriginPolicy final : public Policy {
   void name_standby(const Neighbor& root, PeerId standby) { roots_[root].standby = standby; }
   [[nodiscard]] std::optional<PeerId> standby_of(const Neighbor& root) const { return roots_[root].standby; }
 
+  void tick(std::span<const Auction> auctions) override;
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
-  [[nodiscard]] int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
-                             const Feed& feed) const override;
+  [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                  const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;
   [[nodiscard]] bool hurries(Instant now, const Neighbor& to, const wire::StandingOrder& order,
@@ -40,6 +41,7 @@ class OriginPolicy final : public Policy {
 
   const Neighborhood& neighbors_;
   PerNeighbor<Root> roots_;
+  wire::LaneSet roomy_ = 0;  // The lanes in which two roots have room.
   bool has_browsers_ = false;
   Rate expected_rate_;
   Instant roots_expected_ = kLongAgo;

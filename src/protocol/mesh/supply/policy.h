@@ -10,13 +10,18 @@ struct Feed {
   wire::Path path;              // Ends with this host.
 };
 
+// At the origin and at a root, whoever passes a lane on ranks above all who do not.
+inline constexpr int kRelayPrecedence = 1000;
+// A captive viewer can reach few hosts, while whoever it displaces has the whole audience to turn to.
+inline constexpr int kCaptiveBonus = 120;
+
 // All that the origin and a viewer do differently when they serve others. See OriginPolicy and ViewerPolicy.
 class Policy {
  public:
   struct Terms {
     int auctions = 1;  // One for all lanes, or one for each.
     Cadence cadence = Cadence::kStatus;
-    wire::Bid reserve_price = 1;
+    wire::Bid reserve_price = 0;
     double bookable = tuning::kBookable;
     double with_grace = 1;         // The same, with those who are on their way out.
     Duration head_start = 12ms;    // Of the highest bidder over the lowest, in the send queue.
@@ -38,10 +43,10 @@ class Policy {
   explicit Policy(const Terms& terms) : terms(terms) {}
   virtual ~Policy() = default;
 
+  virtual void tick(std::span<const Auction> /*auctions*/) {}
   [[nodiscard]] virtual Rooms rooms(Instant now, int auction, const Capacity& capacity) const = 0;
-  // Taken off the neighbor's bid.
-  [[nodiscard]] virtual int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
-                                     const Feed& feed) const = 0;
+  [[nodiscard]] virtual Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                          const Feed& feed) const = 0;
   // On a new order, before it goes to the auction.
   [[nodiscard]] virtual Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                        const Auction& auction) = 0;

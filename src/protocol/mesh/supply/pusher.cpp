@@ -215,15 +215,17 @@ void Pusher::describe(Instant now, const Neighbor& to, wire::Offer& offer) const
   offer.repair_room = std::min(std::max(repair_room(now, to, to.offer.plays), for_seeds), to.window_room());
 }
 
-// How often the uplink has time for a packet beside its standing orders.
-Duration Pusher::spare_spacing() const {
+// What the uplink has left beside its standing orders.
+Rate Pusher::spare_rate() const {
   const double free_share = std::max(1 - supplier_.booked() / std::max(supplier_.lanes(), 1.0), 0.05);
-  return (std::max(supplier_.capacity(), Rate::kbps(100)) * free_share).time_for(kPacketBytes);
+  return std::max(supplier_.capacity(), Rate::kbps(100)) * free_share;
 }
 
 int Pusher::repair_room(Instant now, const Neighbor& to, bool has_deadline) const {
-  if (supplier_.capacity() == Rate{} || !neighbors_.seats().available(now, to.id, SeatUse::kRepair)) return 0;
-  const auto spare = static_cast<int>(wire::kRoomSpan / spare_spacing());
+  if (supplier_.capacity() == Rate{} || supplier_.shuts_out(to) ||
+      !neighbors_.seats().available(now, to.id, SeatUse::kRepair))
+    return 0;
+  const auto spare = static_cast<int>(spare_rate().bytes_in(wire::kRoomSpan) / kPacketBytes);
   // A keyframe that is passing through is no reason to refuse a joiner: its backlog waits for it.
   if (!has_deadline) return std::clamp(3 * spare - queue_.size(SendClass::kBacklog), 0, spare);
   // When live packets are late, that is why repairs are wanted, and serving them would keep it so.

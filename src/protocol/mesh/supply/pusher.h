@@ -31,6 +31,8 @@ class Pusher {
 
   // Adds the room for repairs.
   void describe(Instant now, const Neighbor& to, wire::Offer& offer) const;
+  // How long the next live packet has waited.
+  [[nodiscard]] Duration lag(Instant now) const { return queue_.lag(now); }
   [[nodiscard]] bool idle() const { return queue_.empty(); }
 
  private:
@@ -40,7 +42,7 @@ class Pusher {
     Instant placed;
   };
 
-  [[nodiscard]] Duration spare_spacing() const;
+  [[nodiscard]] Rate spare_rate() const;
   [[nodiscard]] int repair_room(Instant now, const Neighbor& to, bool has_deadline) const;
   [[nodiscard]] int pressing_room(Instant now) const;
   [[nodiscard]] Duration time_for(int packets) const;

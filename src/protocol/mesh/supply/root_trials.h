@@ -10,7 +10,7 @@ namespace mixcast {
 //
 // A new root is believed for a short trial. After that its bid counts only while it is vouched for, which is
 // while a fair share of the audience tells the trackers that the lane reaches it that way. It is not thrown
-// out, but any honest bidder displaces it.
+// out, but any relay displaces it.
 class RootTrials {
  public:
   // Counts `elapsed` against the host's trial, and sets its credit's ceiling. A host that is known to give is

@@ -46,6 +46,8 @@ void Supplier::tick(Instant now, Rate capacity, Rate control) {
   const double weight = to_seconds(step) / to_seconds(kLasting);
   lasting_control_ = Rate::kbps(lasting_control_.to_kbps() * (1 - weight) + control.to_kbps() * weight);
   sealing_ = std::ranges::any_of(auction(0).places(), [](const auto& place) { return place.order.sealed; });
+  sole_supplier_ = std::ranges::count(neighbors_.all(), kAllLanes, &Neighbor::served_lanes) > 0;
+  policy_.tick(auctions_);
   set_room(now);
   for (Auction& each : auctions_) each.settle(now);
   if (news_ && now >= next_news_ && free_places() > 0) spread_news(now);
@@ -121,6 +123,15 @@ int Supplier::booked() const {
   std::size_t places = 0;
   for (const Auction& each : auctions_) places += each.places().size();
   return static_cast<int>(places);
+}
+
+bool Supplier::shuts_out(const Neighbor& neighbor) const {
+  if (!sole_supplier_ || neighbor.offer.plays) return false;
+  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
+    const bool has_lane = wire::contains(lanes_of(neighbor), lane) || neighbor.offer.lanes[lane].age;
+    if (!has_lane && auction(lane).urgent_room(neighbor) == 0) return true;
+  }
+  return false;
 }
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {

@@ -32,11 +32,14 @@ class Supplier {
   }
   [[nodiscard]] int free_places() const;
   [[nodiscard]] int booked() const;
+  // Whether the neighbor has no picture and can get no whole stream here, while others get all of theirs
+  // here. Its repairs would take theirs, and buy it half a stream.
+  [[nodiscard]] bool shuts_out(const Neighbor& neighbor) const;
 
  private:
   [[nodiscard]] double lanes_beside(Rate control) const;
   [[nodiscard]] Auction& auction_for(wire::Lane lane) { return auctions_[lane % auctions_.size()]; }
-  [[nodiscard]] int handicap(const Neighbor& bidder, wire::Lane lane) const {
+  [[nodiscard]] Handicap handicap(const Neighbor& bidder, wire::Lane lane) const {
     return policy_.handicap(bidder, credits_[bidder], lane, feeds_[lane]);
   }
   [[nodiscard]] bool can_supply(const Neighbor& neighbor, wire::Lane lane) const;
@@ -63,7 +66,8 @@ class Supplier {
   Instant ticked_ = kLongAgo;
   Instant next_news_ = kLongAgo;
   bool sealing_ = false;
-  bool news_ = false;  // A lane has come on offer, and the neighbors should hear it at once.
+  bool sole_supplier_ = false;  // Of some receiver.
+  bool news_ = false;           // A lane has come on offer, and the neighbors should hear it at once.
 };
 
 }  // namespace mixcast

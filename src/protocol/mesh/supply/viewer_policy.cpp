@@ -6,7 +6,6 @@ namespace {
 constexpr int kOffLaneHandicap = 12;
 // Time for a standby to notice by itself that its root has failed.
 constexpr Duration kCall = 300ms;
-constexpr int kCaptiveBonus = wire::kHighestBid / 2;
 
 }  // namespace
 
@@ -19,11 +18,10 @@ Rooms ViewerPolicy::rooms(Instant now, int /*auction*/, const Capacity& capacity
           {static_cast<int>(urgent), relay_ ? INT_MAX : tuning::kUrgentReceivers}};
 }
 
-int ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane,
-                           const Feed& feed) const {
-  // Whoever else is outbid here has the whole audience to turn to. A root's places are still for relays.
-  if (bidder.offer.captive && feed.path.size() > 1) return -kCaptiveBonus;
-  return at_home_in(lane) ? 0 : kOffLaneHandicap;
+Handicap ViewerPolicy::handicap(const Neighbor& bidder, const Credit& /*credit*/, wire::Lane lane,
+                                const Feed& feed) const {
+  const int any = bidder.offer.captive ? -kCaptiveBonus : at_home_in(lane) ? 0 : kOffLaneHandicap;
+  return {.leaf = any, .relay = feed.path.size() > 1 ? any : std::max(any, 0) - kRelayPrecedence};
 }
 
 Policy::Ruling ViewerPolicy::rule_on(Instant now, const Neighbor& /*bidder*/,

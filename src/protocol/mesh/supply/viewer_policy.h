@@ -22,8 +22,8 @@ class ViewerPolicy final : public Policy {
   [[nodiscard]] bool retired() const { return retired_; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
-  [[nodiscard]] int handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
-                             const Feed& feed) const override;
+  [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
+                                  const Feed& feed) const override;
   [[nodiscard]] Ruling rule_on(Instant now, const Neighbor& bidder, const wire::StandingOrder& order,
                                const Auction& auction) override;
   [[nodiscard]] bool offers_places() const override { return !standing_by_ && !retired_; }

@@ -1,0 +1,50 @@
+# Who gets a place
+
+All figures are simulated, unless marked.
+
+## Problems
+
+1. `scenarios/hd.toml` (1080p60, twice the upload that it needs) broke promise 3 on seeds 2, 7, 102 and 105, for 83 to 297 viewers: 2 of the 12 fresh seeds from 101.
+   Cellular viewers that pass on nothing held all the roots of some lane.
+2. At a lone origin, a fourth phone threw out two of three that watched.
+
+## Causes of the collapse
+
+The first guess was the favors for captive viewers: a least bid of 47, and exemptions at the origin from the handicaps for distance and for a failed trial.
+They were half of it. The origin's trace showed that nearly every caller's bid had been cut to 20, fibre lines too.
+
+- **The ledger saw a famine where there was none.** As the opening crowd ends, few get in any more, and the reach of new roots lags behind. Three captive joiners
+  without a picture were the only other evidence needed. For a minute every honest relay was then an insider (about 25 demotions in each 4 s, against 2 or 3 otherwise).
+- **A demoted relay had a handicap of 255, and a captive had none.** So phones evicted roots with twelve receivers.
+
+## Causes of the phones' quarrel
+
+- A joiner that had waited 2 s bid 25, and a phone that played bid 20.
+- Even an equal bid displaced: 20 x 0.45 rounded down to 8, while 20 x 1.45 gave 29. One function now gives the margin.
+- Equal bids ranked by the age of each place, so each lane evicted a different viewer.
+- With those mended, phones that held two spare lanes still fetched the other four as repairs, and the watchers' own repairs were refused.
+
+## What was tried
+
+| Step | Result |
+| --- | --- |
+| Relays above leaves near the source; no captive's or joiner's least bid; ties ranked alike in all lanes. A captive's bonus at the origin wherever any neighbor has room | hd: seed 105 still collapsed (1 of 6, four of them earlier failures) |
+| The same, and a root that fails its trial but is known to serve four stays a relay | 0 of those 4. Not kept: accomplices can vote each other that far, and it does not cover insiders |
+| The bonus only where two roots of the lane have room | Kept. The first 32 s of six seeds held, one of them through a false famine |
+| No repairs for a viewer that cannot get a whole stream | `PhonesAtALoneOrigin`, four shuffles: from 5 failures of 32 to none |
+| Captives are no witnesses of starvation | Kept |
+
+Phones at a lone origin of 13 Mbit/s, three first and the rest later; six seeds each. Shares of 5 s windows, whole / patchy, after the first step:
+
+| Phones | Before | After |
+| --- | --- | --- |
+| 6 | 61 / 9.2% | 68 / 2.9% |
+| 12 | 28 / 8.5% | 39 / 0.9% |
+| 33 | 5 / 10.0% | 13 / 0.7% |
+
+With 200 viewers and three seeds, that step left `overload`, `corners` and `homes` within noise, and `scarce` went from 74 to 76% whole.
+
+## The price
+
+In a lasting shortage a joiner that gives less than every watcher now waits until there is room. It used to get a turn at a watcher's cost. On `scarce`,
+`start_p99_ms` went from 28 s to never.
