@@ -31,3 +31,9 @@ an encoder that has closed makes its kernel drop the video that it still holds.
 A joiner of such a stream decoded 0 pictures, and now 630 of 630. Adding the sets at each player would be needed in four places, and a joiner has never
 seen them. So `mixcast-ingest` adds them. It rewrites one TS packet into two or three, and moves that PID's continuity counters on; remuxing the
 picture would hold it until the next. Packets that are sent twice broke the first version in 11 of 200 packings, since the copy no longer matched.
+
+# Keyframes of several programs
+
+With B-frames at 60 and 15 frames a second, FFmpeg's keyframes of one moment have different DTS, and 0 of 4 were switch points. `KeyframeAligner` makes
+that 4 of 4. Holding each until all the others have come would stop a program whose keyframe has no partner, as at a scene cut. So the wait ends once
+the others' DTS has passed its PTS, and after 0.5 s at the latest. A short hold at each keyframe remains, which shows in the births.

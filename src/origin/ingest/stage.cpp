@@ -57,7 +57,7 @@ void Stage::Turn::write(ByteView bytes) {
   const Bytes whole = take_whole_packets(stream_.partial);
   junk_bytes_ += before - whole.size() - stream_.partial.size();
   const bool had_added = stream_.repeater.has_added();
-  const Bytes packets = stream_.repeater.pass(whole);
+  const Bytes packets = stream_.aligner.pass(stream_.repeater.pass(whole));
   if (stream_.repeater.has_added() && !had_added)
     tell(fmt::format("the keyframes of {} lack their parameter sets (SPS and PPS), so mixcast adds them",
                      who_));
@@ -68,7 +68,8 @@ void Stage::Turn::write(ByteView bytes) {
 }
 
 Stage::Stream Stage::Turn::take_stream() {
-  write_all(STDOUT_FILENO, stream_.repeater.flush());
+  write_all(STDOUT_FILENO, stream_.aligner.pass(stream_.repeater.flush()));
+  write_all(STDOUT_FILENO, stream_.aligner.flush());
   return std::exchange(stream_, {});
 }
 

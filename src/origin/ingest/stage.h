@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "origin/ingest/keyframe_aligner.h"
 #include "origin/ingest/parameter_set_repeater.h"
 
 namespace mixcast::ingest {
@@ -31,6 +32,7 @@ class Stage {
   struct Stream {
     Bytes partial;  // What may yet become a packet.
     ParameterSetRepeater repeater;
+    KeyframeAligner aligner;
   };
 
   // The right to write, for as long as it lives.

@@ -1,0 +1,82 @@
+#include "origin/ingest/keyframe_aligner.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace mixcast::ingest {
+namespace {
+
+// A program that is further behind has stopped, or has a clock of its own.
+constexpr std::int64_t kFarthest = kTsTicksPerSecond / 2;
+constexpr std::size_t kMaxHeldBytes = 16 << 20;
+constexpr std::size_t kMaxTablesBytes = 64 * kTsPacketBytes;
+
+void append(Bytes& out, ByteView bytes) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+Bytes KeyframeAligner::pass(ByteView packets) {
+  Bytes out;
+  for (const TsPacket packet : ts_packets(packets)) add(packet, out);
+  return out;
+}
+
+Bytes KeyframeAligner::flush() {
+  Bytes out;
+  release(out);
+  return out;
+}
+
+void KeyframeAligner::add(const TsPacket& packet, Bytes& out) {
+  const PacketReading& reading = reader_.add(packet);
+  if (reading.tables_changed) follow_tables(out);
+  const auto video = std::ranges::find(videos_, packet.pid(), &Video::pid);
+  if (reading.is_table && reader_.tables().programs().size() > 1) {
+    append(tables_, packet.bytes());
+    if (tables_.size() > kMaxTablesBytes) release(out);
+    return;
+  }
+  if (video == videos_.end()) return append(out, packet.bytes());
+
+  if (packet.random_access() || !video->held.empty()) {
+    append(video->held, packet.bytes());
+    held_bytes_ += kTsPacketBytes;
+  } else {
+    if (held_bytes_ == 0) release(out);
+    append(out, packet.bytes());
+  }
+  for (const AccessUnit& picture : reading.begun) {
+    video->dts = latest_dts_ = picture.dts;
+    if (!moment_ && !video->held.empty()) moment_ = picture.pts;
+  }
+  const auto is_awaited = [&](const Video& each) { return awaits(each); };
+  if (videos_.size() == 1 || held_bytes_ > kMaxHeldBytes ||
+      (moment_ && std::ranges::none_of(videos_, is_awaited)))
+    release(out);
+}
+
+void KeyframeAligner::follow_tables(Bytes& out) {
+  if (held_bytes_ > 0 || reader_.tables().programs().size() <= 1) release(out);
+  videos_.clear();
+  for (const ProgramMap& program : reader_.tables().programs()) {
+    const ElementaryStream* video = program.first(ElementaryStream::Kind::kVideo);
+    if (video != nullptr && std::ranges::count(videos_, video->pid, &Video::pid) == 0)
+      videos_.push_back({video->pid});
+  }
+}
+
+bool KeyframeAligner::awaits(const Video& video) const {
+  const std::int64_t moment = moment_.value_or(0);
+  if (!video.held.empty() || std::abs(ticks_between(moment, latest_dts_)) > kFarthest) return false;
+  const std::int64_t behind = video.dts ? ticks_between(*video.dts, moment) : 1;
+  return behind > 0 && behind <= kFarthest;
+}
+
+void KeyframeAligner::release(Bytes& out) {
+  append(out, std::exchange(tables_, {}));
+  for (Video& video : videos_) append(out, std::exchange(video.held, {}));
+  moment_.reset();
+  held_bytes_ = 0;
+}
+
+}  // namespace mixcast::ingest
