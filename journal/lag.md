@@ -24,6 +24,11 @@ has a lag that stands still. On a narrow line the lag grows or shrinks.
 | Batches of 0.4 to 2 s, after a pause of 4 s | skipped for up to 50 s | live with the fourth batch |
 | Clocks that are 0.01% to 20% slow, for 30 minutes | live | live |
 
+**On real processes** the first version held by RTMP, but by SRT it failed one run of two: viewers played 32 pictures up to 7.0 s old. A trace of the
+other run shows the likely cause: after the congestion, SRT drains its backlog at hardly more than the stream's rate for seconds, so the lag stands still.
+Two changes followed. The lag must now stand still for as long as it is large. And SRT's own timestamps show for certain that the line held the packets up, so
+`mixcast-ingest` tells the origin, which then asks for 20 s.
+
 **A wrong guess.** We expected a source that has slowly lost 4 s for good to be live 5 s later. With up to 150 ms of jitter the floor is touched
 seldom, and one of the first 53 seeds took longer. All 300 take under 10 s. Before, such a source was never skipped.
 

@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "media/lag_watch.h"
 #include "media/stream_clock.h"
-#include "media/video_finder.h"
+#include "media/stream_reader.h"
 
 namespace mixcast {
 
@@ -26,6 +26,8 @@ class InputDater {
 
   // Before each read, and at next_look() even if there is nothing to read.
   void look(Instant now, bool found);
+  // Whether the input's protocol shows that the line has held it up.
+  void set_known_late(bool late) { known_late_ = late; }
   // The birth of the next packet, which is never later than `read`.
   Instant date(Instant read, const TsPacket& packet);
 
@@ -69,9 +71,10 @@ class InputDater {
   void date_backlog(Duration step);
   void end_backlog();
 
-  VideoFinder video_;
+  StreamReader reader_;
   StreamClock stream_clock_;
   LagWatch lag_;
+  bool known_late_ = false;
   Instant last_look_;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.

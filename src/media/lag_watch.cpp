@@ -14,13 +14,15 @@ constexpr Duration kProof = 3s;  // For which the lag must stand still, or the t
 constexpr int kReturns = 2;      // To one floor, each at least this long after the last.
 constexpr Duration kReturnSpacing = 400ms;
 constexpr Duration kDeepestSwing = 4s;  // Between two returns.
+// A line that is recovering can carry just the stream's rate for seconds.
+constexpr Duration kLongestProof = 20s;
 constexpr Duration kGain = 100ms;
-constexpr std::size_t kRecentFrames = 1024;
+constexpr std::size_t kRecentFrames = 4096;
 constexpr int kMostFramesWithoutTime = 50;
 
 }  // namespace
 
-bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born) {
+bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, bool known_late) {
   const Duration step{dts && dts_ ? ticks_between(*dts_, *dts) * 1'000'000 / kTsTicksPerSecond : 0};
   frames_without_time_ = step == 0s ? frames_without_time_ + 1 : 0;
   if (!dts_ || step < -1s || frames_without_time_ > kMostFramesWithoutTime) {
@@ -34,7 +36,8 @@ bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instan
   dts_ = dts;
   due_ += step;
   // Only this frame shows whether the one before was at a floor.
-  const bool forgiven = now - due_ >= recent_.back().lag && recent_.back().lag > 0s && stands_still(now);
+  const bool forgiven =
+      now - due_ >= recent_.back().lag && recent_.back().lag > 0s && stands_still(now, known_late);
   const bool is_live_again = forgiven && behind_ && recent_.back().lag > kGain;
   if (forgiven) forgive(recent_.back().lag);
   if (due_ >= now) forgive(now - due_);
@@ -64,10 +67,13 @@ std::optional<Instant> LagWatch::latest_birth() const {
   return behind_ ? std::optional{born_} : std::nullopt;
 }
 
-// Lag that one pause explains needs less proof.
-bool LagWatch::stands_still(Instant now) const {
+// The older the video would be, the more proof it takes, unless one pause explains the lag.
+bool LagWatch::stands_still(Instant now, bool known_late) const {
   const Sample& floor = recent_.back();
-  const Duration proof = floor.lag <= longest_pause_ + kGain && longest_pause_ > kGain ? 0s : kProof;
+  const bool only_paused = floor.lag <= longest_pause_ + kGain &&
+                           after_pause_ - longest_pause_ < kMostInnocentLag && longest_pause_ > kGain;
+  const Duration usual_proof = only_paused ? 0s : std::clamp(floor.lag, kProof, kLongestProof);
+  const Duration proof = known_late ? kLongestProof : usual_proof;
   Instant returned = floor.at;
   int returns = 0;
   for (auto later = recent_.rbegin(), each = later + 1; each != recent_.rend(); ++later, ++each) {

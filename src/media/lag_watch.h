@@ -18,7 +18,7 @@ class LagWatch {
  public:
   // For each frame, with the birth that it would otherwise get. Returns whether a source that seemed behind
   // has proved to be live.
-  bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born);
+  bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, bool known_late);
   // Other signs say that the input is live. They are believed if it has only paused, and made up for nothing.
   void suggest_live();
 
@@ -31,7 +31,7 @@ class LagWatch {
     Duration lag;
   };
 
-  [[nodiscard]] bool stands_still(Instant now) const;
+  [[nodiscard]] bool stands_still(Instant now, bool known_late) const;
   void forgive(Duration lag);
 
   std::optional<std::int64_t> dts_;

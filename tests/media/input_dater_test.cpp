@@ -45,7 +45,9 @@ class Dating : public ::testing::Test {
     if (!found) return;
     const Instant due = unread.front();
     unread.pop_front();
-    const Instant born = date(frame(1, false, stamped ? due - kStart : 0s));
+    Bytes bytes = frame(1, false, stamped ? due - kStart : 0s);
+    bytes[3] |= counter++ % 16;  // Without it, frames that are alike would be one packet sent twice.
+    const Instant born = date(bytes);
     most_late = std::max(most_late, born - due);
     most_early = std::max(most_early, due - born);
     next_write = now + write_time;
@@ -61,6 +63,7 @@ class Dating : public ::testing::Test {
   Instant next_due = kStart;
   std::deque<Instant> unread;
   bool paused = false;
+  int counter = 0;
 };
 
 struct DatingEitherWay : Dating, ::testing::WithParamInterface<bool> {

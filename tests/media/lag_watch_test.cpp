@@ -18,6 +18,7 @@ class Line {
 
   [[nodiscard]] Instant due() const { return kStart + frames_ * 40ms; }
   [[nodiscard]] Instant now() const { return now_; }
+  void set_known_late(bool late) { dater_.set_known_late(late); }
   // Returns the frame's birth.
   Instant deliver(Instant at) {
     while (now_ + 50ms < at) dater_.look(now_ += 50ms, false);
@@ -86,6 +87,16 @@ TEST(LagWatch, ASourceThatWritesInLongBatchesIsLiveWithItsFourthAfterAPause) {
       for (int i = 0; i < batch; ++i) born = line.deliver(at);
       ASSERT_TRUE(number < 24 || at - born < 250ms) << batch << ' ' << number;
     }
+  }
+}
+
+TEST(LagWatch, VideoThatIsKnownToBeLateStaysOldThoughItsLagStandsStill) {
+  Line line;
+  for (int i = 0; i < 150; ++i) line.deliver(line.due());
+  line.set_known_late(true);
+  for (int i = 0; i < 15 * 25; ++i) {
+    const Instant due = line.due();
+    ASSERT_EQ(line.deliver(due + 7s), due) << i;
   }
 }
 

@@ -24,6 +24,11 @@ class Ingesting : public ::testing::Test {
     ASSERT_EQ(::write(source.writing.get(), bytes.data(), bytes.size()), std::ssize(bytes));
     outcome = ingest.advance(now, true).and_then([&] { return ingest.advance(now += 100ms, false); });
   }
+  // Without a continuity counter, frames that are alike would be one packet sent twice.
+  Bytes counted(Bytes packet) {
+    packet[3] |= ++counter % 16;
+    return packet;
+  }
   void close() {
     source.writing = Fd{};
     outcome = ingest.advance(now, true);
@@ -33,6 +38,7 @@ class Ingesting : public ::testing::Test {
   Instant now{1h};
   Ingest ingest{now, source.reading.get()};
   Result<> outcome;
+  int counter = 0;
 };
 
 TEST_F(Ingesting, AMinuteOfInputWaitsForTheOrigin) {
@@ -253,12 +259,12 @@ TEST_F(Ingesting, ThreeMinutesOfLiveInputAreReadWhileTheOriginWaits) {
 
 TEST_F(Ingesting, ABacklogIsCutByItsDatesWithNothingLeftOut) {
   write(keyframe(3));
-  for (int i = 0; i < 9; ++i) write(frame(1));
+  for (int i = 0; i < 9; ++i) write(counted(frame(1)));
   while (ingest.has_cut()) std::ignore = ingest.poll_cut();
 
   const Instant paused = now;
   Bytes backlog;
-  for (int i = 0; i < 30; ++i) backlog = join({backlog, frame(1)});
+  for (int i = 0; i < 30; ++i) backlog = join({backlog, counted(frame(1))});
   now += 3s;
   ASSERT_EQ(::write(source.writing.get(), backlog.data(), backlog.size()), std::ssize(backlog));
   ASSERT_TRUE(ingest.advance(now, true));
@@ -308,7 +314,7 @@ class Stalling : public Ingesting, public ::testing::WithParamInterface<double> 
   void wait(Duration span) {
     for (const Instant until = now + span; now < until;) ASSERT_TRUE(ingest.advance(now += 5ms, false));
   }
-  Bytes next_frame() { return frame(1, false, from_ms(GetParam() * to_ms(stream_time += 40ms))); }
+  Bytes next_frame() { return counted(frame(1, false, from_ms(GetParam() * to_ms(stream_time += 40ms)))); }
   void run_live(Duration span) {
     for (const Instant until = now + span; now < until; wait(40ms)) send(next_frame());
   }

@@ -13,6 +13,7 @@ Instant JitterClock::due(Instant now, std::uint32_t timestamp_us) {
   on_time_ = before ? std::min(now, on_time_ + step + uncounted_ / kMostDrift) : now;
   uncounted_ %= kMostDrift;
   delay_ = std::clamp(2 * (now - on_time_), delay_, latency_);
+  is_late_ = now - on_time_ > delay_ + 1s;
   return on_time_ + delay_;
 }
 

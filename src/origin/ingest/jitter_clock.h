@@ -18,10 +18,13 @@ class JitterClock {
 
   // For each packet, in order. `timestamp_us` is SRT's: when the packet was first sent.
   [[nodiscard]] Instant due(Instant now, std::uint32_t timestamp_us);
+  // Whether the line held that packet up for so long that its video is old.
+  [[nodiscard]] bool is_late() const { return is_late_; }
 
  private:
   Duration latency_;
   Duration delay_{};
+  bool is_late_ = false;
   std::optional<std::uint32_t> timestamp_us_;
   Instant on_time_;       // When that packet would have come by the quickest passage.
   Duration uncounted_{};  // Time that has not yet been allowed its drift.

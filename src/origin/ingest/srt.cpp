@@ -13,6 +13,7 @@
 #include "origin/ingest/spool.h"
 #include "origin/ingest/srt_hole_judge.h"
 #include "origin/ingest/srt_tap.h"
+#include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
@@ -124,6 +125,7 @@ class Reorderer {
   }
   void finish() {
     while (!waiting_.empty()) skip_hole();
+    announce_lateness(STDOUT_FILENO, false);
   }
   [[nodiscard]] std::int64_t passed() const { return next_; }
 
@@ -140,7 +142,10 @@ class Reorderer {
   void pass_on() {
     for (; !waiting_.empty() && waiting_.begin()->first == next_; ++next_) {
       const Message message = std::move(waiting_.extract(waiting_.begin()).mapped());
-      spool_.write(message.bytes, clock_.due(host_now(), message.timestamp_us));
+      const bool was_late = clock_.is_late();
+      const Instant due = clock_.due(host_now(), message.timestamp_us);
+      if (clock_.is_late() != was_late) announce_lateness(STDOUT_FILENO, !was_late);
+      spool_.write(message.bytes, due);
     }
   }
   void skip_hole() {

@@ -12,7 +12,7 @@ namespace mixcast {
 namespace {
 
 // Each is a lock on one byte.
-enum Sign : off_t { kBacklog, kWriter };
+enum Sign : off_t { kBacklog, kWriter, kLateness };
 
 void set_sign(int writing, Sign sign, bool raised) {
   struct flock lock {};
@@ -60,6 +60,10 @@ bool writer_has_work(int reading) {
   }
   return false;
 }
+
+void announce_lateness(int writing, bool late) { set_sign(writing, kLateness, late); }
+
+bool lateness_is_announced(int reading) { return holder_of(reading, kLateness).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

@@ -19,6 +19,9 @@ void announce_backlog(int writing, bool waits);
 void announce_writer(int writing);
 // Whether that writer has a thread that is not asleep. Ask this before the other two.
 [[nodiscard]] bool writer_has_work(int reading);
+// For a writer that knows that what it writes was held up for long on its way there.
+void announce_lateness(int writing, bool late);
+[[nodiscard]] bool lateness_is_announced(int reading);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 
