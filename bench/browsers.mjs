@@ -71,8 +71,9 @@ class Seat {
     const life = (this.life = { uplinkKbps: this.phone ? 0 : this.uplinkKbps, showing, openedAt: Date.now() });
     const record = () => window.peer.addEventListener("event", ({ detail }) => (window.events ??= []).push(detail));
     if (showing) {
+      // The page makes its viewer only behind the first picture.
+      await page.addInitScript(`Object.defineProperty(window, "peer", { get: () => window.viewer, set: (peer) => ((window.viewer = peer), (${record})()) })`);
       await page.goto(link, { waitUntil: "domcontentloaded" });
-      await page.evaluate(record);
       until("it shows a picture", async () => (await pictureAge(page)) !== null).then(() => (life.pictureAt = Date.now()), () => {});
     } else {
       await page.goto(new URL("style.css", show.page).href);

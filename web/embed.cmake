@@ -32,22 +32,25 @@ embed(uplot.js ${modules}/uplot/dist/uPlot.iife.min.js)
 embed(uplot.css ${modules}/uplot/dist/uPlot.min.css)
 
 # The watch page, as a folder for any web host. We serve it compressed.
-set(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page)
+get_filename_component(page ${CMAKE_CURRENT_BINARY_DIR}/../watch-page ABSOLUTE)
 file(MAKE_DIRECTORY ${page}/player ${CMAKE_CURRENT_BINARY_DIR}/player)
-file(GLOB page_files ${web}/*.css ${web}/*.js ${web}/player/* ${web}/*.svg ${web}/index.html
+# index.html has its own script and styles inside. The modules beside it are for scripts that run a Peer by themselves.
+set(built ${web}/../build-wasm)
+file(GLOB page_files ${built}/index.html ${built}/software_verifier.js ${built}/viewer.wasm ${built}/worker.js
      ${modules}/mpegts.js/dist/mpegts.js
-     ${web}/../build-wasm/viewer.wasm ${web}/../build-wasm/worker.js ${web}/../build-wasm/index.js)
-list(FILTER page_files EXCLUDE REGEX "/(charts|control|preview|watch)\\.js$")
-if(EXISTS ${web}/../build-wasm/index.js)
-  list(REMOVE_ITEM page_files ${web}/index.js)
-endif()
+     ${web}/peer.js ${web}/safety_net.js ${web}/style.css ${web}/player/bytes.js ${web}/player/segments.js)
+file(GLOB_RECURSE stale ${page}/*)
 foreach(path IN LISTS page_files)
   string(REGEX MATCH "(player/)?[^/]+$" name ${path})
-  if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+  list(REMOVE_ITEM stale ${page}/${name})
+  if(${path} IS_NEWER_THAN ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz OR NOT EXISTS ${page}/${name})
     file(COPY_FILE ${path} ${page}/${name})
     execute_process(COMMAND gzip -9nc ${path} OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
   endif()
   embed(${name}.gz ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+endforeach()
+foreach(path IN LISTS stale)
+  file(REMOVE ${path})
 endforeach()
 
 file(CONFIGURE OUTPUT assets.cpp @ONLY CONTENT [[

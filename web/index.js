@@ -8,6 +8,7 @@ import { HlsPlayer } from "./player/hls_player.js";
 import { Route } from "./route.js";
 import { Screen } from "./screen.js";
 import { storage } from "./storage.js";
+import { Supply } from "./stream/supply.js";
 
 const FRESH_ANSWER_MS = 4000; // An answer of the site's that comes sooner after the end may be from before it.
 const LAST_VIDEO_MS = 6000; // A viewer that joins sooner after the end would play its last seconds again.
@@ -16,15 +17,26 @@ const link = parseLink(location.hash);
 const relays = link?.options.getAll("relay") ?? [];
 const ticket = link?.options.get("ticket");
 const sharing = byId("sharing");
-const screen = new Screen(() => route.peer.openVideo());
+const ownSite = new URL(".", location).href;
+let supply = link && openSupply(); // Before all else, so that its request has the connection that the page came by.
+const screen = new Screen(() => supply.openVideo());
 // A ticket's seat belongs to a link key, so a page that goes leaves its key to the next. No goodbye has to arrive.
 const linkSecret = ticket ? storage.borrow(`key-${link.id}`, newLinkSecret) : undefined;
-let route = null;
+let route = null; // To the mesh. Its code is fetched behind the first picture.
+let meshStatus = null;
 let hls = null; // Its player, while that is on the screen. The route goes on beside it.
 let endedAt = null; // When the end was last heard of.
 let playedOutAt = -Infinity; // When a viewer last told of it.
 let videoAt = -Infinity; // When video last came.
 let siteIsBehind = false; // Video has begun since it said "ended".
+
+// The audience spreads over the link's edges. The page's own site comes first if it is one of them, and else last.
+function openSupply() {
+  const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
+  const edges = [...shuffled(link.options.getAll("edge")), ...shuffled(relays)];
+  const first = edges.filter((edge) => edge.replace(/\/?$/, "/") === ownSite);
+  return new Supply(link, [...first, ...edges, ownSite], steer);
+}
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
 // A page that can remember nothing does not know whether the fan has said no.
@@ -44,12 +56,13 @@ function openPeer(relay) {
   const waitingSince = window.peer ? Date.now() : performance.timeOrigin;
   // The link's `events` logs each segment. Off, since only tests and benchmarks read that. There is no gain to measure,
   // and no journal entry.
-  return new Peer(link, { maxUploadKbps: uploadLimit(relay), relay, linkSecret, waitingSince, logEvents: link.options.has("events") });
+  return new Peer(link, { maxUploadKbps: uploadLimit(relay), relay, linkSecret, waitingSince, preferredTrackers: supply.trackers, logEvents: link.options.has("events") });
 }
 
 function leave() {
+  supply?.close();
   route?.leave();
-  route = null;
+  supply = route = meshStatus = null;
 }
 
 // Nothing verifies HLS. So it comes only from the sites that the event names, never from the link's.
@@ -69,7 +82,7 @@ function stopHls() {
 
 // A proxy may pass a relay's plain answers, but not its WebSocket. If any way has ever connected, the line is just down.
 async function considerHls() {
-  const isLastResort = () => !hls && endedAt === null && !route?.hasConnected;
+  const isLastResort = () => !hls && endedAt === null && !route?.hasConnected && !supply?.isServed;
   if (!isLastResort()) return;
   const answers = await Promise.all(hlsSites().map((site) => HlsPlayer.find(site, ticket)));
   if (isLastResort() && answers.some(({ url }) => url)) startHls();
@@ -97,7 +110,7 @@ function handleStatus(status) {
     stopHls();
   }
   if (hls || endedAt !== null) return;
-  screen.showWay(route.relay ? "tunneled" : "mesh");
+  screen.showWay(route?.relay || supply.isConfined || !canRun() ? "tunneled" : "mesh");
   screen.update(status);
 }
 
@@ -107,14 +120,30 @@ function followHls() {
   screen.update(hls.status);
 }
 
-// The viewer that was left may run on, and its stream would then never end.
 function handleMove({ peer }) {
   window.peer = peer;
-  if (!hls) screen.player.reopen();
+  meshStatus = peer.status;
+  supply.follow(peer);
 }
 
-function join() {
-  route = new Route(relays, { openPeer, onMove: handleMove, onStatus: handleStatus, onNoAnswer: considerHls });
+function joinMesh() {
+  const onStatus = (status) => {
+    meshStatus = status;
+    steer();
+  };
+  route = new Route(relays, { openPeer, isServed: () => supply.isServed, onMove: handleMove, onStatus, onNoAnswer: considerHls });
+  offerSiteTunnel();
+}
+
+const offerSiteTunnel = () => route?.setSiteTunnel(screen.event.tunnel === "open" ? ownSite : null);
+
+// Ten times a second, and whenever there is news.
+function steer() {
+  if (hls) followHls();
+  if (!supply) return;
+  if (!route && canRun() && (screen.player.showing || supply.hasNoHeadStart)) joinMesh();
+  if (!canRun() && supply.isRefused && !hls && endedAt === null && hlsSites().length > 0) startHls();
+  handleStatus(supply.steer(meshStatus ?? { state: !canRun() && supply.isRefused ? "unsupported" : "joining" }));
 }
 
 // After the end the page joins again, for the next event. It says "ended" until that plays, or its site is open.
@@ -128,11 +157,12 @@ function handleEvent(event) {
   }
   if (event.ended && !siteIsBehind && now - videoAt > LAST_VIDEO_MS) sayEnded();
   const mayGoOn = !event.ended || link.trackers.length > 1;
-  if (!route && mayGoOn && canRun() && now - playedOutAt > LAST_VIDEO_MS) join();
-  route?.setSiteTunnel(event.tunnel === "open" ? new URL(".", location).href : null);
-  if (canRun() || hls || endedAt !== null) return;
-  if (hlsSites().length > 0) startHls();
-  else screen.update({ state: "unsupported" });
+  if (!supply && mayGoOn && now - playedOutAt > LAST_VIDEO_MS) {
+    supply = openSupply();
+    screen.player.reopen();
+  }
+  supply?.addEdges(event.edges);
+  offerSiteTunnel();
 }
 
 sharing.checked = storage.get("sharing") ?? sharesByDefault();
@@ -146,9 +176,9 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 if (window.parent !== window) serveEmbedder(screen);
 
 screen.update({ state: link ? "joining" : "link" });
-if (link && canRun()) {
-  screen.showWay("mesh");
-  join();
+if (link) {
+  steer();
+  screen.player.steer(); // It opens its decoder while the first keyframe is on its way.
+  followEvent(link.id, handleEvent);
+  setInterval(steer, 100);
 }
-if (link) followEvent(link.id, handleEvent);
-setInterval(() => hls && followHls(), 100);

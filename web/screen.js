@@ -17,6 +17,7 @@ export class Screen {
   #status;
   #figuresAt = 0;
   #ending;
+  #raising;
 
   constructor(openVideo) {
     this.player = new LivePlayer(byId("screen"), openVideo, { keysFrom: document });
@@ -49,10 +50,18 @@ export class Screen {
     // A player takes a while to open, so it does that while the first keyframe is on its way.
     if (status.state === "live" || (status.state === "joining" && status.neighbors > 0)) this.player.steer();
     this.#showState();
+    if (status.state === "live" && this.state === "joining") this.#raiseCurtain();
     byId("stats").hidden = !("neighbors" in status) || this.state === "ended";
     if (byId("stats").hidden || performance.now() - this.#figuresAt < 500) return; // Figures that flicker cannot be read.
     this.#figuresAt = performance.now();
     this.#showFigures(status);
+  }
+
+  // With the first picture, and not at the next update.
+  #raiseCurtain() {
+    cancelAnimationFrame(this.#raising);
+    if (this.player.showing) this.#showState();
+    else if (this.state === "joining") this.#raising = requestAnimationFrame(() => this.#raiseCurtain());
   }
 
   #showState() {
@@ -69,13 +78,14 @@ export class Screen {
 
   #showFigures(status) {
     const live = this.state === "live";
+    const fromMesh = live && !status.fromEdge;
     const cap = status.max_upload_kbps;
     const sent = `${(status.sent_bytes / 1e6).toFixed(0)} MB so far`;
     show({
       behind: live ? seconds(status.delay_ms + this.player.bufferS * 1000) : "–",
-      "behind-note": live ? `${status.decode_age_ms} ms of it in transit; the encoder adds its own` : "",
+      "behind-note": fromMesh ? `${status.decode_age_ms} ms of it in transit; the encoder adds its own` : "",
       neighbors: status.neighbors,
-      "neighbors-note": live ? `${status.suppliers.length} supplying you, ${status.hops === 1 ? "1 hop" : `up to ${status.hops} hops`} from the origin` : "",
+      "neighbors-note": fromMesh ? `${status.suppliers.length} supplying you, ${status.hops === 1 ? "1 hop" : `up to ${status.hops} hops`} from the origin` : live ? "the video comes from a server" : "",
       upload: cap === 0 ? "Off" : rate(status.upload_kbps),
       "upload-note": cap === 0 ? "you pass no video on" : cap ? `${sent}, at most ${rate(cap)}` : sent,
       stream: live ? rate(status.stream_kbps) : "–",

@@ -51,7 +51,7 @@ export class Story {
   stateAt(now, status, event, player) {
     if (status.state === "live") return this.#whileVideoComes(now, status, player);
     if (status.state === "ended") [this.#liveAt, this.reason] = [null, ""]; // What comes now is another event.
-    if (status.state === "unsupported" && status.canTunnel && event.tunnel === "full") return "blocked";
+    if (status.state === "unsupported" && (status.edgesAreFull || (status.canTunnel && event.tunnel === "full"))) return "blocked";
     if (status.state === "broken") this.reason = BROKEN;
     if (!["broken", "joining", "retrying", "skipping", "paused"].includes(status.state)) return status.state;
     // "No neighbor answers" comes in turn with its own cause.

@@ -10,13 +10,14 @@ function fingerprint(bytes) {
   return `${bytes.length}:${hash}`;
 }
 
-// `window.handed` gets a fingerprint of each segment that goes into a stream of Peer.openVideo().
+// `window.handed` gets a fingerprint of each segment that goes to the watch page's player or, on any other page, into a
+// stream of Peer.openVideo(). Those of a Peer have a BigInt for a number.
 export function tapVideo(page) {
   return page.addInitScript(`{
     window.handed = [];
     const { enqueue } = ReadableStreamDefaultController.prototype;
     ReadableStreamDefaultController.prototype.enqueue = function (chunk) {
-      window.handed.push((${fingerprint})(chunk));
+      if (typeof chunk.id === (document.querySelector("#screen") ? "number" : "bigint")) window.handed.push((${fingerprint})(chunk));
       enqueue.call(this, chunk);
     };
   }`);

@@ -33,10 +33,18 @@ class Page {
       followEvent: (_, onEvent) => (this.#hearSite = onEvent),
       Screen: class {
         event = {};
-        player = { use: (player = null) => (page.hls = player) };
+        player = { use: (player = null) => (page.hls = player), steer: nothing, reopen: nothing };
         showWay = nothing;
         describe = (event) => (this.event = event);
         update = ({ state }) => (page.state = state);
+      },
+      // No edge has a stream for it.
+      Supply: class {
+        isRefused = true;
+        hasNoHeadStart = true;
+        steer = (status) => status;
+        addEdges = nothing;
+        close = nothing;
       },
       Route: class {
         constructor(_, owner) { page.viewer = owner; }

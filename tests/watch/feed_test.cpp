@@ -114,7 +114,7 @@ TEST_F(FeedTest, APageIsToldEachSegmentsNumberAndPresentAge) {
   feed.play(Instant{1s}, 500ms, {.id = 7, .keyframe = true, .media = {42}});
   feed.add_page(Instant{9s}, page);
   Reader label{page->bytes};
-  EXPECT_EQ(label.u64(), 7);
+  EXPECT_EQ(label.u64(), 7 | std::uint64_t{1} << 63);
   EXPECT_EQ(label.u64(), 9000);
   EXPECT_EQ(label.u32(), 8500);
   EXPECT_EQ(label.u32(), 1);

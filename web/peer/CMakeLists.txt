@@ -40,10 +40,12 @@ add_custom_command(OUTPUT worker.js DEPENDS ${scripts}
           --format=esm --charset=utf8 --log-level=warning --outfile=worker.js)
 add_custom_target(worker ALL DEPENDS worker.js)
 
-# The page's own modules as one file. One by one, they take a joiner six round trips.
-file(GLOB modules CONFIGURE_DEPENDS ../*.js ../player/*.js)
-add_custom_command(OUTPUT index.js DEPENDS ${modules}
-  COMMAND node_modules/.bin/esbuild ${PROJECT_SOURCE_DIR}/../index.js --bundle --minify --format=esm --charset=utf8
-          --log-level=warning --outfile=index.js)
-add_custom_target(page ALL DEPENDS index.js)
+# The page as one file. One by one, its modules take a joiner six round trips.
+set(bundle NODE_PATH=node_modules node_modules/.bin/esbuild --bundle --minify --format=esm --charset=utf8 --log-level=warning)
+file(GLOB parts CONFIGURE_DEPENDS ../*.js ../*.css ../*.svg ../index.html ../player/* ../stream/*)
+add_custom_command(OUTPUT index.html software_verifier.js DEPENDS ${parts} ${scripts} inline_page.cmake
+  COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/../index.js --outfile=index.js
+  COMMAND ${bundle} ${PROJECT_SOURCE_DIR}/software_verifier.js --outfile=software_verifier.js
+  COMMAND ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/inline_page.cmake)
+add_custom_target(page ALL DEPENDS ${PROJECT_BINARY_DIR}/index.html)
 add_dependencies(page worker)

@@ -39,8 +39,9 @@ void PlayerFeed::play(Instant now, Duration age, Segment segment) {
   idle_seconds_ = 0;
   tables_.observe(segment.media);
   if (segment.keyframe) send_tables(age, segment);
-  const Recent recent{segment.id, now - age, std::make_shared<const Bytes>(std::move(segment.media))};
-  remember(recent, segment.keyframe);
+  const Recent recent{segment.id, segment.keyframe, now - age,
+                      std::make_shared<const Bytes>(std::move(segment.media))};
+  remember(recent);
   for (const auto& player : players_.admit(segment.keyframe))
     player.lock()->send_within(kOldest - age, recent.media);
   for (const auto& page : pages_.admit(segment.keyframe)) page.lock()->send(recent.labeled(now));
@@ -84,9 +85,9 @@ void PlayerFeed::send_tables(Duration age, const Segment& keyframe) const {
   }
 }
 
-void PlayerFeed::remember(const Recent& recent, bool keyframe) {
-  if (keyframe || since_keyframe_.size() == kMaxRemembered) since_keyframe_.clear();
-  if (keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(recent);
+void PlayerFeed::remember(const Recent& recent) {
+  if (recent.keyframe || since_keyframe_.size() == kMaxRemembered) since_keyframe_.clear();
+  if (recent.keyframe || !since_keyframe_.empty()) since_keyframe_.push_back(recent);
 }
 
 const PlayerFeed::Streams& PlayerFeed::Clients::admit(bool keyframe) {
@@ -98,7 +99,7 @@ const PlayerFeed::Streams& PlayerFeed::Clients::admit(bool keyframe) {
 PlayerFeed::Chunk PlayerFeed::Recent::labeled(Instant now) const {
   Bytes bytes(kLabelBytes + media->size());
   Writer out{bytes};
-  out.u64(id);
+  out.u64(static_cast<std::uint64_t>(id) | std::uint64_t{keyframe} << 63);
   out.u64(now.time_since_epoch() / 1ms);
   out.u32(std::max<Duration>(now - born, 0ms) / 1ms);
   out.u32(media->size());

@@ -20,7 +20,7 @@ class PlayerFeed {
   // an origin's restart, or a silence after which timestamps may start afresh.
   // So that the page can hide what is repeated or too old, a label precedes each segment
   // (web/player/segments.js): its number in 8 bytes, `now` in 8, its age in 4, and its size in 4. Times are
-  // in ms.
+  // in ms. The number's top bit marks a keyframe.
   void add_page(Instant now, std::weak_ptr<http::Stream> stream);
 
   void play(Instant now, Duration age, Segment segment);
@@ -42,6 +42,7 @@ class PlayerFeed {
 
   struct Recent {
     SegmentId id = 0;
+    bool keyframe = false;
     Instant born;
     Chunk media;
 
@@ -50,7 +51,7 @@ class PlayerFeed {
 
   void note_break(const Segment& next);
   void send_tables(Duration age, const Segment& keyframe) const;
-  void remember(const Recent& recent, bool keyframe);
+  void remember(const Recent& recent);
 
   LatestTables tables_;
   Clients players_;

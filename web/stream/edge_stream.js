@@ -1,0 +1,147 @@
+// Keeps one HTTP stream going, from whichever edge gives it. Nothing waits for a dead edge: while no stream is healthy,
+// another edge is tried every 300 ms beside those already asked, and the first to be heard wins.
+
+import { uptime } from "../time.js";
+import { Connection } from "./connection.js";
+import { verifierFor } from "./verifier.js";
+
+/**
+ * @typedef {import("./connection.js").Segment} Segment
+ * @typedef {{retryAt: number, failures: number, reason?: string, connection?: Connection}} Edge
+ * @typedef {object} Owner
+ * @property {() => Record<string, string>} query The options of the next request.
+ * @property {(segment: Segment) => void} onSegment
+ * @property {() => void} onChange An edge has refused or failed.
+ */
+
+const TICK_MS = 50;
+const NEXT_EDGE_MS = 300; // A new TLS connection answers in three round trips.
+const SUSPECT_MS = 600; // An edge sends its clock every 250 ms.
+const DEAD_MS = 4000;
+const NO_VIDEO_MS = { least: 4000, most: 64_000 }; // An edge may be cut off. It doubles, since the event may only have paused.
+const RETRY_MS = { least: 250, most: 8000, useless: 60_000 };
+const MOST_EDGES = 64;
+
+/** @type {(list: unknown, pattern: RegExp) => string[]} */
+const matching = (list, pattern) => (Array.isArray(list) ? list.filter((text) => typeof text === "string" && pattern.test(text)) : []);
+
+export class EdgeStream {
+  /** @type {string[]} Where the edge would have this viewer join the mesh, the best first. */
+  trackers = [];
+  /** The event's fixed delay, or 0. */
+  delayMs = 0;
+  #channel;
+  #owner;
+  /** @type {Map<string, Edge>} By URL, in the order in which they are tried. */
+  #edges = new Map();
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #timer;
+  #noVideoMs = NO_VIDEO_MS.least;
+
+  /**
+   * @param {{id: string, channel: number[]}} channel Its id, in hex and in bytes.
+   * @param {Owner} owner
+   */
+  constructor(channel, owner) {
+    this.#channel = channel;
+    this.#owner = owner;
+  }
+
+  /** Whether an edge is being heard, with or without video. */
+  get connected() {
+    return this.#connections.some(({ heardAt }) => heardAt > -Infinity);
+  }
+
+  /** Once every edge has refused or failed, their last reasons. Until then, and while one is heard, null. */
+  get refusals() {
+    const reasons = [...this.#edges.values()].map(({ reason }) => reason);
+    return reasons.every(Boolean) ? reasons : null;
+  }
+
+  /** @param {unknown} sites The URLs of further edges. */
+  add(sites) {
+    for (const site of matching(sites, /^https?:\/\/[\w.:[\]-]+(\/[\w./~%-]*)?$/i).map((url) => url.replace(/\/?$/, "/"))) {
+      if (!this.#edges.has(site) && this.#edges.size < MOST_EDGES) this.#edges.set(site, { retryAt: -Infinity, failures: 0 });
+    }
+  }
+
+  open() {
+    this.#timer ??= setInterval(() => this.#tend(), TICK_MS);
+    this.#tend();
+  }
+
+  close() {
+    clearInterval(this.#timer);
+    this.#timer = undefined;
+    this.#keepOnly();
+  }
+
+  get #connections() {
+    return [...this.#edges.values()].flatMap(({ connection }) => connection ?? []);
+  }
+
+  /** @param {Connection} connection */
+  #isUseful({ leaving, openedAt, videoAt }) {
+    return !leaving && uptime() - Math.max(openedAt, videoAt) < this.#noVideoMs;
+  }
+
+  #tend() {
+    const now = uptime();
+    for (const each of this.#connections) if (now - Math.max(each.openedAt, each.heardAt) > DEAD_MS) each.close();
+    const hasHope = this.#connections.some((each) => this.#isUseful(each) && (now - each.heardAt < SUSPECT_MS || now - each.openedAt < NEXT_EDGE_MS));
+    const next = [...this.#edges].find(([, { connection, retryAt }]) => !connection && now >= retryAt);
+    if (this.#timer && !hasHope && next) this.#connect(...next);
+  }
+
+  /** @type {(site: string, edge: Edge) => Promise<void>} */
+  async #connect(site, edge) {
+    const url = `${site}stream/${this.#channel.id}?${new URLSearchParams(this.#owner.query())}`;
+    const connection = (edge.connection = new Connection(url, verifierFor(Uint8Array.from(this.#channel.channel)), this.#listenerFor(edge)));
+    const { reason = "lost", retry_ms, edges } = await connection.ended;
+    if (edge.connection !== connection) return;
+    const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
+    // Two pages with one ticket would take the stream from each other in turn.
+    const waitMs = reason === "absent" || reason === "forged" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : backoffMs;
+    Object.assign(edge, { connection: undefined, reason, retryAt: uptime() + waitMs * (0.5 + Math.random()) });
+    this.#demote(site, edge);
+    this.add(edges);
+    this.#tend();
+    this.#owner.onChange();
+  }
+
+  /** @type {(edge: Edge) => import("./connection.js").Listener} */
+  #listenerFor(edge) {
+    return {
+      onHeard: (connection) => {
+        edge.reason = undefined;
+        if (this.#isUseful(connection)) this.#keepOnly(connection);
+      },
+      onRoute: ({ trackers, edges, delay_ms }) => {
+        [this.trackers, this.delayMs] = [matching(trackers, /^[\da-f.:[\]]+:\d+$/i).slice(0, 16), Number(delay_ms) || 0];
+        this.add(edges);
+      },
+      onLeave: ({ edges }) => this.add(edges),
+      onSegment: (segment) => {
+        [edge.failures, this.#noVideoMs] = [0, NO_VIDEO_MS.least];
+        this.#owner.onSegment(segment);
+      },
+    };
+  }
+
+  /** @param {Connection} [winner] */
+  #keepOnly(winner) {
+    for (const [site, edge] of [...this.#edges]) {
+      if (!edge.connection || edge.connection === winner) continue;
+      if (!this.#isUseful(edge.connection)) this.#noVideoMs = Math.min(2 * this.#noVideoMs, NO_VIDEO_MS.most);
+      edge.connection.close();
+      edge.connection = undefined;
+      if (winner) this.#demote(site, edge);
+    }
+  }
+
+  /** @type {(site: string, edge: Edge) => void} */
+  #demote(site, edge) {
+    this.#edges.delete(site);
+    this.#edges.set(site, edge);
+  }
+}

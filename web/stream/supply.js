@@ -1,0 +1,149 @@
+// Decides when the page takes video from an edge: until the mesh plays, and whenever it does not.
+
+import { uptime } from "../time.js";
+import { EdgeStream } from "./edge_stream.js";
+import { Splicer } from "./splicer.js";
+
+/**
+ * @typedef {{state: string, connected?: boolean, unheardMs?: number, neighbors?: number}} Status A viewer's, as peer.js has it.
+ * @typedef {Uint8Array & {id: bigint, keyframe: boolean, ageMs: number, sentMs: number}} Labeled
+ * @typedef {EventTarget & {openVideo(): ReadableStream<Labeled>, status: Status}} Peer
+ */
+
+const MESH_AFTER_MS = 1200; // At the latest, if no picture has come from an edge.
+const PROVEN_MS = 1000; // For which the mesh has played before the edge is let go.
+const CUT_OFF_MS = 600; // Neighbors speak several times a second, with or without video.
+// A viewer that hears its neighbors is probably only waiting for the encoder, like everybody. They must not all ask at once.
+const PATIENCE_MS = { least: 1000, spread: 4000 };
+const NO_MESH_MS = 4000; // After which a mesh that has reached nobody is taken to be blocked.
+// The page's own words, since a link can name any edge.
+const NO_TICKET = "this event needs a ticket";
+const BAD_TICKET = "the ticket is not valid, has expired, or is in use by another viewer";
+
+export class Supply {
+  #stream;
+  #splicer;
+  /** @type {Peer | null} */
+  #peer = null;
+  #hasTicket;
+  #beganAt = uptime();
+  #meshLiveAt = -Infinity;
+  #meshDownAt = uptime();
+  #meshConnectedAt = uptime();
+  #patienceMs = PATIENCE_MS.least + Math.random() * PATIENCE_MS.spread;
+  #meshCarries = false;
+
+  /**
+   * @param {{id: string, channel: number[], options: URLSearchParams}} link
+   * @param {string[]} edges
+   * @param {() => void} onChange Asks for a call of steer().
+   */
+  constructor(link, edges, onChange) {
+    const ticket = link.options.get("ticket");
+    this.#hasTicket = Boolean(ticket);
+    this.#splicer = new Splicer(onChange);
+    this.#stream = new EdgeStream(link, {
+      query: () => ({
+        ...(ticket && { ticket }),
+        ...(this.#splicer.wanted !== null && { from: String(this.#splicer.wanted) }),
+        ...(this.#peer?.status.neighbors && !this.#isCutOff(this.#peer.status) && { tracked: "1" }),
+      }),
+      onSegment: (segment) => {
+        this.#splicer.fixedDelayMs = this.#stream.delayMs;
+        this.#splicer.fromEdge(segment);
+      },
+      onChange,
+    });
+    this.#stream.add(edges);
+    this.#stream.open();
+  }
+
+  /** Whether there is no first picture that the mesh's download could delay. */
+  get hasNoHeadStart() {
+    return this.isRefused || uptime() - this.#beganAt > MESH_AFTER_MS;
+  }
+
+  /** Whether every edge has refused or failed. */
+  get isRefused() {
+    return this.#stream.refusals !== null;
+  }
+
+  /** Whether an edge has given this page a stream. */
+  get isServed() {
+    return this.#stream.connected;
+  }
+
+  /** Whether the page is on that stream because it can reach no other viewer. */
+  get isConfined() {
+    return this.isServed && uptime() - this.#meshConnectedAt > NO_MESH_MS;
+  }
+
+  get trackers() {
+    return this.#stream.trackers;
+  }
+
+  /** @param {unknown} edges */
+  addEdges(edges) {
+    this.#stream.add(edges);
+  }
+
+  /** What the player reads. */
+  openVideo() {
+    return this.#splicer.feed.open();
+  }
+
+  /** @param {Peer} peer The viewer whose video is taken from now on. */
+  async follow(peer) {
+    this.#peer = peer;
+    await new Promise((resolve) => peer.addEventListener("status", resolve, { once: true })); // Its worker has started.
+    while (this.#peer === peer && !["broken", "unsupported", "link", "ended"].includes(peer.status.state)) await this.#readMesh(peer);
+  }
+
+  /** @type {(mesh: Status) => Status} Call ten times a second. Returns the status of the video, wherever it comes from. */
+  steer(mesh) {
+    const now = uptime();
+    if (mesh.state === "live") this.#meshLiveAt = now;
+    if (mesh.state !== "live" || this.#isCutOff(mesh)) this.#meshDownAt = now;
+    if (mesh.connected) this.#meshConnectedAt = now;
+    if (now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices) this.#meshCarries = true;
+    if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
+    if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
+    else this.#stream.open();
+    return this.#statusWith(mesh);
+  }
+
+  close() {
+    this.#peer = null;
+    this.#stream.close();
+    this.#splicer.close();
+  }
+
+  /** @param {Status} mesh */
+  #isCutOff({ unheardMs = Infinity }) {
+    return unheardMs > CUT_OFF_MS;
+  }
+
+  /** @param {Status} mesh */
+  #statusWith(mesh) {
+    const splicer = this.#splicer;
+    if (splicer.ended) return { state: "ended" };
+    if (mesh.state === "refused" || (mesh.state === "ended" && !splicer.holdsMore)) return mesh;
+    if (splicer.playing && !splicer.following) return { ...mesh, state: "live", delay_ms: splicer.delayMs, fromEdge: mesh.state !== "live" };
+    if (mesh.connected || mesh.state === "link") return mesh;
+    const reasons = this.#stream.refusals ?? [];
+    if (reasons.includes("ticket")) return { state: "refused", reason: this.#hasTicket ? BAD_TICKET : NO_TICKET };
+    if (this.isServed || reasons.includes("waiting")) return { state: this.hasNoHeadStart ? "retrying" : "joining", reason: "no video yet" };
+    return { ...mesh, edgesAreFull: reasons.includes("full") };
+  }
+
+  /** @param {Peer} peer */
+  async #readMesh(peer) {
+    const reader = peer.openVideo().getReader();
+    let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
+    for (let media, follows; (media = (await reader.read()).value) && this.#peer === peer; follows = Number(media.id)) {
+      offset = Math.min(offset, uptime() - media.sentMs);
+      this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
+    }
+    reader.cancel();
+  }
+}
