@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "media/frame_index.h"
+#include "media/skew.h"
 
 // Finds the same moment in two servers' versions of a stream.
 //
@@ -10,12 +11,6 @@
 // look alike everywhere. Over MPEG-TS both servers get the very same timestamps. Each RTMP connection counts
 // from its own start, so there the two differ by a constant, which has to be found first.
 namespace mixcast {
-
-// One encoder's frame is taken to reach two servers no further apart than this.
-inline constexpr Duration kMostSkew = 8s;
-
-// Two origins usually date one moment less differently than this.
-inline constexpr Duration kUsualSkew = 100ms;
 
 // In ticks. RTMP counts whole milliseconds, and each connection rounds in its own way.
 inline constexpr std::int64_t kRounding = 2 * kTsTicksPerSecond / 1000;

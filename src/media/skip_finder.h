@@ -2,6 +2,7 @@
 
 #include "base/segment.h"
 #include "base/term.h"
+#include "media/skew.h"
 #include "media/ts_packet.h"
 
 namespace mixcast {
@@ -13,22 +14,29 @@ class SkipFinder {
   // For each played segment.
   [[nodiscard]] bool follows_skip(const Segment& segment) {
     const SegmentId last = std::exchange(last_id_, segment.id).value_or(segment.id - 1);
-    goes_on_ = note_pictures(segment.media);
+    goes_on_ = note_pictures(segment, is_new_term(last, segment.id) && !segment.keyframe);
     return segment.id != last + 1 && !(is_new_term(last, segment.id) && goes_on_.value_or(!segment.keyframe));
   }
   // Whether that segment has the very next picture, however much later it was born.
   [[nodiscard]] bool has_next_picture() const { return goes_on_ == true; }
 
  private:
-  // Whether the first that begins here comes one frame after the last.
-  std::optional<bool> note_pictures(ByteView media) {
+  // Whether the first that begins here comes one frame after the last. Only an exact splice begins a term
+  // between keyframes, but its server's timestamps may have another start, as over RTMP. They then show a
+  // skip only if the births allow for it.
+  std::optional<bool> note_pictures(const Segment& segment, bool is_spliced) {
+    const Duration later = segment.born - std::exchange(last_born_, segment.born);
+    const std::int64_t longest_skip = (later + kUsualSkew) / 1ms * kTsTicksPerSecond / 1000;
     std::optional<bool> goes_on;
-    for (; media.size() >= kTsPacketBytes; media = media.subspan(kTsPacketBytes)) {
+    for (ByteView media = segment.media; media.size() >= kTsPacketBytes;
+         media = media.subspan(kTsPacketBytes)) {
       const TsPacket packet{media.first(kTsPacketBytes)};
       const auto dts = packet.dts();
       if (!dts || (*packet.pes_stream() & 0xf0) != 0xe0) continue;
       const std::int64_t step = ticks_between(std::exchange(last_dts_, dts).value_or(*dts), *dts);
-      if (!goes_on) goes_on = step > 0 && 2 * step < 3 * step_;
+      if (!goes_on)
+        goes_on = (step > 0 && 2 * step < 3 * step_) ||
+                  (is_spliced && (step <= 0 || step > std::max(longest_skip, kTsTicksPerSecond)));
       step_ = step;
     }
     return goes_on;
@@ -37,6 +45,7 @@ class SkipFinder {
   std::optional<SegmentId> last_id_;
   std::optional<std::int64_t> last_dts_;
   std::int64_t step_ = 0;
+  EventTime last_born_;
   std::optional<bool> goes_on_;
 };
 
