@@ -272,6 +272,7 @@ class OriginHost {
       if (queue_.take_loss(cut->born)) last_numbered_ = origin_->number({.born = cut->born}).id;
       Segment segment = origin_->number(std::move(*cut));
       segment.previous = std::exchange(last_numbered_, segment.id);
+      segment.source = cut->source;
       if (partnership_) partnership_->note_numbered(segment);
       if (lone_past_ && linked_run_ != origin_->announcer().first_segment()) link_to_past(segment);
       archive_.store(std::move(segment), origin_->announcer().term());

@@ -109,8 +109,7 @@ TEST_P(Looping, AGapOfJustOverARoundIsFilled) {
 
 TEST_P(Looping, AGapOfExactlyARoundIsFilled) {
   const Bytes whole = run({.round = 100, .gap_from = 330, .gap_to = 430, .same_run = true});
-  const auto check = [&] { EXPECT_TRUE(exports(whole)); };
-  GetParam() == Stamps::kBeginAgain ? known_issue(check) : check();
+  EXPECT_TRUE(exports(whole));
 }
 
 TEST_P(Looping, AShortTermHidesOnlyItsOwnRoundOfAReplacedOrigin) {

@@ -1,22 +1,40 @@
 #include <gmock/gmock.h>
 
-#include "media/aac_packets.h"
 #include "origin/archive/archive.h"
 #include "origin/export/recording.h"
 #include "origin/export/seams.h"
 #include "origin/failover/reserve.h"
+#include "tests/join/servers.h"
 #include "tests/recording/kept.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
 
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 constexpr int kPictures = 100;
 constexpr std::int64_t kSoundTicks = 1920;  // 1024 samples at 48 kHz.
+
+struct AacFrame {
+  std::int64_t pts = 0;
+  Bytes bytes;
+};
+
+// The TS packets of one PES packet.
+Bytes pack(std::span<const AacFrame> frames) {
+  const Bytes stamped = frame(1, false, (frames.front().pts * 1'000'000 / kTsTicksPerSecond + 1) * 1us);
+  Bytes pes{stamped.begin() + 6, stamped.begin() + 20};
+  for (const AacFrame& each : frames) pes = join({pes, each.bytes});
+  pes[3] = 0xc0, pes[4] = (pes.size() - 6) >> 8, pes[5] = pes.size() - 6;
+  Bytes packets;
+  for (ByteView rest = pes; !rest.empty(); rest = rest.subspan(std::min<std::size_t>(rest.size(), 184))) {
+    Bytes model{kTsSyncByte, std::uint8_t(packets.empty() ? 0x41 : 1), kSoundPid & 0xff, 0x10};
+    model.resize(kTsPacketBytes);
+    packets = join({packets, joiner::with_payload(TsPacket{model},
+                                                  rest.first(std::min<std::size_t>(rest.size(), 184)))});
+  }
+  return packets;
+}
 
 // How a muxer packs one encoder's sound.
 struct Muxer {
@@ -33,12 +51,11 @@ struct Muxer {
     const Bytes header{0xff, std::uint8_t(adts ? 0xf1 : 0xfd), 0x4c, 0x80, kSize >> 3, (kSize & 7) << 5, 0};
     return {scene.first_stamp * kTsTicksPerSecond / 1s + index * kSoundTicks +
                 (index + phase) / group % 2 * stray,
-            kSoundTicks, join({header, noise(kSize - header.size(), scene.silent ? 0 : index)})};
+            join({header, noise(kSize - header.size(), scene.silent ? 0 : index)})};
   }
 
   [[nodiscard]] Footage mux() const {
     const Footage pictures = film(scene, kPictures);
-    const Bytes model = sound();
     Footage footage;
     for (int i = 0, next = 0; i < kPictures; ++i) {
       Bytes bytes = pictures.bytes(pictures.starts[i], pictures.starts[i + 1] - kTsPacketBytes);
@@ -52,10 +69,13 @@ struct Muxer {
         } else if (straddles) {
           frames.front().bytes.erase(frames.front().bytes.begin(), frames.front().bytes.begin() + 5);
         }
-        bytes = join({bytes, AacPacket{{TsPacket{model}}}.with_only(frames)});
+        bytes = join({bytes, pack(frames)});
       }
       footage.add(bytes);
     }
+    std::map<int, int> counters;
+    for (std::size_t at = 0; at < footage.stream.size(); at += kTsPacketBytes)
+      footage.stream[at + 3] |= counters[TsPacket{footage.bytes(at, at + kTsPacketBytes)}.pid()]++ % 16;
     return footage;
   }
 };
@@ -109,9 +129,9 @@ class TwoMuxers : public ::testing::Test {
   }
 
   // At each picture for the length of a PES packet, and inside the sound that follows it.
-  void expect_all_once(const Muxer& one, const Muxer& other) {
+  void expect_all_once(const Muxer& one, const Muxer& other, int from = 48) {
     const Footage first = one.mux(), second = other.mux();
-    for (int picture = 48; picture < 54; ++picture) {
+    for (int picture = from; picture < from + 6; ++picture) {
       const std::size_t begin = first.starts[picture], end = first.starts[picture + 1];
       for (const std::size_t known : {begin + 4 * kTsPacketBytes, end - 3 * kTsPacketBytes, end}) {
         SCOPED_TRACE(known / kTsPacketBytes);
@@ -175,6 +195,12 @@ Bytes with_loss(const Footage& input, int picture, std::size_t lost, std::size_t
                input.bytes(end, end + 4 * kTsPacketBytes)});
 }
 
+// What a successor would publish first, if both streams end at the splice.
+Bytes sound_ahead(ByteView theirs, ByteView ours) {
+  const joiner::AudioCut cut = joiner::cut_audio(kSoundPid, {theirs}, {ours}, 0);
+  return cut.verdict == joiner::AudioCut::Verdict::kExact && cut.lead_is_new ? cut.new_lead : Bytes{};
+}
+
 TEST(SoundAhead, NoLossMakesOneMuxerPassForTwo) {
   for (const Muxer& muxer :
        {Muxer{}, Muxer{.group = 10}, Muxer{.group = 4, .scene{.silent = true}, .stray = 1920}}) {
@@ -185,7 +211,9 @@ TEST(SoundAhead, NoLossMakesOneMuxerPassForTwo) {
         for (std::size_t spared = 0; spared < 16; ++spared) {
           const Bytes torn = with_loss(input, picture, lost, spared);
           ASSERT_EQ(sound_ahead(whole, torn).size(), 0) << picture << " " << lost << " " << spared;
-          ASSERT_EQ(sound_ahead(torn, whole).size(), 0) << picture << " " << lost << " " << spared;
+          const Bytes ahead = sound_ahead(torn, whole);  // At most what the loss has taken from the very end.
+          ASSERT_TRUE(ahead.empty() || track(join({torn, ahead}), kSoundPid) == track(whole, kSoundPid))
+              << picture << " " << lost << " " << spared;
         }
       }
     }
@@ -203,7 +231,7 @@ TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
   for (const auto& [one, other] : {std::pair{0ms, 3ms}, {3ms, 0ms}}) {
     for (const Duration start : {300ms, 1700ms})
       expect_all_once({.lag = one, .scene{.remuxed = true}},
-                      {.lag = other, .scene{.first_stamp = start, .remuxed = true}});
+                      {.lag = other, .scene{.first_stamp = start, .remuxed = true}}, 58);
   }
 }
 
@@ -221,23 +249,21 @@ class LoopedSound : public ::testing::Test {
 
   // One muxer's pictures up to the seam, and the other's from there.
   void join_at(const Footage& first, const Footage& second, int length, int seam) {
-    Seams seams{[&](const Segment& clip) {
-                  return std::ranges::copy(clip.media, std::back_inserter(exported)), Result<>{};
-                },
-                first.stream != second.stream};
-    exported.clear(), given.clear();
+    Footage rounds[2];
     for (int i = 0; i < kRounds * length; ++i) {
-      Segment clip;
-      clip.id = 1 + i;
-      clip.joint = i == seam ? Joint::kExact : Joint::kUnsaid;
-      clip.media = (i < seam ? first : second).frames(i % length, i % length + 1);
-      std::ranges::copy(clip.media, std::back_inserter(given));
-      ASSERT_TRUE(seams.add(clip));
+      rounds[0].add(first.frames(i % length, i % length + 1));
+      rounds[1].add(second.frames(i % length, i % length + 1));
     }
-    ASSERT_TRUE(seams.finish());
+    given = join({rounds[0].frames(0, seam), rounds[1].frames(seam, kRounds * length)});
+    Servers servers;
+    servers.act(rounds[0].cuts(0, rounds[0].starts[seam]));
+    servers.act(rounds[1].cuts(0, rounds[1].stream.size()));
+    const Servers::Export result = servers.exported();
+    exported = result.stream, named = result.named;
   }
 
   Bytes given, exported;
+  bool named = false;
 };
 
 TEST_F(LoopedSound, OneMuxersRoundsAreNoRepeats) {
@@ -261,7 +287,8 @@ TEST_F(LoopedSound, WithTwoMuxersOnlyWhatTheSeamRepeatsIsLeftOut) {
     for (int seam = 3 * kLength + 1; seam < 4 * kLength; ++seam) {
       join_at(prompt, tardy, kLength, seam);
       const std::size_t once = 3 * sound(prompt) + (kRounds - 3) * sound(tardy);
-      EXPECT_GE(track(exported, kSoundPid).size(), once) << remuxed << " " << seam;
+      // Over RTMP nothing proves which round it is.
+      EXPECT_TRUE(remuxed ? named : track(exported, kSoundPid).size() >= once) << remuxed << " " << seam;
       EXPECT_TRUE(seam != 3 * kLength + 25 || track(exported, kSoundPid).size() == once) << remuxed;
     }
   }
@@ -272,28 +299,25 @@ TEST_F(LoopedSound, SoItIsAtTheBeginningOfARound) {
   const Footage prompt = Muxer{}.mux(), tardy = Muxer{.group = 5, .lag = 200ms}.mux();
   const auto sound = [](const Footage& clip) { return track(clip.frames(0, kLength), kSoundPid).size(); };
   join_at(prompt, tardy, kLength, 3 * kLength + 4);
-  known_issue([&] {
-    EXPECT_EQ(track(exported, kSoundPid).size(), 3 * sound(prompt) + (kRounds - 3) * sound(tardy));
-  });
+
+  EXPECT_EQ(track(exported, kSoundPid).size(), 3 * sound(prompt) + (kRounds - 3) * sound(tardy));
 }
 
 TEST_F(TwoMuxers, SoundThatIsNotAacIsJoinedToo) {
   const Footage first = Muxer{.group = 10, .lag = 200ms, .adts = false}.mux();
   const Footage second = Muxer{.adts = false}.mux();
   take_over(first, second, first.starts[52]);
-  known_issue(
-      [&] { EXPECT_TRUE(!holes.empty() || track(exported, kSoundPid) == track(second.stream, kSoundPid)); });
+  EXPECT_TRUE(holes.empty() && track(exported, kSoundPid) == track(second.stream, kSoundPid));
 }
 
 TEST_F(TwoMuxers, SoAreFramesThatStraddlePackets) {
   const Footage first = Muxer{.group = 3, .lag = 80ms, .straddles = true}.mux();
   const Footage second = Muxer{.group = 3, .straddles = true}.mux();
-  known_issue([&] {
-    for (int picture = 48; picture < 54; ++picture) {
-      take_over(first, second, first.starts[picture] + 4 * kTsPacketBytes);
-      EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
-    }
-  });
+
+  for (int picture = 48; picture < 54; ++picture) {
+    take_over(first, second, first.starts[picture] + 4 * kTsPacketBytes);
+    EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
+  }
 }
 
 TEST_F(TwoMuxers, APictureIsWholeThoughOneHasPutSoundBetweenItsPackets) {
@@ -304,7 +328,7 @@ TEST_F(TwoMuxers, APictureIsWholeThoughOneHasPutSoundBetweenItsPackets) {
               at(second.starts[52]));
   ASSERT_TRUE(track(second.stream, kVideoPid) == track(first.stream, kVideoPid));
   take_over(first, second, first.starts[51] + 4 * kTsPacketBytes);
-  known_issue([&] { EXPECT_EQ(track(exported, kVideoPid).size(), track(first.stream, kVideoPid).size()); });
+  EXPECT_EQ(track(exported, kVideoPid).size(), track(first.stream, kVideoPid).size());
 }
 
 // The origin's input stops or has a gap, and the standby has kept its own.
@@ -352,7 +376,7 @@ TEST_F(KeptSound, AtAVariableFrameRateATornFrameIsReplacedToo) {
     if (i % 5 != 2 && i % 5 != 3) uneven.add(prompt.frames(i, i + 1));
   }
   record(without(uneven, uneven.starts[31] + kInside, uneven.starts[40] + kInside), all_of(uneven));
-  known_issue([&] { EXPECT_TRUE(exports(uneven.stream)); });
+  EXPECT_TRUE(exports(uneven.stream));
 }
 
 TEST_F(KeptSound, AFrameThatAGapHasTornInTheKeptInputAddsNothing) {
@@ -386,13 +410,13 @@ TEST_F(KeptSound, AnotherMuxerRepeatsNothing) {
 
 TEST_F(KeptSound, NorDoesItLoseAny) {
   record(tardy.cuts(0, tardy.starts[52]), all_of(prompt));
-  EXPECT_THAT(holes({}), ElementsAre(HasSubstr("sound is missing")));
-  known_issue([&] { EXPECT_TRUE(exported_sound() == track(prompt.stream, kSoundPid)); });
+  EXPECT_THAT(holes({}), IsEmpty());
+  EXPECT_TRUE(exported_sound() == track(prompt.stream, kSoundPid));
 }
 
 TEST_F(KeptSound, PacketsThatAreLostInsideOneFrameAreFilledInToo) {
   record(without(prompt, prompt.starts[32] + kInside, prompt.starts[32] + 2 * kInside), all_of(prompt));
-  known_issue([&] { EXPECT_TRUE(exports(prompt.stream)); });
+  EXPECT_TRUE(exports(prompt.stream));
 }
 
 }  // namespace

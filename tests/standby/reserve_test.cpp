@@ -4,7 +4,6 @@
 
 #include "platform/os/child.h"
 #include "tests/support/footage.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::testing {
 namespace {
@@ -87,8 +86,12 @@ TEST_F(Splicing, FindsTheSamePicturesInAnotherWrapping) {
     remuxed.stream[at] ^= 5;  // Continuity counters.
   read(remuxed, 0, 60);
   publish(show, 0, 40);
-  ASSERT_EQ(splice(), Splice::kExact);
+  ASSERT_EQ(splice(), Splice::kLikely);  // They share under 2 s.
   EXPECT_TRUE(goes_on_with(remuxed.frames(40, 60)));
+  read(remuxed, 60, 100);
+  publish(show, 0, 80);
+  ASSERT_EQ(splice(), Splice::kExact);
+  EXPECT_TRUE(goes_on_with(remuxed.frames(80, 100)));
 }
 
 TEST_F(Splicing, AStillPictureWithOtherTimestampsIsPlacedByItsSound) {
@@ -104,7 +107,7 @@ TEST_F(Splicing, TimestampsMayWrap) {
   show = film({.still = true, .silent = true, .first_stamp = wrap - 2s});
   read(show, 60, 200, 1s);
   publish(show, 0, 100);
-  ASSERT_EQ(splice(), Splice::kExact);
+  ASSERT_EQ(splice(), Splice::kLikely);
   EXPECT_TRUE(goes_on_with(show.frames(100, 200)));
 }
 
@@ -207,7 +210,7 @@ TEST_F(Splicing, WhatIsPublishedAgainIsCutAsItWasAndOnlyIfTheBytesAreOurs) {
   reserve = {};
   read(show, 0, 60);
   publish(film({.first_stamp = 4s}), 0, 45);
-  ASSERT_EQ(splice(), Splice::kExact);
+  ASSERT_EQ(splice(), Splice::kLikely);
   reserve.step_back(200ms);
   EXPECT_TRUE(goes_on_with(show.frames(45, 60)));
 }
@@ -233,12 +236,27 @@ TEST_F(Splicing, APacketThatIsLostInsideAFrameIsABreakToo) {
   EXPECT_FALSE(adds(4, 12, false));
 }
 
-TEST_F(Splicing, AStillPictureInSilenceWithOtherTimestampsKeepsItsLength) {
-  const Footage ours = film({.still = true, .silent = true, .first_stamp = 1min});
-  read(ours, 0, 150, 1s);
+TEST_F(Splicing, AStillPictureInSilenceWithOtherTimestampsIsNoProof) {
+  read(film({.still = true, .silent = true, .first_stamp = 1min}), 0, 150, 1s);
   publish(film({.still = true, .silent = true}), 0, 110);
+  EXPECT_EQ(splice(), Splice::kLikely);
+}
+
+TEST_F(Splicing, ATieFromBeforeASlateKeepsItsLength) {
+  const auto with_slate = [](Duration start) {
+    Footage input = film({.still = true, .silent = true, .first_stamp = start, .remuxed = true}, 1000);
+    std::ranges::copy(film({.first_stamp = start, .remuxed = true}).stream, input.stream.begin());
+    return input;
+  };
+  const Footage theirs = with_slate(1s), ours = with_slate(1min);
+  for (int frame = 0; const Segment& segment : numbered(theirs.cuts(0, theirs.starts[900]), 1)) {
+    reserve.note_published(segment);
+    if (++frame > kGop) read(ours, frame - kGop - 1, frame - kGop, 1s);
+    reserve.keep_tie(0s);
+  }
+  read(ours, 900 - kGop, 1000, 1s);
   ASSERT_EQ(splice(), Splice::kExact);
-  known_issue([&] { EXPECT_TRUE(goes_on_with(ours.frames(110, 150))); });
+  EXPECT_TRUE(goes_on_with(ours.frames(900, 1000)));
 }
 
 TEST_F(Splicing, ADeposedOriginGoesOnAfterItsOwnLastFrame) {

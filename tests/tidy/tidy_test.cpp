@@ -48,12 +48,13 @@ const std::map<std::string, Folders> kParts = {
     {"viewer/wasm", {"protocol", "viewer/player"}},
     {"edge/tracker", {"protocol/ticket", "protocol/tracking"}},
     {"origin/ingest", {"media", "platform/net", "platform/os"}},
-    {"origin/archive", {"media", "platform/os"}},
-    {"origin/export", {"media", "origin/archive", "platform/os"}},
-    {"origin/failover", {"media", "origin/archive", "platform", "protocol/mesh"}},
+    {"origin/join", {"media"}},
+    {"origin/archive", {"media", "origin/join", "platform/os"}},
+    {"origin/export", {"media", "origin/archive", "origin/join", "platform/os"}},
+    {"origin/failover", {"media", "origin/archive", "origin/join", "platform", "protocol/mesh"}},
 };
 
-const Folders kWithoutIo = {"base", "media", "protocol", "edge/tracker", "origin/failover"};
+const Folders kWithoutIo = {"base", "media", "protocol", "edge/tracker", "origin/failover", "origin/join"};
 
 bool lies_in(const std::string& path, const Folders& folders) {
   return std::ranges::any_of(folders,

@@ -7,6 +7,7 @@
 #include "base/segment.h"
 #include "base/term.h"
 #include "media/alignment.h"
+#include "origin/join/log.h"
 
 namespace mixcast {
 
@@ -19,15 +20,6 @@ struct SegmentRange {
   bool operator==(const SegmentRange&) const = default;
 };
 
-// Some bytes of a stored segment, and usually all.
-struct Clip {
-  SegmentId segment = 0;
-  std::size_t offset = 0;
-  std::size_t size = 0;
-  EventTime born;
-  bool keyframe = false;
-};
-
 [[nodiscard]] Segment cut_out(const Segment& segment, const Clip& clip);
 
 // Segments that were published and are not here, with no other version in their place.
@@ -37,19 +29,22 @@ struct Hole {
   Term open_term = 0;  // If set, nobody knows whether that one has published anything there.
 };
 
-// Births between which two versions are joined, though nothing proves that their order is right, or that what
-// was left out is a second version.
-struct Guess {
-  EventTime from;
-  EventTime to;
-};
-
 // Kept input (kept/files.h) that no segment has.
 struct Fill {
   std::size_t before_clip = 0;
   std::size_t stretch = 0;
   Clip clip;             // Of one of that stretch's cuts.
   bool goes_on = false;  // From the clip before, and so belongs to that one's event.
+};
+
+// A change from one take to another, with what each has around it. Published clips have stretch 0.
+struct Seam {
+  Clip first;  // Of the new take.
+  std::vector<Fill> old_before;
+  std::vector<Fill> old_after;
+  std::vector<Fill> new_before;
+  std::vector<Fill> new_after;
+  std::int64_t offset = 0;  // From the old take's timestamps to the new one's.
 };
 
 // How to play an archive so that every published moment comes once, and in order.
@@ -64,10 +59,11 @@ struct EditList {
   std::vector<Guess> guesses;
   std::vector<SegmentRange> replaced;  // Stored, but in no clip.
   SegmentId begins_after = 0;  // A published segment that is not here, if the archive has lost its beginning.
-  bool two_muxers = false;  // Versions have the same pictures, with the sound spread differently among them.
+  std::vector<Seam> seams;
+  std::vector<EventTime> input_gaps;  // Where video was lost on its way, and no other take has it.
 };
 
-// Works out the edit list. It keeps no media, and owns no file or clock.
+// Works out the edit list, by the rules in origin/join. It keeps no media, and owns no file or clock.
 class Editor {
  public:
   // Every stored segment, in the order of their numbers.
@@ -77,30 +73,18 @@ class Editor {
   [[nodiscard]] EditList finish() const;
 
  private:
-  // Consecutive numbers without a splice, and so one unbroken stream of bytes.
-  struct Run {
-    SegmentId previous = 0;  // Of its first segment.
-    Joint joint = Joint::kUnsaid;
-    std::vector<Clip> segments;
-    FrameIndex index;
+  struct OpenLog {
+    joiner::Log log;
+    joiner::PictureIndex index;
 
+    [[nodiscard]] bool leads_to(const Segment& segment) const;
     void add(const Segment& segment);
-    // How much later it has dated a frame that `other` has once, beyond the segment that this one
-    // follows. Zero if that is the same video shown again, or may be: the latter adds to `guesses`.
-    [[nodiscard]] Duration lateness(const Run& other, std::vector<Guess>& guesses) const;
-    // Whether its timestamps go on from the other's, though the births say that an event lies between.
-    [[nodiscard]] bool leaps_from(const Run& other) const;
   };
 
-  [[nodiscard]] std::deque<Run> on_one_clock(std::vector<Guess>& guesses) const;
-  [[nodiscard]] bool shows_two_muxers() const;
-  [[nodiscard]] bool holds(SegmentId id) const;
-  // Of the nearest stored segment before a missing one, if there is any.
-  [[nodiscard]] std::optional<EventTime> birth_before(SegmentId missing) const;
-  [[nodiscard]] std::vector<SegmentRange> left_out_of(const std::vector<Clip>& clips) const;
-
-  std::deque<Run> runs_;
-  std::deque<Run> stretches_;  // Of kept input.
+  std::deque<OpenLog> runs_;
+  std::deque<OpenLog> spares_;
+  int series_ = 0;
+  std::size_t stretches_ = 0;
 };
 
 }  // namespace mixcast

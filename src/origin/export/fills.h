@@ -19,13 +19,12 @@ class Fills {
   [[nodiscard]] bool may_have_opened(const Event& event, const EditList& list, const Borders& borders) const;
   // Those before that one of the chosen clips. It fails only if `visit` does.
   Result<> play(std::size_t clip, const SegmentVisitor& visit);
+  [[nodiscard]] Result<Segment> load(const Fill& fill);
 
   // Why some may be missing.
   [[nodiscard]] const std::set<std::string>& troubles() const { return troubles_; }
 
  private:
-  [[nodiscard]] Result<Segment> load(const Fill& fill);
-
   std::map<std::pair<std::size_t, SegmentId>, Path> files_;  // By stretch and last cut.
   std::map<std::size_t, Held::Edge> beginnings_;             // By stretch.
   std::vector<KeptLoss> losses_;

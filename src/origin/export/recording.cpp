@@ -1,8 +1,6 @@
 #include "origin/export/recording.h"
 
-#include "media/alignment.h"
-#include "media/continuity.h"
-#include "media/video_finder.h"
+#include "media/skew.h"
 #include "origin/archive/incomplete.h"
 #include "origin/archive/retention.h"
 #include "origin/export/seams.h"
@@ -26,28 +24,6 @@ std::string describe(const Hole& hole, std::span<const Clip> clips) {
   return fmt::format("up to {:.2f} s are missing after {}, as far as segment {}",
                      to_seconds(std::chrono::abs(to - from)), to_local_time(from), hole.last_missing);
 }
-
-// Finds where video was lost before it reached the origin. A new encoder begins with a keyframe, and another
-// server's version has counters of its own, so neither counts.
-class InputGaps {
- public:
-  bool found_in(const Segment& segment) {
-    if (std::exchange(last_, segment.id) + 1 != segment.id || segment.joint != Joint::kUnsaid)
-      continuity_ = {};
-    bool found = false;
-    for (ByteView rest = segment.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
-      const TsPacket packet{rest.first(kTsPacketBytes)};
-      video_.observe(packet);
-      if (video_.is_video(packet) && continuity_.follows_gap(packet) && !packet.random_access()) found = true;
-    }
-    return found;
-  }
-
- private:
-  VideoFinder video_;
-  Continuity continuity_;
-  SegmentId last_ = 0;
-};
 
 // Only an event's beginning passes for pruned. A long hole only looks like the break between two events.
 bool passes_for_pruned(const Hole& hole, const Notes& notes, const Borders& borders,
@@ -303,7 +279,11 @@ void Recording::choose(const EditList& list, const ClipRange& range) {
   const auto chosen = std::span{list.clips}.subspan(range.begin.clip, range.end.clip - range.begin.clip);
   clips_.assign(chosen.begin(), chosen.end());
   replaced_ = list.replaced;
-  two_muxers_ = list.two_muxers;
+  seams_ = list.seams;
+  for (const EventTime born : list.input_gaps) {
+    if (!chosen.empty() && chosen.front().born <= born && born <= chosen.back().born)
+      input_gaps_.insert(born);
+  }
   for (const auto [from, to] : list.guesses) {
     if (chosen.empty() || to + kMostSkew < chosen.front().born || from - kMostSkew > chosen.back().born)
       continue;
@@ -321,13 +301,17 @@ void Recording::note_damage(SegmentRange range) {
 }
 
 Result<> Recording::play(const SegmentVisitor& visit) {
-  Seams seams{visit, two_muxers_};
+  SegmentCache segments{folder_};
+  const auto read = [&](const Fill& fill) {
+    return fill.stretch == 0 ? segments.read(fill.clip) : fills_.load(fill);
+  };
+  Seams seams{seams_, read, visit};
   const Result<> played = play_stored([&](const Segment& clip) { return seams.add(clip); }).and_then([&] {
     return seams.finish();
   });
-  if (!two_muxers_) return played;  // Then a flaw was in the input.
-  for (const EventTime born : seams.flaws())
-    holes_.insert(fmt::format("sound is missing or repeated at {}, where the streams of two muxers meet",
+  input_gaps_.insert(seams.stitcher().losses().begin(), seams.stitcher().losses().end());
+  for (const EventTime born : seams.stitcher().unproved())
+    holes_.insert(fmt::format("audio may be missing or repeated at {}, where the streams of two muxers meet",
                               to_local_time(born)));
   return played;
 }
@@ -348,13 +332,11 @@ Result<> Recording::play_rising(std::span<const Clip> clips, const SegmentVisito
   bool begun = clips.data() != clips_.data();
   bool vanished = false;
   Result<> played;
-  InputGaps gaps;
   const auto play_clips = [&](const Segment& segment) {
     for (; played && !clips.empty() && clips.front().segment <= segment.id; clips = clips.subspan(1)) {
       const bool found = clips.front().segment == segment.id;
       if (found) played = fills_.play(clips.data() - clips_.data(), visit);
       if (found && played) played = visit(cut_out(segment, clips.front()));
-      if (found && gaps.found_in(segment)) input_gaps_.insert(segment.born);
       vanished = vanished || (begun && !found);
       begun = begun || found;
     }

@@ -60,7 +60,7 @@ class Recording {
   std::set<EventTime> input_gaps_;
   std::vector<Event> events_;
   std::vector<SegmentRange> replaced_;
-  bool two_muxers_ = false;
+  std::vector<Seam> seams_;
 };
 
 // Removes the oldest segments, and keeps the numbers of the events that are left.

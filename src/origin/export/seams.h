@@ -1,38 +1,48 @@
 #pragma once
 
-#include <deque>
-#include <set>
-
 #include "origin/archive/archive_reader.h"
+#include "origin/join/stitcher.h"
 
 namespace mixcast {
 
-// Joins AAC sound where a recording goes from one server's version to another's (a *seam*), and the pictures
-// go on without a break. Two muxers need not be equally far with the sound there (media/aac_packets.h).
-//
-// Frames are left out only if they come right after the seam, repeat the last 1.5 s or less with the same
-// bytes for the same time, and the sound then goes on from where it was. In doubt, all stay. Only a PES
-// packet that loses some is written anew, so one muxer's stream passes as it is.
+// Passes a recording's clips through a Stitcher, and reads for it what the takes have around each seam.
 class Seams {
  public:
-  // It gets each clip a few hundred clips later. `two_muxers` as in the EditList.
-  Seams(SegmentVisitor visit, bool two_muxers) : visit_(std::move(visit)), two_muxers_(two_muxers) {}
+  using ClipReader = std::function<Result<Segment>(const Fill&)>;
+
+  // The seams must outlive it. `visit` gets each clip a few hundred clips later.
+  Seams(std::span<const Seam> seams, ClipReader read, SegmentVisitor visit);
 
   // Both fail only if `visit` does.
-  Result<> add(Segment clip);
-  Result<> finish() { return pass_on(0); }
+  Result<> add(const Segment& clip);
+  Result<> finish() { return pass_on(true); }
 
-  // The seams at which sound is missing, or may come twice.
-  [[nodiscard]] const std::set<EventTime>& flaws() const { return flaws_; }
+  [[nodiscard]] const joiner::Stitcher& stitcher() const { return stitcher_; }
 
  private:
-  Result<> pass_on(std::size_t keep);
+  // A spare's cuts have numbers of their own, so a number alone does not tell a clip.
+  using Key = std::tuple<SegmentId, EventTime, std::size_t>;
 
+  Result<> pass_on(bool ended);
+  // Without what cannot be read. That is a loss like any other, which no cut relies on.
+  Bytes read(std::span<const Fill> clips);
+
+  std::map<Key, const Seam*> seams_;  // By their first clips.
+  ClipReader read_;
   SegmentVisitor visit_;
-  bool two_muxers_;
-  std::deque<Segment> held_;
-  std::optional<std::size_t> since_seam_;  // In clips, while one is not yet joined.
-  std::set<EventTime> flaws_;
+  joiner::Stitcher stitcher_;
+};
+
+// Reads published clips out of turn. It keeps what it has read last, since seams often come close together.
+class SegmentCache {
+ public:
+  explicit SegmentCache(Path folder) : folder_(std::move(folder)) {}
+
+  [[nodiscard]] Result<Segment> read(const Clip& clip);
+
+ private:
+  Path folder_;
+  std::map<SegmentId, Segment> segments_;
 };
 
 }  // namespace mixcast

@@ -1,6 +1,6 @@
 #include "origin/failover/partnership.h"
 
-#include "media/alignment.h"
+#include "media/skew.h"
 
 namespace mixcast {
 namespace {
@@ -189,6 +189,7 @@ void Partnership::examine(Instant now) {
   health_.disk_hangs = storing_since_ < now - kFailing;
   if (has_cut()) health_.last_input = now;
   if (!clock || last_birth_ == kLongAgo) return;
+  if (!acting()) reserve_.keep_tie(clock->time_since_epoch() - now.time_since_epoch());
   const Instant unbroken_since = std::max(reserve_.oldest_birth(), resumed_);
   health_.cover = {*clock - (now - unbroken_since), *clock - (now - last_birth_)};
 }
@@ -291,12 +292,13 @@ void Partnership::splice(Instant now) {
   const Instant fallback = member_.highest_published() == 0 ? kLongAgo : takeover_->predecessor_heard;
   const Splice splice = reserve_.splice(offset, fallback, takeover_->after.has_value());
   if (splice == Splice::kNotYet) return;
+  const bool goes_on = splice == Splice::kExact || splice == Splice::kLikely;
   spliced_ = true;
   known_ = member_.known();
   joint_ = Joint::kUnsaid;
   if (reserve_.spliced_after() != 0) {
     spliced_after_ = reserve_.spliced_after();
-    joint_ = splice == Splice::kExact ? Joint::kExact : Joint::kLoose;
+    joint_ = splice == Splice::kExact ? Joint::kExact : goes_on ? Joint::kByClock : Joint::kLoose;
     // An exact splice takes back the end of an input, but not the organizer's.
     if (takeover_->follows_order && member_.knows_end_at(*spliced_after_)) joint_ = Joint::kFollowsEnd;
   }
@@ -331,9 +333,7 @@ void Partnership::splice(Instant now) {
     return;
   }
 
-  const Instant reached = splice != Splice::kExact     ? kLongAgo
-                          : reserve_.next() != nullptr ? reserve_.next()->born
-                                                       : now;
+  const Instant reached = !goes_on ? kLongAgo : reserve_.next() != nullptr ? reserve_.next()->born : now;
   const Instant heard = takeover_->predecessor_heard;
   const bool overdue = last != nullptr && now - earliest_birth > kLongGap;
   const Duration backlog = overdue ? tuning::kStillLive : kLongestBacklog;
@@ -343,7 +343,7 @@ void Partnership::splice(Instant now) {
   const Instant wait_until =
       now < due + kOverlap ? std::min(from + kKeyframeWait, std::max(due, now)) : from + kKeyframeWait;
   const bool keyframe_is_far = health_.input_ended || reserve_.next_keyframe_after(from) > wait_until;
-  if (splice != Splice::kExact || !keyframe_is_far) return origin_.start_afresh(from, now);
+  if (!goes_on || !keyframe_is_far) return origin_.start_afresh(from, now);
   if (last->id > last_own_) lateness_ = reached - earliest_birth;  // What is published again would hide it.
   // What came before a break in our input may be long past, and would pass for new.
   if (joint_ == Joint::kExact && (reserve_.next() == nullptr || !breaks_.contains(reserve_.next()->born)))

@@ -3,8 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "media/aac_packets.h"
-#include "media/alignment.h"
+#include "origin/join/resume.h"
 
 namespace mixcast::standby {
 namespace {
@@ -14,15 +13,31 @@ constexpr Duration kOverlap = kMostSkew + 2s;
 constexpr Duration kHabit = 30s;
 // Between keyframes. Up to this, a takeover keeps promise 3 without an exact splice.
 constexpr Duration kAdvisedInterval = 2s;
-// They last over 2 s, and no muxer holds sound back for so long.
-constexpr std::size_t kSoundCuts = 128;
+// No muxer holds audio back for so long.
+constexpr Duration kAroundSplice = 3s;
+constexpr Duration kTieInterval = 4s;
 constexpr std::int64_t kMostBytes = 128 << 20;
 constexpr std::size_t kMostPublished = 4096;
 
 bool begins_picture(const Segment& segment) {
-  FrameIndex index;
-  index.add(segment.media, {}, true);
-  return !index.frames().empty();
+  joiner::PictureIndex index;
+  index.add(segment.media, {});
+  return !index.pictures().empty();
+}
+
+// The best tie of that published shot: a proved one, and of a loop's rounds the nearest.
+auto best_tie(const auto& fits, joiner::Shot theirs) {
+  decltype(fits.data()) best = nullptr;
+  const auto rank = [](const auto& fit) {
+    const auto [index, found] = joiner::find_picture(fit.ours, fit.theirs.back().dts + fit.offset);
+    return std::tuple{!fit.tie->proved, fit.tie->proved ? 0 : std::chrono::abs(fit.tie->skew) / 500ms,
+                      !found};
+  };
+  for (const auto& fit : fits) {
+    if (fit.tie && fit.theirs.data() == theirs.data() && (best == nullptr || rank(fit) <= rank(*best)))
+      best = &fit;
+  }
+  return best;
 }
 
 }  // namespace
@@ -32,7 +47,7 @@ bool Reserve::add(Cut cut, bool by_packets, bool publishing) {
   for (ByteView rest = cut.media; rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes))
     lacks_packets |= continuity_.follows_gap(TsPacket{rest.first(kTsPacketBytes)});
   const std::int64_t position = index_.size();
-  index_.add(cut.media, cut.born.time_since_epoch(), cut.keyframe);
+  index_.add(cut.media, cut.born.time_since_epoch());
   cuts_.push_back({std::move(cut), position});
   const auto is_old = [&](const Held& held) {
     const bool is_owed = publishing && next_ == 0;
@@ -55,6 +70,16 @@ bool Reserve::note_published(const Segment& segment) {
   return highest;
 }
 
+void Reserve::keep_tie(Duration offset) {
+  if (published_.empty() || latest_birth_ < tie_sought_ + kTieInterval) return;
+  tie_sought_ = latest_birth_;
+  const Version theirs = version_until(*last_published(), offset);
+  const std::vector<joiner::Picture> ours = index_.pictures();
+  const std::vector<Fit> fits = fit(theirs, ours);
+  const Fit* best = fits.empty() ? nullptr : best_tie(fits, theirs.shots.back().shot);
+  if (best != nullptr && best->tie->proved) tie_ = best->tie;
+}
+
 Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run) {
   std::optional<Reach> furthest;
   for (const Segment* last : same_run ? std::vector{last_published()} : ends_of_versions()) {
@@ -67,7 +92,7 @@ Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run
   const Reach reach = furthest.value_or(Reach{first_born_after(fallback)});
   if (reach.position > index_.size()) return Splice::kNotYet;
 
-  const bool exact = reach.splice == Splice::kExact;
+  const bool exact = reach.splice == Splice::kExact || reach.splice == Splice::kLikely;
   if (exact) split_at(reach.position);
   const auto first = std::ranges::find_if(cuts_, [&](const Held& held) {
     return held.position >= reach.position && (exact || held.cut.keyframe);
@@ -75,25 +100,14 @@ Reserve::Splice Reserve::splice(Duration offset, Instant fallback, bool same_run
   if (!exact && first == cuts_.end()) return Splice::kNotYet;
   next_ = first - cuts_.begin();
   spliced_after_ = reach.segment;
-  sound_ahead_ = exact ? find_sound_ahead() : std::nullopt;
+  lead_.reset();
+  if (!reach.lead.empty() && reach.lead.size() <= kMaxSegmentBytes)
+    lead_ = Cut{cuts_[std::min(next_, cuts_.size() - 1)].cut.born, false, reach.lead.size(), reach.lead};
   return reach.splice;
 }
 
-std::optional<Cut> Reserve::find_sound_ahead() const {
-  std::deque<const Segment*> version{&published_.at(spliced_after_)};
-  while (version.size() < kSoundCuts && before(*version.front()) != nullptr)
-    version.push_front(before(*version.front()));
-  Bytes theirs, ours;
-  for (const Segment* each : version) theirs.insert(theirs.end(), each->media.begin(), each->media.end());
-  for (std::size_t i = next_ - std::min(next_, kSoundCuts); i < next_; ++i)
-    ours.insert(ours.end(), cuts_[i].cut.media.begin(), cuts_[i].cut.media.end());
-  const Bytes sound = sound_ahead(theirs, ours);
-  if (sound.empty() || sound.size() > kMaxSegmentBytes) return std::nullopt;
-  return Cut{cuts_[std::min(next_, cuts_.size() - 1)].cut.born, false, sound.size(), sound};
-}
-
 void Reserve::step_back(Duration by) {
-  if (sound_ahead_) return;
+  if (lead_) return;
   std::deque<const Segment*> again{&published_.at(spliced_after_)};
   while (again.back()->born - again.front()->born < by && before(*again.front()) != nullptr)
     again.push_front(before(*again.front()));
@@ -112,15 +126,13 @@ void Reserve::step_back(Duration by) {
   next_ += cuts_.size() - count;
   const auto first = std::ranges::lower_bound(cuts_, begin, {}, &Held::position);
   const auto end = cuts_.begin() + static_cast<std::ptrdiff_t>(next_);
-  Bytes ours;
-  for (auto held = std::ranges::upper_bound(cuts_, from, {}, &Held::position) - 1; held != end; ++held)
-    ours.insert(ours.end(), held->cut.media.begin(), held->cut.media.end());
-  if (!std::ranges::equal(ByteView{ours}.last(theirs.size()), theirs)) return;
+  if (input_between(from, from + std::ssize(theirs)) != theirs) return;
 
   std::vector<Held> recut;
   for (std::int64_t position = begin; const Segment* each : again) {
-    const Instant born = std::prev(std::ranges::upper_bound(cuts_, position, {}, &Held::position))->cut.born;
-    recut.push_back({{born, each->keyframe, each->size, each->media}, position});
+    const Held& held = *std::prev(std::ranges::upper_bound(cuts_, position, {}, &Held::position));
+    const TakeOffset source = held.cut.source.plus(position - held.position);
+    recut.push_back({{held.cut.born, each->keyframe, each->size, each->media, source}, position});
     position += std::ssize(each->media);
   }
   next_ = first - cuts_.begin();
@@ -137,7 +149,7 @@ bool Reserve::is_outrun(Duration offset) const {
 }
 
 std::optional<Cut> Reserve::poll_cut() {
-  if (sound_ahead_) return std::exchange(sound_ahead_, {});
+  if (lead_) return std::exchange(lead_, {});
   return next_ < cuts_.size() ? std::optional{cuts_[next_++].cut} : std::nullopt;
 }
 
@@ -157,99 +169,107 @@ std::vector<const Segment*> Reserve::ends_of_versions() const {
   return ends;
 }
 
-// Of the version that ends with `last`. Each server's timestamps may have a start of their own, so a take
-// ends at a splice too.
-std::vector<Take> Reserve::takes_until(const Segment& last, Duration offset, FrameIndex& index) const {
-  std::vector<const Segment*> version;
-  for (const Segment* each = &last; each != nullptr; each = before(*each)) version.push_back(each);
-  std::vector<std::int64_t> splices;
-  for (const Segment* each : std::views::reverse(version)) {
-    if (each->joint != Joint::kUnsaid) splices.push_back(index.size());
-    index.add(each->media, each->born.time_since_epoch() - offset, each->keyframe);
+// Each server's timestamps may have a start of their own, so a shot ends at a splice too.
+Reserve::Version Reserve::version_until(const Segment& last, Duration offset) const {
+  std::deque<const Segment*> segments;
+  for (const Segment* each = &last; each != nullptr; each = before(*each)) segments.push_front(each);
+  Version version;
+  joiner::PictureIndex index;
+  std::vector<std::int64_t> ends;
+  for (const Segment* each : segments) {
+    if (each->joint != Joint::kUnsaid) ends.push_back(index.size());
+    index.add(each->media, each->born.time_since_epoch() - offset);
+    version.media.insert(version.media.end(), each->media.begin(), each->media.end());
   }
-  std::vector<Take> takes;
-  for (Take rest : index.takes()) {
-    for (const std::int64_t position : splices) {
-      const auto later = std::ranges::lower_bound(rest, position, {}, &VideoFrame::video_begin);
-      if (later == rest.begin() || later == rest.end()) continue;
-      takes.emplace_back(rest.begin(), later);
-      rest = {later, rest.end()};
+  ends.push_back(index.size());
+  const std::vector<joiner::Picture> pictures = index.pictures();
+  for (auto begin = pictures.begin(); const std::int64_t position : ends) {
+    const auto end = std::ranges::lower_bound(pictures, position, {}, &joiner::Picture::video_begin);
+    const std::vector<joiner::Picture>& run = version.runs.emplace_back(std::exchange(begin, end), end);
+    for (const joiner::Shot shot : joiner::shots_of(run))
+      version.shots.push_back({shot, run, index.is_remuxed()});
+  }
+  return version;
+}
+
+// In the order of our shots.
+std::vector<Reserve::Fit> Reserve::fit(const Version& theirs, std::span<const joiner::Picture> ours) const {
+  std::vector<Fit> fits;
+  std::vector<joiner::Tie> ties;
+  for (const joiner::Shot shot : joiner::shots_of(ours)) {
+    for (const joiner::Side& each : theirs.shots) {
+      const auto tie = joiner::find_tie(each, {shot, ours, index_.is_remuxed()}, tie_);
+      if (tie) ties.push_back(*tie);
+      if (const auto offset = tie ? tie->offset : joiner::offset_on_one_clock(each.shot, shot))
+        fits.push_back({each.shot, shot, *offset, tie});
     }
-    takes.push_back(rest);
   }
-  return takes;
+  std::erase_if(fits, [&](const Fit& each) { return each.tie && joiner::is_other_round(*each.tie, ties); });
+  return fits;
 }
 
-// The position in our input at which their take ends, if the pictures show it. Of a loop's rounds, the
-// nearest.
-std::optional<std::int64_t> Reserve::end_of_twin(Take theirs) const {
-  std::optional<std::int64_t> end;
-  for (Duration least = Duration::max(); const Take& ours : index_.takes()) {
-    const auto alignment = align(theirs, ours);
-    if (!alignment || alignment->skew >= least) continue;
-    const auto [index, found] = find_frame(ours, theirs.back().dts + alignment->offset);
-    const bool behind = alignment->confirmed && index == ours.size() && ours.back().end == index_.size();
-    if (!behind && !(found && (alignment->confirmed || ours[index].opening == theirs.back().opening)))
-      continue;
-    end = behind ? index_.size() + 1 : end_of(theirs.back(), ours[index], ours[index].end < index_.size());
-    // Another muxer may have put more before its last tables than ours has before the next picture.
-    if (!behind && ours[index].end < index_.size()) end = std::min(*end, (&ours[index] + 1)->video_begin);
-    least = alignment->skew;
-  }
-  return end;
+// Nothing if our input has a gap where theirs ends.
+std::optional<Reserve::Reach> Reserve::reach_by_tie(const Version& theirs, const Fit& fit) const {
+  const joiner::Picture& last = fit.theirs.back();
+  const Splice splice = fit.tie->proved ? Splice::kExact : Splice::kLikely;
+  const auto [index, found] = joiner::find_picture(fit.ours, last.dts + fit.offset);
+  if (index == fit.ours.size() && fit.ours.back().end == index_.size())
+    return Reach{index_.size() + 1, splice};
+  if (!found) return std::nullopt;
+  const joiner::Picture& twin = fit.ours[index];
+  if (twin.video_begin < cuts_.front().position) return Reach{twin.end};
+  const std::int64_t from = std::min(first_born_after(Instant{twin.born - kAroundSplice}), twin.video_begin);
+  const auto next =
+      twin.end < index_.size() ? std::optional<std::size_t>{(&twin + 1)->video_begin - from} : std::nullopt;
+  const std::int64_t to = std::max<std::int64_t>(first_born_after(Instant{twin.born + kAroundSplice}),
+                                                 next ? from + *next + kTsPacketBytes : twin.end);
+  const ByteView published = theirs.media;
+  auto [position, lead] =
+      joiner::resume({published.first(last.video_begin), published.subspan(last.video_begin)},
+                     input_between(from, to), twin.video_begin - from, next, fit.offset);
+  return Reach{from + static_cast<std::int64_t>(position), splice, 0, std::move(lead)};
 }
 
-// Where our input lacks the last published frame: how much of it lies before that, or -1 if it is another
-// encoder's. A take that shares no frame with theirs counts only after all those that do, since timestamps
+// Where our input lacks the last published picture: how much of it lies before that, or -1 if it is another
+// encoder's. A shot that shares no picture with theirs counts only after all those that do, since timestamps
 // may step back.
-std::int64_t Reserve::reach_by_timestamps(std::span<const Take> theirs) const {
+std::int64_t Reserve::reach_by_timestamps(std::span<const Fit> fits, joiner::Shot last) const {
   std::int64_t shared = -1;
   std::int64_t guessed = -1;
-  for (const Take& ours : index_.takes()) {
-    const std::int64_t beyond = ours.back().end + (ours.back().end == index_.size());
-    for (const Take& each : theirs) {
-      const auto alignment = align(each, ours);
-      if (!alignment || (!alignment->confirmed && &each != &theirs.back())) continue;
-      const std::size_t index =
-          find_frame(ours, each.back().dts + alignment->offset + kTsTicksPerSecond / 200).index;
-      if (alignment->confirmed) {
-        shared = std::max(shared, index < ours.size() ? ours[index].begin : beyond);
-        guessed = -1;
-      } else if (index == ours.size()) {
-        shared = std::max(shared, beyond);
-        guessed = -1;
-      } else if (guessed < 0) {
-        guessed = ours[index].begin;
-      }
+  for (const auto& [theirs, ours, offset, tie] : fits) {
+    if (!tie && theirs.data() != last.data()) continue;
+    const std::size_t index =
+        joiner::find_picture(ours, theirs.back().dts + offset + kTsTicksPerSecond / 200).index;
+    if (tie || index == ours.size()) {
+      const std::int64_t beyond = ours.back().end + (ours.back().end == index_.size());
+      shared = std::max(shared, index < ours.size() ? ours[index].begin : beyond);
+      guessed = -1;
+    } else if (guessed < 0) {
+      guessed = ours[index].begin;
     }
   }
   return std::max(shared, guessed);
 }
 
-// By the last frame of a take that both have. What they have had since may still be on its way to us.
-Duration Reserve::lateness_against(std::span<const Take> theirs) const {
-  Duration lateness{};
-  for (const Take& each : theirs) {
-    for (const Take& ours : index_.takes()) {
-      const auto alignment = align(each, ours);
-      if (!alignment || !alignment->confirmed) continue;
-      if (const auto [index, found] = find_frame(ours, each.back().dts + alignment->offset); found)
-        lateness = std::clamp<Duration>(ours[index].born - each.back().born, 0s, kMostSkew);
-    }
-  }
-  return lateness;
-}
-
 Reserve::Reach Reserve::reach_of(const Segment& last, Duration offset) const {
-  FrameIndex published;
-  const std::vector<Take> theirs = takes_until(last, offset, published);
-  if (const auto end = theirs.empty() ? std::nullopt : end_of_twin(theirs.back()))
-    return {*end, *end >= cuts_.front().position ? Splice::kExact : Splice::kAtKeyframe, last.id};
-  const std::int64_t end = reach_by_timestamps(theirs);
-  const auto fits_last = [&](const Take& ours) { return align(theirs.back(), ours).has_value(); };
-  if (end >= 0 && std::ranges::any_of(index_.takes(), fits_last)) return {end, Splice::kAtKeyframe, last.id};
+  const Version theirs = version_until(last, offset);
+  const std::vector<joiner::Picture> ours = index_.pictures();
+  const std::vector<Fit> fits = fit(theirs, ours);
+  const joiner::Shot last_shot = theirs.shots.empty() ? joiner::Shot{} : theirs.shots.back().shot;
+  const Fit* best = best_tie(fits, last_shot);
+  if (auto reach = best != nullptr ? reach_by_tie(theirs, *best) : std::nullopt) {
+    reach->segment = last.id;
+    return *reach;
+  }
+  const std::int64_t end = reach_by_timestamps(fits, last_shot);
+  Duration
+      lateness{};  // What they have had since the last shot that both have may still be on its way to us.
+  for (const Fit& each : fits) {
+    if (end >= 0 && each.theirs.data() == last_shot.data()) return {end, Splice::kAtKeyframe, last.id};
+    if (each.tie) lateness = std::clamp<Duration>(each.tie->skew, 0s, kMostSkew);
+  }
   // An encoder that has reconnected to us sent nothing here while it fed the other server.
-  const Instant born{last.born.time_since_epoch() - offset + lateness_against(theirs)};
+  const Instant born{last.born.time_since_epoch() - offset + lateness};
   const bool ran_beside = std::max(end, first_born_after(born - kMostSkew)) < first_born_after(born);
   return {std::max(end, first_born_after(born)), ran_beside ? Splice::kOtherEncoder : Splice::kAtKeyframe,
           last.id};
@@ -288,13 +308,23 @@ std::int64_t Reserve::first_born_after(Instant time) const {
   return first == cuts_.end() ? index_.size() : first->position;
 }
 
+Bytes Reserve::input_between(std::int64_t from, std::int64_t to) const {
+  Bytes media;
+  auto held = std::ranges::upper_bound(cuts_, from, {}, &Held::position) - 1;
+  const std::int64_t begin = held->position;
+  for (; held != cuts_.end() && held->position < to; ++held)
+    media.insert(media.end(), held->cut.media.begin(), held->cut.media.end());
+  return {media.begin() + (from - begin), media.begin() + (to - begin)};
+}
+
 void Reserve::split_at(std::int64_t position) {
   const auto after = std::ranges::upper_bound(cuts_, position, {}, &Held::position);
   if (after == cuts_.begin()) return;
   auto& [cut, begin] = after[-1];
   const std::int64_t kept = position - begin;
   if (kept == 0 || kept >= std::ssize(cut.media)) return;
-  Cut rest{cut.born, false, cut.size - kept, {cut.media.begin() + kept, cut.media.end()}};
+  Cut rest{
+      cut.born, false, cut.size - kept, {cut.media.begin() + kept, cut.media.end()}, cut.source.plus(kept)};
   cut.media.resize(cut.size = kept);
   cuts_.insert(after, {std::move(rest), position});
 }

@@ -6,17 +6,17 @@
 
 #include "base/segment.h"
 #include "media/continuity.h"
-#include "media/frame_index.h"
+#include "origin/join/tie.h"
 
 namespace mixcast::standby {
 
 // A member's recent input, and the last segments that anyone has published. A takeover *splices* them, so
 // that the stream goes on with no frame missing and none twice.
 //
-// The splice is at the packet where the published stream ends, found by the encoder's timestamps
-// (media/alignment.h). Of several versions, the one that has come furthest counts. Where our input lacks that
-// packet, or is another encoder's, the splice is at its next keyframe. If our muxer was further with the
-// sound than theirs, that sound comes first.
+// With a tie between the two (origin/join/tie.h), the splice is at the byte where the published stream ends.
+// A standby keeps its tie current, so that it holds through a still or a loop. Of several versions, the one
+// that has come furthest counts. Where our input lacks that picture, or is another encoder's, the splice is
+// at its next keyframe.
 //
 // It owns no socket, clock or thread.
 class Reserve {
@@ -27,6 +27,7 @@ class Reserve {
   enum class Splice {
     kNotYet,  // Our input is behind, or has no such keyframe yet.
     kExact,
+    kLikely,        // At the next packet too, but nothing proves the tie, as when both have only had a still.
     kAtKeyframe,    // Our input has a gap there, or nothing is known to have been published.
     kOtherEncoder,  // At a keyframe too. Our input ran beside the published stream, and shares no frame with
                     // it.
@@ -38,6 +39,9 @@ class Reserve {
   bool add(Cut cut, bool by_packets = false, bool publishing = false);
   // Ours or a partner's, in any order. Returns whether it has the highest number so far.
   bool note_published(const Segment& segment);
+
+  // For a standby to call as often as it likes. `offset` is the event clock less ours.
+  void keep_tie(Duration offset);
 
   // Moves next() to the first input that has not been published, which may lie before cuts that were polled.
   // `offset` is the event clock less ours. Without any segment to go by, the stream is taken to have got as
@@ -51,7 +55,7 @@ class Reserve {
   [[nodiscard]] bool is_outrun(Duration offset) const;
 
   [[nodiscard]] const Cut* next() const {
-    return sound_ahead_ ? &*sound_ahead_ : next_ < cuts_.size() ? &cuts_[next_].cut : nullptr;
+    return lead_ ? &*lead_ : next_ < cuts_.size() ? &cuts_[next_].cut : nullptr;
   }
   // Its birth, or when it is to be expected if the input goes on.
   [[nodiscard]] Instant next_keyframe_after(Instant time) const;
@@ -75,23 +79,39 @@ class Reserve {
     std::int64_t position = 0;
     Splice splice = Splice::kAtKeyframe;
     SegmentId segment = 0;
+    Bytes lead;
+  };
+  // The last seconds of a published version.
+  struct Version {
+    Bytes media;
+    std::deque<std::vector<joiner::Picture>> runs;
+    std::vector<joiner::Side> shots;
+  };
+  // How a published shot lies on one of ours.
+  struct Fit {
+    joiner::Shot theirs;
+    joiner::Shot ours;
+    std::int64_t offset = 0;
+    std::optional<joiner::Tie> tie;  // Without one, only the timestamps suggest which comes first.
   };
 
   [[nodiscard]] const Segment* before(const Segment& segment) const;
   [[nodiscard]] std::vector<const Segment*> ends_of_versions() const;
-  [[nodiscard]] std::vector<Take> takes_until(const Segment& last, Duration offset, FrameIndex& index) const;
-  [[nodiscard]] std::optional<std::int64_t> end_of_twin(Take theirs) const;
-  [[nodiscard]] std::int64_t reach_by_timestamps(std::span<const Take> theirs) const;
-  [[nodiscard]] Duration lateness_against(std::span<const Take> theirs) const;
+  [[nodiscard]] Version version_until(const Segment& last, Duration offset) const;
+  [[nodiscard]] std::vector<Fit> fit(const Version& theirs, std::span<const joiner::Picture> ours) const;
+  [[nodiscard]] std::optional<Reach> reach_by_tie(const Version& theirs, const Fit& fit) const;
+  [[nodiscard]] std::int64_t reach_by_timestamps(std::span<const Fit> fits, joiner::Shot last) const;
   [[nodiscard]] Reach reach_of(const Segment& last, Duration offset) const;
   [[nodiscard]] std::int64_t first_born_after(Instant time) const;
-  [[nodiscard]] std::optional<Cut> find_sound_ahead() const;
+  [[nodiscard]] Bytes input_between(std::int64_t from, std::int64_t to) const;
   void split_at(std::int64_t position);
 
   std::deque<Held> cuts_;
   std::size_t next_ = 0;
-  std::optional<Cut> sound_ahead_;  // From before that cut, and not yet published.
-  FrameIndex index_;
+  std::optional<Cut> lead_;  // It comes before that cut: see origin/join/resume.h.
+  joiner::PictureIndex index_;
+  std::optional<joiner::Tie> tie_;  // The latest that was proved.
+  EventTime tie_sought_ = EventTime::min();
   Continuity continuity_;
   std::map<SegmentId, Segment> published_;
   EventTime latest_birth_ = EventTime::min();  // Among those.

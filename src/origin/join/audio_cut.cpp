@@ -1,0 +1,291 @@
+#include "origin/join/audio_cut.h"
+
+#include "origin/join/pictures.h"
+
+namespace mixcast::joiner {
+namespace {
+
+using Verdict = AudioCut::Verdict;
+
+constexpr std::int64_t kCompared = 4096;  // Bytes on either side of a cut.
+constexpr std::int64_t kFurthestCut = kTsTicksPerSecond * 3 / 2;
+constexpr std::int64_t kFewestCompared = 8;
+
+void append(Bytes& to, ByteView bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
+
+struct Pes {
+  std::size_t packet = 0;
+  std::int64_t begin = 0;  // In the track's bytes.
+  std::int64_t end = 0;
+  std::int64_t time = 0;
+  bool follows_gap = false;
+  bool has_gap = false;  // Its bytes end there.
+};
+
+// One track around a seam.
+struct Track {
+  std::vector<TsPacket> packets;
+  Bytes bytes;
+  std::vector<Pes> all;
+  std::size_t seam_packet = 0;
+  std::int64_t seam = 0;  // In the bytes.
+  std::int64_t earliest_cut = 0;
+  std::span<const Pes> run;
+
+  Track(int pid, Surroundings input) {
+    PesLosses losses;
+    for (const TsPacket packet : ts_packets(input.before)) add(pid, packet, losses);
+    seam_packet = packets.size();
+    seam = std::ssize(bytes);
+    for (const TsPacket packet : ts_packets(input.after)) add(pid, packet, losses);
+  }
+
+  void add(int pid, const TsPacket& packet, PesLosses& losses) {
+    if (packet.pid() != pid || packet.payload().empty()) return;
+    const bool gap = losses.follows_loss(packet);
+    // A PES packet without a timestamp counts as more of the one before.
+    if (const auto time = packet.dts()) all.push_back({packets.size(), std::ssize(bytes), 0, *time, gap});
+    packets.push_back(packet);
+    if (all.empty()) return;
+    all.back().has_gap |= gap && !packet.dts();
+    if (!all.back().has_gap) append(bytes, packet.elementary_bytes());
+    all.back().end = std::ssize(bytes);
+  }
+
+  // How many PES packets begin before the seam.
+  [[nodiscard]] std::size_t begun() const {
+    return std::ranges::lower_bound(all, seam_packet, {}, &Pes::packet) - all.begin();
+  }
+  [[nodiscard]] std::int64_t step_after(std::size_t i) const {
+    return ticks_between(all[i].time, all[i + 1].time);
+  }
+  [[nodiscard]] std::int64_t usual_step() const {
+    std::vector<std::int64_t> steps;
+    for (std::size_t i = 0; i + 1 < all.size(); ++i) steps.push_back(step_after(i));
+    std::ranges::sort(steps);
+    return steps.empty() ? kTsTicksPerSecond : steps[steps.size() / 2];
+  }
+
+  // Sets `run` to the PES packets around that one which follow each other without a loss, or a longer step.
+  void choose_run(std::size_t around, std::int64_t longest) {
+    const auto goes_on = [&](std::size_t i) {
+      return !all[i].has_gap && !all[i + 1].follows_gap && std::abs(step_after(i)) <= longest;
+    };
+    std::size_t first = std::min(around, all.size() - 1);
+    std::size_t last = first;
+    while (first > 0 && goes_on(first - 1)) --first;
+    while (last + 1 < all.size() && goes_on(last)) ++last;
+    run = std::span{all}.subspan(first, last + 1 - first);
+  }
+
+  [[nodiscard]] bool ends_in_repeats() const {
+    const ByteView end = ByteView{bytes}.first(run.back().end).last(std::min(kCompared, run.back().end));
+    const ByteView last = end.last(std::min<std::size_t>(end.size(), 64));
+    return std::ranges::search(end, last).begin() != last.begin();
+  }
+
+  [[nodiscard]] Bytes packets_between(std::size_t from, std::size_t to) const {
+    Bytes media;
+    for (; from < to; ++from) append(media, packets[from].bytes());
+    return media;
+  }
+
+  // The TS packets of a PES packet with only its first bytes.
+  [[nodiscard]] Bytes shortened(const Pes& pes, std::size_t keep) const {
+    Bytes media;
+    for (std::size_t at = pes.packet; keep > 0; ++at) {
+      const ByteView whole = packets[at].payload();
+      const std::size_t header = whole.size() - packets[at].elementary_bytes().size();
+      Bytes payload{whole.begin(), whole.begin() + std::min(whole.size(), header + keep)};
+      const std::size_t length = header + keep - kPesPrefixBytes;
+      if (header > 0 && length < static_cast<std::size_t>(payload[4] << 8 | payload[5]))
+        payload[4] = length >> 8, payload[5] = length;
+      keep -= payload.size() - header;
+      append(media, with_payload(packets[at], payload));
+    }
+    return media;
+  }
+};
+
+// Whether both have begun the same PES packet last, and are equally far with it, as with one muxer.
+bool are_in_step(const Track& old, const Track& next, std::int64_t offset) {
+  if (old.begun() == 0 || next.begun() == 0) return false;
+  const Pes& x = old.all[old.begun() - 1];
+  const Pes& y = next.all[next.begun() - 1];
+  const auto prefix = [](const TsPacket& packet) { return packet.payload().first(kPesPrefixBytes); };
+  return std::abs(ticks_between(x.time + offset, y.time)) <= kRounding &&
+         std::ranges::equal(prefix(old.packets[x.packet]), prefix(next.packets[y.packet])) &&
+         std::ranges::equal(ByteView{old.bytes}.first(old.seam).subspan(x.begin),
+                            ByteView{next.bytes}.first(next.seam).subspan(y.begin));
+}
+
+// Whether the two runs have the same bytes around those places.
+bool agree(const Track& old, std::int64_t x, const Track& next, std::int64_t y) {
+  const std::int64_t back = std::min({kCompared, x - old.run.front().begin, y - next.run.front().begin});
+  const std::int64_t on = std::min({kCompared, old.run.back().end - x, next.run.back().end - y});
+  return back >= 0 && on >= 0 && back + on >= kFewestCompared &&
+         std::ranges::equal(ByteView{old.bytes}.subspan(x - back, back + on),
+                            ByteView{next.bytes}.subspan(y - back, back + on));
+}
+
+// Where the old track has the first byte of that PES packet. Silence fits in many places, so it is the one
+// nearest to what the timestamps say. In the last PES packet, only the rate of the others can tell that.
+std::optional<std::int64_t> locate(const Track& old, const Track& next, const Pes& pes, std::int64_t offset) {
+  const auto since = [&](const Pes& each) { return ticks_between(each.time + offset, pes.time); };
+  const auto after = std::ranges::find_if(old.run, [&](const Pes& each) { return since(each) < -kRounding; });
+  if (after == old.run.begin()) return std::nullopt;
+  const Pes& from = after == old.run.end() ? old.run.front() : after[-1];
+  const Pes& to = after == old.run.end() ? old.run.back() : *after;
+  const std::int64_t ticks = std::max<std::int64_t>(ticks_between(from.time, to.time), 1);
+  const std::int64_t guess = after[-1].begin + since(after[-1]) * (to.begin - from.begin) / ticks;
+  const bool lies_beyond = after == old.run.end() && guess + kFewestCompared > to.end;
+  std::vector<std::int64_t> places;
+  for (std::int64_t x = (after - old.run.begin() > 1 ? after[-2] : after[-1]).begin; x <= to.end; ++x) {
+    if (agree(old, x, next, pes.begin)) places.push_back(x);
+  }
+  if (places.empty() || (lies_beyond && old.ends_in_repeats())) return std::nullopt;
+  return std::ranges::min(places, {}, [&](std::int64_t x) { return std::abs(x - guess); });
+}
+
+AudioCut cut_at(const Track& old, std::int64_t x, const Track& next, const Pes& first) {
+  AudioCut cut;
+  const Pes& last = *std::ranges::lower_bound(old.run, x, {}, &Pes::end);
+  const std::size_t kept = std::min(last.packet, old.seam_packet);
+  cut.dropped = old.seam_packet - kept;
+  cut.old_rest = old.packets_between(kept, last.packet);
+  append(cut.old_rest, old.shortened(last, x - last.begin));
+  // Packets that would only be written again stay where they are.
+  const Bytes written = old.packets_between(kept, old.seam_packet);
+  const std::size_t same =
+      (std::ranges::mismatch(written, cut.old_rest).in1 - written.begin()) / kTsPacketBytes;
+  cut.dropped -= same;
+  cut.old_rest.erase(cut.old_rest.begin(), cut.old_rest.begin() + same * kTsPacketBytes);
+  cut.new_lead = next.packets_between(first.packet, next.seam_packet);
+  // Where both have the same PES packet, the new input only completes it.
+  const auto dropped = std::span{old.packets}.first(old.seam_packet).last(cut.dropped);
+  const auto repeats = [](const TsPacket& one, const TsPacket& other) {
+    return one.starts_unit() == other.starts_unit() && std::ranges::equal(one.payload(), other.payload());
+  };
+  if (cut.old_rest.empty() && first.packet + dropped.size() <= next.seam_packet &&
+      std::ranges::equal(dropped, std::span{next.packets}.subspan(first.packet, dropped.size()), repeats))
+    cut.new_lead = next.packets_between(first.packet + std::exchange(cut.dropped, 0), next.seam_packet);
+  const bool near_loss =
+      old.run.back().has_gap || (next.run.back().has_gap && next.run.back().packet < next.seam_packet);
+  cut.lead_is_new = !near_loss && next.seam - first.begin > old.seam - x;
+  cut.skipped = first.packet - std::min(first.packet, next.seam_packet);
+  return cut;
+}
+
+std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64_t offset) {
+  std::vector<Pes> candidates{next.run.begin(), next.run.end()};
+  std::ranges::stable_sort(candidates, {}, [&](const Pes& pes) { return std::abs(pes.begin - next.seam); });
+  const Pes at_seam =
+      std::ranges::min(old.run, {}, [&](const Pes& pes) { return std::abs(pes.begin - old.seam); });
+  for (const Pes& anchor : candidates) {
+    // Where timestamps begin again, as in a loop, the same ones stand for another moment too.
+    const std::int64_t apart = ticks_between(at_seam.time + offset, anchor.time);
+    const std::int64_t away = ticks_between(candidates.front().time, anchor.time);
+    const auto x = std::max(std::abs(apart - away), std::abs(away)) <= kFurthestCut
+                       ? locate(old, next, anchor, offset)
+                       : std::nullopt;
+    if (!x) continue;
+    const std::int64_t shift = *x - anchor.begin;
+    const auto nearest = std::ranges::find_if(candidates, [&](const Pes& pes) {
+      return pes.begin + shift >= old.earliest_cut && agree(old, pes.begin + shift, next, pes.begin);
+    });
+    if (nearest == candidates.end()) continue;
+    const Pes& first = *nearest;
+    return cut_at(old, first.begin + shift, next, first);
+  }
+  return std::nullopt;
+}
+
+// For tracks that share no byte.
+Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t offset) {
+  if (old.begun() == 0 || next.begun() == next.all.size()) return Verdict::kExact;
+  const Pes& last = old.all[old.begun() - 1];
+  const Pes& first = next.all[next.begun()];
+  const std::int64_t step = ticks_between(last.time + offset, first.time);
+  if (step <= kRounding) return Verdict::kUnproved;
+  // The last PES packet lasts as long as one of the others, or as its bytes would in one of them.
+  std::int64_t shortest = INT64_MAX;
+  std::int64_t longest = 0;
+  for (const Pes& each : old.run.first(old.run.size() - 1)) {
+    const std::int64_t ticks = old.step_after(&each - old.all.data());
+    const std::int64_t scaled =
+        ticks * (last.end - last.begin) / std::max<std::int64_t>(each.end - each.begin, 1);
+    shortest = std::min({shortest, ticks, scaled});
+    longest = std::max({longest, ticks, scaled});
+  }
+  const bool goes_on = longest == 0 || (shortest - kRounding <= step && step <= longest + kRounding);
+  return goes_on ? Verdict::kExact : Verdict::kUnproved;
+}
+
+}  // namespace
+
+std::set<int> audio_pids(ByteView media) {
+  std::set<int> pids;
+  for (const TsPacket packet : ts_packets(media)) {
+    if (packet.dts() && (*packet.pes_stream() & 0xf0) != 0xe0) pids.insert(packet.pid());
+  }
+  return pids;
+}
+
+AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std::int64_t offset,
+                   std::int64_t written) {
+  Track old{pid, old_input};
+  Track next{pid, new_input};
+  if (old.all.empty() || next.all.empty() || (written >= 0 && are_in_step(old, next, offset))) return {};
+  const std::size_t first_packet =
+      std::max<std::int64_t>(static_cast<std::int64_t>(old.seam_packet) - written, 0);
+  const auto first = std::ranges::lower_bound(old.all, first_packet, {}, &Pes::packet);
+  old.earliest_cut = first != old.all.end() ? first->begin : old.all.back().end;
+  const std::size_t current = std::max<std::size_t>(old.begun(), first - old.all.begin() + 1) - 1;
+  // A long step is usually audio that the encoder has dropped, but may be silence that packs tightly.
+  for (const bool strict : {true, false}) {
+    const auto longest = [&](const Track& track) {
+      return strict ? track.usual_step() * 3 / 2 : kTsTicksPerSecond;
+    };
+    old.choose_run(current, longest(old));
+    next.choose_run(next.begun(), longest(next));
+    if (const auto cut = cut_runs(old, next, offset)) return *cut;
+  }
+  // Both may have a break at the seam, and share what lies on one side of it.
+  for (const bool later : {true, false}) {
+    old.choose_run(current + later, kTsTicksPerSecond);
+    next.choose_run(next.begun() - (!later && next.begun() > 0), kTsTicksPerSecond);
+    auto cut = cut_runs(old, next, offset);
+    const std::size_t before = later ? current : next.begun() - 1;
+    const Track& spanned = later ? old : next;
+    if (!cut || before + 1 >= spanned.all.size()) continue;
+    if (spanned.step_after(before) > 0) cut->verdict = Verdict::kLostInBoth;
+    return later || cut->lead_is_new ? *cut : AudioCut{cut->verdict};
+  }
+  old.choose_run(current, old.usual_step() * 3 / 2);
+  next.choose_run(next.begun(), next.usual_step() * 3 / 2);
+  // Each keeps all that it has up to the loss, or from it.
+  const bool apart = ticks_between(old.run.back().time + offset, next.run.front().time) > kRounding;
+  const bool has_loss = &old.run.back() != &old.all.back() || next.run.data() != next.all.data();
+  if (!apart || !has_loss) return {judge_by_timestamps(old, next, offset)};
+  AudioCut cut = cut_at(old, old.run.back().end, next, next.run.front());
+  cut.verdict = Verdict::kLostInBoth;
+  return cut;
+}
+
+Bytes with_payload(const TsPacket& packet, ByteView payload) {
+  constexpr std::size_t kHeaderBytes = 4;
+  const ByteView head = packet.bytes().first(kTsPacketBytes - packet.payload().size());
+  Bytes bytes{head.begin(), head.end()};
+  const std::size_t size = kTsPacketBytes - payload.size();
+  // The adaptation field has its length, then flags, and then stuffing.
+  if (bytes.size() < kHeaderBytes + 2) bytes.resize(std::min(size, kHeaderBytes + 2), 0);
+  bytes.resize(size, 0xff);
+  if (size > kHeaderBytes) {
+    bytes[3] |= 0x20;
+    bytes[kHeaderBytes] = size - kHeaderBytes - 1;
+  }
+  append(bytes, payload);
+  return bytes;
+}
+
+}  // namespace mixcast::joiner

@@ -1,0 +1,192 @@
+#include "origin/join/pictures.h"
+
+#include <isa-l/crc64.h>
+
+#include "media/frame_index.h"
+
+namespace mixcast::joiner {
+namespace {
+
+constexpr std::int64_t kPacket = kTsPacketBytes;
+constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
+constexpr std::int64_t kMostJitter = kTsTicksPerSecond / 10;
+// So many fit in the first TS packet, whatever else the muxer has put there.
+constexpr std::size_t kOpeningBytes = 96;
+constexpr std::size_t kAudioBytes = 160;
+
+std::uint64_t digest_of(ByteView bytes, std::size_t most = SIZE_MAX, std::uint64_t seed = 0) {
+  return crc64_ecma_refl(seed, bytes.data(), std::min(bytes.size(), most)) | 1;
+}
+
+void finish(std::vector<Picture>& pictures, const AccessUnit& unit) {
+  const auto after =
+      std::ranges::upper_bound(pictures, unit.pes_packet() * kPacket, {}, &Picture::video_begin);
+  if (after == pictures.begin()) return;
+  Picture& picture = after[-1];
+  picture.damaged |= unit.damaged;
+  picture.keyframe |= unit.keyframe;
+  // NAL unit by NAL unit, since a start code may have three bytes or four.
+  for (ByteView rest = ByteView{unit.bytes}.subspan(slices_begin(unit.bytes)); !rest.empty();) {
+    ByteView nal = rest.first(find_start_code(rest, 1).value_or(rest.size()));
+    rest = rest.subspan(nal.size());
+    while (!nal.empty() && nal.back() == 0) nal = nal.first(nal.size() - 1);
+    if (nal.empty()) continue;
+    if (picture.opening == 0) picture.opening = digest_of(nal, kOpeningBytes);
+    picture.digest = digest_of(nal, SIZE_MAX, picture.digest);
+    picture.coded_bytes += std::ssize(nal);
+  }
+}
+
+struct Pace {
+  std::int64_t usual = 0;
+  std::int64_t longest = 0;
+  bool steady = false;
+};
+
+Pace pace_of(std::span<const Picture> pictures) {
+  if (pictures.size() < 2) return {};
+  std::vector<std::int64_t> steps;
+  for (std::size_t i = 1; i < pictures.size(); ++i) steps.push_back(pictures[i].dts - pictures[i - 1].dts);
+  std::ranges::sort(steps);
+  const std::int64_t usual = steps[steps.size() / 4];
+  return {usual, steps.back(), 4 * steps[(steps.size() - 1) * 3 / 4] <= 5 * usual};
+}
+
+}  // namespace
+
+void PictureIndex::add(ByteView media, Duration born) {
+  for (const TsPacket packet : ts_packets(media)) add_packet(packet, born);
+  size_ += std::ssize(media);
+  if (!pictures_.empty()) pictures_.back().end = size_;
+}
+
+void PictureIndex::forget_before(std::int64_t position) {
+  pictures_.erase(pictures_.begin(), std::ranges::lower_bound(pictures_, position, {}, &Picture::end));
+}
+
+std::vector<Picture> PictureIndex::pictures() const {
+  std::vector<Picture> all = pictures_;
+  for (const AccessUnit& unit : StreamReader{reader_}.flush()) {
+    if (unit.pid == reader_.video_pid()) finish(all, unit);
+  }
+  return all;
+}
+
+bool PictureIndex::skips_from(std::int64_t position) const {
+  constexpr std::ptrdiff_t kCompared = 33;
+  const auto first = std::ranges::lower_bound(pictures_, position, {}, &Picture::begin);
+  const Pace pace = pace_of({first - std::min(kCompared, first - pictures_.begin()), first});
+  return pace.steady && 2 * pace_of({first - 1, pictures_.end()}).longest > 3 * pace.usual;
+}
+
+void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
+  const PacketReading& reading = reader_.add(packet);
+  const std::int64_t position = reading.index * kPacket;
+  if (packet.pid() == kPatPid) {
+    tables_ = tables_.value_or(position);
+    remuxed_ = remuxed_ || reader_.tables().transport_stream_id() == kRemuxedStreamId;
+  }
+  if (reading.is_table) return;
+  if (packet.pid() != reader_.video_pid()) return add_other(packet, reading);
+  if (packet.starts_unit()) pes_lead_ = tables_.value_or(position);
+  if (!packet.payload().empty()) tables_.reset();
+  for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);
+  for (const AccessUnit& unit : reading.finished) finish(pictures_, unit);
+  if (reading.follows_gap && packet.random_access()) {
+    for (auto& [pid, track] : others_) track.restarts = true;
+  } else if (reading.follows_gap && !pictures_.empty()) {
+    const bool is_before = !reading.begun.empty() && pictures_.size() > 1;
+    pictures_.end()[is_before ? -2 : -1].lost_packets = true;
+  }
+}
+
+void PictureIndex::add_other(const TsPacket& packet, const PacketReading& reading) {
+  OtherTrack& track = others_[packet.pid()];
+  if (packet.payload().empty()) return;
+  const bool follows_loss = track.losses.follows_loss(packet);
+  if (follows_loss) mark_lack_from(track.position);
+  const bool restarts = std::exchange(track.restarts, false);
+  if (restarts) track.next_dts.reset();
+  if (!restarts && follows_loss && !pictures_.empty()) pictures_.back().lost_packets = true;
+  if (packet.starts_unit()) track.position = reading.index * kPacket;
+  if (reading.kind != ElementaryStream::Kind::kAudio || pictures_.empty()) return;
+  if (Picture& picture = pictures_.back(); picture.audio == 0 && packet.pes_stream()) {
+    picture.audio = digest_of(packet.elementary_bytes(), kAudioBytes);
+    picture.audio_lead = ticks_between(picture.dts, packet.dts().value_or(picture.dts));
+  }
+  // Audio that an encoder has dropped before its muxer shows only in the timestamps.
+  if (reading.track == nullptr || reading.track->syntax() != ElementaryStream::Syntax::kAdts) return;
+  for (const AccessUnit& unit : reading.finished) {
+    const auto due = std::exchange(track.next_dts, unit.dts + unit.duration);
+    const std::int64_t missing = ticks_between(due.value_or(unit.dts), unit.dts);
+    if (4 * missing > 3 * unit.duration) mark_lack_from(track.unit_position);
+    pictures_.back().lost_packets |= missing > kMostJitter && missing < kLongestFrame;
+    track.unit_position = unit.pes_packet() * kPacket;
+  }
+}
+
+// A stream can be cut only where a PES packet begins, so pictures that share one count as one.
+void PictureIndex::begin_picture(const AccessUnit& unit, Duration born) {
+  const std::int64_t position = unit.pes_packet() * kPacket;
+  const std::int64_t begin = std::min(pes_lead_, position);
+  std::int64_t dts = unit.dts;
+  if (!pictures_.empty()) {
+    Picture& last = pictures_.back();
+    dts = last.dts + ticks_between(last.dts, dts);
+    if (dts == last.dts || position <= last.video_begin) return;
+    last.end = begin;
+  }
+  pictures_.push_back({dts, born, begin, position, INT64_MAX});
+  // Audio may lie between the tables and their picture.
+  pictures_.back().lacks_audio = last_lack_ >= begin;
+}
+
+void PictureIndex::mark_lack_from(std::int64_t position) {
+  for (auto each = pictures_.rbegin(); each != pictures_.rend() && each->end > position; ++each)
+    each->lacks_audio = true;
+  if (!pictures_.empty()) pictures_.back().lacks_audio = true;
+  last_lack_ = (reader_.packets() - 1) * kPacket;
+}
+
+std::vector<Shot> shots_of(std::span<const Picture> pictures) {
+  const auto breaks = [](const Picture& one, const Picture& next) {
+    return next.dts < one.dts || next.dts - one.dts > kLongestFrame;
+  };
+  std::vector<Shot> shots;
+  for (Shot rest = pictures; !rest.empty(); rest = rest.subspan(shots.back().size())) {
+    // Where timestamps begin again with each round of a loop, a gap of just over a round looks like a skip.
+    const std::int64_t step = rest.size() > 1 ? rest[1].dts - rest[0].dts : 0;
+    const auto last = std::ranges::adjacent_find(rest, [&](const Picture& one, const Picture& next) {
+      const std::int64_t ticks = next.dts - one.dts;
+      return breaks(one, next) || (2 * ticks > 3 * step && next.born - one.born > duration_of(ticks) + 900ms);
+    });
+    shots.emplace_back(rest.begin(), last == rest.end() ? last : last + 1);
+  }
+  return shots;
+}
+
+Found find_picture(Shot shot, std::int64_t dts) {
+  const auto picture = std::ranges::lower_bound(shot, dts - kRounding, {}, &Picture::dts);
+  return {static_cast<std::size_t>(picture - shot.begin()),
+          picture != shot.end() && picture->dts <= dts + kRounding};
+}
+
+std::int64_t longest_step(Shot shot) {
+  const Pace pace = pace_of(shot);
+  return pace.steady ? pace.usual * 3 / 2 : pace.longest;
+}
+
+// A log may begin long before its first PMT, so the unit's own first NAL unit tells the codec.
+std::size_t slices_begin(ByteView unit) {
+  const auto is_wrapping = [&](bool hevc, std::size_t code) {
+    const Nal::Role role = Nal{hevc, unit.subspan(code + kStartCodeBytes)}.role();
+    return role != Nal::Role::kSlice && role != Nal::Role::kOther;
+  };
+  auto code = find_start_code(unit.first(std::min(unit.size(), kStartCodeBytes + 1)));
+  if (!code) return 0;
+  const bool hevc = is_wrapping(true, *code);
+  while (code && is_wrapping(hevc, *code)) code = find_start_code(unit, *code + kStartCodeBytes);
+  return code.value_or(0);
+}
+
+}  // namespace mixcast::joiner

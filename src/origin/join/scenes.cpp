@@ -1,0 +1,142 @@
+#include "origin/join/scenes.h"
+
+namespace mixcast::joiner {
+namespace {
+
+const Piece& piece_of(const Strip& strip, std::int64_t dts) {
+  return strip.take->piece_at(strip.shot[find_picture(strip.shot, dts).index].video_begin);
+}
+
+}  // namespace
+
+Scenes::Scenes(const Takes& takes) : takes_(takes) {
+  for (const Take& take : takes.all()) {
+    const Shot all = take.pictures;
+    const std::size_t shared = take.parent.take != nullptr ? 1 : 0;  // That one has its parent's timestamp.
+    if (shared > 0) add_strip(take, all.first(shared));
+    for (const Shot shot : shots_of(all.subspan(shared))) add_strip(take, shot);
+    share_timestamps_ = share_timestamps_ && !take.remuxed;
+  }
+  std::vector<Link> links;
+  link_by_content(links);
+  link_by_splices(links);
+  std::ranges::stable_sort(links, {}, [](const Link& link) { return std::pair{link.ground, link.skew}; });
+  for (const Link& link : links) unite(link);
+  for (const std::vector<Strip*>& strips : members_) moments_.push_back(moments_of(strips));
+}
+
+void Scenes::add_strip(const Take& take, Shot shot) {
+  const std::size_t index = strips_.size();
+  strips_.push_back({&take, shot, longest_step(shot), index, 0, index});
+  members_.push_back({&strips_.back()});
+  strips_by_end_[shot.data() + shot.size()] = &strips_.back();
+}
+
+void Scenes::link_by_content(std::vector<Link>& links) const {
+  std::vector<const Strip*> strips;
+  for (const Strip& strip : strips_) strips.push_back(&strip);
+  std::ranges::stable_sort(strips, {}, [](const Strip* strip) { return strip->shot.front().born; });
+  struct Ties {
+    std::vector<Tie> all;
+    std::vector<std::pair<const Strip*, const Strip*>> strips;
+    std::optional<Tie> proved;  // The latest.
+  };
+  std::map<std::pair<const Log*, const Log*>, Ties> by_takes;
+  for (auto early = strips.begin(); early != strips.end(); ++early) {
+    const Duration end = (*early)->shot.back().born + kMostSkew;
+    for (auto late = early + 1; late != strips.end() && (*late)->shot.front().born <= end; ++late) {
+      const auto [one, other] = std::ranges::minmax(*early, *late, {}, &Strip::scene);
+      if (one->take == other->take) continue;
+      Ties& ties = by_takes[{one->take->pieces.front().log, other->take->pieces.front().log}];
+      const auto tie = find_tie(one->side(), other->side(), ties.proved);
+      if (!tie || is_ruled_out(*one, *other, *tie)) continue;
+      if (tie->proved) ties.proved = tie;
+      ties.all.push_back(*tie);
+      ties.strips.emplace_back(one, other);
+    }
+  }
+  for (const auto& [takes, ties] : by_takes) {
+    for (std::size_t i = 0; const auto& [one, other] : ties.strips) {
+      const Tie& tie = ties.all[i++];
+      // Before format 4, a server compared its input with what was published, and then deleted nearly all
+      // that would prove the tie. So a spare that it has left whole is no second version.
+      const bool was_compared = !one->take->named || !other->take->named;
+      const bool is_spare = !Version{other, &other->shot.back()}.published();
+      if (is_other_round(tie, ties.all, was_compared && is_spare)) continue;
+      const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
+      links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
+                       one, other, tie.offset});
+    }
+  }
+}
+
+// A successor had the proof in its memory when it recorded an exact splice.
+void Scenes::link_by_splices(std::vector<Link>& links) {
+  for (const Log& run : takes_.runs()) {
+    const Spot start = takes_.start_of(run);
+    const Spot fork = takes_.end_of(run.previous);
+    if (start.take == nullptr || fork.take == nullptr || start.take == fork.take) continue;
+    const Shot theirs = fork.take->pictures;
+    const Shot ours = start.take->pictures;
+    const std::size_t i = fork.take->pictures_before(fork.position);
+    const std::size_t j = start.take->pictures_before(start.position);
+    const auto link = [&](const Picture& one, const Picture& other) {
+      links.push_back({Link::Ground::kSplice, 0s, &strip_of(one), &strip_of(other), other.dts - one.dts});
+    };
+    if (i > 0 && j > 0 && (is_spliced_exactly(run) || start.take->parent == fork))
+      link(theirs[i - 1], ours[j - 1]);
+    if (!is_spliced_exactly(run) || i == 0 || j == ours.size()) continue;
+    if (ticks_between(theirs[i - 1].dts, ours[j].dts) < 0) share_timestamps_ = false;
+    if (i < theirs.size() && theirs[i].opening == ours[j].opening &&
+        theirs[i].dts - theirs[i - 1].dts <= strip_of(theirs[i]).longest_step &&
+        (!share_timestamps_ || !offset_on_one_clock(strip_of(theirs[i]).shot, strip_of(ours[j]).shot)))
+      link(theirs[i], ours[j]);
+  }
+}
+
+// What was published in turn is no second version, however alike it is.
+bool Scenes::is_ruled_out(const Strip& one, const Strip& other, const Tie& tie) const {
+  const Piece first = piece_of(one, tie.first_dts);
+  const Piece second = piece_of(other, tie.first_dts + tie.offset);
+  // A lone origin may have published its spare later. Before format 4, only the pictures can tell.
+  if (first.log->published() && second.log->is_lone_spare() && !other.take->named)
+    return takes_.precedes(first, second) || ticks_between(0, tie.offset) != 0;
+  return takes_.precedes(first, second) || takes_.precedes(second, first);
+}
+
+bool Scenes::were_published_in_turn(const Strip& one, const Strip& other, std::int64_t offset) const {
+  const std::int64_t dts = std::max(one.shot.front().dts, other.shot.front().dts - offset);
+  const Piece& first = piece_of(one, dts);
+  const Piece& second = piece_of(other, dts + offset);
+  const auto is_shared = [](const Strip& strip) { return strip.shot.front().begin < strip.take->begin(); };
+  return first.log->published() && second.log->published() && !is_shared(one) && !is_shared(other) &&
+         (takes_.precedes(first, second) || takes_.precedes(second, first));
+}
+
+// A link is ignored if a stronger one has placed the two, or if it would give a take one moment twice.
+void Scenes::unite(const Link& link) {
+  const Strip one = *link.one;
+  const Strip other = *link.other;
+  if (one.scene == other.scene) return;
+  const std::int64_t shift = one.shift - link.offset - other.shift;
+  for (const Strip* a : members_[one.scene]) {
+    for (const Strip* b : members_[other.scene]) {
+      const std::int64_t offset = a->shift - b->shift - shift;
+      const bool is_before = a->shot.back().dts + offset < b->shot.front().dts;
+      const bool is_after = a->shot.front().dts + offset > b->shot.back().dts;
+      const bool keeps_order = a->shot.data() < b->shot.data() ? is_before : is_after;
+      if (a->take == b->take ? !keeps_order : contradict(a->shot, b->shot, offset)) return;
+      if (!is_before && !is_after && were_published_in_turn(*a, *b, offset)) return;
+    }
+  }
+  const bool proved = link.ground != Link::Ground::kLikeness;
+  if (proved && ticks_between(0, link.offset) != 0) share_timestamps_ = false;
+  for (Strip* strip : std::exchange(members_[other.scene], {})) {
+    strip->scene = one.scene;
+    strip->shift += shift;
+    if (proved && strip->proof == other.proof) strip->proof = one.proof;
+    members_[one.scene].push_back(strip);
+  }
+}
+
+}  // namespace mixcast::joiner

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/segment.h"
+#include "origin/join/audio_cut.h"
+
+namespace mixcast::joiner {
+
+// Passes on the clips of an edit list, and gives each audio track its own cut at the seams (audio_cut.h).
+// The stream of one muxer passes as it is.
+class Stitcher {
+ public:
+  // Before the first clip of another input.
+  void seam(Surroundings old_input, Surroundings new_input, std::int64_t offset);
+  void add(Segment clip);
+  // A clip is held back while a seam can still change it, unless the stream has `ended`.
+  [[nodiscard]] std::optional<Segment> poll(bool ended = false);
+
+  // The seams at which audio may be missing or repeated, and those at which neither input had it.
+  [[nodiscard]] const std::set<EventTime>& unproved() const { return unproved_; }
+  [[nodiscard]] const std::set<EventTime>& losses() const { return losses_; }
+
+ private:
+  void drop_last(int pid, std::size_t count);
+
+  std::deque<Segment> held_;
+  // By PID: how many packets of this input are out. While that is negative, they are left out.
+  std::map<int, std::int64_t> written_;
+  std::set<EventTime> unproved_;
+  std::set<EventTime> losses_;
+};
+
+}  // namespace mixcast::joiner

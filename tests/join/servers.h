@@ -1,0 +1,98 @@
+#pragma once
+
+#include "origin/export/seams.h"
+#include "origin/failover/reserve.h"
+#include "tests/support/footage.h"
+
+namespace mixcast::testing {
+
+// Servers that read one show and publish it in turn, each by the real splice, and the export of what they
+// store.
+class Servers {
+ public:
+  struct Export {
+    Bytes stream;
+    bool named = false;  // It has said that something is unproved, or lost.
+  };
+
+  // One that never publishes.
+  void stand_by(std::vector<Cut> input) { keep(stamp(input)); }
+
+  // It publishes until its input ends. So many of its predecessor's last segments have not reached it.
+  void act(std::vector<Cut> input, std::size_t unheard = 0) {
+    using Splice = standby::Reserve::Splice;
+    standby::Reserve reserve;
+    const auto heard = std::span{published_}.first(published_.size() - unheard);
+    auto next = input.begin();
+    stamp(input);
+    for (const Segment& segment : heard) {
+      for (; next != input.end() && next->born.time_since_epoch() < segment.born.time_since_epoch(); ++next)
+        reserve.add(*next);
+      reserve.note_published(segment);
+      reserve.keep_tie(0s);
+    }
+    Splice splice = Splice::kNotYet;
+    while ((splice = reserve.splice(0s, kLongAgo, false)) == Splice::kNotYet && next != input.end())
+      reserve.add(*next++);
+    if (!heard.empty()) keep({input.begin(), next});
+    while (next != input.end()) reserve.add(*next++, false, true);
+    std::vector<Cut> cuts;
+    while (const auto cut = splice != Splice::kNotYet ? reserve.poll_cut() : std::nullopt)
+      cuts.push_back(*cut);
+    std::vector<Segment> run = with_sources(cuts, ++term_, reserve.spliced_after());
+    const std::map<Splice, Joint> joints{{Splice::kExact, Joint::kExact},
+                                         {Splice::kAtKeyframe, Joint::kLoose},
+                                         {Splice::kLikely, Joint::kByClock},
+                                         {Splice::kOtherEncoder, Joint::kByClock}};
+    if (!heard.empty() && !run.empty()) run.front().joint = joints.at(splice);
+    published_.insert(published_.end(), run.begin(), run.end());
+  }
+
+  [[nodiscard]] const std::vector<Segment>& published() const { return published_; }
+
+  [[nodiscard]] Export exported() const {
+    Editor editor;
+    for (const std::vector<Segment>& spare : spares_) editor.add_kept(spare, false);
+    for (const Segment& segment : published_) editor.add(segment);
+    const EditList list = editor.finish();
+    const auto read = [&](const Fill& fill) {
+      const std::vector<Segment>& log = fill.stretch == 0 ? published_ : spares_[fill.stretch - 1];
+      return cut_out(*std::ranges::lower_bound(log, fill.clip.segment, {}, &Segment::id), fill.clip);
+    };
+    Export result;
+    Seams seams{list.seams, read, [&](const Segment& clip) {
+                  result.stream.insert(result.stream.end(), clip.media.begin(), clip.media.end());
+                  return Result<>{};
+                }};
+    for (std::size_t at = 0; at <= list.clips.size(); ++at) {
+      for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))
+        std::ignore = seams.add(read(fill));
+      std::ignore = at < list.clips.size() ? seams.add(read({.clip = list.clips[at]})) : seams.finish();
+    }
+    result.named = !list.guesses.empty() || !list.holes.empty() || !list.input_gaps.empty() ||
+                   !seams.stitcher().unproved().empty() || !seams.stitcher().losses().empty();
+    return result;
+  }
+
+ private:
+  std::span<const Cut> stamp(std::span<Cut> input) {
+    for (TakeOffset source{TakeId{++takes_}}; Cut & cut : input)
+      cut.source = std::exchange(source, source.plus(cut.size));
+    return input;
+  }
+  static std::vector<Segment> with_sources(std::span<const Cut> cuts, Term term, SegmentId previous = 0) {
+    std::vector<Segment> segments = numbered({cuts.begin(), cuts.end()}, term, previous);
+    for (std::size_t i = 0; i < cuts.size(); ++i) segments[i].source = cuts[i].source;
+    return segments;
+  }
+  void keep(std::span<const Cut> cuts) {
+    if (!cuts.empty()) spares_.push_back(with_sources(cuts, 0));
+  }
+
+  std::vector<Segment> published_;
+  std::vector<std::vector<Segment>> spares_;
+  Term term_ = 0;
+  std::uint64_t takes_ = 0;
+};
+
+}  // namespace mixcast::testing
