@@ -32,8 +32,8 @@ class Repeats {
  public:
   [[nodiscard]] bool is_repeat(const TsPacket& packet) {
     const TsPacket last{last_};
-    const bool same =
-        packet.counter() == last.counter() && std::ranges::equal(packet.payload(), last.payload());
+    const bool same = packet.counter() == last.counter() && packet.random_access() == last.random_access() &&
+                      std::ranges::equal(packet.payload(), last.payload());
     copy_bytes(packet.bytes(), last_);
     return same;
   }

@@ -28,25 +28,32 @@ static_assert(kMaxSegmentBytes % kTsPacketBytes == 0 && kMaxTablesBytes < kMaxSe
 
 void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   last_input_ = now;
-  video_.observe(packet);
-  // A packet that only carries the clock may come between the tables and their keyframe.
-  if (video_.is_video(packet) && (!packet.payload().empty() || packet.random_access())) {
-    add_video(now, born, packet);
-  } else if (packet.pid() == kPatPid || !tables_.media.empty()) {
-    add_tables(now, born, packet);
-  } else {
-    append(born, packet.bytes());
+  const PacketReading& reading = reader_.add(packet);
+  if (reading.tables_changed) {
+    video_pids_.clear();
+    for (const ProgramMap& program : reader_.tables().programs()) {
+      if (const auto* video = program.first(ElementaryStream::Kind::kVideo)) video_pids_.insert(video->pid);
+    }
   }
+  if (held_.empty()) held_since_ = now;
+  held_.push_back({.index = reading.index, .born = born, .is_video = follows(packet.pid())});
+  copy_bytes(packet.bytes(), held_.back().bytes);
+  for (const AccessUnit& picture : reading.begun) note_picture(picture);
+  for (const AccessUnit& picture : reading.judged) note_picture(picture);
+  const bool has_room = held_.size() * kTsPacketBytes < kMaxSegmentBytes;
+  release_held(has_room ? reader_.unjudged_from().value_or(reader_.packets()) : reader_.packets());
 }
 
 void Cutter::handle_wakeup(Instant now) {
-  if (now < next_wakeup()) return;
+  if (now >= next_release()) release_held(reader_.packets());
+  if (now < next_cut()) return;
   if (open_.media.empty()) release_tables();
   cut();
   next_cut_allowed_ = std::max(next_cut_allowed_, now - kSpacingCredit) + kMeanSpacing;
 }
 
 void Cutter::handle_end() {
+  release_held(reader_.packets());
   release_tables();
   cut();
 }
@@ -58,29 +65,68 @@ std::optional<Cut> Cutter::poll_cut() {
   return next;
 }
 
-Instant Cutter::next_wakeup() const {
+Instant Cutter::next_wakeup() const { return std::min(next_release(), next_cut()); }
+
+// Where keyframes are flagged, a picture's PES header has told enough.
+Instant Cutter::next_release() const {
+  if (held_.empty()) return kNever;
+  return flags_keyframes_ && held_.front().dts ? last_input_ + kQuiet : held_since_ + kMaxTablesWait;
+}
+
+Instant Cutter::next_cut() const {
+  if (open_.media.empty() && !held_.empty()) return kNever;
   if (open_.media.empty()) return tables_.media.empty() ? kNever : tables_since_ + kMaxTablesWait;
   if (!open_video_since_) return std::max(next_cut_allowed_, open_.born + kMaxWaitForVideo);
   return std::max(next_cut_allowed_, std::min(last_input_ + kQuiet, *open_video_since_ + kMaxOpen));
 }
 
-void Cutter::add_video(Instant now, Instant born, const TsPacket& packet) {
+bool Cutter::follows(int pid) const { return pid == reader_.video_pid() || video_pids_.contains(pid); }
+
+void Cutter::note_picture(const AccessUnit& picture) {
+  if (!follows(picture.pid)) return;
+  if (picture.keyframe) flags_keyframes_ = picture.flagged;
+  if (picture.pes_packet() < held_.front().index) return;
+  Held& first = held_[picture.pes_packet() - held_.front().index];
+  first.dts = first.dts.value_or(picture.dts);
+  first.keyframe |= picture.keyframe;
+}
+
+void Cutter::release_held(PacketIndex end) {
+  for (; !held_.empty() && held_.front().index < end; held_.pop_front()) {
+    const Held& held = held_.front();
+    const TsPacket packet{held.bytes};
+    held_since_ = last_input_;
+    // A packet that only carries the clock or the flag may come between the tables and their keyframe.
+    if (held.is_video && !packet.payload().empty()) {
+      add_video(held);
+    } else if (packet.pid() == kPatPid || !tables_.media.empty() ||
+               (held.is_video && packet.random_access())) {
+      add_tables(held.born, packet);
+    } else {
+      append(held.born, packet.bytes());
+    }
+  }
+}
+
+void Cutter::add_video(const Held& packet) {
+  const Instant born = packet.born;
   // Only a frame shows that input is late. What was read just before it is no younger.
   open_.born = std::min(open_.born, born);
   // Nor can tables have waited for it that long: they were dated as a backlog, which it has proved not to be.
   if (born < tables_.born || born - tables_.born > 2 * kMaxTablesWait) tables_.born = born;
-  if (packet.random_access()) begin_keyframe();
-  limit_media_time(born, packet);
+  if (packet.dts && video_pids_.size() > 1 && open_video_since_) cut();
+  if (packet.keyframe) begin_keyframe();
+  limit_media_time(packet);
   release_tables();
-  append(born, packet.bytes());
-  if (saw_keyframe_ && !open_video_since_) open_video_since_ = now;
+  append(born, packet.bytes);
+  if (saw_keyframe_ && !open_video_since_) open_video_since_ = last_input_;
 }
 
-void Cutter::add_tables(Instant now, Instant born, const TsPacket& packet) {
+void Cutter::add_tables(Instant born, const TsPacket& packet) {
   if (packet.pid() == kPatPid && packet.starts_unit()) release_tables();
   if (tables_.media.empty()) {
     tables_.born = born;
-    tables_since_ = now;
+    tables_since_ = last_input_;
   }
   tables_.media.insert(tables_.media.end(), packet.bytes().begin(), packet.bytes().end());
   if (tables_.media.size() >= kMaxTablesBytes) release_tables();
@@ -93,9 +139,9 @@ void Cutter::begin_keyframe() {
   saw_keyframe_ = true;
 }
 
-void Cutter::limit_media_time(Instant born, const TsPacket& packet) {
-  if (!open_.media.empty() && born - open_.born > kMaxBirthSpan) cut();
-  const auto dts = packet.dts();
+void Cutter::limit_media_time(const Held& packet) {
+  if (!open_.media.empty() && packet.born - open_.born > kMaxBirthSpan) cut();
+  const auto dts = packet.dts;
   if (!dts) return;
   if (open_dts_ && std::abs(*dts - *open_dts_) > kMaxDtsSpan) cut();
   if (!open_dts_) open_dts_ = dts;

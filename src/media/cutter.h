@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/segment.h"
-#include "media/ts_packet.h"
-#include "media/video_finder.h"
+#include "media/stream_reader.h"
 
 namespace mixcast {
 
@@ -14,32 +14,53 @@ namespace mixcast {
 // A segment ages while it waits here, so it is cut as soon as the input goes quiet: an encoder writes a frame
 // at a time, and a segment is then one frame. Each segment also costs a signature, a sync and a manifest, so
 // a source that trickles is cut no more than 40 times a second. A keyframe and a full segment always cut.
+// So does every picture of a stream with several video programs.
 class Cutter {
  public:
   // `born` is earlier than `now` for input that had to wait.
   void handle_packet(Instant now, Instant born, const TsPacket& packet);
   // There is input that the caller holds back. The tables go on waiting, since it may begin with their
   // keyframe.
-  void expect_more(Instant now) { tables_since_ = now; }
+  void expect_more(Instant now) { tables_since_ = held_since_ = now; }
   // Call it only after handing over all the input there is, or after expect_more().
   void handle_wakeup(Instant now);
   void handle_end();
 
   [[nodiscard]] std::optional<Cut> poll_cut();
   [[nodiscard]] Instant next_wakeup() const;
-  [[nodiscard]] const Program& program() const { return video_.program(); }
+  [[nodiscard]] const ProgramTables& program() const { return reader_.tables(); }
   [[nodiscard]] bool saw_keyframe() const { return saw_keyframe_; }
 
  private:
-  void add_video(Instant now, Instant born, const TsPacket& packet);
-  void add_tables(Instant now, Instant born, const TsPacket& packet);
+  // A packet, and what has become known of it.
+  struct Held {
+    PacketIndex index = 0;
+    Instant born;
+    std::array<std::uint8_t, kTsPacketBytes> bytes{};
+    bool is_video = false;
+    std::optional<std::int64_t> dts;  // If it begins the PES packet in which a picture begins.
+    bool keyframe = false;
+  };
+
+  [[nodiscard]] bool follows(int pid) const;
+  void note_picture(const AccessUnit& picture);
+  void release_held(PacketIndex end);
+  void add_video(const Held& packet);
+  void add_tables(Instant born, const TsPacket& packet);
   void begin_keyframe();
-  void limit_media_time(Instant born, const TsPacket& packet);
+  void limit_media_time(const Held& packet);
+  [[nodiscard]] Instant next_release() const;
+  [[nodiscard]] Instant next_cut() const;
   void release_tables();
   void append(Instant born, ByteView packets);
   void cut();
 
-  VideoFinder video_;
+  StreamReader reader_;
+  std::set<int> video_pids_;  // Each program's first.
+  // From the start of a picture that may yet prove a keyframe. Its first slice tells, a few packets on.
+  std::deque<Held> held_;
+  Instant held_since_;
+  bool flags_keyframes_ = false;  // The latest had random_access_indicator.
   Cut open_;
   std::optional<Instant> open_video_since_;
   std::optional<std::int64_t> open_dts_;

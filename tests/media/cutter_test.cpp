@@ -4,6 +4,7 @@
 
 #include "media/ts_framer.h"
 #include "tests/support/known_issue.h"
+#include "tests/support/packed_segments.h"
 #include "tests/support/packets.h"
 #include "tests/support/scratch.h"
 
@@ -171,6 +172,32 @@ TEST_F(Cutting, NothingIsLeftOutHoweverTheInputIsSplit) {
       EXPECT_TRUE(keyframes[i] && at == tables().size()) << "segment " << i;
     }
   }
+}
+
+TEST(Cutter, EachKeyframeBeginsASegmentInEveryPacking) {
+  const CodedClip clip = encode_clip("-c:v libx264 -c:a aac");
+  for (int seed = 0; seed < 100; ++seed) {
+    const Packer packer{clip, Packing::draw(seed)};
+    Bytes all;
+    int keyframes = 0;
+    for (const Segment& segment : segments_of(packer.packets())) {
+      all.insert(all.end(), segment.media.begin(), segment.media.end());
+      keyframes += segment.keyframe ? 1 : 0;
+    }
+    ASSERT_EQ(all, packer.stream()) << seed;
+    ASSERT_EQ(keyframes, 3) << seed;
+  }
+}
+
+TEST_F(Cutting, WithSeveralVideoProgramsEachPictureIsASegment) {
+  const Scratch folder;
+  put(folder / "one.ts", encode_clip("-c:v libx264 -c:a aac", 2).muxed);
+  run_ffmpeg(folder, "-i one.ts -map 0 -map 0:v -c copy -program st=0:st=1 -program st=2:st=1 two.ts");
+  write(contents(folder / "two.ts"));
+  end();
+
+  EXPECT_EQ(segments.size(), 120);
+  EXPECT_EQ(std::ranges::count(keyframes, true), 4);
 }
 
 TEST_F(Cutting, GoesOnAfterJunkBetweenPackets) {
