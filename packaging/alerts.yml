@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: Joiners wait too long for a picture. Set the encoder's keyframe interval to 1 s.
 
+      - alert: MixcastAudioMissing
+        expr: mixcast_input_missing_audio_tracks > 0
+        for: 5s
+        labels: { severity: warning }
+        annotations:
+          summary: The picture goes on, but an audio track has stopped. Check the encoder's audio source.
+
       - alert: MixcastPoison
         expr: increase(mixcast_viewer_poisoned_segments_total[5m]) > 0
         labels: { severity: warning }

@@ -92,12 +92,24 @@ Finding about_codecs(const Conditions& now) {
   const auto advice = [&](Advice::Severity severity, const char* headline, const std::string& what) {
     return Advice{kCodec, severity, headline, fmt::format("{} {}", what, kRemedy)};
   };
+  if (format.lacks_tables) {
+    return Advice{
+        kCodec, kFault, "No program tables",
+        "The input has no PAT and PMT with a right CRC, so players cannot find its tracks. Have the "
+        "muxer repeat them at least twice a second (FFmpeg: -pat_period 0.1)."};
+  }
   if (!format.known) return std::nullopt;
   if (format.video.empty())
     return advice(kFault, "No picture", "The input has no video, or none in a known codec.");
   if (format.video != "H.264")
     return advice(kFault, "Wrong codec",
                   fmt::format("The video is {}, which most browsers cannot play.", format.video));
+  if (format.lacks_parameter_sets) {
+    return Advice{kCodec, kFault, "Joiners get no picture",
+                  "The keyframes lack the SPS and PPS, so viewers who join cannot decode the video. Have the "
+                  "encoder repeat them in every keyframe (FFmpeg: -bsf:v dump_extra; x264: repeat-headers=1; "
+                  "GStreamer: h264parse config-interval=-1)."};
+  }
   if (format.open_gops) {
     return Advice{
         kCodec, kFault, "Wrong keyframes",
@@ -111,6 +123,15 @@ Finding about_codecs(const Conditions& now) {
   if (format.audio.empty() || format.audio == "AAC") return std::nullopt;
   return advice(kWarning, "Wrong codec",
                 fmt::format("The sound is {}, which browsers may not play.", format.audio));
+}
+
+Finding about_audio(const Conditions& now) {
+  const InputFormat& format = now.format;
+  if (format.missing_audio.empty()) return std::nullopt;
+  const bool all = std::ssize(format.missing_audio) == format.audio_tracks;
+  return Advice{kAudio, kWarning, all ? "No audio" : "Audio track missing",
+                fmt::format("The picture goes on, but no audio comes in{}. Check the encoder's audio source.",
+                            all ? "" : fmt::format(" for {}", fmt::join(format.missing_audio, ", ")))};
 }
 
 Finding about_door(const Conditions& now) {
@@ -229,8 +250,8 @@ std::vector<Advice> advise(const Conditions& conditions) {
   }
   std::vector<Advice> advice;
   for (const auto about :
-       {about_holdup, about_door, about_codecs, about_bitrate, about_keyframes, about_buffer, about_relays,
-        about_trackers, about_standby, about_disk, about_audience}) {
+       {about_holdup, about_door, about_codecs, about_audio, about_bitrate, about_keyframes, about_buffer,
+        about_relays, about_trackers, about_standby, about_disk, about_audience}) {
     // The show is the acting origin's to judge.
     if (conditions.stands_by() && about != about_standby && about != about_disk) continue;
     if (Finding finding = about(conditions)) advice.push_back(std::move(*finding));

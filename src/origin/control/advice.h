@@ -72,6 +72,7 @@ struct Advice {
     kBuffer,
     kRival,
     kCodec,
+    kAudio,
     kAudience,
     kDoor,
     kTrackers,

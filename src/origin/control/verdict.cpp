@@ -13,7 +13,7 @@ using enum Advice::Severity;
 // a moment to find each other. The rest is certain at once.
 int seconds_to_confirm(Advice::Topic topic) {
   using enum Advice::Topic;
-  return topic == kCodec || topic == kDoor || topic == kNoFitServer ? 1 : 5;
+  return topic == kCodec || topic == kAudio || topic == kDoor || topic == kNoFitServer ? 1 : 5;
 }
 
 }  // namespace

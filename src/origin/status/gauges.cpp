@@ -120,6 +120,7 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
   disk_.refresh();
   if (standby_) copies_.note(now, standby_->copied.bytes, standby_->copied.born);
   const auto lasts = disk_lasts(now);
+  const InputFormat format = input_.format(now);
   Vitals vitals{
       {sent(stats.bytes_sent),
        dropped(stats.dropped),
@@ -136,6 +137,9 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
        {"input_bytes_per_second", "The rate of the input.", input_.rate(now)},
        {"input_keyframe_interval_seconds", "The longest recent time between keyframes.",
         input_.keyframe_interval(now)},
+       {"input_audio_tracks", "Audio tracks that the input declares.", format.audio_tracks},
+       {"input_missing_audio_tracks", "Those of them on which nothing has come for 2 s.",
+        format.missing_audio.size()},
        {"disk_time_left_seconds", "Until the archive fills its disk; infinite if it will not.",
         lasts ? to_seconds(*lasts) : std::numeric_limits<double>::infinity()}},
       ailment(now, stats)};
@@ -174,6 +178,9 @@ std::optional<std::string> OriginGauge::ailment(Instant now, const OriginStats& 
   if (standby_ && standby_->withheld) return standby_->withheld;
   if (const auto held = holdup(now)) return held->text;
   if (!input_.live(now)) return "nothing is being published";
+  if (const InputFormat format = input_.format(now); format.lacks_parameter_sets || format.lacks_tables)
+    return fmt::format("joiners cannot decode the video: the input lacks {}",
+                       format.lacks_tables ? "a PAT and PMT" : "parameter sets in its keyframes");
   if (stats.silent_trackers.size() == trackers_) return "no tracker answers, so nobody can join";
   return unless(!stats.audience || stats.audience->served_share() >= kLeastServedShare,
                 "few viewers play on time");
