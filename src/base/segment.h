@@ -49,6 +49,18 @@ struct Headroom {
   [[nodiscard]] double factor() const { return 1 + kStep * steps; }
 };
 
+// The origin's word that one HLS chunk ends before a segment, and the next begins with it.
+struct ChunkMark {
+  // The new chunk's media sequence number and discontinuity sequence number (RFC 8216).
+  std::uint32_t sequence = 0;
+  std::uint32_t discontinuities = 0;
+  std::uint16_t previous_ms = 0;  // How long the chunk before it plays.
+  std::uint8_t target_s = 0;      // The target duration, or 0 before the first chunk has ended.
+  bool begins = true;             // If not, nothing up to the next mark can be decoded.
+
+  bool operator==(const ChunkMark&) const = default;
+};
+
 // What an origin chose when it pushed a segment. With it, a partner can push the very same packets.
 struct Dealing {
   std::uint8_t first_lane = 0;
@@ -60,6 +72,7 @@ struct Dealing {
   // It is at least this much older than its birth says. Births must not fall, so input that has waited for a
   // predecessor with later input is dated too young.
   std::uint8_t waited_steps = 0;
+  std::optional<ChunkMark> chunk;
 
   static constexpr Duration kWaitingStep = 50ms;
 };
@@ -113,7 +126,8 @@ struct Segment {
   Joint joint = Joint::kUnsaid;
   Witness known;  // In a run's first segment: the highest that etcd, a partner or a tracker knew of.
   TakeOffset source;
-  RunId run;  // The archive sets it, before the segment is stored or copied.
+  RunId run;                       // The archive sets it, before the segment is stored or copied.
+  std::optional<ChunkMark> chunk;  // Only in a played segment.
 };
 
 }  // namespace mixcast

@@ -1,0 +1,148 @@
+#include "media/chunker.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kShortestChunk = 400ms;
+// A keyframe that came too early for a chunk has its successor by then, and the length still rounds to the
+// target.
+constexpr Duration kMostOverTarget = kShortestChunk + 20ms;
+// Scene cuts can make the first keyframes come sooner than the usual 2 s.
+constexpr auto kLeastTarget = 2s;
+constexpr auto kMostTarget = 10s;
+// A segment holds at most 1 s. A longer step in timestamps is a break, unless births agree that a picture
+// stood still. A longer pause in births before a keyframe is a break too.
+constexpr Duration kLongestStep = 1500ms;
+constexpr Duration kLongestSilence = 10s;
+// A source holds a picture back until it has the next, or many for its lookahead. So a still can show in
+// births this much earlier than in timestamps.
+constexpr std::size_t kMostHeldPictures = 64;
+constexpr Duration kFrame = 33ms;
+// An origin that knows no earlier mark counts shortest chunks from 2025, and so is ahead of any predecessor.
+// Some players read the numbers into 31 bits, which last until 2052.
+constexpr EventTime kEpoch{1'735'689'600s};
+constexpr std::size_t kRememberedMarks = 16;
+constexpr int kBegins = 0x80;
+
+constexpr Duration from_ticks(std::int64_t ticks) { return Duration{1s} * ticks / kTsTicksPerSecond; }
+
+}  // namespace
+
+void write_chunk_mark(Writer& out, const ChunkMark& mark) {
+  out.u32(mark.sequence);
+  out.u32(mark.discontinuities);
+  out.u16(mark.previous_ms);
+  out.u8(mark.target_s | (mark.begins ? kBegins : 0));
+}
+
+ChunkMark read_chunk_mark(Reader& in) {
+  ChunkMark mark{.sequence = in.u32(), .discontinuities = in.u32(), .previous_ms = in.u16()};
+  const int last = in.u8();
+  mark.target_s = last & ~kBegins;
+  mark.begins = (last & kBegins) != 0;
+  return mark;
+}
+
+std::chrono::seconds target_duration_for(Duration first_chunk) {
+  return std::clamp(std::chrono::ceil<std::chrono::seconds>(first_chunk - 100ms), kLeastTarget, kMostTarget);
+}
+
+Duration Chunker::Chunk::length_until(const Moment& end) const {
+  const bool is_stamped = begin.time && end.time > begin.time;
+  return is_stamped ? from_ticks(*end.time - *begin.time) : end.born - begin.born;
+}
+
+std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
+  const Moment before = end_;
+  const Content content = read(segment);
+  // Before a keyframe a break costs no picture.
+  const bool may_wait = content.step == Step::kSlide || !segment.keyframe;
+  const bool silent = segment.born - before.born > (may_wait ? kLongestSilence : kLongestStep);
+  const bool breaks = content.step == Step::kJump || silent ||
+                      (segment.keyframe && (skipped_ || tracks_ != reader_.tables().streams()));
+  if (open_ ? !breaks && !is_full(segment, content) : !segment.keyframe) return std::nullopt;
+
+  const Duration length =
+      open_ ? open_->length_until(breaks ? before : Moment{segment.born, content.time}) : 0s;
+  const ChunkMark mark = next_mark(segment.born, length, breaks || !open_, segment.keyframe || !breaks);
+  marks_[segment.id] = mark;
+  if (marks_.size() > kRememberedMarks) marks_.erase(marks_.begin());
+  open_ = mark.begins ? std::optional{Chunk{{segment.born, content.time}, segment.keyframe}} : std::nullopt;
+  if (segment.keyframe) {
+    tracks_ = reader_.tables().streams();
+    skipped_ = false;
+  }
+  return mark;
+}
+
+void Chunker::align(SegmentId id, const ChunkMark& mark) {
+  const auto next = marks_.upper_bound(id);
+  if (next == marks_.begin()) return;
+  const ChunkMark own = std::prev(next)->second;
+  for (auto& [segment, each] : marks_) {
+    each.sequence += mark.sequence - own.sequence;
+    each.discontinuities += mark.discontinuities - own.discontinuities;
+    each.target_s = mark.target_s;
+  }
+}
+
+Chunker::Content Chunker::read(const Segment& segment) {
+  Content content;
+  std::optional<PacketIndex> first_video;
+  for (const TsPacket packet : ts_packets(segment.media)) {
+    const PacketReading& reading = reader_.add(packet);
+    if (packet.pid() != reader_.video_pid() || packet.payload().empty()) continue;
+    first_video = first_video.value_or(reading.index);
+    for (const AccessUnit& picture : reading.begun) {
+      content.time = content.time.value_or(picture.time);
+      content.begins_with_picture |= picture.pes_packet() == first_video;
+      end_.time = picture.time + picture.duration;
+      if (picture.stamped)
+        content.step = std::max(content.step, note_picture(segment, picture, reading.follows_gap));
+    }
+  }
+  end_.born = segment.born + kFrame;
+  skipped_ |= skips_.follows_skip(segment);
+  if (tracks_.empty()) tracks_ = reader_.tables().streams();
+  return content;
+}
+
+Chunker::Step Chunker::note_picture(const Segment& segment, const AccessUnit& picture, bool follows_gap) {
+  const Duration step =
+      from_ticks(ticks_between(std::exchange(last_dts_, picture.dts).value_or(picture.dts), picture.dts));
+  const Duration usual = std::exchange(last_step_, step);
+  pauses_.push_back(segment.born - std::exchange(picture_born_, segment.born));
+  if (pauses_.size() > kMostHeldPictures) pauses_.pop_front();
+  if (!picture.jumps && step <= kLongestStep) return Step::kUsual;
+  const auto agrees = [&](Duration pause) { return std::chrono::abs(step - pause) < 1s; };
+  // The pause may also be yet to come. But another encoder would begin with a keyframe.
+  const bool goes_on = !segment.keyframe && step <= kLongestSilence;
+  const bool stood_still = step > 0s && !follows_gap && (goes_on || std::ranges::any_of(pauses_, agrees));
+  if (!stood_still) return Step::kJump;
+  return step > 2 * usual ? Step::kUsual : Step::kSlide;
+}
+
+bool Chunker::is_full(const Segment& segment, const Content& content) const {
+  const Duration length = open_->length_until({segment.born, content.time});
+  if (segment.keyframe) return length >= kShortestChunk || !open_->keyframe;
+  const int target_s = marks_.rbegin()->second.target_s;
+  const Duration target = target_s > 0 ? target_s * 1s : kMostTarget;
+  // Input that trickles may never have a segment that begins just where a picture does.
+  return content.time && length >= target + kMostOverTarget + (content.begins_with_picture ? 0ms : kFrame);
+}
+
+ChunkMark Chunker::next_mark(EventTime born, Duration length, bool after_break, bool begins) const {
+  if (marks_.empty()) {
+    const auto number = static_cast<std::uint32_t>((std::max(born, kEpoch) - kEpoch) / kShortestChunk);
+    return {.sequence = number, .discontinuities = number};
+  }
+  ChunkMark mark = marks_.rbegin()->second;
+  mark.begins = begins;
+  mark.sequence += begins ? 1 : 0;
+  mark.discontinuities += begins && after_break ? 1 : 0;
+  mark.previous_ms = std::clamp<std::int64_t>((length + 500us) / 1ms, 0, UINT16_MAX);
+  if (mark.target_s == 0) mark.target_s = target_duration_for(length).count();
+  return mark;
+}
+
+}  // namespace mixcast

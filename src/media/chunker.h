@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+
+#include "base/segment.h"
+#include "media/skip_finder.h"
+#include "media/stream_reader.h"
+
+namespace mixcast {
+
+inline constexpr std::size_t kChunkMarkBytes = 11;
+void write_chunk_mark(Writer& out, const ChunkMark& mark);
+[[nodiscard]] ChunkMark read_chunk_mark(Reader& in);
+
+// The target duration for a stream whose first chunk is so long.
+[[nodiscard]] std::chrono::seconds target_duration_for(Duration first_chunk);
+
+// Decides, at the origin, where HLS chunks begin and how they are numbered. So servers agree on both,
+// whenever they have joined.
+//
+// A chunk begins at a keyframe. Only where none comes within the target duration, which must not change
+// (RFC 8216, 6.2.1), does one begin at another picture.
+class Chunker {
+ public:
+  // For each segment that goes to viewers, in order.
+  [[nodiscard]] std::optional<ChunkMark> mark(const Segment& segment);
+  // A standby marks its copies too, and so can go on after a takeover. This gives it the acting origin's
+  // numbers, from a mark that was put on a recent segment.
+  void align(SegmentId id, const ChunkMark& mark);
+
+ private:
+  // From one picture to the next.
+  enum class Step {
+    kUsual,  // Or long, for once.
+    kSlide,  // Long, like the one before.
+    kJump,   // Of the timestamps, as when an encoder has reconnected.
+  };
+  struct Content {
+    std::optional<std::int64_t> time;  // Of the first picture that begins in the segment.
+    bool begins_with_picture = false;
+    Step step = Step::kUsual;
+  };
+  struct Moment {
+    EventTime born;
+    std::optional<std::int64_t> time;
+  };
+  struct Chunk {
+    Moment begin;
+    bool keyframe = false;
+
+    [[nodiscard]] Duration length_until(const Moment& end) const;
+  };
+
+  [[nodiscard]] Content read(const Segment& segment);
+  [[nodiscard]] Step note_picture(const Segment& segment, const AccessUnit& picture, bool follows_gap);
+  [[nodiscard]] bool is_full(const Segment& segment, const Content& content) const;
+  [[nodiscard]] ChunkMark next_mark(EventTime born, Duration length, bool after_break, bool begins) const;
+
+  StreamReader reader_;
+  SkipFinder skips_;
+  std::map<SegmentId, ChunkMark> marks_;  // The latest.
+  std::optional<Chunk> open_;
+  std::vector<ElementaryStream> tracks_;  // As players know them.
+  bool skipped_ = false;                  // Since the last keyframe.
+
+  Moment end_;  // Of what has been read.
+  std::optional<std::int64_t> last_dts_;
+  EventTime picture_born_;
+  std::deque<Duration> pauses_;  // In births, before each of the latest pictures.
+  Duration last_step_{};
+};
+
+}  // namespace mixcast
