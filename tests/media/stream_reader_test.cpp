@@ -117,7 +117,7 @@ TEST(StreamReader, TellsParameterSetsThatCameEarlierFromThoseThatNeverCame) {
 
 TEST(StreamReader, ATableWithAWrongCrcChangesNothing) {
   Bytes spoiled = tables();
-  spoiled[kTsPacketBytes + 19] = 0x03;
+  spoiled[kTsPacketBytes + 17] = 0x03;
   const StreamReader reader = reader_of(join({tables(), spoiled}));
   EXPECT_EQ(reader.tables().find(kSoundPid)->codec(), "AAC");
   EXPECT_EQ(reader.tables().crc_errors(), 1);

@@ -37,13 +37,21 @@ inline Bytes with_crc(Bytes section) {
   return section;
 }
 
+inline Bytes table_packet(int pid, const Bytes& section) {
+  Bytes bytes = join(
+      {{kTsSyncByte, static_cast<std::uint8_t>(0x40 | pid >> 8), static_cast<std::uint8_t>(pid), 0x10, 0},
+       section});
+  bytes.resize(kTsPacketBytes, 0xff);
+  return bytes;
+}
+
 // The PAT, and a PMT that lists the sound first.
 inline Bytes tables(std::uint16_t stream_id = 1) {
   const std::uint8_t high = stream_id >> 8, low = stream_id & 0xff;
   const Bytes pat = with_crc({0, 0xb0, 13, high, low, 0xc1, 0, 0, 0, 1, 0xf0, 0});
   const Bytes pmt = with_crc({2,    0xb0, 23, 0,    1, 0xc1, 0,    0, 0xe1, 0, 0xf0, 0,  //
                               0x0f, 0xe1, 1,  0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0});
-  return join({packet(kPatPid, join({{0}, pat})), packet(kPmtPid, join({{0}, pmt}))});
+  return join({table_packet(kPatPid, pat), table_packet(kPmtPid, pmt)});
 }
 
 inline Bytes frame(int packets, bool keyframe = false, Duration time = {}) {
