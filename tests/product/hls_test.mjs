@@ -57,7 +57,15 @@ test("HLS and the tunnel need the event's ticket", { skip: !hasWasm }, () =>
     const stranger = await openWithout(show, "RTCPeerConnection", show.page);
     await until("the page asks for a ticket", async () => /needs a ticket/.test(await stranger.textContent("#detail")));
 
-    const old = await openWithout(show, "WebAssembly", await show.ticket("--link", show.page));
+    const verified = await openWithout(show, "WebAssembly", await show.ticket("--link", show.page));
+    await isLive(verified);
+    assert.ok(await verified.isHidden("#plain"));
+    await verified.close();
+
+    // Behind a proxy that passes no endless answer.
+    const old = await openWithout(show, "WebAssembly", "about:blank");
+    await old.route("**/stream/*", (request) => request.abort());
+    await old.goto(await show.ticket("--link", show.page));
     await until("the page plays HLS", () => old.evaluate(() => document.querySelector("#hls")?.getVideoPlaybackQuality().totalVideoFrames > 30));
     assert.ok(await old.isVisible("#plain"));
     assert.ok(await old.isHidden("#sharing"));

@@ -143,9 +143,10 @@ story("an edited link gets no HLS from a stranger's site", async (show) => {
   show.atEnd(() => stranger.close().closeAllConnections());
   const page = await openPage(show, "about:blank");
   await page.addInitScript("delete globalThis.WebAssembly");
+  await page.route(`${new URL(show.page).origin}/stream/*`, (request) => request.abort());
   await page.goto(`${show.page}?relay=http://${show.origin}:${stranger.address().port}`);
   await says(page, "#headline", /can’t join/);
-  assert.deepEqual(asked, []);
+  assert.deepEqual(asked.filter((url) => !url.startsWith("/stream/")), []); // That one is verified.
 });
 
 story("the page leaves HLS as soon as a verified way plays", async (show) => {
@@ -153,10 +154,10 @@ story("the page leaves HLS as soon as a verified way plays", async (show) => {
   await broadcast(show, { flags: ["--fallback", `http://${site}`] });
   show.mixcast("relay", show.link, "--upload-kbps", 20000, "--listen", site, "--web", site);
   const page = await openPage(show, "about:blank");
-  await page.route("**/viewer.wasm", (request) => request.abort());
+  await page.route(/viewer\.wasm|\/stream\//, (request) => request.abort());
   await page.goto(show.page);
   await until("the page plays HLS", async () => (await page.isVisible("#plain")) && (await page.textContent("#badge")) === "Live");
-  await page.unroute("**/viewer.wasm");
+  await page.unrouteAll();
   await until("the page has left HLS", () => page.isHidden("#plain"));
   await moves(page);
 });

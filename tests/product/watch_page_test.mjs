@@ -37,21 +37,20 @@ async function tlsFlags(show) {
 // The next two seconds that reach the page's player are a run of the archive's segments.
 async function assertExact(show, page) {
   const played = await page.evaluate(async () => {
-    const open = window.peer.openVideo.bind(window.peer);
-    const segments = [];
-    await new Promise((resolve) => {
-      window.peer.openVideo = () => {
-        segments.length = 0;
-        const transform = (segment, next) => {
-          if (segments.length < 60) segments.push(btoa(String.fromCharCode(...segment)));
-          else resolve();
-          next.enqueue(segment);
-        };
-        return open().pipeThrough(new TransformStream({ transform }));
+    const { prototype } = ReadableStreamDefaultController;
+    const [{ enqueue }, segments] = [prototype, []];
+    await new Promise((resolve, reject) => {
+      let stream;
+      prototype.enqueue = function (segment) {
+        enqueue.call(this, segment);
+        if (typeof segment.id !== "number") return; // The viewer's own stream has BigInts.
+        if (stream !== (stream = this)) segments.length = 0;
+        if (segments.length < 60) segments.push(btoa(String.fromCharCode(...segment)));
+        else resolve();
       };
-      open(); // This ends the player's stream, and it asks for another.
+      setTimeout(reject, 40_000, new Error("the player got no 60 segments in a row"));
     });
-    delete window.peer.openVideo;
+    prototype.enqueue = enqueue;
     return segments;
   });
   const hashes = played.map((text) => createHash("sha256").update(text, "base64").digest("hex"));
@@ -149,7 +148,7 @@ test("without UDP the page goes through a relay, over HTTPS; a phone uploads not
     await Promise.all([office, phone].map((page) => untilLive(page, DELAY_MS)));
     await untilHeard(office);
     await assertExact(show, office);
-    assert.deepEqual([await office.isVisible("#tunneled"), await phone.isVisible("#tunneled")], [true, false]);
+    await until("only the office is said to be served", async () => (await office.isVisible("#tunneled")) && (await statusOf(phone)).state === "live" && (await phone.isHidden("#tunneled")));
 
     await says(phone, "#upload", /Off/);
     await phone.getByRole("switch", { name: /Pass the video on/ }).press("Space");
@@ -160,7 +159,7 @@ test("without UDP the page goes through a relay, over HTTPS; a phone uploads not
     await says(phone, "#headline", /names no event/);
   }));
 
-test("a page that loses UDP in mid-event goes on through the WebSocket of `broadcast`", () =>
+test("a page that loses UDP in mid-event goes on through `broadcast`'s web server", () =>
   Show.of(async (show) => {
     const { internet } = await stage(show);
     // A third of the uplink is for its tunnel. Only by HTTPS does the page have WebCodecs.

@@ -105,7 +105,7 @@ export class Supply {
     if (mesh.state === "live") this.#meshLiveAt = now;
     if (mesh.state !== "live" || this.#isCutOff(mesh)) this.#meshDownAt = now;
     if (mesh.connected) this.#meshConnectedAt = now;
-    if (now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices) this.#meshCarries = true;
+    if (this.isServed ? now - this.#meshDownAt > PROVEN_MS && this.#splicer.meshSuffices : this.#meshDownAt < now) this.#meshCarries = true;
     if (this.#isCutOff(mesh) || now - this.#meshLiveAt > this.#patienceMs) this.#meshCarries = false;
     if (this.#meshCarries || mesh.state === "refused") this.#stream.close();
     else this.#stream.open();

@@ -89,6 +89,7 @@ struct WatchPage::Site {
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
   bool has_origin = true;
+  bool tunnels_full = false;
   Instant on_air_at = kLongAgo;
 
   http::Response respond(const http::Request& request) {
@@ -111,7 +112,10 @@ struct WatchPage::Site {
     const bool begun = host_now() - on_air_at < kLongestBreak;
     event["starts_at"] = begun ? "" : starts_at;
     event["interrupted"] = begun && !news.on_air;
-    event["tunnel"] = news.ended || news.closing ? "closed" : news.tunnels_full ? "full" : "open";
+    // Streams and tunnels have the same third of the uplink, so each takes no newcomer beside the other.
+    tunnels_full = news.tunnels_full;
+    const bool full = tunnels_full || stream.stats(host_now()).streams > 0;
+    event["tunnel"] = news.ended || news.closing ? "closed" : full ? "full" : "open";
     if (news.next_is_on) event["tunnel"] = "full";
     event["ended"] = news.ended && !news.next_is_on;
     event["edges"] = news.edges;
@@ -161,7 +165,7 @@ void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
   // Held to a guess, the page would take seconds on a line that has room.
   if (!is_assumed) server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
   server_.post([site = site_, most = std::min(unused * (2.0 / 3), uplink * kStreamShare)] {
-    site->stream.set_bandwidth(most);
+    site->stream.set_bandwidth(site->tunnels_full ? Rate{} : most);
   });
 }
 
