@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Remuxer } from "../../web/player/remuxer.js";
 import { randomFrom } from "./packings.mjs";
 import { frame, FRAME_MS, json, signedSegment, World } from "./stream_world.mjs";
 
@@ -116,6 +117,16 @@ story("after a hole the player gets a new stream, from the next keyframe", async
   world.open("a");
   await world.run(5000);
   assert.deepEqual([world.breaks, world.played.find(({ id }) => id >= 2560).id], [1, 2575]);
+});
+
+story("a new origin whose input is 2 s late shows no moment twice", async (world) => {
+  const TERM = 1e8;
+  const media = (picture, ms) => new Remuxer().frame({ kind: "picture", pts: ms, dts: ms, data: Buffer.from(`picture ${picture}`) });
+  world.edges.a.segment = (id) => frame(4, id < 2610 ? signedSegment(id, { media: media(id, id) }) : signedSegment(TERM + id, { media: media(id - 50, 7), bornMs: id * FRAME_MS }));
+  world.open("a");
+  await world.run(9000);
+  const pictures = world.played.map(({ text }) => Number(text.split("picture ")[1]));
+  assert.deepEqual(pictures.flatMap((picture, i) => (i > 0 && picture !== pictures[i - 1] + 1 ? [pictures[i - 1], picture] : [])), [2609, 2625]);
 });
 
 story("an event with a fixed delay is not shown more than 1.5 s early", async (world) => {

@@ -11,7 +11,7 @@ import { VideoFramer } from "./video_frames.js";
  * @typedef {import("./video_frames.js").Picture | import("./audio_frames.js").Sound} Frame Its times are in ms.
  * @typedef {import("./elementary.js").Label} Label
  * @typedef {import("./tables.js").Track} Track
- * @typedef {ReturnType<typeof parse>} Packet
+ * @typedef {ReturnType<typeof parsePacket>} Packet
  * @typedef {{track: Track, stream: ElementaryStream, framer: VideoFramer | AdtsFramer | PesFramer, last?: Packet}} Reader
  */
 
@@ -20,7 +20,7 @@ const WRAP_MS = 2 ** 33 / 90;
 const MOST_EARLY = 8192; // Packets: half a second at 24 Mbit/s.
 
 /** @param {Uint8Array} packet */
-function parse(packet) {
+export function parsePacket(packet) {
   const fieldBytes = packet[3] & 0x20 ? 1 + packet[4] : 0;
   const flags = fieldBytes > 1 ? packet[5] : 0;
   return {
@@ -67,7 +67,7 @@ export class Demuxer {
     const bytes = this.#rest.length ? join([this.#rest, chunk]) : chunk;
     const end = bytes.length - (bytes.length % PACKET_BYTES);
     this.#rest = bytes.slice(end);
-    for (let at = 0; at < end; at += PACKET_BYTES) yield* this.#read(parse(bytes.subarray(at, at + PACKET_BYTES)), label);
+    for (let at = 0; at < end; at += PACKET_BYTES) yield* this.#read(parsePacket(bytes.subarray(at, at + PACKET_BYTES)), label);
   }
 
   /** @returns {Generator<Frame>} The last picture, for when no other follows it. */

@@ -7,6 +7,7 @@
 
 import { uptime } from "../time.js";
 import { Feed } from "./feed.js";
+import { ShownKeyframes } from "./repeats.js";
 
 /**
  * @typedef {import("./connection.js").Segment} Segment
@@ -39,6 +40,7 @@ export class Splicer {
   /** The signed end has been reached. */
   ended = false;
   #onChange;
+  #shown = new ShownKeyframes();
   /** @type {Queued[]} By number. */
   #queue = [];
   /** @type {Queued | undefined} */
@@ -135,7 +137,7 @@ export class Splicer {
   #isPlayable(now, next) {
     if (now - next.bornAt > OLDEST_MS) return false;
     if (next.media.length === 0) return this.#last !== undefined;
-    return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity));
+    return this.#goesOn(next) || (next.keyframe && next.pacedFrom > (this.#last?.pacedFrom ?? -Infinity) && !this.#shown.has(next));
   }
 
   /** @type {(now: number, next: Queued) => number} */
@@ -157,6 +159,7 @@ export class Splicer {
     this.ended = segment.media.length === 0;
     if (this.ended || !this.#goesOn(segment)) this.feed.break();
     if (!this.ended) this.feed.play(segment);
+    if (segment.keyframe) this.#shown.note(segment);
     const hasMet = now - segment.cameAt < SAME_MOMENT_MS && now - this.#mesh.beganAt > HURRY_MS; // A viewer hurries at first.
     this.following = Boolean(segment.mesh) && (this.following || hasMet || !this.#goesOn(segment));
     // A segment that came late has stopped the picture, and the delay has grown by as much.
