@@ -58,6 +58,7 @@ void ViewerFigures::changed(const Moment& now, Change change) {
 void ViewerFigures::sampled(const Moment& now, const ViewerStats& stats) {
   count_room(now, stats);
   count_uplink(now, stats);
+  rules_.sampled(now, stats, hindered_ || throttled_);
   Counts& second = now.tally.second(now.at);
   for (const auto& [count, field] : kSampled) {
     const auto total = static_cast<std::int64_t>(stats.*field);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "lab/check/moment.h"
+#include "lab/check/mesh_rules.h"
 
 namespace mixcast::lab {
 
@@ -35,6 +35,7 @@ class ViewerFigures {
   bool retried_in_calm_ = false;
   bool hindered_ = false;
   bool throttled_ = false;
+  MeshRules rules_;
   Counts sampled_;  // The running totals at the last sample.
 };
 

@@ -42,7 +42,12 @@ enum class Count {
   kPresentUs,    // The time that viewers were there,
   kUplinkBytes,  // and what the honest among them could have sent in it.
   kLongWaiters,
-  kEnd,
+  kPartial,  // From here on, see MeshRules.
+  kOverbooked,
+  kUnderrated,
+  kLaneRoots,  // These two have a count for each lane.
+  kLaneDependents = kLaneRoots + 6,
+  kEnd = kLaneDependents + 6,
 };
 
 class Counts {

@@ -2,6 +2,7 @@
 
 #include "lab/check/durable.h"
 #include "lab/check/exact.h"
+#include "lab/check/mesh_rules.h"
 #include "lab/check/room.h"
 #include "lab/report/details.h"
 #include "lab/report/experience.h"
@@ -145,6 +146,10 @@ Json make_report(const Record& record, const Tally& tally) {
   report.update(glitches(tally, total));
   report.update(experience_figures(record.facts, tally.experience));
   report["waited_with_room_s"] = seconds_waited_with_room(record, tally);
+  report["rule_breaches_s"] = {{"rootless_lane", rootless_lane_seconds(record, tally)},
+                               {"partial_stream", total[Count::kPartial]},
+                               {"overbooked_uplink", total[Count::kOverbooked]},
+                               {"underrated_uplink", total[Count::kUnderrated]}};
   report.update(costs(tally, total));
   report.update(uplinks(tally.uplink_estimate));
   report.update(from_driver(record));

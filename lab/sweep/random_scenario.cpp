@@ -70,7 +70,7 @@ class Draft {
     line("ramp_s = {}", whole(2, 15));
     int percent_left = 100;
     for (int index = classes_ - 1; index >= 0; --index) {
-      const int percent = index == 0 ? percent_left : whole(5, 40);
+      const int percent = index == 0 ? percent_left : whole(5, std::min(70, percent_left - 5 * index));
       percent_left -= percent;
       viewer_class(index, percent);
     }
@@ -79,7 +79,7 @@ class Draft {
   // Class 0 has no NAT, so that everyone has somebody to reach.
   void viewer_class(int index, int percent) {
     line("\n[[audience.class]]\nname = \"c{}\"\nshare = {}", index, percent / 100.0);
-    range("upload_kbps", std::max(kbps_ * random_.between(0.4, 3), 500.0), 6);
+    upload();
     range("download_kbps", kbps_ * one_of({1.4, 2.4, 3.0, 8.0, 20.0}), 4);
     range("access_ms", whole(1, 20), 3);
     line("queue_ms = {}", one_of({50, 200, 200, 400, 500, 1000}));
@@ -87,7 +87,15 @@ class Draft {
     line("loss_burst = {}", one_of({1, 1, 2, 4}));
     line("clock_skew_s = [-{0}, {0}]", one_of({0, 30, 4000}));
     if (random_.chance(0.6)) unsteadiness();
-    if (index > 0) nat();
+    if (index > 0) client();
+  }
+
+  // Most classes give about what they take. Some give next to nothing, and some up to 100 Mbit/s.
+  void upload() {
+    const int kind = whole(0, 5);
+    if (kind == 0) return range("upload_kbps", 300, 2.5);
+    if (kind <= 2) return range("upload_kbps", whole(10'000, 33'000), 3);
+    range("upload_kbps", std::max(kbps_ * random_.between(0.4, 3), 500.0), 6);
   }
 
   // From the mildest class of scenarios/homes.toml to its worst, and scenarios/jitter.toml.
@@ -98,8 +106,12 @@ class Draft {
     line("hiccup_ms = {}", one_of({"[50, 500]", "[100, 1000]", "[100, 1500]"}));
   }
 
-  void nat() {
-    const std::string_view kind = one_of({"none", "port_restricted", "port_restricted", "symmetric"});
+  // Nobody can dial a browser unannounced, so none counts as an open host.
+  void client() {
+    const std::string_view client = one_of({"native", "native", "browser", "browser", "phone"});
+    line("client = \"{}\"", client);
+    const std::string_view kind = one_of(
+        {client == "native" ? "none" : "port_restricted", "port_restricted", "port_restricted", "symmetric"});
     line("nat = \"{}\"", kind);
     if (kind != "none") line("per_address = {}", one_of({1, 1, 1, 50, 100}));
   }
@@ -128,9 +140,9 @@ class Draft {
 
   Random& random_;
   int duration_s_ = whole(55, 80);
-  int kbps_ = one_of({500, 1000, 2500, 2500, 4000, 8000});
+  int kbps_ = one_of({500, 1000, 2500, 2500, 4000, 6000, 8000});
   int trackers_ = whole(1, 3);
-  int classes_ = whole(1, 3);
+  int classes_ = whole(1, 4);
 };
 
 }  // namespace

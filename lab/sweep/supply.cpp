@@ -16,6 +16,8 @@ constexpr double kMostCopies = 10;
 constexpr double kPayloadBytes = 1350;
 constexpr double kHeaderBytes = 85;
 constexpr Rate kControl = Rate::kbps(70);
+// Of a browser's line, beside the headers and acknowledgements of DTLS and SCTP.
+constexpr double kBrowserShare = 0.85;
 
 class ByUplink final : public RecentTraffic {
  public:
@@ -103,7 +105,8 @@ double rehearse(const Scenario& scenario, bool open_first) {
   const auto count = [&](HostId id, int sign) {
     const Host& host = hosts[id];
     if (host.role != Role::kViewer || !factors[id]) return;
-    const double copies = copies_in(host.upload * *factors[id], host, copy) * (1 - host.loss);
+    const double usable = !host.uploads ? 0 : host.client == Client::kNative ? 1 : kBrowserShare;
+    const double copies = usable * copies_in(host.upload * *factors[id], host, copy) * (1 - host.loss);
     audience.count(id, host,
                    {sign, host.behavior == Behavior::kHonest ? sign * std::min(copies, kMostCopies) : 0});
   };

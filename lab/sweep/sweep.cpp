@@ -53,8 +53,9 @@ Result<> simulate(const SweepOptions& options, const fs::path& folder) {
   if (!held && WEXITSTATUS(*status) != kPromiseBroken) return fail("could not run: see log.txt");
   const Json report = Json::parse(std::ifstream(folder / "report.json"));
   if (held && report["waited_with_room_s"] == 0) return {};
-  return fail("{} viewers, violations {}, {} s waited with room", report["viewers"].dump(),
-              report["violations"].dump(), report["waited_with_room_s"].dump());
+  return fail("{} viewers, violations {}, {} s waited with room, rule breaches {}", report["viewers"].dump(),
+              report["violations"].dump(), report["waited_with_room_s"].dump(),
+              report["rule_breaches_s"].dump());
 }
 
 bool passes(const SweepOptions& options, std::uint64_t seed) {

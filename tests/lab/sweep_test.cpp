@@ -57,6 +57,27 @@ TEST(Supply, ExpectsTheTopUploadersToBeThoseWhomAllCanReach) {
   EXPECT_LT(least_supply(scenario.value()), 1);
 }
 
+TEST(Supply, CountsNothingForPhones) {
+  const auto scenario =
+      parse_scenario("duration_s = 60\naudience.viewers = 100\naudience.class = [{client = 'phone'}]");
+  EXPECT_NEAR(least_supply(scenario.value()), copies(100), 1e-4);
+}
+
+TEST(RandomScenario, DrawsEveryClientAndUplinksFromATrickleToFibre) {
+  std::set<Client> clients;
+  std::set<Rate> uplinks;
+  for (int seed = 1; seed <= 100; ++seed) {
+    const Scenario scenario = parse_scenario(random_scenario(seed, 300)).value();
+    for (const ViewerClass& kind : scenario.audience.classes) {
+      clients.insert(kind.client);
+      uplinks.insert({kind.upload.low, kind.upload.high});
+    }
+  }
+  EXPECT_EQ(clients.size(), kClientNames.size());
+  EXPECT_LE(*uplinks.begin(), Rate::kbps(300));
+  EXPECT_GE(*uplinks.rbegin(), Rate::kbps(75'000));
+}
+
 TEST(RandomScenario, ReplaysSufficesAndCoversEveryActionAndNat) {
   std::set<Action> actions;
   std::set<NatKind> nats;
