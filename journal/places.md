@@ -32,7 +32,8 @@ They were half of it. The origin's trace showed that nearly every caller's bid h
 | The same, and a root that fails its trial but is known to serve four stays a relay | 0 of those 4. Not kept: accomplices can vote each other that far, and it does not cover insiders |
 | The bonus only where two roots of the lane have room | Kept. The first 32 s of six seeds held, one of them through a false famine |
 | No repairs for a viewer that cannot get a whole stream | `PhonesAtALoneOrigin`, four shuffles: from 5 failures of 32 to none |
-| Captives are no witnesses of starvation | Kept |
+| Captives are no witnesses of starvation | Kept. No false famine in the first 32 s of twelve seeds, against one of six |
+| A viewer that can give nothing bids 19 | Kept. The rounding error had been the only way in for a relay that no ledger knew yet, whose bids count as 20. Without it, 2 of 5 real runs left 22 of 24 viewers beside an idle relay |
 
 Phones at a lone origin of 13 Mbit/s, three first and the rest later; six seeds each. Shares of 5 s windows, whole / patchy, after the first step:
 

@@ -28,5 +28,22 @@ INSTANTIATE_TEST_SUITE_P(Mesh, PhonesAtALoneOrigin,
                          testing::Combine(testing::Values(1, 3, 9, 30),
                                           testing::Values("port_restricted", "symmetric")));
 
+// Nobody has vouched for the relay yet, and it needs all six of the places that the phones hold.
+TEST(Phones, MakeWayForARelayThatThenServesThemAll) {
+  for (std::uint32_t shuffle = 0; shuffle < 4; ++shuffle) {
+    Mesh mesh({.viewers = 8,
+               .duration = 32s,
+               .toml = R"(overload_s = [0, 32]
+      origin.min_upload_kbps = 7500
+      audience.class = [{uploads = false},
+                        {name = 'relay', share = 0, behavior = 'relay', upload_kbps = [1e5, 1e5]}]
+      event = [{at_s = 12, action = 'join', share = 0.125, pick = 'class:relay'}])",
+               .options = {.shuffle = shuffle}});
+    mesh.run_for(31s);
+
+    for (int viewer = 0; viewer < 8; ++viewer) EXPECT_GT(mesh.stats(viewer).delay, 0ms);
+  }
+}
+
 }  // namespace
 }  // namespace mixcast::lab

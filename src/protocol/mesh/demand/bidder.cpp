@@ -54,7 +54,8 @@ void Bidder::set_bids(const Situation& situation) {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     const double worth = policy_.at_home_in(lane) ? 10 * fan_out + std::min(bookable - fan_out, 20.0) : 0;
     const double use = std::max({worth, 10.0 * receivers_[lane], giving});
-    const double bid = seniority + use;
+    // One that can pass nothing on bids less than a giver that no supplier believes yet.
+    const double bid = use >= 10 || giving > 0 ? seniority + use : std::max(seniority - 1, 0);
     // One that is leaving makes way, so that its receivers can take its place before it goes.
     bids_[lane] = policy_.retired() ? 0 : static_cast<wire::Bid>(std::min<double>(bid, wire::kHighestBid));
   }
