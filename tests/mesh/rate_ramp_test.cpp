@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/known_issue.h"
-
 namespace mixcast {
 namespace {
 
@@ -11,7 +9,9 @@ namespace {
 struct Browser {
   void run_for(Duration span) {
     for (const Instant end = now + span; now < end; now += kStep) {
-      const std::int64_t handed = (ramp.rate() * (in_keyframe() ? 1 : share)).bytes_in(kStep);
+      if (pads && ramp.probe_due(now, Rate::kbps(16'000))) ramp.start_probe(now);
+      const std::int64_t handed =
+          (ramp.rate() * (in_keyframe() || ramp.probing() ? 1 : share)).bytes_in(kStep);
       const std::int64_t left = std::min(held + handed, window.bytes_in(kStep));
       held += handed - left;
       ramp.note_sent(now, handed);
@@ -30,6 +30,7 @@ struct Browser {
   Rate window = Rate::kbps(1e5);
   Duration foreign_queue{};
   Duration keyframe{};  // Every two seconds, it uses all of its rate for so long.
+  bool pads = false;
 
   Instant now{1h};
   RateRamp ramp;
@@ -83,7 +84,7 @@ TEST(RateRamp, AQueueThatItDidNotMakeCostsNothing) {
   EXPECT_EQ(browser.ramp.rate(), before);
 }
 
-TEST(RateRamp, NorDoesOneLateEchoWhileLittleIsAskedOfIt) {
+TEST(RateRamp, OneLateEchoCostsNothingWhileLittleIsAskedOfIt) {
   Browser browser{.line = Rate::kbps(8'000), .share = 0.4};
   browser.run_for(5s);
   const Rate before = browser.ramp.rate();
@@ -91,7 +92,23 @@ TEST(RateRamp, NorDoesOneLateEchoWhileLittleIsAskedOfIt) {
   browser.run_for(120ms);
   browser.foreign_queue = 0ms;
   browser.run_for(10s);
-  known_issue([&] { EXPECT_GT(browser.ramp.rate(), before * 0.8); });
+  EXPECT_GE(browser.ramp.rate(), before);
+}
+
+TEST(RateRamp, FindsItsLineWithinSecondsThoughNothingIsAskedOfIt) {
+  Browser browser{.line = Rate::kbps(8'000), .share = 0.02, .pads = true};
+  browser.run_for(10s);
+  EXPECT_NEAR(browser.ramp.rate().to_kbps(), 8'000, 1'600);
+}
+
+TEST(RateRamp, RecoversFromARateThatIsTooLowToWinReceivers) {
+  Browser browser{.line = Rate::kbps(400), .pads = true};
+  browser.run_for(10s);
+  ASSERT_LT(browser.ramp.rate(), Rate::kbps(700));
+  browser.line = Rate::kbps(4'000);
+  browser.share = 0.02;
+  browser.run_for(35s);
+  EXPECT_NEAR(browser.ramp.rate().to_kbps(), 4'000, 800);
 }
 
 }  // namespace

@@ -52,6 +52,7 @@ Exchange::Exchange(const Crypto& crypto, Neighborhood& neighbors, const Store& s
 }
 
 const Neighbor* Exchange::receive(Instant now, const Datagram& datagram, wire::Packet& packet) {
+  uplink_.note_behind(now - datagram.arrived);
   const Neighbor* from = neighbors_.receive(now, datagram, packet);
   if (from == nullptr || !passes_.admit(now, *from, packet)) return nullptr;
   for (const wire::Message& message : packet.messages) {
@@ -77,6 +78,7 @@ void Exchange::tick(Instant now) {
   audit_.tick(now, neighbors_, store_.flowing(now), config_.is_edge ? INT_MAX : supplier_.free_places());
   supplier_.tick(now, uplink_.capacity() * share_, control * share_);
   pusher_.tick(now);
+  uplink_.note_behind(pusher_.lag(now));
   if (measures_) uplink_.tick(now);
 }
 

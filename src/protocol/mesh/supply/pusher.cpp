@@ -171,6 +171,7 @@ std::optional<Push> Pusher::take(Instant now) {
     const Neighbor* to = neighbors_.find(push->neighbor);
     if (to == nullptr || to->holdings.has(push->segment) || !neighbors_.seats().held_by(now, to->id))
       continue;
+    if (is_excess(now, *to, *push)) continue;
     if ((to->windowed && to->held_back > kMostHeldBack) || !take_turn(now, *to, *push)) {
       parked_.push_back(*push);
       continue;
@@ -184,6 +185,15 @@ std::optional<Push> Pusher::take(Instant now) {
     if (!push->lane || now == push->queued || !neighbors_.suspects(*to, policy_.terms.cadence)) return push;
     if (std::exchange(push->send_class, SendClass::kBacklog) == SendClass::kLive) queue_.add(*push);
   }
+}
+
+// A host that is behind spends no time on those whom it has evicted, or all others would stay late.
+bool Pusher::is_excess(Instant now, const Neighbor& to, const Push& push) const {
+  if (!push.lane || push.send_class != SendClass::kLive || now - push.queued < push.burst + tuning::kTwoTries)
+    return false;
+  const Auction::Place* place = supplier_.auction(*push.lane).find(to, *push.lane);
+  return place != nullptr && place->standing == wire::Standing::kEvicted &&
+         supplier_.booked() > supplier_.lanes() + 1;
 }
 
 bool Pusher::take_turn(Instant now, const Neighbor& to, const Push& push) {

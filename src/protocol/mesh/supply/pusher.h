@@ -42,6 +42,7 @@ class Pusher {
     Instant placed;
   };
 
+  [[nodiscard]] bool is_excess(Instant now, const Neighbor& to, const Push& push) const;
   [[nodiscard]] Rate spare_rate() const;
   [[nodiscard]] int repair_room(Instant now, const Neighbor& to, bool has_deadline) const;
   [[nodiscard]] int pressing_room(Instant now) const;

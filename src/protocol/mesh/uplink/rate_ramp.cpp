@@ -24,11 +24,15 @@ constexpr double kHeadroom = 0.97;
 // Beyond what is proven. After a queue it begins at nothing, and is whole again after this time.
 constexpr double kGain = 0.35;
 constexpr Duration kCaution = 20s;
+// A probe lasts for a whole round of echoes, and the next waits until they are back.
+constexpr Duration kProbe = 400ms;
+constexpr Duration kProbeRest = 1s;
 
 }  // namespace
 
 void RateRamp::note_sent(Instant now, std::size_t bytes) {
   handed_.note_sent(now, bytes);
+  padding_ -= static_cast<std::int64_t>(bytes);
   waiting_ += static_cast<std::int64_t>(bytes);
 }
 
@@ -41,16 +45,39 @@ void RateRamp::note_reading(Instant now, const QueueGauge::Reading& reading, Dur
   const Rate bound = lower_bound(reading);
   const Duration standing = std::min(reading.queue, std::exchange(last_queue_, reading.queue));
   proven_ = std::max(proven_ * (1 - to_seconds(elapsed) * kFadePerSecond), bound);
+  const bool busy = was_busy(reading);
+  if (busy) tested_ = std::max(tested_, reading.sent);
   const bool burst = bound > std::min(proven_, rate_) * kBurst;
   if (burst && standing > kLongQueue) proven_ = std::max(bound, proven_ * kShrink);
   if (reading.queue < kQueue + std::min(jitter, kQueue)) {
     const double caution = std::min(to_seconds(now - limited_) / to_seconds(kCaution), 1.0);
     rate_ = std::max(rate_, bound * (1 + kGain * caution * caution));
-  } else if (burst && proven_ > rate_ * kLeastProof) {
+  } else if (burst && proven_ > rate_ * kLeastProof && (standing >= kQueue || busy)) {
     const Rate before = std::exchange(rate_, std::max(proven_ * kHeadroom, kLeast));
     limited_ = now;
     if (rate_ < before * 0.95) MIXCAST_TRACE("uplink.cut", {"rate_kbps", rate_}, {"queue_ms", reading.queue});
   }
+}
+
+bool RateRamp::probe_due(Instant now, Rate enough) const {
+  const bool idle = Rate::of(handed_.since(now - kProbe), kProbe) < rate_ * kLeastProof;
+  return idle && rate_ < enough && now - tested_ > kProbeRest && now - limited_ > kCaution * 3 / 4;
+}
+
+void RateRamp::start_probe(Instant now) {
+  // After one that raised nothing it rests, or closed windows would keep it padding.
+  if (std::exchange(probed_at_, rate_) >= rate_) {
+    probed_at_ = {};
+    tested_ = now + kCaution / 2;
+    return;
+  }
+  tested_ = now;
+  padding_ = rate_.bytes_in(kProbe);
+}
+
+bool RateRamp::was_busy(const QueueGauge::Reading& reading) const {
+  return Rate::of(handed_.between(reading.sent - kShortestSpan, reading.sent), kShortestSpan) >
+         rate_ * kBurst;
 }
 
 Rate RateRamp::lower_bound(const QueueGauge::Reading& reading) const {

@@ -5,9 +5,10 @@
 
 namespace mixcast {
 
-// What a browser believes of its uplink. It cannot probe: SCTP's windows swallow a burst, so that a probe
-// finds no queue at any pace. Nor need it yield to other programs, since SCTP does that. So it learns from
-// the stream's own bursts. If a datagram waited `queue` in the modem, then for every span that ended with it
+// What a browser believes of its uplink. It cannot probe as a native viewer does: SCTP's windows swallow a
+// burst, so that a probe finds no queue at any pace. Nor need it yield to other programs, since SCTP does
+// that. So it learns from the stream's own bursts. If a datagram waited `queue` in the modem, then for every
+// span that ended with it
 //
 //   the line's rate >= the bytes sent in the span / (the span + queue)
 //
@@ -17,6 +18,10 @@ namespace mixcast {
 //   a burst met no queue:   go somewhat beyond what is proven
 //   a burst met a queue:    go no further than what is proven, for a while
 //   a long queue stands:    the line has shrunk, so older proof no longer counts
+//
+// One late echo while there was little to send lowers nothing: it shows what was asked, not what the line
+// carries. A rate that is too low to win receivers would never be tested, so an idle browser pads at that
+// rate for a moment.
 class RateRamp {
  public:
   [[nodiscard]] Rate rate() const { return rate_; }
@@ -26,16 +31,28 @@ class RateRamp {
   void note_held_back(Instant now, std::int64_t bytes);
   void note_reading(Instant now, const QueueGauge::Reading& reading, Duration jitter);
 
+  // `enough`: a rate beyond which padding buys nothing.
+  [[nodiscard]] bool probe_due(Instant now, Rate enough) const;
+  void start_probe(Instant now);
+  void end_probe() { padding_ = 0; }
+  // Whether to send at the full rate, with padding if there is nothing else.
+  [[nodiscard]] bool probing() const { return padding_ > 0; }
+
  private:
+  // Whether it had enough to send to test the rate, just before the datagram that was echoed.
+  [[nodiscard]] bool was_busy(const QueueGauge::Reading& reading) const;
   [[nodiscard]] Rate lower_bound(const QueueGauge::Reading& reading) const;
 
   Rate rate_ = Rate::kbps(2'000);  // Three lanes of a usual stream.
   Rate proven_;
+  Rate probed_at_;
   std::int64_t waiting_ = 0;
   SendHistory handed_;  // To SCTP.
   SendHistory left_;    // Out of it. These are known only once a channel has run empty, and so come in lumps.
   Duration last_queue_{};
   Instant limited_ = kLongAgo;  // When a burst last met a queue.
+  Instant tested_ = kLongAgo;   // When it last sent at about its rate.
+  std::int64_t padding_ = 0;    // The bytes that the probe has yet to send.
   Instant read_ = kLongAgo;
 };
 

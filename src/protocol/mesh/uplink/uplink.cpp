@@ -28,6 +28,8 @@ constexpr double kGainIfShort = 1.4;
 // Beyond so many streams, an estimate in doubt grows only by that least gain. A faster load overflows
 // buffers.
 constexpr double kStreamsAtFirst = 3;
+// A browser that believes in so many streams wins receivers, and their keyframes show it the rest.
+constexpr double kStreamsPadded = 0.75;
 
 // Between probes until they agree, while the line seems slower than it was,
 constexpr Duration kFirstRest = 500ms;
@@ -51,6 +53,7 @@ void Uplink::set_cap(std::optional<Rate> cap) { cap_ = cap.value_or(kMost); }
 
 void Uplink::note_sent(Instant now, std::size_t bytes) {
   pacer_.note_sent(now, bytes, capacity() > Rate{} ? std::max(capacity(), Rate::kbps(200)) : kPaceUnmeasured);
+  loop_.note_sent(bytes);
   if (server_) return server_->note_sent(now, bytes);
   if (ramp_) return ramp_->note_sent(now, bytes);
   history_.note_sent(now, bytes);
@@ -85,12 +88,14 @@ void Uplink::handle_feedback(Instant now, const QueueGauge::Feedback& feedback, 
 }
 
 bool Uplink::probe_due(Instant now) const {
-  if (server_ || ramp_ || probe_ || cap_ == Rate{} || estimator_.congested()) return false;
+  if (ramp_) return ramp_->probe_due(now, std::min(cap_, stream_ * kStreamsPadded));
+  if (server_ || probe_ || cap_ == Rate{} || estimator_.congested()) return false;
   if (!pacer_.may_send(now)) return false;
   return now - probed_ >= rest(pacer_.busy_for(now) > kShortestProbe);
 }
 
 void Uplink::start_probe(Instant now, std::span<const NeighborId> witnesses, const ProbePaths& paths) {
+  if (ramp_) return ramp_->start_probe(now);
   std::int64_t load = probe_load(unmeasured() ? paths.jitter : probe_error_);
   Rate pace = probe_pace();
   if (stream_ > Rate{}) {
@@ -113,7 +118,12 @@ void Uplink::handle_report(Instant now, NeighborId from, const wire::ProbeReport
 }
 
 void Uplink::tick(Instant now) {
-  if (const auto pause = server_ ? server_->tick(now) : std::nullopt) pacer_.note_drained_at(now + *pause);
+  const Duration behind = std::exchange(behind_, 0ms);
+  if (server_) loop_.tick(now, now < paused_until_ ? 0ms : behind, line());
+  if (const auto pause = server_ ? server_->tick(now) : std::nullopt) {
+    paused_until_ = now + *pause;
+    pacer_.note_drained_at(paused_until_);
+  }
   if (probe_ && probe_->over(now)) end_probe(now);
 }
 
@@ -141,6 +151,7 @@ Duration Uplink::rest(bool riding) const {
 }
 
 void Uplink::abandon_probe(Instant now) {
+  if (ramp_) ramp_->end_probe();
   probe_.reset();
   probed_ = now;
 }

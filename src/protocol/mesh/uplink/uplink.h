@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "protocol/mesh/uplink/loop_rate.h"
 #include "protocol/mesh/uplink/pacer.h"
 #include "protocol/mesh/uplink/rate_estimator.h"
 #include "protocol/mesh/uplink/rate_ramp.h"
@@ -32,8 +33,9 @@ class Uplink {
   // Only for a viewer.
   void set_cap(std::optional<Rate> cap);
 
-  // Zero until it has been measured.
-  [[nodiscard]] Rate capacity() const {
+  // What the host can deliver, by its line and by its CPU. Zero until it has been measured.
+  [[nodiscard]] Rate capacity() const { return std::min(line(), loop_.limit()); }
+  [[nodiscard]] Rate line() const {
     return server_ ? server_->rate() : std::min(ramp_ ? ramp_->rate() : estimator_.rate(), cap_);
   }
   [[nodiscard]] bool unmeasured() const { return capacity() == Rate{} && cap_ > Rate{}; }
@@ -46,6 +48,8 @@ class Uplink {
   [[nodiscard]] Instant resume_at() const { return pacer().resume_at(); }
   // The host may take this long to come back, and the line should not stand idle meanwhile.
   void set_lag(Duration lag) { pacer_.set_lag(lag); }
+  // A datagram has waited this long to be read, or a live packet to be sent.
+  void note_behind(Duration waited) { behind_ = std::max(behind_, waited); }
   void set_stream_rate(Rate rate) { stream_ = rate; }
   void note_sent(Instant now, std::size_t bytes);
   // Bytes that left without waiting for the pacer, on another's behalf.
@@ -62,14 +66,14 @@ class Uplink {
   [[nodiscard]] std::optional<Probe::Ping> poll_ping(Instant now);
   void note_ping_sent(std::uint16_t link_counter) { probe_->note_ping_sent(link_counter); }
   // Whether every chance to send must be taken, with padding if there is nothing else.
-  [[nodiscard]] bool wants_load() const { return probe_ && probe_->loading(); }
+  [[nodiscard]] bool wants_load() const { return ramp_ ? ramp_->probing() : probe_ && probe_->loading(); }
   // For when there is nobody left to send the load to.
   void abandon_probe(Instant now);
   void handle_report(Instant now, NeighborId from, const wire::ProbeReport& report);
   void tick(Instant now);
 
  private:
-  [[nodiscard]] const Pacer& pacer() const { return wants_load() ? probe_pacer_ : pacer_; }
+  [[nodiscard]] const Pacer& pacer() const { return probe_ && probe_->loading() ? probe_pacer_ : pacer_; }
   [[nodiscard]] Rate probe_pace() const;
   [[nodiscard]] std::int64_t probe_load(Duration error) const;
   [[nodiscard]] Rate expected() const;
@@ -84,6 +88,9 @@ class Uplink {
   RateEstimator estimator_;
   std::unique_ptr<RateRamp> ramp_;      // In a browser, in place of the estimator and its probes.
   std::unique_ptr<ServerRate> server_;  // And in a server.
+  LoopRate loop_;                    // Only a server's ticks. A viewer's probes already pass through its CPU.
+  Duration behind_{};                // The most since the last tick.
+  Instant paused_until_ = kLongAgo;  // So that a server's line drains.
 
   std::optional<Probe> probe_;
   Pacer probe_pacer_;
