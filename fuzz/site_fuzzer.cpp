@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   hls.set_entry({.open = open, .issuer = Key{1}});
   net.set_open(open);
   for (SegmentId id = 1; id <= 8; ++id) {
-    const Segment segment{id, EventTime{1h} + id * 600ms, id % 2 == 1, 188, Bytes(188, 0x47)};
+    Segment segment{id, EventTime{1h} + id * 600ms, id % 2 == 1, 188, Bytes(188, 0x47)};
+    if (segment.keyframe) segment.chunk = ChunkMark{.previous_ms = 1200};
     hls.show(Played{segment});
     net.add(now, Body::sign(channel, key, {.id = id, .size = 188, .keyframe = segment.keyframe}, segment, {}),
             {});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/bytes.h"
+#include "media/ts_packet.h"
 
 namespace mixcast {
 
@@ -12,6 +12,11 @@ struct AudioFrameHeader {
   std::size_t size = 0;  // With the header.
   int samples = 0;
   int sample_rate = 0;
+
+  // How long a valid frame lasts.
+  [[nodiscard]] std::int64_t ticks() const {
+    return (samples * kTsTicksPerSecond + sample_rate / 2) / sample_rate;
+  }
 };
 
 // AAC behind an ADTS header (ISO/IEC 13818-7).

@@ -33,6 +33,8 @@ PacketReading& StreamReader::add(const TsPacket& packet) {
   reading_.is_video = track->second.is_video();
   reading_.elementary = added.elementary;
   reading_.follows_gap = added.follows_gap;
+  reading_.is_repeat = added.is_repeat;
+  reading_.spoils_pes = added.spoils_pes;
   return reading_;
 }
 

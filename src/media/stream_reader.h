@@ -18,6 +18,8 @@ struct PacketReading : UnitEvents {
   bool is_video = false;     // Of any program.
   ByteView elementary;       // Its payload, less any part of a PES header.
   bool follows_gap = false;  // Packets of its track are missing just before it.
+  bool is_repeat = false;    // It was sent twice, and adds nothing.
+  bool spoils_pes = false;   // It shows that a PES packet lacks part of its stated length.
 };
 
 // Reads MPEG-TS (ISO/IEC 13818-1) into programs, tracks and whole access units. It may begin at any packet,

@@ -17,17 +17,19 @@ constexpr std::int64_t kUsualFrame = kTsTicksPerSecond / 30;  // Until two times
 
 TrackReader::Added TrackReader::add(const TsPacket& packet, PacketIndex index, Output out) {
   const bool follows_gap = continuity_.follows_gap(packet);
-  if (!packet.payload().empty() && repeats_.is_repeat(packet)) return {};
+  if (!packet.payload().empty() && repeats_.is_repeat(packet)) return {.is_repeat = true};
   if (syntax_ == Syntax::kSections) {
     split_sections(packet, index, out);
     return {follows_gap};
   }
-  if (open_ && (follows_gap || (packet.starts_unit() && buffer_.pes_is_short()))) open_->damaged = true;
+  const bool spoils_pes = buffer_.pes_is_short() && (follows_gap || packet.starts_unit());
+  if (open_ && (follows_gap || spoils_pes)) open_->damaged = true;
   // Audio behind a gap has no known time until the next PES packet.
-  if (follows_gap && (packet.starts_unit() || !is_video())) break_off(true, out);
+  if (is_video() ? follows_gap && packet.starts_unit() : follows_gap || spoils_pes) break_off(true, out);
 
   const ByteView added = buffer_.add(packet, index);
-  if (added.empty()) return {follows_gap};
+  const Added result{.follows_gap = follows_gap, .elementary = added, .spoils_pes = spoils_pes};
+  if (added.empty()) return result;
   if (syntax_ == Syntax::kAdts || syntax_ == Syntax::kOpus) {
     split_audio(out);
   } else {
@@ -36,7 +38,7 @@ TrackReader::Added TrackReader::add(const TsPacket& packet, PacketIndex index, O
     if (has_nal_units_) split_nal_units(false, out);
   }
   if (buffer_.bytes().size() > kMaxUnitBytes) break_off(true, out);
-  return {follows_gap, added};
+  return result;
 }
 
 void TrackReader::flush(Output out) {
@@ -87,7 +89,7 @@ void TrackReader::split_audio(Output out) {
     buffer_.drop(std::exchange(at, 0));
     if (state == kIncomplete) return;
     in_sync_ = true;
-    begin((header.samples * kTsTicksPerSecond + header.sample_rate / 2) / header.sample_rate, out);
+    begin(header.ticks(), out);
     finish(header.size, out);
   }
 }

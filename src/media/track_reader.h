@@ -25,6 +25,8 @@ class TrackReader {
   struct Added {
     bool follows_gap = false;
     ByteView elementary;
+    bool is_repeat = false;
+    bool spoils_pes = false;
   };
 
   TrackReader(int pid, ElementaryStream::Kind kind, ElementaryStream::Syntax syntax)

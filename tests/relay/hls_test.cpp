@@ -3,6 +3,7 @@
 #include "base/term.h"
 #include "edge/http/hls_site.h"
 #include "protocol/ticket/jwt.h"
+#include "tests/support/marked_hls.h"
 #include "tests/support/packets.h"
 
 namespace mixcast {
@@ -10,6 +11,7 @@ namespace {
 
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
+using testing::MarkedHls;
 
 // Two segments a second, of one letter each. Every fourth is a keyframe.
 Segment segment(SegmentId id) {
@@ -20,8 +22,8 @@ Segment segment(SegmentId id) {
           .media = {static_cast<std::uint8_t>('a' + id % 26)}};
 }
 
-Hls after(std::initializer_list<std::pair<SegmentId, SegmentId>> runs) {
-  Hls hls;
+MarkedHls after(std::initializer_list<std::pair<SegmentId, SegmentId>> runs) {
+  MarkedHls hls;
   for (const auto& [first, last] : runs) {
     for (SegmentId id = first; id <= last; ++id) hls.add(segment(id));
   }
@@ -30,14 +32,14 @@ Hls after(std::initializer_list<std::pair<SegmentId, SegmentId>> runs) {
 
 TEST(Hls, ChunksRunFromKeyframeToKeyframe) {
   EXPECT_EQ(after({{2, 7}}).playlist(), std::nullopt);
-  const Hls hls = after({{2, 13}});
+  const MarkedHls hls = after({{2, 13}});
   EXPECT_THAT(hls.playlist().value(), HasSubstr("TARGETDURATION:2\n"));
   EXPECT_THAT(hls.playlist().value(), EndsWith("SEQUENCE:0\n#EXTINF:2.000,\n4.ts\n#EXTINF:2.000,\n8.ts\n"));
   EXPECT_EQ(*hls.chunk("8.ts"), "ijkl");
 }
 
 TEST(Hls, ASkipIsADiscontinuityUpToTheNextKeyframe) {
-  Hls hls = after({{0, 1}, {3, 5}});
+  MarkedHls hls = after({{0, 1}, {3, 5}});
   hls.end();
   EXPECT_THAT(hls.playlist().value(),
               EndsWith("0.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:0.533,\n4.ts\n#EXT-X-ENDLIST\n"));
@@ -56,15 +58,15 @@ Segment stamped(SegmentId id, std::int64_t ticks) {
 }
 
 TEST(Hls, TimestampsThatStartAfreshAreADiscontinuity) {
-  Hls hls;
+  MarkedHls hls;
   for (SegmentId id = 0; id <= 12; ++id) hls.add(stamped(id, 45'000 * static_cast<std::int64_t>(id % 8)));
   EXPECT_THAT(hls.playlist().value(),
-              EndsWith("0.ts\n#EXTINF:1.533,\n4.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n8.ts\n"));
+              EndsWith("0.ts\n#EXTINF:2.000,\n4.ts\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n8.ts\n"));
 }
 
 // The source goes on 2 s later, before the segment of that number.
-Hls with_pause_before(SegmentId resumed, Duration stamped_pause) {
-  Hls hls;
+MarkedHls with_pause_before(SegmentId resumed, Duration stamped_pause) {
+  MarkedHls hls;
   for (SegmentId id = 0; id <= 8; ++id) {
     Segment next = stamped(id, 45'000 * id + (id < resumed ? 0 : stamped_pause / 1ms * 90));
     next.born += id < resumed ? 0s : 2s;
@@ -74,13 +76,13 @@ Hls with_pause_before(SegmentId resumed, Duration stamped_pause) {
 }
 
 TEST(Hls, APictureThatStandsStillCostsNoneAfterIt) {
-  const Hls hls = with_pause_before(2, 2s);
+  const MarkedHls hls = with_pause_before(2, 2s);
   EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:4.000,\n0.ts\n#EXTINF:2.000,\n4.ts\n"));
   EXPECT_EQ(hls.chunk("0.ts")->size(), 4 * 188);
 }
 
 TEST(Hls, NorDoesOneWhoseLastFrameTheSourceHoldsBack) {
-  Hls hls;
+  MarkedHls hls;
   for (SegmentId id = 0; id <= 8; ++id) {
     Segment next = stamped(id, 45'000 * id + (id < 2 ? 0 : 180'000));
     next.born += id < 1 ? 0s : 2s;
@@ -91,7 +93,7 @@ TEST(Hls, NorDoesOneWhoseLastFrameTheSourceHoldsBack) {
 }
 
 TEST(Hls, NorOneWhoseNextFrameComesEarly) {
-  Hls hls;
+  MarkedHls hls;
   for (SegmentId id = 0; id <= 8; ++id) {
     Segment next = stamped(id, 45'000 * id + (id < 2 ? 0 : 180'000));
     next.born += id < 3 ? 0s : 2s;
@@ -101,21 +103,21 @@ TEST(Hls, NorOneWhoseNextFrameComesEarly) {
 }
 
 TEST(Hls, APauseBeforeAKeyframeOrWithOtherTimestampsIsStillABreak) {
-  for (const Hls& hls : {with_pause_before(4, 2s), with_pause_before(2, 60s)}) {
+  for (const MarkedHls& hls : {with_pause_before(4, 2s), with_pause_before(2, 60s)}) {
     EXPECT_THAT(hls.playlist().value(), HasSubstr("TARGETDURATION:2\n"));
     EXPECT_THAT(hls.playlist().value(), EndsWith("#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n4.ts\n"));
   }
 }
 
 TEST(Hls, SlidesKeepTheirLength) {
-  Hls hls;
+  MarkedHls hls;
   for (SegmentId id = 0; id < 4; ++id)
     hls.add({id, EventTime{id * 2s}, true, 188, stamped(id, 180'000 * id).media});
   EXPECT_THAT(hls.playlist().value(), EndsWith("#EXTINF:2.000,\n1.ts\n#EXTINF:2.000,\n2.ts\n"));
 }
 
 TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
-  Hls hls;
+  MarkedHls hls;
   for (SegmentId id = 0; id <= 4; ++id) {
     Segment next = stamped(id, 45'000 * id);
     next.id += id < 2 ? 0 : kTermSpan;
@@ -126,7 +128,7 @@ TEST(Hls, ATakeoverThatGoesOnWithTheNextPictureCostsNone) {
 
 TEST(Hls, EachChunkBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
   using namespace testing;
-  Hls hls;
+  MarkedHls hls;
   const std::vector<Bytes> media{frame(2, true), join({tables(), frame(1)}), keyframe(2), frame(1)};
   for (SegmentId id = 0; id < 4; ++id) hls.add({id, EventTime{id * 500ms}, id % 2 == 0, 0, media[id]});
   hls.end();
@@ -138,7 +140,7 @@ TEST(Hls, EachChunkBeginsWithTheTablesAlsoIfTheyComeOnATimer) {
 }
 
 TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {
-  const Hls hls = after({{0, 1}, {4, 80}});
+  const MarkedHls hls = after({{0, 1}, {4, 80}});
   EXPECT_THAT(hls.playlist().value(),
               HasSubstr("MEDIA-SEQUENCE:12\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF:2.000,\n48.ts"));
   EXPECT_NE(hls.chunk("16.ts"), nullptr);
@@ -148,7 +150,8 @@ TEST(Hls, TheWindowSlidesAndCountsWhatHasLeftIt) {
 TEST(HlsSite, ASeatHasOneSessionAtATimeUntilItsTicketExpires) {
   const EventKey issuer = real_crypto().event_key({1});
   HlsSite site{{}, {}};
-  for (SegmentId id = 0; id < 9; ++id) site.show(Played{segment(id)});
+  Chunker origin;
+  for (SegmentId id = 0; id < 9; ++id) site.show(Played{testing::marked(origin, segment(id))});
   const auto get = [&](Duration at, std::uint32_t ip, const std::string& path) {
     const std::string ticket = ticket::write_ticket(real_crypto(), issuer, {}, {"ada", EventTime{100s}});
     return site.respond(Instant{at}, EventTime{at},

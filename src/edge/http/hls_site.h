@@ -4,6 +4,7 @@
 
 #include "base/fair_share.h"
 #include "edge/http/hls.h"
+#include "media/chunker.h"
 #include "platform/http/message.h"
 #include "protocol/mesh/viewer_types.h"
 
@@ -42,6 +43,7 @@ class HlsSite {
 
   ChannelId channel_;
   Seed seed_;
+  Chunker chunker_;
   Hls hls_;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;

@@ -1,0 +1,86 @@
+#include "edge/http/hls_playlist.h"
+
+#include "media/chunker.h"
+
+namespace mixcast {
+namespace {
+
+constexpr std::size_t kLeastListed = 8;
+constexpr int kLeastTargetsListed = 3;  // RFC 8216, 6.2.2.
+
+}  // namespace
+
+void HlsPlaylist::add(HlsChunk chunk) {
+  if (target_ == 0s) target_ = target_duration_for(chunk.length);
+  // A chunk with a still picture may last longer. Players go by its timestamps.
+  chunk.length = std::clamp<Duration>(chunk.length, 1ms, target_ + 499ms);
+  chunks_.push_back(number(std::move(chunk)));
+  slide();
+}
+
+void HlsPlaylist::end() {
+  ended_ = true;
+  if (!chunks_.empty()) slide();
+}
+
+std::optional<std::string> HlsPlaylist::text() const {
+  if (chunks_.empty()) return std::nullopt;
+  const Entry& first = chunks_[first_listed_];
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n"
+      "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+      target_.count(), first.sequence, first.discontinuities - (first.after_break ? 1 : 0));
+  for (std::size_t at = first_listed_; at < end_listed_; ++at) {
+    const Entry& chunk = chunks_[at];
+    text += fmt::format("{}#EXTINF:{:.3f},\n{}\n", chunk.after_break ? "#EXT-X-DISCONTINUITY\n" : "",
+                        to_seconds(chunk.length), chunk.name);
+  }
+  return ended_ ? text + "#EXT-X-ENDLIST\n" : text;
+}
+
+std::shared_ptr<const std::string> HlsPlaylist::media(std::string_view name) const {
+  const auto found = std::ranges::find(chunks_, name, &Entry::name);
+  return found == chunks_.end() ? nullptr : found->media;
+}
+
+// Its numbers are the origin's, as far as this playlist's own past allows.
+HlsPlaylist::Entry HlsPlaylist::number(HlsChunk chunk) const {
+  const ChunkMark mark = chunk.mark;
+  Entry entry{std::move(chunk), mark.sequence, mark.discontinuities};
+  if (chunks_.empty()) return entry;
+  const Entry& last = chunks_.back();
+  const bool jumps = entry.sequence > last.sequence + 1;
+  entry.after_break = jumps || entry.follows_skip || mark.discontinuities != last.mark.discontinuities;
+  entry.sequence = std::max(entry.sequence, last.sequence + 1);
+  entry.discontinuities =
+      std::max(jumps ? entry.discontinuities : 0, last.discontinuities + (entry.after_break ? 1 : 0));
+  return entry;
+}
+
+void HlsPlaylist::slide() {
+  const std::size_t end = chunks_.size();
+  const auto is_long = [&](std::size_t from) {
+    return length_of(from, end) >= kLeastTargetsListed * target_;
+  };
+  std::size_t first = end - 1;
+  const auto is_enough = [&] { return end - first >= kLeastListed && is_long(first); };
+  while (first > first_listed_ && chunks_[first - 1].sequence + 1 == chunks_[first].sequence && !is_enough())
+    --first;
+  if (first > first_listed_ && first >= end_listed_ && !is_long(end_listed_) && !ended_) return;
+  first_listed_ = first;
+  end_listed_ = end;
+  // A chunk stays for as long again after it has left the playlist.
+  while (first_listed_ > kLeastListed && length_of(1, first_listed_) >= listed_length()) {
+    chunks_.pop_front();
+    --first_listed_;
+    --end_listed_;
+  }
+}
+
+Duration HlsPlaylist::length_of(std::size_t from, std::size_t to) const {
+  Duration length{};
+  for (; from < to; ++from) length += chunks_[from].length;
+  return length;
+}
+
+}  // namespace mixcast

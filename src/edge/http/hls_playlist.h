@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/segment.h"
+
+namespace mixcast {
+
+struct HlsChunk {
+  std::string name;
+  ChunkMark mark;
+  bool follows_skip = false;  // This server lacks something just before it.
+  Duration length{};
+  std::shared_ptr<std::string> media = std::make_shared<std::string>();
+};
+
+// A live media playlist (RFC 8216) that lists chunks under the origin's numbers.
+//
+// A playlist's numbers are consecutive. So where the origin's jump, after an outage or its restart, the new
+// chunks wait until they fill a playlist by themselves, and then replace the old ones.
+class HlsPlaylist {
+ public:
+  // The origin's. It never falls.
+  void set_target(std::chrono::seconds target) { target_ = std::max(target_, target); }
+  void add(HlsChunk chunk);
+  void end();
+
+  // Nothing until there is a chunk.
+  [[nodiscard]] std::optional<std::string> text() const;
+  [[nodiscard]] Duration listed_length() const { return length_of(first_listed_, end_listed_); }
+  // Null if it is not kept.
+  [[nodiscard]] std::shared_ptr<const std::string> media(std::string_view name) const;
+
+ private:
+  struct Entry : HlsChunk {
+    std::int64_t sequence = 0;
+    std::int64_t discontinuities = 0;
+    bool after_break = false;
+  };
+
+  [[nodiscard]] Entry number(HlsChunk chunk) const;
+  void slide();
+  [[nodiscard]] Duration length_of(std::size_t from, std::size_t to) const;
+
+  std::deque<Entry> chunks_;
+  std::size_t first_listed_ = 0;
+  std::size_t end_listed_ = 0;
+  std::chrono::seconds target_{};
+  bool ended_ = false;
+};
+
+}  // namespace mixcast

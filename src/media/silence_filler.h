@@ -1,0 +1,36 @@
+#pragma once
+
+#include "media/stream_reader.h"
+
+namespace mixcast {
+
+// HLS players wait for every track that the PMT lists, so audio that stops would stop their picture too. This
+// puts silent frames into each AAC track of the main program while pictures come without it. It also leaves
+// out packets that were sent twice, which those players take for damage. Any other stream passes unchanged.
+class SilenceFiller {
+ public:
+  // Each segment, in order.
+  [[nodiscard]] Bytes pass(ByteView media);
+  // Segments are missing before the next.
+  void skip();
+
+ private:
+  struct Track {
+    // Of its latest frame. Until then: AAC-LC, 48 kHz, stereo.
+    std::array<std::uint8_t, 7> header{0xff, 0xf1, 0x4c, 0x80, 0, 0x1f, 0xfc};
+    std::optional<std::int64_t> next_pts;
+    std::optional<std::int64_t> quiet_since;  // The DTS of the first picture after its latest packet.
+    bool filling = false;
+    int counter = 0;  // Of the next packet to go out.
+    int added = 0;    // Packets, modulo 16.
+  };
+
+  void note_picture(const AccessUnit& picture, Bytes& out);
+  void pass_audio(const TsPacket& packet, const PacketReading& reading, Bytes& out);
+  void fill(int pid, std::int64_t until, Bytes& out);
+
+  StreamReader reader_;
+  std::map<int, Track> tracks_;  // By PID.
+};
+
+}  // namespace mixcast

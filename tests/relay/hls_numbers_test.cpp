@@ -1,0 +1,181 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "tests/support/marked_hls.h"
+#include "tests/support/packed_segments.h"
+
+namespace mixcast::testing {
+namespace {
+
+constexpr Duration kFrame = 40ms;
+constexpr EventTime kStart{1'800'000'000s};
+
+// 25 pictures a second.
+Segment picture(int number, bool is_keyframe, Duration shift = {}) {
+  const Bytes media =
+      join({is_keyframe ? tables() : Bytes{}, frame(1, is_keyframe, 1h + number * kFrame + shift)});
+  return {number, kStart + number * kFrame, is_keyframe, media.size(), media};
+}
+
+std::ptrdiff_t pictures_in(const Hls& hls) {
+  return std::ranges::count(read_units(fetched_from(hls, 0)), kVideoPid, &AccessUnit::pid);
+}
+
+// Checks each version of one server's playlist against RFC 8216, 4.3.3.1, 6.2.1 and 6.2.2.
+class Server {
+ public:
+  void add(const Segment& segment) {
+    hls.add(segment);
+    if (std::exchange(text_, hls.playlist()) == hls.playlist()) return;
+    const std::vector<ListedChunk> now = listed_by(hls);
+    double length = 0;
+    for (const ListedChunk& chunk : now) {
+      EXPECT_EQ(seen.try_emplace(chunk.sequence, chunk).first->second, chunk);
+      EXPECT_EQ(chunk.target, seen.begin()->second.target);
+      EXPECT_LE(std::round(chunk.seconds), chunk.target);
+      length += chunk.seconds;
+    }
+    EXPECT_TRUE(now.front() == seen.begin()->second || length > 3 * now.front().target - 0.001);
+    EXPECT_GE(now.front().sequence, first_.sequence);
+    EXPECT_GE(now.front().discontinuities, first_.discontinuities);
+    first_ = now.front();
+  }
+
+  Hls hls;
+  std::map<std::int64_t, ListedChunk> seen;
+
+ private:
+  std::optional<std::string> text_;
+  ListedChunk first_;
+};
+
+TEST(HlsNumbers, ServersAgreeWheneverTheyJoinThroughSceneCutsAndReconnects) {
+  for (int seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    Random random(seed);
+    Chunker origin;
+    Server early;
+    Server late;
+    const int joins = static_cast<int>(random.below(1000));
+    const int gop = 10 + static_cast<int>(random.below(200));
+    Duration shift{};
+    for (int number = 0, last_keyframe = -gop; number < 4000; ++number) {
+      const bool reconnects = random.chance(0.002);
+      shift += reconnects ? 1min : 0s;
+      if (reconnects || number == last_keyframe + gop || random.chance(0.01)) last_keyframe = number;
+      const Segment segment = marked(origin, picture(number, number == last_keyframe, shift));
+      early.add(segment);
+      if (number >= joins) late.add(segment);
+    }
+    EXPECT_GE(listed_by(late.hls).size(), 8) << seed;
+    EXPECT_EQ(listed_by(late.hls), listed_by(early.hls)) << seed;
+  }
+}
+
+TEST(HlsNumbers, WithKeyframesAtMostTwoSecondsApartEveryChunkBeginsWithOne) {
+  Random random{1};
+  Chunker origin;
+  int marks = 0;
+  for (int number = 0, next_keyframe = 0; number < 20'000; ++number) {
+    const bool is_keyframe = number == next_keyframe;
+    if (is_keyframe) next_keyframe += std::min(50, 1 + static_cast<int>(random.below(100)));
+    if (!origin.mark(picture(number, is_keyframe))) continue;
+    ASSERT_TRUE(is_keyframe) << number;
+    ++marks;
+  }
+  EXPECT_GE(marks, 400);
+}
+
+TEST(HlsNumbers, AStandbyThatJoinedLateGoesOnWithTheOriginsNumbers) {
+  Chunker origin;
+  Chunker standby;
+  std::map<int, ChunkMark> under_way;
+  for (int number = 0; number < 1000; ++number) {
+    const Segment segment = picture(number, number % 25 == 0, number < 100 ? 0s : 1min);
+    const auto mark = origin.mark(segment);
+    if (number < 310) continue;
+    const auto own = standby.mark(segment);
+    if (mark && number < 500) under_way[number] = *mark;
+    if (under_way.contains(number - 30)) standby.align(number - 30, under_way[number - 30]);
+    ASSERT_TRUE(number < 400 || own == mark) << number;
+  }
+}
+
+TEST(HlsNumbers, AServerThatHasMissedChunksOrARestartAgreesAgain) {
+  for (const bool restarts : {false, true}) {
+    Chunker origin;
+    Server hit;
+    Server late;
+    for (int number = 0; number < 1000; ++number) {
+      if (restarts && number == 400) origin = {};
+      const Segment segment = marked(origin, picture(number, number % 25 == 0));
+      if (number < 310 || number >= 400) hit.add(segment);
+      if (number >= 600) late.add(segment);
+    }
+    EXPECT_EQ(listed_by(hit.hls).back().sequence, listed_by(late.hls).back().sequence);
+    EXPECT_EQ(hit.seen.size(), 13 + 23) << "every chunk that it had was listed";
+    EXPECT_TRUE(!restarts || listed_by(hit.hls) == listed_by(late.hls));
+  }
+}
+
+TEST(HlsChunks, ASmallStepBackInTimestampsCostsNoPicture) {
+  MarkedHls hls;
+  for (int number = 0; number < 200; ++number) {
+    const Segment segment = picture(number, number % 50 == 0, number % 30 == 29 ? -42ms : 0ms);
+    hls.add(segment);
+  }
+  hls.end();
+  EXPECT_EQ(pictures_in(hls), 200);
+  EXPECT_EQ(listed_by(hls).front().discontinuities, listed_by(hls).back().discontinuities);
+}
+
+TEST(HlsChunks, ANewTrackWaitsForTheDiscontinuityAtTheNextKeyframe) {
+  const Bytes pat = table_packet(kPatPid, with_crc({0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0}));
+  const Bytes pmt = table_packet(
+      kPmtPid, with_crc({2, 0xb0, 18, 0, 1, 0xc1, 0, 0, 0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0}));
+  MarkedHls hls;
+  for (int number = 0; number <= 75; ++number) {
+    Segment segment = picture(number, number % 25 == 0);
+    segment.media =
+        join({number < 30 ? join({pat, pmt}) : tables(), frame(1, segment.keyframe, number * kFrame)});
+    hls.add(segment);
+  }
+  const std::vector<ListedChunk> chunks = listed_by(hls);
+  ASSERT_EQ(chunks.size(), 3);
+  for (const ListedChunk& chunk : chunks) {
+    ProgramTables seen;
+    const Bytes media{hls.chunk(chunk.name)->begin(), hls.chunk(chunk.name)->end()};
+    for (const TsPacket each : ts_packets(media)) seen.observe(each);
+    EXPECT_EQ(seen.streams().size(), chunk == chunks.back() ? 2 : 1);
+    EXPECT_EQ(chunk.discontinuities - chunks.front().discontinuities, chunk == chunks.back() ? 1 : 0);
+  }
+  EXPECT_EQ(pictures_in(hls), 75);
+}
+
+TEST(HlsChunks, AGapInTheAudioIsFilledWithSilenceThatDecodes) {
+  for (const int channels : {1, 2, 6}) {
+    CodedClip clip = encode_clip(fmt::format("-c:v libx264 -c:a aac -ac {}", channels), 6);
+    const std::vector<CodedFrame> whole = clip.audio;
+    const std::vector<Packer::Timed> all = Packer{clip, {}}.packets();
+    std::vector<Packer::Timed> sent;
+    std::ranges::copy_if(all, std::back_inserter(sent), [](const Packer::Timed& each) {
+      return TsPacket{each.packet}.pid() != kSoundPid || each.due < 90'000 || each.due > 400'000;
+    });
+    MarkedHls hls;
+    for (const Segment& segment : segments_of(sent)) hls.add(segment);
+    hls.end();
+
+    std::vector<AccessUnit> frames = read_units(fetched_from(hls, 0));
+    std::erase_if(frames, [](const AccessUnit& unit) { return unit.pid != kSoundPid; });
+    EXPECT_TRUE(std::ranges::equal(frames, whole, {}, &AccessUnit::pts, &CodedFrame::pts));
+    const Scratch folder;
+    put(folder / "hls.ts", fetched_from(hls, 0));
+    run_ffmpeg(folder, "-i hls.ts -map 0:a -f s16le audio.raw");
+    const Bytes samples = contents(folder / "audio.raw");
+    ASSERT_EQ(samples.size(), whole.size() * 2048 * channels);
+    EXPECT_EQ(std::ranges::max(ByteView{samples}.subspan(samples.size() / 3, samples.size() / 3)), 0);
+  }
+}
+
+}  // namespace
+}  // namespace mixcast::testing
