@@ -96,6 +96,8 @@ ElementaryStream::Syntax ElementaryStream::syntax() const {
   return codec != nullptr ? codec->syntax : kPes;
 }
 
+bool ElementaryStream::is_known() const { return codec_of(*this) != nullptr; }
+
 std::string ElementaryStream::language() const {
   const auto is_letter = [](int byte) { return (byte | 0x20) >= 'a' && (byte | 0x20) <= 'z'; };
   for (ByteView rest = descriptors; rest.size() >= 5; rest = after(rest, 2 + rest[1])) {

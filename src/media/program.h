@@ -21,6 +21,7 @@ struct ElementaryStream {
 
   [[nodiscard]] Kind kind() const;
   [[nodiscard]] Syntax syntax() const;
+  [[nodiscard]] bool is_known() const;
   // As people call it: "H.264", "AAC".
   [[nodiscard]] std::string codec() const;
   // Three letters of ISO 639-2, or none.
@@ -74,7 +75,5 @@ class ProgramTables {
   std::vector<ProgramMap> programs_;
   std::uint64_t crc_errors_ = 0;
 };
-
-using Program = ProgramTables;
 
 }  // namespace mixcast

@@ -25,7 +25,7 @@ constexpr Duration kLongestHalt = 10s;
 
 constexpr std::string_view kNotTs = "the input is not MPEG-TS (with ffmpeg, use -f mpegts)";
 constexpr std::string_view kNoKeyframe =
-    "the input has had no keyframe (random_access_indicator on the video PID)";
+    "the input has had no keyframe (an IDR picture, or random_access_indicator on the video PID)";
 constexpr std::string_view kGap =
     "the input has a gap, and so has the recording: packets were lost on the way here, or the encoder began "
     "anew";
@@ -34,7 +34,7 @@ constexpr std::string_view kUnread =
 constexpr std::string_view kOnlySound =
     "the input has sound but no video, so nothing is published. Have the encoder send H.264";
 
-bool is_only_sound(const Program& program) {
+bool is_only_sound(const ProgramTables& program) {
   const auto is_sound = [](const ElementaryStream& stream) {
     return stream.kind() == ElementaryStream::Kind::kAudio;
   };

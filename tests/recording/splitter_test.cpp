@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/packets.h"
+#include "tests/support/packed_segments.h"
 
 namespace mixcast::testing {
 namespace {
@@ -20,6 +20,7 @@ Duration length_of_slides(int counted, Duration stamps_apart = 2s) {
                           .media = join({tables(), picture})};
     EXPECT_TRUE(splitter.add(segment));
   }
+  splitter.finish();
   const ByteView pictures = ByteView{splitter.tracks().back().output}.last(3 * kTsPacketBytes);
   const std::int64_t ticks = TsPacket{pictures.last(kTsPacketBytes)}.dts().value() -
                              TsPacket{pictures.first(kTsPacketBytes)}.dts().value();
@@ -30,6 +31,33 @@ TEST(Splitter, SlidesKeepTheirTimeButBreaksAreClosedUp) {
   EXPECT_EQ(length_of_slides(1), 4s);
   EXPECT_LT(length_of_slides(3), 1s) << "packets are missing";
   EXPECT_LT(length_of_slides(1, 1h), 1s) << "only the timestamps leap";
+}
+
+TEST(Splitter, TakesTheFirstProgramAndNamesTheOthers) {
+  const Scratch folder;
+  put(folder / "one.ts", encode_clip("-c:v libx264 -c:a aac", 1).muxed);
+  run_ffmpeg(folder, "-i one.ts -map 0 -map 0 -c copy -program st=0:st=1 -program st=2:st=3 two.ts");
+  Splitter splitter;
+  ASSERT_TRUE(splitter.add({.keyframe = true, .media = contents(folder / "two.ts")}));
+
+  ASSERT_EQ(splitter.tracks().size(), 2);
+  EXPECT_EQ(splitter.tracks().front().stamped_units, 30);
+  EXPECT_EQ(splitter.passed_over(), std::set<std::string>{"program 2"});
+  EXPECT_TRUE(splitter.left_out().empty());
+}
+
+TEST(Splitter, NamesCuesAndMetadataApartFromTracksOfAnUnknownKind) {
+  const Bytes pmt =
+      with_crc({2,    0xb0, 33, 0,    1, 0xc1, 0,    0,  0xe1, 0, 0xf0, 0,    0x1b, 0xe1, 0, 0xf0, 0,  //
+                0x86, 0xe0, 50, 0xf0, 0, 0x15, 0xe0, 51, 0xf0, 0, 0x06, 0xe0, 52,   0xf0, 0});
+  const Bytes media =
+      join({tables(), table_packet(kPmtPid, pmt), frame(1, true), packet(50, {0, 0xfc, 0x30, 0}),
+            packet(51, {0, 0, 1, 0xbd}), packet(52, {0, 0, 1, 0xbd})});
+  Splitter splitter;
+  ASSERT_TRUE(splitter.add({.keyframe = true, .media = media}));
+
+  EXPECT_EQ(splitter.passed_over(), (std::set<std::string>{"SCTE-35 on PID 50", "timed metadata on PID 51"}));
+  EXPECT_EQ(splitter.left_out(), std::set{52});
 }
 
 }  // namespace

@@ -43,5 +43,21 @@ TEST_F(Placing, AClockThatWrapsIsNoBreak) {
   EXPECT_EQ(run_from(kWrap - 15 * kFrame, 500).first, first + 30 * kFrame);
 }
 
+TEST_F(Placing, SoundWhoseClockIsAnHourOffStaysWithItsPictures) {
+  constexpr std::int64_t kHour = 3600 * 90'000;
+  const std::int64_t first = run_from(900'000, -kHour).first;
+  const auto [picture, sound] = run_from(900'000 + 30 * kFrame, -kHour);
+  EXPECT_EQ(picture, first + 30 * kFrame);
+  EXPECT_NEAR(sound, picture, kFrame);
+  const auto [next_picture, next_sound] = run_from(5 * kHour, 0);
+  EXPECT_EQ(next_sound, next_picture);
+}
+
+TEST_F(Placing, ASmallStepBackIsNoBreak) {
+  const std::int64_t first = run_from(900'000, 0).first;
+  std::ignore = timeline.place(1, 900'000 + 29 * kFrame - 360, 900'000 + 29 * kFrame - 360);
+  EXPECT_EQ(run_from(900'000 + 30 * kFrame, 0).first, first + 30 * kFrame);
+}
+
 }  // namespace
 }  // namespace mixcast

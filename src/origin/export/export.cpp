@@ -117,6 +117,11 @@ class Export {
       return survey_.add(segment).and_then([&] { return set_tracks_aside(); });
     };
     if (auto played = recording_.play(visit); !played) return played;
+    survey_.finish();
+    if (auto stored = set_tracks_aside(); !stored) return stored;
+    if (!survey_.passed_over().empty())
+      warn(fmt::format("{} leaves out: {}. An export without --out has all of the stream", file_.string(),
+                       fmt::join(survey_.passed_over(), ", ")));
     if (const auto& broken = survey_.broken_sound(); !broken.empty())
       warn(fmt::format("sound that was cut short is left out, first at {} ({} in all)",
                        to_local_time(broken[0]), broken.size()));
@@ -155,15 +160,17 @@ class Export {
   // What goes wrong here shows in FFmpeg's count of frames.
   void send_picture(Fd pipe) const {
     Splitter splitter;
-    const auto visit = [&](const Segment& segment) -> Result<> {
-      std::ignore = splitter.add(segment);
+    const auto send = [&]() -> Result<> {
       for (Track& track : splitter.tracks()) {
         const Bytes output = std::exchange(track.output, {});
         if (is_picture(track) && !write_all(pipe.get(), output)) return fail("FFmpeg has gone");
       }
       return {};
     };
-    std::ignore = recording_.play(visit);
+    std::ignore =
+        recording_.play([&](const Segment& segment) { return splitter.add(segment).and_then(send); });
+    splitter.finish();
+    std::ignore = send();
   }
 
   Words command(const Path& draft) {
@@ -172,7 +179,7 @@ class Export {
     Words outputs{"-map", "0", "-c", "copy", "-avoid_negative_ts", "make_zero"};
     for (std::size_t i = 0, input = 0; i < aside_.size(); ++i) {
       const Track& track = survey_.tracks()[i];
-      if (is_picture(track) || track.pes_packets == 0) continue;
+      if (is_picture(track) || track.stamped_units == 0) continue;
       inputs.insert(inputs.end(), {"-f", "mpegts", "-i", "file:" + path_of(aside_[i])});
       outputs.insert(outputs.end(), {"-map", std::to_string(++input)});
       const auto why = why_encoded_anew(track, file_);
@@ -192,7 +199,7 @@ class Export {
     if (!complaints.own.empty()) omissions_.push_back("FFmpeg says: " + complaints.own.front());
     const auto count = log.rfind("frame=");
     const std::int64_t written = count == std::string::npos ? 0 : std::strtoll(&log[count + 6], nullptr, 10);
-    const std::int64_t frames = std::ranges::find_if(survey_.tracks(), is_picture)->pes_packets;
+    const std::int64_t frames = std::ranges::find_if(survey_.tracks(), is_picture)->stamped_units;
     if (written < frames)
       omissions_.push_back(fmt::format("FFmpeg left out {} of {} frames", frames - written, frames));
     return {};

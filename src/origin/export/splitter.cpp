@@ -1,7 +1,8 @@
 #include "origin/export/splitter.h"
 
-#include <isa-l/crc.h>
+#include <bitstream/mpeg/psi/psi.h>
 
+#include "media/pes_writer.h"
 #include "origin/export/excerpt.h"
 
 namespace mixcast {
@@ -11,29 +12,22 @@ using Kind = ElementaryStream::Kind;
 
 constexpr int kPmtPid = 0x20;
 constexpr int kTrackPid = 0x21;
-constexpr std::size_t kPesPrefixBytes = 6;  // Up to its length.
 constexpr std::size_t kMaxBeforeTables = 16 << 20;
 
+std::uint8_t byte(std::size_t value) { return static_cast<std::uint8_t>(value); }
+
 void append_table(Bytes& output, int pid, int table, Bytes body) {
-  const auto byte = [](std::size_t value) { return static_cast<std::uint8_t>(value); };
-  body.insert(body.begin(), {byte(table), 0xb0, byte(body.size() + 9), 0, 1, 0xc1, 0, 0});
-  const std::uint32_t crc = ~crc32_ieee(0, body.data(), body.size());
-  body.insert(body.end(), {byte(crc >> 24), byte(crc >> 16), byte(crc >> 8), byte(crc)});
-  body.insert(body.begin(), {kTsSyncByte, 0x40, byte(pid), 0x10, 0});
-  body.resize(kTsPacketBytes, 0xff);
-  output.insert(output.end(), body.begin(), body.end());
+  const std::size_t length = body.size() + 9;
+  body.insert(body.begin(), {byte(table), byte(0xb0 | length >> 8), byte(length), 0, 1, 0xc1, 0, 0});
+  body.resize(body.size() + PSI_CRC_SIZE);
+  psi_set_crc(body.data());
+  int counter = 0;
+  std::ranges::copy(section_packets(pid, body, counter), std::back_inserter(output));
 }
 
 Bytes tables_for(const ElementaryStream& stream) {
-  Bytes map{0xff,
-            0xff,
-            0xf0,
-            0,
-            static_cast<std::uint8_t>(stream.type),
-            0xe0,
-            kTrackPid,
-            0xf0,
-            static_cast<std::uint8_t>(stream.descriptors.size())};
+  const std::size_t length = stream.descriptors.size();
+  Bytes map{0xff, 0xff, 0xf0, 0, byte(stream.type), 0xe0, kTrackPid, byte(0xf0 | length >> 8), byte(length)};
   map.insert(map.end(), stream.descriptors.begin(), stream.descriptors.end());
   Bytes tables;
   append_table(tables, kPatPid, 0, {0, 1, 0xe0, kPmtPid});
@@ -41,43 +35,8 @@ Bytes tables_for(const ElementaryStream& stream) {
   return tables;
 }
 
-std::int64_t read_stamp(ByteView at) {
-  return std::int64_t{at[0] & 0x0e} << 29 | at[1] << 22 | (at[2] & 0xfe) << 14 | at[3] << 7 | at[4] >> 1;
-}
-
-void shift_stamp(ByteSpan at, std::int64_t shift) {
-  const std::int64_t time = read_stamp(at) + shift;
-  at[0] = (at[0] & 0xf1) | (time >> 29 & 0x0e);
-  at[1] = time >> 22;
-  at[2] = time >> 14 | 1;
-  at[3] = time >> 7;
-  at[4] = time << 1 | 1;
-}
-
-void retime(ByteSpan pes, int track, Duration pause, Timeline& timeline) {
-  const bool has_dts = pes.size() >= 19 && (pes[7] & 0x40) != 0;
-  if (pes.size() < 14 || (pes[7] & 0x80) == 0) return;
-  const ByteSpan pts = pes.subspan(9);
-  const ByteSpan dts = pes.subspan(has_dts ? 14 : 9);
-  const std::int64_t shift =
-      timeline.place(track, read_stamp(dts), read_stamp(pts), pause / 1ms * kTsTicksPerSecond / 1000);
-  shift_stamp(pts, shift);
-  if (has_dts) shift_stamp(dts, shift);
-}
-
-// The profile, sampling rate and channels, if the packet begins with an ADTS header.
-std::optional<int> aac_format(ByteView pes) {
-  if (pes.size() < 9 || pes.size() < 13U + pes[8]) return std::nullopt;
-  const ByteView adts = pes.subspan(9 + pes[8]);
-  if (adts[0] != 0xff || (adts[1] & 0xf6) != 0xf0) return std::nullopt;
-  return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0);
-}
-
-template <typename Visit>
-void for_each_packet(ByteView bytes, Visit visit) {
-  for (; bytes.size() >= kTsPacketBytes; bytes = bytes.subspan(kTsPacketBytes))
-    visit(TsPacket{bytes.first(kTsPacketBytes)});
-}
+// The profile, sampling rate and channels.
+int aac_format(ByteView adts) { return (adts[2] & 0xfd) << 8 | (adts[3] & 0xc0); }
 
 }  // namespace
 
@@ -88,22 +47,40 @@ Result<> Splitter::add(const Segment& segment) {
   if (segment.id != std::exchange(last_id_, segment.id) + 1) {
     for (Track& track : tracks_) track.unbroken_since.reset();
   }
-  Result<> outcome;
-  for_each_packet(segment.media, [&](const TsPacket& packet) {
-    if (!program_.is_table(packet)) return route(packet);
-    program_.observe(packet);
-    if (!outcome || program_.streams() == assigned_) return;
-    outcome = assign_tracks(segment.born);
-    for_each_packet(std::exchange(before_tables_, {}), [&](const TsPacket& early) { route(early); });
-  });
-  return outcome;
+  if (reader_.packets() > 0) return read(segment.media);
+  // Tables that come on a timer may follow the first keyframe.
+  first_tables_.observe(segment.media);
+  before_tables_.insert(before_tables_.end(), segment.media.begin(), segment.media.end());
+  if (first_tables_.tables().streams().empty() && before_tables_.size() < kMaxBeforeTables) return {};
+  return read(first_tables_.lacked_by({})).and_then([&] { return read(std::exchange(before_tables_, {})); });
 }
 
-Result<> Splitter::assign_tracks(EventTime when) {
-  assigned_ = program_.streams();
+void Splitter::finish() {
+  for (const AccessUnit& unit : reader_.flush()) write(unit);
+}
+
+Result<> Splitter::read(ByteView media) {
+  for (const TsPacket packet : ts_packets(media)) {
+    const PacketReading& reading = reader_.add(packet);
+    if (const auto found = track_of_pid_.find(packet.pid()); found == track_of_pid_.end()) {
+      note_unassigned(packet, reading.track);
+    } else {
+      if (reading.follows_gap) tracks_[found->second].unbroken_since.reset();
+      if (reading.spoils_pes && !reading.is_video) broken_sound_.push_back(born_);
+    }
+    for (const AccessUnit& picture : reading.begun) begun_pictures_[picture.pid].push_back(place(picture));
+    for (const AccessUnit& unit : reading.finished) write(unit);
+    if (!reading.tables_changed) continue;
+    if (auto assigned = assign_tracks(); !assigned) return assigned;
+  }
+  return {};
+}
+
+Result<> Splitter::assign_tracks() {
+  if (reader_.tables().streams().empty()) return {};  // A new PAT has come, and its PMT will.
   track_of_pid_.clear();
   std::map<Kind, int> seen;
-  for (const ElementaryStream& stream : assigned_) {
+  for (const ElementaryStream& stream : reader_.tables().streams()) {
     if (stream.kind() == Kind::kOther) continue;
     const int ordinal = seen[stream.kind()]++;
     auto track = std::ranges::find_if(tracks_, [&](const Track& each) {
@@ -114,57 +91,56 @@ Result<> Splitter::assign_tracks(EventTime when) {
       return fail(
           "the encoder changed from {} to {} at {}, and one file cannot hold both. Export each part with "
           "--event, or --from and --to",
-          track->stream.codec(), stream.codec(), to_local_time(when));
+          track->stream.codec(), stream.codec(), to_local_time(born_));
     }
     track_of_pid_[stream.pid] = static_cast<int>(track - tracks_.begin());
   }
   return {};
 }
 
-void Splitter::route(const TsPacket& packet) {
-  const ByteView bytes = packet.bytes();
-  if (assigned_.empty() && before_tables_.size() < kMaxBeforeTables)
-    return void(before_tables_.insert(before_tables_.end(), bytes.begin(), bytes.end()));
-  const auto found = track_of_pid_.find(packet.pid());
-  if (found == track_of_pid_.end()) {
-    if (packet.pes_stream()) left_out_.insert(packet.pid());
-    return;
+void Splitter::note_unassigned(const TsPacket& packet, const ElementaryStream* stream) {
+  if (!packet.starts_unit()) return;
+  const auto lists_it = [&](const ProgramMap& program) {
+    return std::ranges::count(program.streams, packet.pid(), &ElementaryStream::pid) > 0;
+  };
+  if (stream != nullptr && !lists_it(reader_.tables().main())) {
+    passed_over_.insert(
+        fmt::format("program {}", std::ranges::find_if(reader_.tables().programs(), lists_it)->number));
+  } else if (stream != nullptr && stream->is_known()) {
+    passed_over_.insert(fmt::format("{} on PID {}", stream->codec(), packet.pid()));
+  } else if (packet.pes_stream()) {
+    left_out_.insert(packet.pid());
   }
-  Track& track = tracks_[found->second];
-  track.output.insert(track.output.end(), bytes.begin(), bytes.end());
-  const ByteSpan copy = ByteSpan{track.output}.last(kTsPacketBytes);
-  copy[1] &= 0xe0;
-  copy[2] = kTrackPid;
-  const int counter = bytes[3] & 0x0f;
-  if (!packet.payload().empty() && counter != (std::exchange(track.counter, counter) + 1) % 16)
-    track.unbroken_since.reset();
-  if (packet.pes_stream()) {
-    const Duration pause =
-        std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
-    ++track.pes_packets;
-    retime(copy.last(packet.payload().size()), found->second, pause, timeline_);
-    if (const auto format = aac_format(packet.payload())) track.aac_formats.insert(*format);
-  }
-  if (track.stream.kind() != Kind::kVideo) hold_back(track, packet);
 }
 
-// The packet is the last in the track's output.
-void Splitter::hold_back(Track& track, const TsPacket& packet) {
-  const ByteView payload = packet.payload();
-  if (packet.pes_stream()) {
-    if (!std::exchange(track.unfinished, {}).empty()) broken_sound_.push_back(born_);
-    const int length = payload.size() < kPesPrefixBytes ? 0 : payload[4] << 8 | payload[5];
-    track.owed = length == 0 ? std::nullopt : std::optional<std::int64_t>{kPesPrefixBytes + length};
-  }
-  if (!track.owed) return;
-  const auto begin = track.output.end() - kTsPacketBytes;
-  if (*track.owed > 0) track.unfinished.insert(track.unfinished.end(), begin, track.output.end());
-  track.output.erase(begin, track.output.end());
-  *track.owed -= std::ssize(payload);
-  // Some muxers fill the last packet up after the sound, and not before it.
-  const bool whole = *track.owed <= 0 && -*track.owed <= std::ssize(payload) &&
-                     std::ranges::all_of(payload.last(-*track.owed), [](int byte) { return byte == 0xff; });
-  if (whole) std::ranges::copy(std::exchange(track.unfinished, {}), std::back_inserter(track.output));
+std::optional<Splitter::Place> Splitter::place(const AccessUnit& unit) {
+  const auto found = track_of_pid_.find(unit.pid);
+  if (found == track_of_pid_.end()) return std::nullopt;
+  Track& track = tracks_[found->second];
+  // Before a track's first timestamp there is only the end of something.
+  if (!unit.stamped && track.stamped_units == 0 && !unit.keyframe && !track.unbroken_since)
+    return std::nullopt;
+  track.stamped_units += unit.stamped ? 1 : 0;
+  const Duration pause =
+      std::max<Duration>(born_ - std::exchange(track.unbroken_since, born_).value_or(born_), 0s);
+  return Place{found->second,
+               timeline_.place(found->second, unit.dts, unit.pts, pause / 1ms * kTsTicksPerSecond / 1000)};
+}
+
+void Splitter::write(const AccessUnit& unit) {
+  auto& begun = begun_pictures_[unit.pid];
+  const std::optional<Place> at = begun.empty() ? place(unit) : begun.front();
+  if (!begun.empty()) begun.pop_front();
+  if (!at) return;
+  Track& track = tracks_[at->track];
+  const bool is_video = track.stream.kind() == Kind::kVideo;
+  if (unit.damaged && !is_video) return;  // FFmpeg gives up at the first sound that is not whole.
+  if (track.stream.syntax() == ElementaryStream::Syntax::kAdts && unit.bytes.size() > 3)
+    track.aac_formats.insert(aac_format(unit.bytes));
+  PesPacket pes{
+      is_video ? PesPacket::kVideoStream : PesPacket::kAudioStream, {.flagged = unit.keyframe}, unit.bytes};
+  if (unit.stamped || !is_video) pes.label.stamps = {unit.pts + at->shift, unit.dts + at->shift};
+  append_pes(track.output, kTrackPid, track.counter, pes);
 }
 
 }  // namespace mixcast

@@ -8,6 +8,7 @@ namespace mixcast {
 namespace {
 
 constexpr std::int64_t kLongestStep = kTsTicksPerSecond;
+constexpr std::int64_t kMostJitter = kTsTicksPerSecond / 4;
 // How far apart in time a muxer may write its tracks.
 constexpr std::int64_t kWidestSkew = 10 * kTsTicksPerSecond;
 
@@ -19,25 +20,40 @@ std::int64_t unwrap(std::int64_t difference) { return difference << 31 >> 31; }
 std::int64_t Timeline::place(int track_number, std::int64_t dts, std::int64_t pts, std::int64_t pause) {
   const bool first = tracks_.empty();
   Track& track = tracks_[track_number];
-  std::int64_t placed = end_ + unwrap(dts + shift_ - end_);
+  std::int64_t placed = end_ + unwrap(dts + shift_ + track.apart - end_);
   const std::int64_t step = unwrap(dts - std::exchange(track.dts, dts));
+  const bool goes_on = track.part >= 0 && step >= -kMostJitter && step <= kLongestStep + pause;
+  if (goes_on && track.part != part_ && std::abs(placed - end_) > kWidestSkew &&
+      end_ - track.end < kWidestSkew + pause) {
+    track.apart += track.placed + step - placed;
+    placed = track.placed + step;
+    track.part = part_;
+  }
+  // The next encoder's tracks may share their clock.
+  if (const std::int64_t shared = unwrap(dts + shift_ - end_); !goes_on && std::abs(shared) <= kWidestSkew) {
+    track.apart = 0;
+    placed = end_ + shared;
+  }
   const bool follows = track.part != part_;
   const bool leaps = step > kLongestStep + pause && placed > end_ + kLongestStep;
-  const bool at_break = follows ? first || std::abs(placed - end_) > kWidestSkew : step < 0 || leaps;
+  const bool at_break =
+      follows ? first || std::abs(placed - end_) > kWidestSkew : step < -kMostJitter || leaps;
   if (at_break) {
     placed = end_;
+    track.apart = 0;
     ++part_;
   } else if (follows) {
     placed = std::max(placed, track.end);
   } else if (step > 0 && step <= kLongestStep + pause) {
     track.step = std::min(step, kLongestStep);
   }
-  shift_ = placed - dts;
+  shift_ = placed - dts - track.apart;
+  track.placed = placed;
   track.part = part_;
   track.end =
       std::max(track.end, placed + std::clamp<std::int64_t>(unwrap(pts - dts), 0, kLongestStep) + track.step);
   end_ = std::max(end_, track.end);
-  return shift_;
+  return placed - dts;
 }
 
 }  // namespace mixcast

@@ -11,6 +11,7 @@ namespace mixcast {
 // One shift applies to all tracks, which keeps picture and sound together. A track whose clock goes back, or
 // leaps ahead of all others, has met a break, and moves the shift so as to continue where the recording ends.
 // The other tracks follow that shift, and move it only as far as they must so as not to overlap themselves.
+// Jitter is no break, and a track whose own clock goes on does not follow another that leaps far away.
 class Timeline {
  public:
   // What to add to both stamps of a track's next PES packet, modulo 2^33. `pause` is how long an unbroken
@@ -19,8 +20,10 @@ class Timeline {
 
  private:
   struct Track {
-    std::int64_t dts = 0;   // Its latest, as it came.
-    std::int64_t step = 1;  // From the one before: about how long that packet lasts.
+    std::int64_t dts = 0;     // Its latest, as it came.
+    std::int64_t step = 1;    // From the one before: about how long that packet lasts.
+    std::int64_t placed = 0;  // Where that was put.
+    std::int64_t apart = 0;   // Added to the shift, if its clock is far from the other tracks'.
     std::int64_t end = 0;
     int part = -1;  // The latest in which it had a packet.
   };
