@@ -106,6 +106,7 @@ CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, Origin
   command.add_flag("--oldest-gives-way", options.retention.oldest_gives_way,
                    "When the disk fills, delete the oldest recording instead of stopping");
   add_relays(command, config.relays);
+  add_revoked_edges(command, config.event);
   return uplink;
 }
 

@@ -12,6 +12,8 @@
 
 namespace mixcast {
 
+struct EventLink;
+
 // Makes `run` what a subcommand does. A failure becomes one line on stderr and exit status 1.
 void set_action(CLI::App& command, std::function<Result<>()> run);
 
@@ -26,12 +28,14 @@ void add_least_delay(CLI::App& command, Duration& least);
 CLI::Option* add_trackers(CLI::App& command, std::vector<Address>& trackers);
 CLI::Option* add_channel(CLI::App& command, ChannelId& channel);
 CLI::Option* add_events(CLI::App& command, std::filesystem::path& events);
+void add_link(CLI::App& command, EventLink& link);
+void add_revoked_edges(CLI::App& command, AnnouncerConfig& event);
 void add_ticket(CLI::App& command, std::string& ticket);
 // --tickets and --ticket-key.
 void add_ticket_rule(CLI::App& command, AnnouncerConfig& event);
 // --no-port-mapping if `wanted` is true to begin with, else --port-mapping.
 void add_port_mapping(CLI::App& command, bool& wanted);
-// --upload-kbps, --delay-ms, --keep-mb, --oldest-gives-way and --relay. Returns the first.
+// --upload-kbps, --delay-ms, --keep-mb, --oldest-gives-way, --relay and --revoke-edge. Returns the first.
 CLI::Option* add_origin_limits(CLI::App& command, OriginOptions& options, OriginConfig& config);
 CLI::Option* add_kbps(CLI::App& command, const std::string& flag, std::function<void(Rate)> store,
                       const std::string& purpose);
@@ -54,6 +58,8 @@ void add_handover_command(CLI::App& app);
 void add_broadcast_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_relay_command(CLI::App& app);
+void add_edge_command(CLI::App& app);
+void add_edge_credential_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_ticket_command(CLI::App& app);

@@ -32,6 +32,8 @@ int main(int argc, char** argv) {
   add_watch_command(app);
   add_doctor_command(app);
   add_relay_command(app);
+  add_edge_command(app);
+  add_edge_credential_command(app);
   add_handover_command(app);
   add_keygen_command(app);
   add_ticket_command(app);

@@ -64,7 +64,7 @@ bool is_services_file(const Path& settings) {
 void use_services_folder() { ::setenv("XDG_STATE_HOME", kFolder.parent_path().c_str(), 0); }
 
 Result<> check_for_service(const std::string& role, std::map<std::string, Path> paths) {
-  if (role != "broadcast" && role != "relay") return {};
+  if (role != "broadcast" && role != "relay" && role != "edge") return {};
   if (role == "broadcast")
     paths.emplace("key", (paths.contains("data") ? paths["data"] : kFolder) / "event.key");
   const Path unit = fmt::format("/etc/systemd/system/mixcast-{}.service", role);

@@ -22,6 +22,7 @@ class RelaySite {
   void count_viewers_at_trackers();
   // As of a moment ago. Its `viewers` include those of HLS and WebSockets.
   [[nodiscard]] StreamSite::Stats stats() const;
+  [[nodiscard]] http::Load load() const { return server_.load(); }
   // After the event: serves on until HLS players have had its end, or a stop is requested.
   void see_players_out();
 

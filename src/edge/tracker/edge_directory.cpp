@@ -12,10 +12,6 @@ constexpr Duration kGone = 2s;
 constexpr SegmentId kFarBehind = 100;
 constexpr Duration kCatchingUp = 2s;
 
-Address shard_at(const EdgeReport& report, std::size_t index) {
-  return {report.first_shard.ip, static_cast<std::uint16_t>(report.first_shard.port + index)};
-}
-
 }  // namespace
 
 AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
@@ -92,12 +88,13 @@ std::optional<Address> EdgeDirectory::take_place(Instant now) {
   std::int64_t seen = 0;
   for (auto& [name, entry] : edges_) {
     const int room = entry.room(now);
-    if (room > 0 && std::cmp_less(random_.below(seen += room), room)) chosen = &entry;
+    seen += room;
+    if (room > 0 && std::cmp_less(random_.below(seen), room)) chosen = &entry;
   }
   if (chosen == nullptr) return std::nullopt;
   const std::size_t shard = draw_shard(now, *chosen);
   --chosen->report.rooms[shard];
-  return shard_at(chosen->report, shard);
+  return shard_at(chosen->report.first_shard, shard);
 }
 
 std::vector<EdgeContact> EdgeDirectory::neighbors_of(Instant now, const std::string& name) const {

@@ -7,6 +7,10 @@
 
 namespace mixcast::tracking {
 
+inline Address shard_at(const Address& first, std::size_t index) {
+  return {first.ip, static_cast<std::uint16_t>(first.port + index)};
+}
+
 // Two audiences as one. The medians and percentiles are only means of theirs, by size.
 [[nodiscard]] AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b);
 

@@ -88,6 +88,12 @@ class Server::Threads {
     });
   }
   [[nodiscard]] const Address& address() const { return service_.address; }
+  [[nodiscard]] Load load() const {
+    Load all;
+    for (const Worker& worker : workers_)
+      all = {all.bytes_sent + worker.bytes_sent(), std::max(all.busy, worker.busy())};
+    return all;
+  }
   [[nodiscard]] int count() const { return static_cast<int>(workers_.size()); }
 
  private:
@@ -169,6 +175,8 @@ void Server::limit_rate(Rate rate) {
 }
 
 void Server::ask_again() { threads_->tell_workers(&Worker::ask_again); }
+
+Load Server::load() const { return threads_->load(); }
 
 Address Server::address() const { return threads_->address(); }
 

@@ -35,6 +35,11 @@ struct ServerOptions {
   int max_connections = is_public ? 512 : 64;
 };
 
+struct Load {
+  std::uint64_t bytes_sent = 0;  // In answers and streams, since the start.
+  double busy = 0;               // The busiest thread's share of a core, over about a second.
+};
+
 // Serves on threads of its own, so that no client can delay the mesh. They share out sockets and TLS. The
 // handler, its responses' callbacks and posted tasks run one at a time, and what they read is changed only
 // through post(), so neither side needs a lock. The handler sees HEAD as GET.
@@ -53,6 +58,7 @@ class Server {
   // After what has been posted: see Response::hold.
   void ask_again();
   [[nodiscard]] Address address() const;
+  [[nodiscard]] Load load() const;
 
  private:
   class Threads;

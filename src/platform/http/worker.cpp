@@ -100,8 +100,20 @@ void Worker::sweep() {
   }
   sweep_timer_.expires_after(kSweepPeriod);
   sweep_timer_.async_wait([this](boost::system::error_code stopped) {
-    if (!stopped) sweep();
+    if (stopped) return;
+    measure_cpu();
+    sweep();
   });
+}
+
+void Worker::measure_cpu() {
+  timespec clock{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+  const Duration cpu_time = clock.tv_sec * 1s + clock.tv_nsec / 1000 * 1us;
+  const Instant now = steady_now();
+  const double elapsed = to_seconds(now - std::exchange(swept_, now));
+  const double used = to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time));
+  busy_ = busy_ + (used - busy_ * elapsed) / std::max(elapsed, 1.0);
 }
 
 // Any error is thrown, and closes the connection.
@@ -160,6 +172,7 @@ Task Worker::write(Connection& connection, std::string head, std::string_view bo
     const Instant began = steady_now();
     connection.set_deadline(began + left);
     co_await connection.write(asio::buffer(slice));
+    bytes_sent_ += slice.size();
     left -= steady_now() - began;
     places_.touch(&connection);
     rest = slice.size() < rest.size() ? rest.substr(slice.size()) : std::exchange(body, {});
@@ -177,6 +190,7 @@ Task Worker::serve_stream(std::shared_ptr<Connection> connection, const Response
   while (const auto chunk = co_await queue->take()) {
     connection->set_deadline(steady_now() + kChunkLimit);
     co_await connection->write(asio::buffer(*chunk));
+    bytes_sent_ += chunk->size();
     connection->set_deadline(kNever);
   }
 }

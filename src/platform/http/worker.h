@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <mutex>
 #include <set>
@@ -31,9 +32,13 @@ class Worker {
   // From now on its context runs out of work once the connections have ended.
   void stop() { sweep_timer_.cancel(); }
   [[nodiscard]] asio::io_context& context() { return context_; }
+  // Any thread may call these two.
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+  [[nodiscard]] double busy() const { return busy_; }
 
  private:
   void sweep();
+  void measure_cpu();
   Task converse(std::shared_ptr<Connection> connection);
   asio::awaitable<Response> respond_in_time(Connection& connection, const Request& request);
   Response respond(Request request);
@@ -49,6 +54,10 @@ class Worker {
   Pacer pacer_;
   FairRate tls_handshakes_;
   FairRate messages_;
+  std::atomic<std::uint64_t> bytes_sent_ = 0;
+  std::atomic<double> busy_ = 0;
+  Instant swept_ = steady_now();
+  Duration cpu_time_{};
   asio::io_context context_;  // The connections end with it, so all above outlasts them.
   asio::steady_timer sweep_timer_{context_};
 };

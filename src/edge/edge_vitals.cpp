@@ -1,0 +1,48 @@
+#include "edge/edge_vitals.h"
+
+#include <numeric>
+
+namespace mixcast {
+namespace {
+
+std::optional<std::string> ailment_of(const EdgeStatus& status) {
+  if (status.standing != tracking::EdgeStanding::kListed) return std::string{explain(status.standing)};
+  if (status.ticket_flaw || status.lacks_secrets) {
+    return fmt::format("{}: give --ticket one from `mixcast ticket --relay`",
+                       status.ticket_flaw ? reason_for(*status.ticket_flaw) : "the ticket is not a relay's");
+  }
+  if (!status.has_stream) return "no video comes from the origin";
+  return std::nullopt;
+}
+
+}  // namespace
+
+Vitals edge_vitals(const EdgeStatus& status) {
+  const tracking::EdgeReport& report = status.report;
+  ShardStats all;
+  for (const Coordinator::ShardStatus& shard : status.shards) {
+    all.lanes += shard.stats.lanes;
+    all.bytes_sent += shard.stats.bytes_sent;
+    all.tracker.joins += shard.stats.tracker.joins;
+    all.tracker.referrals += shard.stats.tracker.referrals;
+  }
+  return {{{"edge_shards", "Shards, each with a thread and a UDP port.", status.shards.size()},
+           {"edge_viewers", "Viewers in the shards' meshes.", report.audience.viewers},
+           {"edge_http_viewers", "Other viewers, by HTTP or WebSocket.", report.audience.http_viewers},
+           {"edge_playing_ratio", "The share of the meshes' viewers that have a picture.",
+            report.audience.playing_share},
+           {"edge_room_viewers", "How many more joiners the shards would admit now.",
+            std::accumulate(report.rooms.begin(), report.rooms.end(), 0)},
+           {"edge_lanes", "Lanes that the edge pushes itself. Six make one stream.", all.lanes},
+           {"edge_http_streams", "Open HTTP streams.", status.http.streams},
+           {"edge_busy_ratio", "The busiest thread's share of a core.", report.busy},
+           {"edge_sending_bytes_per_second", "By UDP and TCP.", report.sending},
+           {"edge_sent_bytes_total", "Whole IP packets that the shards have sent.", all.bytes_sent},
+           {"edge_http_stream_bytes_total", "Sent in HTTP streams.", status.http.bytes_sent},
+           {"edge_joins_total", "Viewers admitted.", all.tracker.joins},
+           {"edge_referrals_total", "Times that a full shard sent a joiner on.", all.tracker.referrals},
+           {"edge_http_refusals_total", "HTTP streams refused for lack of room.", status.http.refusals}},
+          ailment_of(status)};
+}
+
+}  // namespace mixcast

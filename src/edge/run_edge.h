@@ -1,0 +1,35 @@
+#pragma once
+
+#include "edge/http/stream_site.h"
+#include "edge/shard/coordinator.h"
+#include "platform/http/server.h"
+#include "viewer/run_viewer.h"
+
+namespace mixcast {
+
+struct EdgeStatus {
+  tracking::EdgeStanding standing{};
+  tracking::EdgeReport report;
+  std::vector<Coordinator::ShardStatus> shards;
+  StreamSite::Stats http;
+  bool has_stream = false;
+  std::optional<ticket::Flaw> ticket_flaw;
+  bool lacks_secrets = false;  // Its ticket is not a relay's.
+};
+
+struct EdgeOptions {
+  Address listen;  // Of the first shard.
+  http::PublicPort web;
+  std::string web_url;  // By default it is made of the public address.
+  // Optional. It is called once a second on the caller's thread, and must not block.
+  std::function<void(const EdgeStatus&)> on_status;
+};
+
+// Why the trackers do not list an edge.
+[[nodiscard]] std::string_view explain(tracking::EdgeStanding standing);
+
+// Runs an edge until the event ends, its credential is refused, or a stop is requested. `feeder` names the
+// event.
+Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerConfig feeder);
+
+}  // namespace mixcast

@@ -1,0 +1,62 @@
+#include "edge/shard/coordinator.h"
+
+#include "protocol/mesh/viewer.h"
+
+namespace mixcast {
+namespace {
+
+// The rest of the uplink is for keyframes, and for viewers who fall back on the edge.
+constexpr double kMostOfUplink = 0.85;
+// A shard that has not answered for so long is overloaded.
+constexpr Duration kStale = 1s;
+
+}  // namespace
+
+void Coordinator::Meter::note(Duration elapsed, std::uint64_t total) {
+  const double kbit = static_cast<double>(total - std::exchange(bytes, total)) / 125;
+  kbps += (kbit - kbps * to_seconds(elapsed)) / std::max(to_seconds(elapsed), 1.0);
+}
+
+Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
+  std::uint64_t udp_bytes = feeder_.exchange().counters().bytes_sent;
+  for (const ShardStatus& shard : survey.shards) udp_bytes += shard.stats.bytes_sent;
+  udp_.note(now - surveyed_, udp_bytes);
+  http_.note(now - std::exchange(surveyed_, now), survey.http_bytes);
+
+  const std::optional<EventState> event = feeder_.trackers().event_state(now);
+  const bool lacks_secrets = event && event->beacon.beacon.tickets && !event->secrets;
+  write_report(now, survey, !survey.draining && !lacks_secrets);
+  registration_.set_report(report_);
+
+  const double beside_udp = config_.uplink.to_kbps() * kMostOfUplink - udp_.kbps;
+  const double by_cpu =
+      survey.http_busy > Shard::kMostBusy / 4 ? http_.kbps * Shard::kMostBusy / survey.http_busy : beside_udp;
+  Plan plan{.conditions = {.event = event,
+                           .wall_clock = survey.wall_clock,
+                           .spare = Rate::kbps((beside_udp - http_.kbps) / config_.shards),
+                           .elsewhere = registration_.neighboring_shards()},
+            .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu))};
+  for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
+    if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));
+  }
+  return plan;
+}
+
+void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit) {
+  const std::optional<Address> host = config_.public_host ? config_.public_host : registration_.seen_as();
+  report_ = {
+      .first_shard = {host.value_or(Address{}).ip, config_.first_port},
+      .url = survey.url,
+      .feeder = feeder_.neighbors().self(),
+      .newest = feeder_.store().holdings().newest,
+      .audience = {.upload_capacity = config_.uplink * kMostOfUplink, .http_viewers = survey.http_viewers},
+      .sending = Rate::kbps(udp_.kbps + http_.kbps),
+      .busy = survey.http_busy};
+  for (const ShardStatus& shard : survey.shards) {
+    report_.rooms.push_back(host && can_admit && now - shard.time < kStale ? shard.stats.room : 0);
+    report_.audience = tracking::sum(report_.audience, shard.stats.audience);
+    report_.busy = std::max(report_.busy, shard.busy);
+  }
+}
+
+}  // namespace mixcast

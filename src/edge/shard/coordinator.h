@@ -1,0 +1,74 @@
+#pragma once
+
+#include "edge/shard/registration.h"
+#include "edge/shard/shard.h"
+
+namespace mixcast {
+
+class Viewer;
+
+struct EdgeConfig {
+  tracking::EdgeCredential credential;
+  Rate uplink;
+  int shards = 1;
+  int viewers_per_shard = 2000;
+  std::uint16_t first_port = 0;
+  std::optional<Address> public_host;  // By default, where the trackers see the edge.
+
+  // The feeder lends a little to the origin's own mesh, and serves WebSockets.
+  [[nodiscard]] Rate feeder_uplink() const { return uplink * 0.1; }
+  [[nodiscard]] Rate shard_uplink() const { return uplink * (1.0 / shards); }
+};
+
+// Ties an edge's parts together: it adds up what they measure, for the trackers, and shares out what is left.
+class Coordinator {
+ public:
+  struct ShardStatus {
+    ShardStats stats;
+    double busy = 0;
+    Instant time = kLongAgo;
+  };
+  struct Survey {
+    EventTime wall_clock;
+    std::vector<ShardStatus> shards;
+    bool draining = false;
+    // Of the web server.
+    std::string url;
+    int http_viewers = 0;
+    std::uint64_t http_bytes = 0;
+    double http_busy = 0;
+  };
+  struct Plan {
+    ShardConditions conditions;  // For each shard.
+    Rate stream_bandwidth;
+    std::vector<Address> open_shards;  // Those with room.
+  };
+
+  Coordinator(Instant now, EdgeConfig config, const Viewer& feeder, Registration& registration)
+      : config_(std::move(config)), feeder_(feeder), registration_(registration), surveyed_(now) {}
+
+  // Call it every kEdgeReportPeriod.
+  Plan update(Instant now, const Survey& survey);
+  [[nodiscard]] const tracking::EdgeReport& report() const { return report_; }
+
+ private:
+  // Of a rising count, over about the last second.
+  struct Meter {
+    std::uint64_t bytes = 0;
+    double kbps = 0;
+
+    void note(Duration elapsed, std::uint64_t total);
+  };
+
+  void write_report(Instant now, const Survey& survey, bool can_admit);
+
+  EdgeConfig config_;
+  const Viewer& feeder_;
+  Registration& registration_;
+  Instant surveyed_;
+  Meter udp_;
+  Meter http_;
+  tracking::EdgeReport report_;
+};
+
+}  // namespace mixcast

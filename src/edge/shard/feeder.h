@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "edge/shard/registration.h"
+#include "protocol/mesh/tuning.h"
+
+namespace mixcast {
+
+// An edge's side toward the origin: a relay, which gets the stream once for all shards, and the registration,
+// behind one port.
+class Feeder final : public Node {
+ public:
+  // `survey` is called before each round of reports.
+  Feeder(Node& relay, Registration& registration, std::function<void(Instant, bool draining)> survey)
+      : relay_(relay), registration_(registration), survey_(std::move(survey)) {}
+
+  void handle_datagram(Instant now, const Datagram& datagram) override {
+    if (!registration_.handle_datagram(datagram)) relay_.handle_datagram(now, datagram);
+  }
+  void handle_wakeup(Instant now) override {
+    if (now >= next_survey_) {
+      next_survey_ = now + tracking::kEdgeReportPeriod;
+      survey_(now, draining_);
+    }
+    if (now >= stop_at_) {
+      stop_at_ = kNever;
+      relay_.handle_stop(now);
+    }
+    relay_.handle_wakeup(now);
+  }
+  // The shards need the stream while they drain.
+  void handle_stop(Instant now) override {
+    if (std::exchange(draining_, true)) return;
+    stop_at_ = now + tuning::kEvictionGrace;
+    survey_(now, draining_);
+    registration_.report_now();
+  }
+  void note_overhead(Instant now, std::size_t bytes) override { relay_.note_overhead(now, bytes); }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
+    const auto report = registration_.poll_transmit(now, buffer);
+    return report ? report : relay_.poll_transmit(now, buffer);
+  }
+  [[nodiscard]] Instant next_wakeup() const override {
+    return std::min({relay_.next_wakeup(), registration_.next_wakeup(), next_survey_, stop_at_});
+  }
+  [[nodiscard]] bool finished() const override { return relay_.finished(); }
+
+ private:
+  Node& relay_;
+  Registration& registration_;
+  std::function<void(Instant, bool)> survey_;
+  Instant next_survey_ = kLongAgo;
+  Instant stop_at_ = kNever;
+  bool draining_ = false;
+};
+
+}  // namespace mixcast

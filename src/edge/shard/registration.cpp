@@ -1,0 +1,62 @@
+#include "edge/shard/registration.h"
+
+#include "edge/tracker/edge_directory.h"
+
+namespace mixcast {
+
+using namespace tracking;
+
+Registration::Registration(const Crypto& crypto, const ChannelId& channel, const EdgeCredential& credential,
+                           const std::vector<Address>& trackers, const Seed& seed)
+    : crypto_(crypto),
+      channel_(channel),
+      certificate_(credential.certificate),
+      key_(crypto.event_key(credential.secret)) {
+  for (const Address& tracker : trackers) {
+    const auto token = derive_random(crypto, seed, "token for " + tracker.to_string()).next();
+    sessions_.push_back({tracker, static_cast<std::uint32_t>(token)});
+  }
+}
+
+void Registration::report_now() {
+  for (Session& session : sessions_) session.due = kLongAgo;
+}
+
+bool Registration::handle_datagram(const Datagram& datagram) {
+  const auto session = std::ranges::find(sessions_, datagram.from, &Session::tracker);
+  if (!is_tracker_datagram(datagram.bytes) || session == sessions_.end()) return false;
+  const std::optional<Message> message = decode(channel_, datagram.bytes);
+  const auto* answer = message ? std::get_if<EdgeAnswer>(&*message) : nullptr;
+  if (answer == nullptr || answer->token != session->token) return false;
+  session->cookie = answer->cookie;
+  if (!seen_as_ || seen_as_->is_private() || seen_as_->is_loopback()) seen_as_ = answer->seen_as;
+  if (answer->standing != EdgeStanding::kUnproven) standing_ = answer->standing;
+  if (answer->standing == EdgeStanding::kListed) neighbors_ = answer->neighbors;
+  return true;
+}
+
+std::optional<Transmit> Registration::poll_transmit(Instant now, ByteSpan buffer) {
+  const auto session = std::ranges::min_element(sessions_, {}, &Session::due);
+  if (now < session->due) return std::nullopt;
+  session->due = now + kEdgeReportPeriod;
+  report_.token = session->token;
+  report_.serial = ++serial_;
+  report_.cookie = session->cookie;
+  report_.certificate = certificate_;
+  return Transmit{.to = session->tracker,
+                  .size = encode(channel_, sign_report(crypto_, key_, report_), buffer)};
+}
+
+Instant Registration::next_wakeup() const {
+  return std::ranges::min_element(sessions_, {}, &Session::due)->due;
+}
+
+std::vector<Address> Registration::neighboring_shards() const {
+  std::vector<Address> shards;
+  for (const EdgeContact& edge : neighbors_) {
+    for (int i = 0; i < edge.shards; ++i) shards.push_back(shard_at(edge.first_shard, i));
+  }
+  return shards;
+}
+
+}  // namespace mixcast

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/tracking/messages.h"
+
+namespace mixcast {
+
+// An edge's dealings with the event's trackers: it reports to each, and learns of other edges.
+class Registration {
+ public:
+  Registration(const Crypto& crypto, const ChannelId& channel, const tracking::EdgeCredential& credential,
+               const std::vector<Address>& trackers, const Seed& seed);
+
+  // All but what proves who sends it.
+  void set_report(tracking::EdgeReport report) { report_ = std::move(report); }
+  void report_now();
+
+  // Whether it was for us.
+  bool handle_datagram(const Datagram& datagram);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  [[nodiscard]] Instant next_wakeup() const;
+
+  // The last answer that said more than "unproven".
+  [[nodiscard]] tracking::EdgeStanding standing() const { return standing_; }
+  [[nodiscard]] const std::optional<Address>& seen_as() const { return seen_as_; }
+  [[nodiscard]] const std::vector<tracking::EdgeContact>& neighbors() const { return neighbors_; }
+  [[nodiscard]] std::vector<Address> neighboring_shards() const;
+
+ private:
+  struct Session {
+    Address tracker;
+    std::uint32_t token = 0;
+    tracking::Cookie cookie;
+    Instant due = kLongAgo;
+  };
+
+  const Crypto& crypto_;
+  ChannelId channel_;
+  tracking::EdgeCertificate certificate_;
+  EventKey key_;
+  std::vector<Session> sessions_;
+  tracking::EdgeReport report_;
+  std::uint32_t serial_ = 0;
+  tracking::EdgeStanding standing_ = tracking::EdgeStanding::kUnproven;
+  std::optional<Address> seen_as_;
+  std::vector<tracking::EdgeContact> neighbors_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,90 @@
+#include "edge/shard/shard.h"
+
+namespace mixcast {
+namespace {
+
+// Of a core, for a browser that takes all lanes. It stands in for a measurement while there are few.
+constexpr double kUsualCost = 0.004;
+constexpr double kFewViewers = 20;
+// Until then, a joiner does not show in what is measured.
+constexpr Duration kSettling = 1500ms;
+
+}  // namespace
+
+Shard::Shard(Instant now, const Crypto& crypto, const ShardConfig& config, const Seed& seed)
+    : max_viewers_(config.max_viewers),
+      relay_(now, {crypto, config.channel, config.omit_media}, config.uplink, config.max_viewers, seed),
+      tracker_(now, crypto,
+               {.channel = config.channel,
+                .wall_clock = config.wall_clock,
+                .max_viewers = config.max_viewers,
+                .shard_relay = relay_.id()},
+               seed) {}
+
+void Shard::update(Instant now, const ShardConditions& conditions) {
+  tracker_.set_wall_clock(now, conditions.wall_clock);
+  if (conditions.event) {
+    relay_.set_event(*conditions.event);
+    tracker_.follow(now, *conditions.event);
+  }
+  tracker_.set_room(leave_at_ == kNever ? room(now, conditions) : 0, conditions.elsewhere);
+}
+
+void Shard::handle_datagram(Instant now, const Datagram& datagram) {
+  if (left_) return;
+  is_tracker_datagram(datagram.bytes) ? tracker_.handle_datagram(now, datagram)
+                                      : relay_.handle_datagram(now, datagram);
+}
+
+void Shard::handle_wakeup(Instant now) {
+  if (now >= leave_at_ && !std::exchange(left_, true)) relay_.leave();
+  tracker_.handle_wakeup(now);
+  relay_.handle_wakeup(now);
+  if (const auto statement = relay_.exchange().poll_statement(now, {}))
+    relay_.exchange().handle_verdicts(now, tracker_.hear_shard_relay(now, *statement));
+}
+
+void Shard::handle_stop(Instant now) {
+  leave_at_ = std::min(leave_at_, now + kDrain);
+  relay_.retire();
+  tracker_.refer_all(now);
+}
+
+std::optional<Transmit> Shard::poll_transmit(Instant now, ByteSpan buffer) {
+  if (const auto transmit = tracker_.poll_transmit(now, buffer)) {
+    relay_.exchange().note_sent(now, *transmit);
+    return transmit;
+  }
+  const auto transmit = relay_.exchange().poll_transmit(now, buffer);
+  finished_ = left_ && !transmit;
+  return transmit;
+}
+
+Instant Shard::next_wakeup() const { return std::min(tracker_.next_wakeup(), relay_.next_wakeup()); }
+
+ShardStats Shard::stats() const {
+  return {.audience = tracker_.audience(),
+          .tracker = tracker_.stats(),
+          .room = tracker_.room(),
+          .lanes = relay_.exchange().supplier().booked(),
+          .bytes_sent = relay_.exchange().counters().bytes_sent};
+}
+
+// Each joiner may need all its lanes from here.
+int Shard::room(Instant now, const ShardConditions& conditions) {
+  const ShardStats stats = this->stats();
+  joins_.emplace_back(now, stats.tracker.joins);
+  while (now - joins_.front().first > kSettling) joins_.pop_front();
+  const auto settling = static_cast<double>(stats.tracker.joins - joins_.front().second);
+
+  const double served = static_cast<double>(stats.lanes) / wire::kLanes;
+  const double cost = (conditions.busy + kUsualCost * kFewViewers) / (served + kFewViewers);
+  const double by_cpu = (kMostBusy - conditions.busy) / cost;
+  const double each = relay_.viewer_rate().to_kbps();
+  const double bookable = relay_.exchange().uplink().capacity().to_kbps() * tuning::kBookable / each;
+  const double by_line = std::min(conditions.spare.to_kbps() / each, bookable - served);
+  return std::clamp(static_cast<int>(std::min(by_cpu, by_line) - settling), 0,
+                    std::max(max_viewers_ - stats.audience.viewers, 0));
+}
+
+}  // namespace mixcast

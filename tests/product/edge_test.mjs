@@ -1,0 +1,104 @@
+// Native viewers and HTTP streams at real edges.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { credentialFor, openStream, startEdge, startViewer } from "./edges.mjs";
+import { Show, sleep, until } from "./harness.mjs";
+import { assertPromisesTo, recordEvents } from "./promises.mjs";
+
+const DELAY_MS = 4000;
+
+async function startShow(show, ...flags) {
+  await show.makeClip("clip.ts", 90);
+  const origin = recordEvents(show, "origin");
+  await show.broadcast("--input", "clip.ts", "--upload-kbps", 20000, "--events", origin.path, "--no-port-mapping", ...flags);
+  return origin;
+}
+
+const flowing = (show, url, query) =>
+  until(`${url} serves the stream`, async () => {
+    const stream = await openStream(show, url, query);
+    if (stream.refusal) throw new Error(stream.refusal.message);
+    return until("video comes", () => stream.segments.length > 10 && stream);
+  });
+
+function assertIsThePublishedStream(segments, origin) {
+  const published = origin.of("published").filter(({ segment }) => segment >= segments[0].segment);
+  assert.ok(segments[0].keyframe);
+  assert.equal(segments.at(-1).size, 0, "the stream lacks its signed end");
+  assert.deepEqual(segments.slice(0, -1).map(({ sha256 }) => sha256), published.map(({ sha256 }) => sha256));
+}
+
+test("viewers keep every promise while edges are added, stopped and killed", () =>
+  Show.of(async (show) => {
+    const origin = await startShow(show, "--delay-ms", DELAY_MS);
+    const serving = async (name) => {
+      const edge = await startEdge(show, name);
+      await edge.says(/serving viewers/);
+      return edge;
+    };
+    const first = await serving("first");
+    const viewers = Array.from({ length: 8 }, (_, i) => startViewer(show, `viewer-${i}`));
+    const allAt = (edge) => until("all viewers play at the edge", async () => (await edge.metric("viewers")) === 8 && (await edge.metric("playing_ratio")) === 1);
+    const [own, before] = await Promise.all([flowing(show, `http://${show.origin}:7700/`, "tracked=1"), flowing(show, first.url)]);
+    await allAt(first);
+    await until("the control room counts the stream's viewer too", async () => (await show.controlRoom()).samples.at(-1).viewers === 9);
+
+    const second = await serving("second");
+    await until("the stream names the new edge", () => before.route.edges.includes(second.url));
+    assert.equal(await first.stop(), 0);
+    await before.closed;
+    assert.deepEqual([before.leave.reason, before.leave.edges], ["draining", [second.url]]);
+    const between = await flowing(show, second.url, `from=${before.segments.at(-1).segment + 1}`);
+    await allAt(second);
+
+    const third = await serving("third");
+    await second.stop("SIGKILL");
+    await between.closed;
+    const after = await flowing(show, third.url, `from=${between.segments.at(-1).segment + 1}`);
+    await allAt(third);
+
+    await sleep(6000);
+    const end = Date.now();
+    await show.endEvent();
+    for (const { program } of viewers) assert.equal(await program.exited, 0);
+    assert.equal(await third.exited, 0);
+    for (const viewer of viewers) assertPromisesTo(viewer, origin, DELAY_MS, end);
+    await Promise.all([own.closed, after.closed]);
+    assertIsThePublishedStream(own.segments, origin);
+    assertIsThePublishedStream([before, between, after].flatMap(({ segments }) => segments), origin);
+  }));
+
+test("an edge lets in only those with a ticket, and a revoked one nobody", () =>
+  Show.of(async (show) => {
+    await startShow(show, "--tickets", "--revoke-edge", "stolen");
+    const stolen = await startEdge(show, "stolen");
+    const edge = await startEdge(show, "good", "--ticket", await show.ticket("--relay"));
+    await stolen.says(/has revoked the credential/);
+    assert.equal(await stolen.exited, 1);
+    await edge.says(/serving viewers/);
+
+    assert.equal((await openStream(show, edge.url)).refusal.reason, "ticket");
+    await flowing(show, edge.url, `ticket=${await show.ticket()}`);
+    const [fan, stranger] = [startViewer(show, "fan", "--ticket", await show.ticket()), startViewer(show, "stranger")];
+    await until("the fan plays", () => fan.of("played").length > 30);
+    await until("the stranger is told why not", () => stranger.of("retry_later").some(({ reason }) => /needs a ticket/.test(reason)));
+    await until("the edge counts only the fan", async () => (await edge.metric("viewers")) === 1);
+    assert.equal(stranger.of("decoded").length, 0);
+  }));
+
+test("a credential that cannot work is refused at once", () =>
+  Show.of(async (show) => {
+    await show.broadcast("--no-port-mapping", "--input", `udp://${show.origin}:9000`);
+    const good = await credentialFor(show, "edge-1");
+    const cases = [
+      [good.slice(0, -3), /not a credential/],
+      [good.replace("edge-1", "edge-2"), /has been altered/],
+      [await credentialFor(show, "old", "--valid-hours", 0), /expired/],
+    ];
+    for (const [credential, complaint] of cases) {
+      const edge = show.mixcast("edge", show.link, "--credential", credential, "--upload-kbps", 1000);
+      assert.equal(await edge.exited, 1);
+      assert.match(edge.err, complaint);
+    }
+  }));
