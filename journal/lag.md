@@ -32,4 +32,11 @@ Two changes followed. The lag must now stand still for as long as it is large. A
 **A wrong guess.** We expected a source that has slowly lost 4 s for good to be live 5 s later. With up to 150 ms of jitter the floor is touched
 seldom, and one of the first 53 seeds took longer. All 300 take under 10 s. Before, such a source was never skipped.
 
-**Cost.** An encoder that kept pace, and then runs over 1% slow for good without dropping frames, is recorded but no longer played. The log says so every 10 s.
+**An encoder that turns slow.** We first accepted that one which runs over 1% slow for good is never played again. On real processes, FFmpeg that became
+15% slow after 5 s left a joiner at 50 s without any picture, on an idle line. A cap on the drift would only move that cliff, so `mixcast-ingest` now says when
+the line is clear, and the lag is then forgiven unless a backlog is draining. SRT's packets show it by arriving within 200 ms of their best passage. RTMP shows it
+when the socket runs empty exactly at a message's end, four times in a second: a sender with a queue fills its TCP segments, which end there only by chance.
+We did not build a rule on the share of time spent waiting in mid-message, since Nagle's algorithm should make that large on a clear but long line.
+
+**Cost.** By UDP or stdin, an encoder that kept pace and then runs over 1% slow for good is recorded but not played. The log says so every 10 s.
+A queue before an RTMP or SRT gateway, or inside the encoder, is not seen, so its video passes for live.

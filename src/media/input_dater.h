@@ -28,6 +28,8 @@ class InputDater {
   void look(Instant now, bool found);
   // Whether the input's protocol shows that the line has held it up.
   void set_known_late(bool late) { known_late_ = late; }
+  // Whether it shows that nothing waits on the line. Lag is then time that the source itself has lost.
+  void set_line_clear(bool clear) { line_clear_ = clear; }
   // The birth of the next packet, which is never later than `read`.
   Instant date(Instant read, const TsPacket& packet);
 
@@ -75,6 +77,7 @@ class InputDater {
   StreamClock stream_clock_;
   LagWatch lag_;
   bool known_late_ = false;
+  bool line_clear_ = false;
   Instant last_look_;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.

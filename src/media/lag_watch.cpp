@@ -63,6 +63,10 @@ void LagWatch::suggest_live() {
     forgive(after_pause_);
 }
 
+void LagWatch::declare_live() {
+  if (behind_) forgive(recent_.back().lag);
+}
+
 std::optional<Instant> LagWatch::latest_birth() const {
   return behind_ ? std::optional{born_} : std::nullopt;
 }

@@ -21,6 +21,8 @@ class LagWatch {
   bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, bool known_late);
   // Other signs say that the input is live. They are believed if it has only paused, and made up for nothing.
   void suggest_live();
+  // The input is known to be live, whatever its lag does.
+  void declare_live();
 
   // While the source is behind: the latest frame's birth.
   [[nodiscard]] std::optional<Instant> latest_birth() const;

@@ -61,7 +61,10 @@ Result<> Ingest::advance(Instant now, bool readable) {
   if (!reading()) return {};
   // We may have been held up since the sleep that found nothing.
   if (!readable && now > dater_.next_look()) readable = unread_bytes(fd_) > 0;
-  if (readable) dater_.set_known_late(lateness_is_announced(fd_));
+  if (readable) {
+    dater_.set_known_late(lateness_is_announced(fd_));
+    dater_.set_line_clear(clear_line_is_announced(fd_));
+  }
   dater_.look(now, readable);
   if (!dater_.in_doubt() || (!doubted_.empty() && now - doubted_.front().read > kLongestDoubt))
     release_doubted(now);

@@ -19,6 +19,7 @@ class Line {
   [[nodiscard]] Instant due() const { return kStart + frames_ * 40ms; }
   [[nodiscard]] Instant now() const { return now_; }
   void set_known_late(bool late) { dater_.set_known_late(late); }
+  void set_clear(bool clear) { dater_.set_line_clear(clear); }
   // Returns the frame's birth.
   Instant deliver(Instant at) {
     while (now_ + 50ms < at) dater_.look(now_ += 50ms, false);
@@ -87,6 +88,27 @@ TEST(LagWatch, ASourceThatWritesInLongBatchesIsLiveWithItsFourthAfterAPause) {
       for (int i = 0; i < batch; ++i) born = line.deliver(at);
       ASSERT_TRUE(number < 24 || at - born < 250ms) << batch << ' ' << number;
     }
+  }
+}
+
+TEST(LagWatch, AnEncoderThatTurnsSlowOnAClearLineStaysLive) {
+  for (const Duration loss : {1ms, 4ms, 40ms}) {
+    Line line;
+    line.set_clear(true);
+    for (int i = 0; i < 25 * 600; ++i) {
+      const Instant born = line.deliver(line.due() + std::max(i - 250, 0) * loss);
+      ASSERT_EQ(born, line.now()) << loss.count() << ' ' << i;
+    }
+  }
+}
+
+TEST(LagWatch, ButItsBacklogAfterAStallIsOld) {
+  Line line;
+  line.set_clear(true);
+  for (int i = 0; i < 250; ++i) line.deliver(line.due());
+  for (Instant at = line.due() + 8s; at > line.due(); at += 20ms) {
+    const Instant due = line.due();
+    ASSERT_EQ(line.deliver(at), due);
   }
 }
 

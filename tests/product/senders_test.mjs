@@ -97,6 +97,28 @@ test("once an SRT line has needed resends, later ones do not interrupt the outpu
     await until("all has come out", () => ingest.out === sent.join(""));
   }));
 
+test("RTP headers are taken off, also those with a sync byte", () =>
+  Show.of(async (show) => {
+    const ingest = show.run(INGEST, ["udp", `${show.origin}:${PORT}`]);
+    await ingest.says(/ready/);
+    const encoder = createSocket("udp4").unref();
+    const sent = packets(40).map((packet) => packet.replaceAll(" ", "G"));
+    for (const [n, packet] of sent.entries()) encoder.send([Buffer.of(0x80, 33, 0, 50 + n, 0, 0, 0, 0, 1, 2, 3, 4), packet], PORT, show.origin);
+    await until("the last has come out", () => ingest.out.includes("trueG39"));
+    assert.equal(ingest.out, sent.join(""));
+    assert.doesNotMatch(ingest.err, /left out/);
+  }));
+
+for (const size of [192, 204]) {
+  test(`packets of ${size} bytes are named`, () =>
+    Show.of(async (show) => {
+      const ingest = show.run(INGEST, ["udp", `${show.origin}:${PORT}`]);
+      await ingest.says(/ready/);
+      createSocket("udp4").unref().send(packets(7).map((packet) => packet.padStart(size)), PORT, show.origin);
+      await ingest.says(new RegExp(`which have ${size} bytes`));
+    }));
+}
+
 const skip = spawnSync("unshare", ["-rnpf", "true"]).status !== 0 && "no network namespace may be made here";
 test("a multicast group is joined", { skip }, () =>
   Show.of(async (show) => {

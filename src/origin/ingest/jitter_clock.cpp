@@ -14,6 +14,7 @@ Instant JitterClock::due(Instant now, std::uint32_t timestamp_us) {
   uncounted_ %= kMostDrift;
   delay_ = std::clamp(2 * (now - on_time_), delay_, latency_);
   is_late_ = now - on_time_ > delay_ + 1s;
+  is_prompt_ = now - on_time_ < 200ms;
   return on_time_ + delay_;
 }
 

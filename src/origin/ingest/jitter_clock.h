@@ -20,11 +20,14 @@ class JitterClock {
   [[nodiscard]] Instant due(Instant now, std::uint32_t timestamp_us);
   // Whether the line held that packet up for so long that its video is old.
   [[nodiscard]] bool is_late() const { return is_late_; }
+  // Whether it waited in no queue to speak of.
+  [[nodiscard]] bool is_prompt() const { return is_prompt_; }
 
  private:
   Duration latency_;
   Duration delay_{};
   bool is_late_ = false;
+  bool is_prompt_ = false;
   std::optional<std::uint32_t> timestamp_us_;
   Instant on_time_;       // When that packet would have come by the quickest passage.
   Duration uncounted_{};  // Time that has not yet been allowed its drift.

@@ -59,7 +59,11 @@ Result<> publish(RtmpSession& session, const std::string& who, Stage::Turn& turn
     tell(fmt::format("left out {} malformed frame(s) of {}", count, who));
     next_report = host_now() + 10s;
   };
-  session.on_reading = [&turn](bool waits) { turn.expect_more(waits); };
+  session.on_reading = [&](bool waits) {
+    turn.expect_more(waits);
+    // A sender with a queue fills its TCP segments, so they end with a message only by chance.
+    turn.note_line(!waits && !session.is_in_mid_message());
+  };
   Result<> outcome;
   while (const auto message = outcome ? session.read_media() : std::nullopt) {
     outcome = remuxer.remux(*message).map([&](const Bytes& packets) { turn.write(packets); });

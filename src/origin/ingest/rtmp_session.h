@@ -30,6 +30,7 @@ class RtmpSession {
   // Why the connection ended, unless the encoder closed it.
   [[nodiscard]] const std::optional<std::string>& breakage() const { return breakage_; }
   [[nodiscard]] bool has_slipped() const { return chunks_.error().has_value(); }
+  [[nodiscard]] bool is_in_mid_message() const { return chunks_.is_in_mid_message(); }
 
   // Optional. Before each read of the socket, when all earlier messages have been taken: whether more waits.
   std::function<void(bool waits)> on_reading;

@@ -102,8 +102,9 @@ std::optional<std::string_view> flaw_of(SRTSOCKET socket) {
 class Reorderer {
  public:
   // A packet that FEC has rebuilt lacks its message's number. But with FEC each message is one packet.
-  Reorderer(SRTSOCKET socket, const std::string& who, Spool& spool)
+  Reorderer(SRTSOCKET socket, const std::string& who, Stage::Turn& turn, Spool& spool)
       : who_(who),
+        turn_(turn),
         spool_(spool),
         clock_(std::max<Duration>(option_of(socket, SRTO_RCVLATENCY) * 1ms, kLeastLatency)),
         first_packet_(fec_of(socket).empty() ? std::nullopt : std::optional{option_of(socket, SRTO_ISN)}) {}
@@ -145,6 +146,7 @@ class Reorderer {
       const bool was_late = clock_.is_late();
       const Instant due = clock_.due(host_now(), message.timestamp_us);
       if (clock_.is_late() != was_late) announce_lateness(STDOUT_FILENO, !was_late);
+      turn_.note_line(clock_.is_prompt());
       spool_.write(message.bytes, due);
     }
   }
@@ -155,6 +157,7 @@ class Reorderer {
   }
 
   const std::string& who_;
+  Stage::Turn& turn_;
   Spool& spool_;
   JitterClock clock_;
   const std::optional<int> first_packet_;
@@ -205,7 +208,7 @@ class Receiver {
 void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, Stage::Turn& turn) {
   // libsrt throws away what we leave unread after a close, and never goes on once its buffer has filled.
   Spool spool{turn};
-  Reorderer reorderer{socket, who, spool};
+  Reorderer reorderer{socket, who, turn, spool};
   const SrtTap tap{encoder, socket, static_cast<std::uint32_t>(option_of(socket, SRTO_ISN))};
   Receiver receiver{socket, reorderer};
   Instant heard = host_now();

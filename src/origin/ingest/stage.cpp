@@ -27,6 +27,19 @@ Bytes take_whole_packets(Bytes& bytes) {
   return packets;
 }
 
+// M2TS puts a timestamp before each packet, and DVB puts parity after it.
+std::optional<std::size_t> other_packet_size(ByteView bytes) {
+  constexpr std::size_t kProof = 5;
+  for (const std::size_t size : {192, 204}) {
+    for (std::size_t first = 0; first < size && bytes.size() >= kProof * size; ++first) {
+      std::size_t count = 0;
+      while (count < kProof && bytes[first + count * size] == kTsSyncByte) ++count;
+      if (count == kProof && bytes[first + kTsPacketBytes] != kTsSyncByte) return size;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void tell(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
@@ -43,6 +56,7 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 Stage::Turn::~Turn() {
   junk_bytes_ += take_stream().partial.size();
   expect_more(false);
+  announce_clear_line(STDOUT_FILENO, false);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
   tell(fmt::format("{} has stopped publishing", who_));
@@ -55,7 +69,10 @@ void Stage::Turn::write(ByteView bytes) {
   stream_.partial.insert(stream_.partial.end(), bytes.begin(), bytes.end());
   const std::size_t before = stream_.partial.size();
   const Bytes whole = take_whole_packets(stream_.partial);
-  junk_bytes_ += before - whole.size() - stream_.partial.size();
+  if (const std::size_t junk = before - whole.size() - stream_.partial.size()) {
+    junk_bytes_ += junk;
+    tell_of_packet_size(bytes);
+  }
   const bool had_added = stream_.repeater.has_added();
   const Bytes packets = stream_.aligner.pass(stream_.repeater.pass(whole));
   if (stream_.repeater.has_added() && !had_added)
@@ -75,6 +92,18 @@ Stage::Stream Stage::Turn::take_stream() {
 
 void Stage::Turn::expect_more(bool waits) {
   if (expects_more_.exchange(waits) != waits) announce_backlog(STDOUT_FILENO, waits);
+}
+
+void Stage::Turn::note_line(bool seems_empty) {
+  const bool clear = line_.note(host_now(), seems_empty);
+  if (std::exchange(line_clear_, clear) != clear) announce_clear_line(STDOUT_FILENO, clear);
+}
+
+void Stage::Turn::tell_of_packet_size(ByteView bytes) {
+  const auto size = other_packet_size(bytes);
+  if (!size || std::exchange(told_of_packet_size_, true)) return;
+  tell(fmt::format("left out the packets of {}, which have {} bytes: set the encoder's TS packet size to 188",
+                   who_, *size));
 }
 
 void Stage::Turn::tell_of_junk() {

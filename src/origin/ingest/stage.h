@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/units.h"
 #include "origin/ingest/keyframe_aligner.h"
+#include "origin/ingest/line_watch.h"
 #include "origin/ingest/parameter_set_repeater.h"
 
 namespace mixcast::ingest {
@@ -48,9 +49,12 @@ class Stage {
     // Tells the origin whether more has arrived than has been written, so that an End waits for it.
     // A write that may have to wait says so itself, and it is for the caller to take that back.
     void expect_more(bool waits);
+    // For each arrival: whether the line's queue seems empty. The origin is told while the line is clear.
+    void note_line(bool seems_empty);
     // For a sender that goes on with the same stream in its next turn.
     [[nodiscard]] Stream take_stream();
     void resume(Stream stream) { stream_ = std::move(stream); }
+    [[nodiscard]] bool is_in_mid_packet() const { return !stream_.partial.empty(); }
     [[nodiscard]] bool silent() const { return silence() >= kYieldAfterSilence; }
 
    private:
@@ -58,14 +62,18 @@ class Stage {
     // Time that we spend waiting for the origin to read is not the encoder's.
     [[nodiscard]] Duration silence() const;
     void tell_of_junk();
+    void tell_of_packet_size(ByteView bytes);
 
     Stage& stage_;
     std::string who_;
     std::function<void()> hang_up_;
     std::atomic<Instant> heard_;  // kNever during a write.
     std::atomic<bool> expects_more_ = false;
+    LineWatch line_;
+    bool line_clear_ = false;
     Stream stream_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
+    bool told_of_packet_size_ = false;
     Instant next_junk_report_ = kLongAgo;
   };
 

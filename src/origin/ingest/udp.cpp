@@ -1,9 +1,21 @@
+#include <bitstream/ietf/rtp.h>
+
+#include "media/ts_packet.h"
 #include "origin/ingest/listeners.h"
 #include "origin/ingest/socket.h"
 #include "platform/os/backlog.h"
 
 namespace mixcast::ingest {
 namespace {
+
+// Many encoders put an RTP header before the packets (RFC 2250). Its bytes can pass for a packet's start.
+ByteView without_rtp_header(ByteView datagram) {
+  const std::size_t header = datagram.size() % kTsPacketBytes;
+  const bool is_rtp = header >= RTP_HEADER_SIZE && header < datagram.size() &&
+                      rtp_check_hdr(datagram.data()) && rtp_get_type(datagram.data()) == RTP_TYPE_TS &&
+                      datagram[header] == kTsSyncByte;
+  return datagram.subspan(is_rtp ? header : 0);
+}
 
 // UDP has no connections: the publisher is whoever sent first, until it falls silent.
 class UdpPublisher {
@@ -21,7 +33,7 @@ class UdpPublisher {
       turn_ = std::move(turn);
       if (std::exchange(sender_, from) == from) turn_->resume(std::exchange(stream_, {}));
     }
-    turn_->write(datagram);
+    turn_->write(turn_->is_in_mid_packet() ? datagram : without_rtp_header(datagram));
   }
 
   void expect_more(bool waits) {

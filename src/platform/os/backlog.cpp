@@ -12,7 +12,7 @@ namespace mixcast {
 namespace {
 
 // Each is a lock on one byte.
-enum Sign : off_t { kBacklog, kWriter, kLateness };
+enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine };
 
 void set_sign(int writing, Sign sign, bool raised) {
   struct flock lock {};
@@ -64,6 +64,10 @@ bool writer_has_work(int reading) {
 void announce_lateness(int writing, bool late) { set_sign(writing, kLateness, late); }
 
 bool lateness_is_announced(int reading) { return holder_of(reading, kLateness).has_value(); }
+
+void announce_clear_line(int writing, bool clear) { set_sign(writing, kClearLine, clear); }
+
+bool clear_line_is_announced(int reading) { return holder_of(reading, kClearLine).has_value(); }
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

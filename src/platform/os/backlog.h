@@ -22,6 +22,9 @@ void announce_writer(int writing);
 // For a writer that knows that what it writes was held up for long on its way there.
 void announce_lateness(int writing, bool late);
 [[nodiscard]] bool lateness_is_announced(int reading);
+// For a writer that knows that what it writes was not held up at all.
+void announce_clear_line(int writing, bool clear);
+[[nodiscard]] bool clear_line_is_announced(int reading);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 
