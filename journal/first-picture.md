@@ -26,6 +26,10 @@ Medians in ms, with the range. "Moving" is the first picture that is drawn after
 | 20 Mbit/s, nginx with HTTP/2 | 7 | 359 | 610 | 650 (611 to 1,080) |
 | 6 Mbit/s, own HTTPS | 5 | 360 | 617 | 658 (623 to 808) |
 | 20 Mbit/s, plain HTTP | 7 | 274 | 1,020 | 1,245 (1,052 to 1,489) |
+| 20 Mbit/s, the stream from an edge on another host | 7 | 360 | 903 | 943 (854 to 1,231) |
+| the same, when the page's first bytes connect to that edge | 11 | 354 | 839 | **872** (832 to 1,336) |
+
+A second host misses the target by a round trip, since it needs its own TCP and TLS handshakes. An edge that served the page itself would need neither.
 
 The test pattern's keyframes are light. A keyframe of 150 kB would take one or two round trips more. Plain HTTP fetches the verifier and mpegts.js on new
 connections, and Media Source wants a buffer before it plays.
@@ -44,6 +48,7 @@ So a joiner costs the server about 1 MB. At 6 Mbit/s the line is nearly full whi
 - The splicer first began to follow the viewer as soon as one of its segments came exactly when it was due. A viewer that starts hands over its backlog in a burst, so one always did,
   and the picture jumped. It now waits until the viewer has finished hurrying.
 - `broadcast` gave a third of its uplink to streams and another third to WebSocket tunnels. An old test, that a second fan without UDP has to wait, caught it.
+- A page that tried a tunnel and came back to its first viewer read that viewer twice. Each reader ended the other's stream, in a loop that froze the tab. An independent test found it; the stand-in viewer had not ended its streams as the real one does.
 
 ## Not done
 

@@ -35,7 +35,7 @@ function openSupply() {
   const shuffled = (list) => list.map((each) => [Math.random(), each]).sort(([a], [b]) => a - b).map(([, each]) => each);
   const edges = [...shuffled(link.options.getAll("edge")), ...shuffled(relays)];
   const first = edges.filter((edge) => edge.replace(/\/?$/, "/") === ownSite);
-  return new Supply(link, [...first, ...edges, ownSite], steer);
+  return new Supply(link, [...first, byId("first-edge")?.href, ...edges, ownSite], steer);
 }
 
 // A phone pays for upload with its battery and its data plan, and is cut off in the background.
@@ -131,7 +131,7 @@ function joinMesh() {
     meshStatus = status;
     steer();
   };
-  route = new Route(relays, { openPeer, isServed: () => supply.isServed, onMove: handleMove, onStatus, onNoAnswer: considerHls });
+  route = new Route(relays, { openPeer, needsNoTunnel: () => supply.needsNoTunnel, onMove: handleMove, onStatus, onNoAnswer: considerHls });
   offerSiteTunnel();
 }
 

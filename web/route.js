@@ -25,7 +25,7 @@ export class Route {
   #videoAt = null;
   #videoLimit = NO_VIDEO_LIMIT_MS;
 
-  // `owner` has openPeer(relay) and isServed(), and is called back: onMove(route), onStatus(status) and onNoAnswer().
+  // `owner` has openPeer(relay) and needsNoTunnel(), and is called back: onMove(route), onStatus(status) and onNoAnswer().
   constructor(relays, owner) {
     const first = Math.floor(Math.random() * relays.length); // The audience spreads over them.
     this.#relays = [...relays.slice(first), ...relays.slice(0, first)];
@@ -86,7 +86,7 @@ export class Route {
 
   // Whoever reaches a tracker can reach the origin too, and needs no tunnel to it.
   #nextWay(mesh = this.#meshUnsupported ? [] : [undefined]) {
-    if (this.#owner.isServed?.()) return mesh.length ? undefined : this.relay; // An edge's stream does all that a tunnel would.
+    if (this.#owner.needsNoTunnel?.()) return mesh.length ? undefined : this.relay;
     const site = this.#siteTunnel && !this.#mesh?.status.connected ? [this.#siteTunnel] : [];
     const ways = [...new Set([...mesh, ...this.#relays, ...site])];
     return ways.length ? ways[(ways.indexOf(this.relay) + 1) % ways.length] : this.relay;

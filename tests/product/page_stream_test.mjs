@@ -4,7 +4,7 @@ import { test } from "node:test";
 
 import { Remuxer } from "../../web/player/remuxer.js";
 import { randomFrom } from "./packings.mjs";
-import { frame, FRAME_MS, json, signedSegment, World } from "./stream_world.mjs";
+import { frame, FRAME_MS, json, signedSegment, Viewer, World } from "./stream_world.mjs";
 
 const story = (name, tell) => test(name, (context) => tell(new World(context)));
 
@@ -71,6 +71,22 @@ story("a viewer that is cut off goes on at an edge from its first missing segmen
   await world.run(15_000);
   assertSmooth(world, 900);
   assert.deepEqual([world.edges.a.streams.size, world.played.at(-1).ageMs], [0, 800]);
+});
+
+story("a page that returns to a viewer after trying a tunnel reads it only once", async (world) => {
+  world.open("a");
+  await world.run(100);
+  for (const viewer of [new Viewer(), world.viewer]) world.supply.follow(viewer);
+  await world.run(100);
+  assert.equal(world.viewer.opened, 2);
+});
+
+story("a page whose ticket another has taken seeks no other way in", async (world) => {
+  world.open("ab", "ticket=T");
+  await world.run(1000);
+  world.edges.a.send(json(5, { reason: "ticket" }));
+  await world.run(20_000);
+  assert.deepEqual([world.status.state, world.supply.needsNoTunnel, world.edges.a.requests.length, world.edges.b.requests.length], ["refused", true, 1, 0]);
 });
 
 story("an edge that has its clock and no video is left for another", async (world) => {

@@ -66,6 +66,7 @@ export class Edge {
 
 export class Viewer extends EventTarget {
   status = { state: "joining" };
+  opened = 0;
   #video;
   #next = null;
 
@@ -76,7 +77,10 @@ export class Viewer extends EventTarget {
     this.#next = null;
   }
 
+  // As a Peer does, it ends the stream that was opened before.
   openVideo() {
+    if (++this.opened > 100) throw new Error("the page opens the viewer's video in a loop");
+    if (this.#video?.desiredSize > 0) this.#video.close();
     return new ReadableStream({ start: (video) => (this.#video = video) });
   }
 

@@ -13,13 +13,17 @@ execute_process(COMMAND cat ${sheets} COMMAND node_modules/.bin/esbuild --loader
 execute_process(COMMAND base64 -w0 ${web}/icon.svg OUTPUT_VARIABLE icon COMMAND_ERROR_IS_FATAL ANY)
 string(REPLACE "icon.svg" "data:image/svg+xml;base64,${icon}" page "${page}")
 
-# The server's policy must allow inline scripts. This one narrows that to the page's own.
+execute_process(COMMAND node_modules/.bin/esbuild ${web}/preconnect.js --minify --format=iife
+  OUTPUT_VARIABLE preconnect COMMAND_ERROR_IS_FATAL ANY)
+
+# The server's policy must allow inline scripts. This one narrows that to the page's own, for all that follows it.
 string(SHA256 hash "${script}")
 string(TOUPPER ${hash} hash)
 execute_process(COMMAND printf ${hash} COMMAND basenc --base16 -d COMMAND base64 -w0
   OUTPUT_VARIABLE hash COMMAND_ERROR_IS_FATAL ANY)
 string(REPLACE "<script src=\"index.js\" type=\"module\"></script>"
-  "<meta http-equiv=\"Content-Security-Policy\" content=\"script-src 'self' 'wasm-unsafe-eval' 'sha256-${hash}'; worker-src 'self' blob:\">
+  "<script>${preconnect}</script>
+<meta http-equiv=\"Content-Security-Policy\" content=\"script-src 'self' 'wasm-unsafe-eval' 'sha256-${hash}'; worker-src 'self' blob:\">
 <style>${style}</style>
 <script type=\"module\">${script}</script>" page "${page}")
 file(WRITE index.html "${page}")

@@ -67,6 +67,7 @@ export class Connection {
         if (type !== FRAME.segment) this.#take(type, payload);
         else if (!(await this.#takeSegment(payload))) return { reason: "forged" };
       }
+      if (this.leaving?.reason === "ticket") break;
       if (this.#clockOffset > -Infinity) this.#hear();
     }
     return this.leaving ?? { reason: "lost" };

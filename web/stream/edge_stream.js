@@ -105,6 +105,7 @@ export class EdgeStream {
     Object.assign(edge, { connection: undefined, reason, retryAt: uptime() + waitMs * (0.5 + Math.random()) });
     this.#demote(site, edge);
     this.add(edges);
+    if (reason === "ticket") for (const other of this.#edges.values()) Object.assign(other, { reason, retryAt: edge.retryAt });
     this.#tend();
     this.#owner.onChange();
   }

@@ -25,6 +25,7 @@ export class Supply {
   #splicer;
   /** @type {Peer | null} */
   #peer = null;
+  #turn = 0; // Of follow(). The page may come back to a viewer, and two readers would end each other's streams for ever.
   #hasTicket;
   #beganAt = uptime();
   #meshLiveAt = -Infinity;
@@ -73,6 +74,11 @@ export class Supply {
     return this.#stream.connected;
   }
 
+  /** A tunnel gives no more than a stream does, and is no way around a refused ticket. */
+  get needsNoTunnel() {
+    return this.isServed || Boolean(this.#stream.refusals?.includes("ticket"));
+  }
+
   /** Whether the page is on that stream because it can reach no other viewer. */
   get isConfined() {
     return this.isServed && uptime() - this.#meshConnectedAt > NO_MESH_MS;
@@ -95,8 +101,9 @@ export class Supply {
   /** @param {Peer} peer The viewer whose video is taken from now on. */
   async follow(peer) {
     this.#peer = peer;
+    const turn = ++this.#turn;
     await new Promise((resolve) => peer.addEventListener("status", resolve, { once: true })); // Its worker has started.
-    while (this.#peer === peer && !["broken", "unsupported", "link", "ended"].includes(peer.status.state)) await this.#readMesh(peer);
+    while (this.#turn === turn && !["broken", "unsupported", "link", "ended"].includes(peer.status.state)) await this.#readMesh(peer, turn);
   }
 
   /** @type {(mesh: Status) => Status} Call ten times a second. Returns the status of the video, wherever it comes from. */
@@ -113,7 +120,7 @@ export class Supply {
   }
 
   close() {
-    this.#peer = null;
+    ++this.#turn;
     this.#stream.close();
     this.#splicer.close();
   }
@@ -136,11 +143,11 @@ export class Supply {
     return { ...mesh, edgesAreFull: reasons.includes("full") };
   }
 
-  /** @param {Peer} peer */
-  async #readMesh(peer) {
+  /** @type {(peer: Peer, turn: number) => Promise<void>} */
+  async #readMesh(peer, turn) {
     const reader = peer.openVideo().getReader();
     let offset = Infinity; // From the viewer's clock to ours, by the quickest segment.
-    for (let media, follows; (media = (await reader.read()).value) && this.#peer === peer; follows = Number(media.id)) {
+    for (let media, follows; (media = (await reader.read()).value) && this.#turn === turn; follows = Number(media.id)) {
       offset = Math.min(offset, uptime() - media.sentMs);
       this.#splicer.fromMesh({ id: Number(media.id), keyframe: media.keyframe, bornAt: media.sentMs + offset - media.ageMs, media }, follows);
     }
