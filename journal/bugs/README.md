@@ -170,7 +170,7 @@ One file for each: how it showed, its cause, the fix, its test, who found it, an
 - [`--oldest-gives-way` deleted nearly all](oldest-gave-way-entirely.md)
 - [One address made a good show unhealthy](one-address-fails-show.md)
 - [The end of one server's input closed that of a standby which was away, or had a hiccup](one-input-closed-the-other.md)
-- [One late echo makes a browser think its uplink narrow (open)](one-late-echo-cuts-a-browsers-uplink.md)
+- [One late echo makes a browser think its uplink narrow](one-late-echo-cuts-a-browsers-uplink.md)
 - [An altered viewer can use one ticket once at each tracker](one-ticket-at-each-tracker.md)
 - [One ticket admitted fifty addresses](one-ticket-many-addresses.md)
 - [With open GOPs, browsers had no picture and the control room stayed green](open-gop-stays-green.md)
