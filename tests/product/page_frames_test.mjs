@@ -66,6 +66,13 @@ test("audio in a codec that the browser lacks is left out, and the pictures stay
   assert.deepEqual([frames.map(({ kind }) => kind), demuxer.program.lacksAudioCodec], [Array(30).fill("picture"), true]);
 });
 
+test("MP3 whose packets share timestamps, as GStreamer's do, loses none", () => {
+  const { program, sounds } = demux(encode("-t 1 -c:v libx264 -c:a libmp3lame -pes_payload_size 0"));
+  const remuxer = new Remuxer();
+  const paired = [remuxer.tables(program.video, program.audio), ...sounds.map((sound, i) => remuxer.frame({ ...sound, pts: sounds[i & ~1].pts }))];
+  assert.deepEqual(demux(Buffer.concat(paired)).sounds.map(({ framed }) => framed.length), sounds.map(({ framed }) => framed.length));
+});
+
 // A minute of segments, each with a picture and what `soundAt` and `pictureAt` make of its time. Returns what is played.
 function play({ soundAt = (ms) => ms, pictureAt = (ms) => ms, ageMs = 1000 }) {
   const { program, pictures, sounds } = demux(CLIP);

@@ -83,6 +83,8 @@ export class AdtsFramer {
 // Other codecs are left to mpegts.js, a PES packet at a time.
 export class PesFramer {
   #stream;
+  /** @type {import("./elementary.js").Stamp | undefined} A packet may have none, or that of the one before. */
+  #stamp;
 
   /** @param {import("./elementary.js").ElementaryStream} stream */
   constructor(stream) {
@@ -93,7 +95,7 @@ export class PesFramer {
   *read() {
     if (!this.#stream.atPacketEnd) return;
     const framed = this.#stream.bytes.slice();
-    const stamp = this.#stream.takeStamp(0);
+    const stamp = (this.#stamp = this.#stream.takeStamp(0) ?? this.#stamp);
     this.#stream.drop(framed.length);
     if (stamp && framed.length > 0) yield { ...stamp.label, kind: "sound", pts: stamp.pts, framed };
   }
