@@ -1,0 +1,137 @@
+#include "media/ladder_splitter.h"
+
+#include <fmt/format.h>
+
+namespace mixcast {
+namespace {
+
+// For the next picture of a rung with few frames a second.
+constexpr Duration kLongestWait = 250ms;
+constexpr Duration kSilentRung = 1s;
+constexpr int kFailuresToWarn = 3;
+constexpr Duration kWarningPeriod = 30s;
+constexpr std::string_view kOutOfLine =
+    "the keyframes of the input's programs do not line up, so viewers cannot start in them or switch between "
+    "them. "
+    "Give all the same keyframe times and the same B-frame delay. With FFmpeg: "
+    "-force_key_frames 'expr:gte(t,n_forced)' -sc_threshold 0, and -bf 0 if the frame rates differ";
+
+}  // namespace
+
+void LadderSplitter::add(Instant now, Segment segment) {
+  if (segment.keyframe && !candidate_) nominate(now, segment.id);
+  Split& split = splits_.emplace_back(Split{std::move(segment)});
+  for (const TsPacket packet : ts_packets(split.segment.media)) read(now, packet, split);
+  if (!candidate_ || filter_.programs() > 1 || !ladder_.empty()) return;
+  candidate_.reset();
+  if (names_.size() > 1)
+    warn(now, fmt::format("--rung names {} rungs, but the input has one program, so all viewers get that",
+                          names_.size()));
+}
+
+std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
+  if (candidate_ && now >= candidate_->until) reject(candidate_->until);
+  if (splits_.empty() || (candidate_ && candidate_->id == splits_.front().segment.id)) return std::nullopt;
+  Split split = std::move(splits_.front());
+  splits_.pop_front();
+  if (split.ladder) rungs_out_ = split.ladder->size();
+  split.versions.resize(rungs_out_);
+  for (Version& version : split.versions) version.size = version.media.size();
+  return split;
+}
+
+void LadderSplitter::nominate(Instant now, SegmentId id) {
+  candidate_ = {.id = id, .until = now + kLongestWait};
+  for (Rung rung = kTopRung; rung <= kMaxRungs; ++rung) {
+    video_seen_[rung] = video_seen_[rung].value_or(now);
+    // After a pause of the whole input, no rung is more silent than another.
+    candidate_->awaited[rung] = **std::ranges::max_element(video_seen_) - *video_seen_[rung] < kSilentRung;
+  }
+}
+
+void LadderSplitter::read(Instant now, const TsPacket& packet, Split& split) {
+  filter_.observe(packet);
+  if (filter_.programs() == 1 && ladder_.empty()) return;
+  const PacketReading& reading = reader_.add(packet);
+  split.versions.resize(kMaxRungs);
+  for (Rung rung = kTopRung; rung <= kMaxRungs; ++rung)
+    filter_.filter(packet, rung, split.versions[rung - kTopRung].media);
+  const Rung rung = filter_.rung_of(packet.pid());
+  if (rung == kWholeStream || rung > kMaxRungs || packet.payload().empty()) return;
+  split.versions[rung - kTopRung].has_video = true;
+  video_seen_[rung] = now;
+  if (candidate_) judge(now, rung, packet, reading);
+}
+
+void LadderSplitter::judge(Instant now, Rung rung, const TsPacket& packet, const PacketReading& reading) {
+  std::optional<PacketIndex>& first = candidate_->first_packets[rung];
+  if (!first && !packet.starts_unit()) return reject(now);
+  if (!first) candidate_->awaited[rung] = true;
+  first = first.value_or(reading.index);
+  for (const AccessUnit& picture : reading.judged) {
+    if (!candidate_->awaited[rung] || picture.pes_packet() < *first) continue;
+    if (!picture.keyframe || picture.pes_packet() != *first || !picture.begins_pes()) return reject(now);
+    candidate_->awaited[rung] = false;
+  }
+  const auto awaited = std::span{candidate_->awaited}.subspan(
+      kTopRung, std::min<std::size_t>(filter_.videos().size(), kMaxRungs));
+  if (filter_.complete() && std::ranges::count(awaited, true) == 0) accept(now);
+}
+
+void LadderSplitter::accept(Instant now) {
+  Split& split =
+      *std::ranges::find(splits_, candidate_->id, [](const Split& each) { return each.segment.id; });
+  candidate_.reset();
+  failures_ = 0;
+  if (ladder_.empty() && filter_.videos().size() < 2) return;
+  if (const auto why = flaw()) {
+    warn(now, fmt::format("the input's programs are no ladder: {}", *why));
+    if (ladder_.empty()) return;
+  }
+  split.switch_point = true;
+  if (Ladder ladder = describe(); ladder != ladder_) split.ladder = ladder_ = std::move(ladder);
+  if (!names_.empty() && names_.size() != filter_.videos().size())
+    warn(now,
+         fmt::format("--rung names {} rungs, but the input has {}", names_.size(), filter_.videos().size()));
+}
+
+void LadderSplitter::reject(Instant now) {
+  candidate_.reset();
+  if (++failures_ >= kFailuresToWarn && filter_.videos().size() > 1) warn(now, std::string{kOutOfLine});
+}
+
+std::optional<std::string> LadderSplitter::flaw() const {
+  const std::vector<ElementaryStream>& videos = filter_.videos();
+  if (videos.size() > kMaxRungs) return fmt::format("there are more than {}", kMaxRungs);
+  for (std::size_t i = 1; i < videos.size(); ++i) {
+    if (videos[i].type != videos[0].type)
+      return fmt::format("they mix {} and {}", videos[0].codec(), videos[i].codec());
+    if (height_of(videos[i]) > height_of(videos[i - 1])) return "the largest picture must come first";
+  }
+  if (names_.empty() && height_of(videos.front()) == height_of(videos.back()) &&
+      height_of(videos.front()) != 0)
+    return "their pictures have the same size. If they are one show, name each with --rung";
+  return std::nullopt;
+}
+
+Ladder LadderSplitter::describe() const {
+  Ladder ladder = ladder_;
+  for (std::size_t i = 0; i < std::min<std::size_t>(filter_.videos().size(), kMaxRungs); ++i) {
+    if (i == ladder.size()) ladder.push_back({i < names_.size() ? names_[i] : fmt::format("r{}", i)});
+    if (const int height = height_of(filter_.videos()[i]); height != 0) ladder[i].height = height;
+  }
+  return ladder;
+}
+
+int LadderSplitter::height_of(const ElementaryStream& video) const {
+  const ParameterSets* sets = reader_.parameter_sets(video.pid);
+  return sets != nullptr && sets->format() ? sets->format()->height : 0;
+}
+
+void LadderSplitter::warn(Instant now, std::string warning) {
+  if (now < may_warn_) return;
+  may_warn_ = now + kWarningPeriod;
+  warning_ = std::move(warning);
+}
+
+}  // namespace mixcast

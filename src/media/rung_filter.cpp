@@ -1,0 +1,78 @@
+#include "media/rung_filter.h"
+
+#include <bitstream/mpeg/psi/pat.h>
+#include "media/sections.h"
+
+namespace mixcast {
+namespace {
+
+constexpr int kStuffingPid = 0x1fff;
+
+Bytes pat_of(const ProgramMap& program, int transport_stream_id) {
+  Bytes pat(PAT_HEADER_SIZE + PAT_PROGRAM_SIZE + PSI_CRC_SIZE);
+  pat_init(pat.data());
+  pat_set_length(pat.data(), PAT_PROGRAM_SIZE);
+  pat_set_tsid(pat.data(), transport_stream_id);
+  psi_set_version(pat.data(), 0);
+  psi_set_current(pat.data());
+  std::uint8_t* entry = &pat[PAT_HEADER_SIZE];
+  patn_init(entry);
+  patn_set_program(entry, program.number);
+  patn_set_pid(entry, program.pmt_pid);
+  psi_set_crc(pat.data());
+  return pat;
+}
+
+}  // namespace
+
+void RungFilter::observe(const TsPacket& packet) {
+  const bool changed = tables_.observe(packet);
+  if (changed || tables_.is_table(packet)) follow_tables();
+  replacement_.clear();
+  // So that all servers make the same bytes.
+  if (packet.pid() == kPatPid) counters_[kPatPid] = packet.counter();
+  if (const auto section = replaced_.find(packet.pid()); section != replaced_.end() && packet.starts_unit())
+    replacement_ = section_packets(packet.pid(), section->second, counters_[packet.pid()]);
+}
+
+void RungFilter::filter(const TsPacket& packet, Rung rung, Bytes& out) const {
+  const int pid = packet.pid();
+  const Rung owner = rung_of(pid);
+  if (pid == kStuffingPid || (owner != kWholeStream && owner != rung) ||
+      std::ranges::count(other_pmt_pids_, pid) > 0)
+    return;
+  const ByteView bytes = replaced_.contains(pid) ? ByteView{replacement_} : packet.bytes();
+  out.insert(out.end(), bytes.begin(), bytes.end());
+  if (owner == kWholeStream) return;
+  const ByteSpan copy = ByteSpan{out}.last(kTsPacketBytes);
+  copy[1] = (copy[1] & 0xe0) | videos_.front().pid >> 8;
+  copy[2] = videos_.front().pid & 0xff;
+}
+
+Rung RungFilter::rung_of(int pid) const {
+  const auto found = std::ranges::find(videos_, pid, &ElementaryStream::pid);
+  return found == videos_.end() ? kWholeStream
+                                : std::min<std::ptrdiff_t>(found - videos_.begin(), kMaxRungs) + kTopRung;
+}
+
+void RungFilter::follow_tables() {
+  if (tables_.programs().empty()) return;
+  // A PAT comes before its PMTs.
+  const ProgramMap& first = tables_.complete() ? tables_.main() : tables_.programs().front();
+  videos_.clear();
+  other_pmt_pids_.clear();
+  replaced_.clear();
+  if (tables_.programs().size() > 1)
+    replaced_[kPatPid] = pat_of(first, tables_.transport_stream_id().value_or(1));
+  for (const ProgramMap& program : tables_.programs()) {
+    const ElementaryStream* video = program.first(ElementaryStream::Kind::kVideo);
+    if (video != nullptr && rung_of(video->pid) == kWholeStream) videos_.push_back(*video);
+    if (program.pmt_pid != first.pmt_pid) {
+      other_pmt_pids_.push_back(program.pmt_pid);
+    } else if (program.number != first.number && !first.section.empty()) {
+      replaced_[first.pmt_pid] = first.section;
+    }
+  }
+}
+
+}  // namespace mixcast

@@ -1,0 +1,122 @@
+#include "media/ladder_splitter.h"
+
+#include <gmock/gmock.h>
+
+#include "media/cutter.h"
+#include "tests/support/coded_ladder.h"
+
+namespace mixcast {
+namespace {
+
+using testing::encode_ladder;
+using testing::frame_hashes;
+using ::testing::HasSubstr;
+
+// Plays four seconds of a stream through the cutter and the splitter.
+struct Splitting {
+  explicit Splitting(ByteView stream, std::vector<std::string> names = {}) : splitter(std::move(names)) {
+    for (const TsPacket packet : ts_packets(stream)) {
+      now += Duration{4s} / static_cast<std::int64_t>(stream.size() / kTsPacketBytes);
+      cutter.handle_packet(now, now, packet);
+      cutter.handle_wakeup(now);
+      collect(now);
+    }
+    cutter.handle_end();
+    collect(kNever);
+  }
+
+  void collect(Instant until) {
+    while (auto cut = cutter.poll_cut())
+      splitter.add(now, {.id = ++number, .keyframe = cut->keyframe, .size = cut->size, .media = cut->media});
+    while (auto split = splitter.poll(until)) splits.push_back(std::move(*split));
+    warnings += splitter.poll_warning().value_or("");
+  }
+  // What a viewer gets who takes the next of these rungs at each switch point.
+  [[nodiscard]] Bytes watch(const std::vector<Rung>& rungs) const {
+    Bytes out;
+    std::size_t passed = 0;
+    for (const LadderSplitter::Split& split : splits) {
+      passed += split.switch_point ? 1 : 0;
+      const Bytes& media = split.versions.at(rungs[(passed - 1) % rungs.size()] - kTopRung).media;
+      out.insert(out.end(), media.begin(), media.end());
+    }
+    return out;
+  }
+  [[nodiscard]] auto switch_points() const {
+    return std::ranges::count_if(splits, &LadderSplitter::Split::switch_point);
+  }
+  [[nodiscard]] bool whole() const {
+    return !splits.empty() &&
+           std::ranges::all_of(splits, [](const auto& split) { return split.versions.empty(); });
+  }
+
+  Cutter cutter;
+  LadderSplitter splitter;
+  Instant now{1h};
+  SegmentId number = 0;
+  std::vector<LadderSplitter::Split> splits;
+  std::string warnings;
+};
+
+TEST(LadderSplitter, SwitchingAtEverySwitchPointGivesEachPictureOnceAndAllSound) {
+  const Bytes stream = encode_ladder();
+  const Splitting run{stream, {"large", "medium", "small"}};
+  EXPECT_EQ(run.splits.at(0).ladder, (Ladder{{"large", 144}, {"medium", 96}, {"small", 48}}));
+  ASSERT_EQ(run.switch_points(), 4);
+  EXPECT_EQ(run.warnings, "");
+
+  const std::vector<Rung> rungs{3, 1, 2, 1};
+  std::vector<std::string> expected;
+  for (int second = 0; second < 4; ++second) {
+    const auto all = frame_hashes(stream, fmt::format("-map 0:v:{}", rungs[second] - kTopRung));
+    const int fps = rungs[second] == kTopRung ? 60 : 30;
+    ASSERT_EQ(all.size(), 4 * fps);
+    expected.insert(expected.end(), all.begin() + second * fps, all.begin() + (second + 1) * fps);
+  }
+  EXPECT_EQ(frame_hashes(run.watch(rungs), "-map 0:v"), expected);
+  for (const std::string sound : {"-map 0:a:0 -c copy", "-map 0:a:1 -c copy"})
+    EXPECT_EQ(frame_hashes(run.watch(rungs), sound), frame_hashes(stream, sound));
+}
+
+TEST(LadderSplitter, AVersionIsAStreamOfOneProgram) {
+  const Bytes version = Splitting{encode_ladder()}.watch({2});
+  ProgramTables tables;
+  for (const TsPacket packet : ts_packets(version)) tables.observe(packet);
+  EXPECT_EQ(tables.programs().size(), 1);
+  EXPECT_EQ(tables.streams().size(), 3);
+  EXPECT_EQ(tables.crc_errors(), 0);
+}
+
+TEST(LadderSplitter, OneProgramPassesWhole) {
+  const Bytes stream = testing::encode_clip("-c:v libx264 -c:a aac").muxed;
+  EXPECT_TRUE(Splitting{stream}.whole());
+  EXPECT_EQ(Splitting{stream}.warnings, "");
+  EXPECT_THAT(Splitting(stream, {"a", "b"}).warnings, HasSubstr("the input has one program"));
+}
+
+TEST(LadderSplitter, KeyframesOutOfLineAreNamedWithTheSettingThatMendsThem) {
+  const Splitting run{encode_ladder("-bf 0 -g:v:0 50 -g:v:1 20 -g:v:2 23")};
+  EXPECT_EQ(run.switch_points(), 1);
+  EXPECT_THAT(run.warnings, HasSubstr("-force_key_frames"));
+}
+
+TEST(LadderSplitter, ProgramsOfTwoCodecsAreNoLadder) {
+  const Splitting run{encode_ladder(
+      "-bf 0 -force_key_frames 'expr:gte(t,n_forced)' -c:v:2 libx265 -x265-params log-level=0:bframes=0")};
+  EXPECT_TRUE(run.whole());
+  EXPECT_THAT(run.warnings, HasSubstr("they mix H.264 and"));
+}
+
+TEST(LadderSplitter, ARungThatStopsDoesNotHoldTheOthersUp) {
+  const Bytes stream = encode_ladder();
+  constexpr int kLowestPid = 0x102;
+  Bytes maimed;
+  for (const TsPacket packet : ts_packets(stream)) {
+    if (packet.pid() != kLowestPid || maimed.size() < stream.size() / 8)
+      maimed.insert(maimed.end(), packet.bytes().begin(), packet.bytes().end());
+  }
+  EXPECT_EQ(Splitting{maimed}.switch_points(), 3);
+}
+
+}  // namespace
+}  // namespace mixcast
