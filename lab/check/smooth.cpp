@@ -34,7 +34,7 @@ void SmoothChecker::advance(const Moment& now) {
 
 void SmoothChecker::decoded(const Moment& now, std::size_t index, const Decoded& event) {
   Fate* fate = fate_of(index);
-  if (!fate) return;
+  if (!fate || now.record.publications.all()[index].empty_in(event.rung)) return;
   fate->decode_ms = std::min(whole_ms(age_of(now, index)), fate->decode_ms);
   fate->flight_ms =
       static_cast<std::int16_t>(std::clamp<std::int64_t>(event.flight / 1ms, 0, fate->decode_ms));

@@ -49,6 +49,9 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   if (!std::ranges::all_of(scenario.audience.classes, is_native))
     return fail("browsers are only simulated here; bench/browsers.mjs runs real ones");
   if (scenario.origin.own_tracker) return fail("origin.own_tracker is only simulated");
+  const auto has_screen = [](const auto& kind) { return kind.max_height != 0; };
+  if (std::ranges::any_of(scenario.audience.classes, has_screen))
+    return fail("max_height is only simulated: the source's pictures have no size");
   if (scenario.stuffers.sites > 0) return fail("stuffers are only simulated");
   Commands commands;
   if (scenario.origin.tickets) {
@@ -61,6 +64,7 @@ Result<Commands> Commands::make(const Scenario& scenario, const Options& options
   commands.options_ = options;
   commands.venue_ = std::move(venue);
   commands.trackers_ = scenario.origin.trackers;
+  commands.ladder_ = scenario.stream.ladder();
   commands.told_ = scenario.origin.told;
   return commands;
 }
@@ -73,6 +77,7 @@ Command Commands::origin(const Host& host, const std::filesystem::path& data, Ho
                   "--upload-kbps", std::to_string((host.upload * told_).bits_per_second / 1000), "--input",
                   "-", "--events", kEventsPath});
   if (options_.delay) command.insert(command.end(), {"--delay-ms", std::to_string(*options_.delay / 1ms)});
+  for (const RungInfo& rung : ladder_) command.insert(command.end(), {"--rung", rung.name});
   if (ticket_key_) command.emplace_back("--tickets");
   return with_mesh_flags(id, command);
 }
@@ -95,6 +100,7 @@ Command Commands::viewer(HostId id, const Host& host) const {
   }
   command.insert(command.end(), {"--channel", venue_.channel, "--listen", venue_.bound(id).to_string(),
                                  "--output", "-", "--events", kEventsPath});
+  if (!host.uploads && command[0] == program_) command.emplace_back("--no-upload");
   if (ticket_key_) command.insert(command.end(), {"--ticket", ticket_for(real_crypto(), *ticket_key_, id)});
   return with_clock_skew(host.clock_skew, with_mesh_flags(id, command));
 }

@@ -41,6 +41,7 @@ class Commands {
   std::string program_;
   std::string lab_;  // Runs the viewers that are never shipped.
   Options options_;
+  Ladder ladder_;
   Venue venue_;
   std::optional<EventKey> ticket_key_;
   int trackers_ = 0;

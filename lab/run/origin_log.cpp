@@ -3,6 +3,7 @@
 #include "base/segment.h"
 #include "base/term.h"
 #include "lab/record/fingerprint.h"
+#include "lab/source/transport_stream.h"
 
 namespace mixcast::lab {
 namespace {
@@ -24,13 +25,24 @@ void place(Publication& segment, std::size_t offset, const SourceStream& source)
   segment.born = due_at(source, offset);
   segment.filled = due_at(source, offset + segment.size - 1);
   segment.offset = offset;
-  segment.keyframe = first.keyframe && first.offset == offset;
+  segment.keyframe = first.begins_group() && first.offset == offset;
   segment.fingerprint = fingerprint_of(ByteView{source.bytes}.subspan(offset, segment.size));
 }
 
 bool is_source_at(const Listed& segment, std::size_t offset, const SourceStream& source) {
   return segment.size > 0 && offset + segment.size <= source.bytes.size() &&
          sha256_of(ByteView{source.bytes}.subspan(offset, segment.size)) == segment.sha256;
+}
+
+// Whether they are the source's.
+bool place_versions(Publication& segment, std::span<const Listed> versions, const SourceStream& source) {
+  for (const Listed& listed : versions) {
+    const Bytes version = version_of(ByteView{source.bytes}.subspan(segment.offset, segment.size),
+                                     kTopRung + segment.versions.size());
+    segment.versions.push_back({version.size(), fingerprint_of(version)});
+    if (listed != Listed{version.size(), sha256_of(version)}) return false;
+  }
+  return versions.empty() == (source.frames.front().rung == kWholeStream);
 }
 
 }  // namespace
@@ -55,11 +67,18 @@ std::map<SegmentId, Publication> find_unannounced(std::span<const Publication> a
 void OriginLog::add_event(Duration at, const Event& event) {
   if (event.value("event", "") == "source_late")
     late_frames_.emplace_back(event.value("due_us", std::int64_t{0}));
+  if (event.value("event", "") == "ladder") {
+    rungs_.clear();
+    for (const Event& rung : event["rungs"]) rungs_.push_back(rung["name"]);
+  }
   if (event.value("event", "") != "published") return;
   lines_.push_back({.at = std::min(at, life_.to),
                     .segment = event.value("segment", SegmentId{-1}),
                     .size = event.value("bytes", std::size_t{0}),
-                    .sha256 = event.value("sha256", "")});
+                    .sha256 = event.value("sha256", ""),
+                    .switch_point = event.value("switch_point", false)});
+  for (const std::string& rung : rungs_)
+    lines_.back().versions.push_back({event["rungs"][rung]["bytes"], event["rungs"][rung]["sha256"]});
 }
 
 void OriginLog::publish_into(Publications& publications, const SourceStream& source) const {
@@ -73,6 +92,8 @@ void OriginLog::publish_into(Publications& publications, const SourceStream& sou
                         .size = line.size,
                         .is_input = offset.has_value()};
     if (offset) place(segment, *offset, source);
+    segment.is_input =
+        offset && place_versions(segment, line.versions, source) && (segment.keyframe || !line.switch_point);
     segment.written_late =
         std::ranges::binary_search(late_frames_, offset ? frame_at(source, *offset).due : segment.born);
     expected = offset.value_or(expected) + line.size;

@@ -42,12 +42,15 @@ class OriginLog {
     SegmentId segment;
     std::size_t size;
     std::string sha256;
+    bool switch_point = false;
+    std::vector<Listed> versions;
   };
 
   [[nodiscard]] std::optional<std::size_t> locate(const Line& line, std::size_t expected,
                                                   const SourceStream& source) const;
 
   Span life_;
+  std::vector<std::string> rungs_;
   std::vector<Line> lines_;
   std::vector<Duration> late_frames_;  // When they were due, in order.
 };

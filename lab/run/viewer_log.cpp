@@ -30,14 +30,20 @@ void ViewerLog::add_event(Duration at, const Event& event) {
   const auto number = [&](const char* key) { return event.value(key, std::int64_t{-1}); };
 
   const std::lock_guard lock(mutex_);
+  if (name == "ladder") {
+    ladder_.clear();
+    for (const Event& rung : event["rungs"]) ladder_.push_back({rung["name"]});
+  }
+  const Rung rung = find_rung(ladder_, event.value("rung", "")).value_or(kWholeStream);
   if (name == "decoded") {
     const auto holdup = static_cast<wire::Holdup>(event.value("holdup", 0));
-    observations_.emplace_back(at, Decoded{number("segment"), 1ms * event.value("flight_ms", 0), holdup});
+    observations_.emplace_back(
+        at, Decoded{number("segment"), 1ms * event.value("flight_ms", 0), holdup, {}, rung});
   }
   if (name == "retry_later") observations_.emplace_back(at, Retry{1ms * number("after_ms")});
   if (name == "played") {
     observations_.emplace_back(at, Output{number("segment"), static_cast<std::size_t>(number("bytes")),
-                                          event.value("fingerprint", Fingerprint{0})});
+                                          event.value("fingerprint", Fingerprint{0}), rung});
   }
   if (name == "skipped") observations_.emplace_back(at, Skipped{number("from"), number("to")});
   if (name == "stats") samples_.emplace_back(at, stats_in(event));

@@ -25,6 +25,7 @@ class ViewerLog {
  private:
   Duration started_;
   std::mutex mutex_;
+  Ladder ladder_;
   std::deque<std::pair<Duration, Observation>> observations_;
   std::deque<std::pair<Duration, ViewerStats>> samples_;
 };

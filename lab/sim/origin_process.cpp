@@ -50,6 +50,8 @@ class OriginProcess final : public Process {
       : world_(world),
         origin_(now.local, world.crypto, config_of(world, now.at), seed, strategy...),
         frames_(std::ranges::lower_bound(world.frames, now.at, {}, &Frame::due), world.frames.end()) {
+    if constexpr (std::is_same_v<OriginType, Origin>)
+      origin_.set_ladder(now.local, world.scenario.stream.ladder());
     if (!world.scenario.origin.own_tracker) return;
     const Address self = address_of({kOriginHost});
     const TrackerConfig config{.channel = world.key.channel,
@@ -81,6 +83,7 @@ class OriginProcess final : public Process {
   struct Write {
     Segment segment;
     Publication publication;
+    std::vector<Version> versions;
   };
 
   [[nodiscard]] Duration next_cut() const {
@@ -93,16 +96,19 @@ class OriginProcess final : public Process {
   void read_frame(const Tick& now) {
     const Frame& frame = frames_.front();
     frames_ = frames_.subspan(1);
-    if (!offset_ && frame.keyframe) offset_ = frame.offset;
+    if (!offset_ && frame.begins_group()) offset_ = frame.offset;
     for (std::size_t done = 0; offset_ && done < frame.size; done += kMaxSegmentBytes) cut(now, frame, done);
   }
 
   void cut(const Tick& now, const Frame& frame, std::size_t from) {
     const Cut part{.born = now.local - (now.at - frame.due),
-                   .keyframe = frame.keyframe && from == 0,
+                   .keyframe = frame.begins_group() && from == 0,
                    .size = std::min(frame.size - from, kMaxSegmentBytes)};
     if (world_.rival != nullptr) {
       for (const Cut& cut : recut(*world_.rival, open_, part)) write(now, cut);
+    } else if (frame.rung != kWholeStream) {
+      write(now, part);
+      add_versions(writes_.back(), frame.rung);
     } else if (const auto gathered = gatherer_.add(now.local, part)) {
       write(now, *gathered);
     }
@@ -136,11 +142,28 @@ class OriginProcess final : public Process {
                         .fingerprint = fingerprint_of(segment.media)}});
   }
 
+  // A segment of a ladder is one rung's frame, and at a switch point also the tables.
+  void add_versions(Write& write, Rung owner) const {
+    const std::size_t rungs = world_.scenario.stream.rungs.size();
+    const std::size_t table = write.segment.keyframe ? kTsPacketBytes : 0;
+    for (Rung rung = kTopRung; rung <= rungs; ++rung) {
+      const std::size_t size = 2 * table + (rung == owner ? write.segment.size - (1 + rungs) * table : 0);
+      Bytes token = token_for(write.publication.offset + rung);
+      token.resize(std::min(size, PieceIndex::kTokenBytes));
+      write.publication.versions.push_back({size, fingerprint_of(token)});
+      write.versions.push_back({size, std::move(token), rung == owner});
+    }
+  }
+
   void publish(const Tick& now) {
     const Write& write = writes_.front();
     world_.disk.store(now.at, write.segment.born);
     world_.just_published.push_back(write.publication);
-    origin_.publish(now.local, write.segment);
+    if constexpr (std::is_same_v<OriginType, Origin>) {
+      origin_.publish(now.local, write.segment, write.versions);
+    } else {
+      origin_.publish(now.local, write.segment);
+    }
     writes_.pop_front();
   }
 

@@ -29,6 +29,7 @@ ViewerConfig config_of(const World& world, HostId host) {
     const auto first = random_for(world.scenario, "first tracker", host).below(config.trackers.size());
     std::swap(config.trackers.front(), config.trackers[first]);
   }
+  config.rung.max_height = self.max_height;
   if (!self.uploads) config.max_upload = Rate{};
   if (self.behavior == Behavior::kRelay) config.relay_uplink = self.upload * 0.95;
   return behaving(self.behavior, self.member, random_for(world.scenario, "conduct", host), std::move(config));
@@ -116,9 +117,10 @@ class ViewerProcess final : public Process {
   void report(const Tick& now, const Played& played) {
     const Segment& segment = played.segment;
     if (now.local > played.latest) return observe(now, Skipped{segment.id, segment.id});
-    observe(
-        now,
-        Output{.segment = segment.id, .size = segment.size, .fingerprint = fingerprint_of(segment.media)});
+    observe(now, Output{.segment = segment.id,
+                        .size = segment.size,
+                        .fingerprint = fingerprint_of(segment.media),
+                        .rung = played.rung});
   }
 
   const World& world_;

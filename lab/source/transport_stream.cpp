@@ -110,4 +110,20 @@ Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed) {
   return muxer.take();
 }
 
+Bytes version_of(ByteView packets, Rung rung) {
+  Bytes out;
+  for (; !packets.empty(); packets = packets.subspan(kTsPacketBytes)) {
+    const int pid = (packets[1] & 0x1f) << 8 | packets[2];
+    if (pid != kPatPid && pid != kPmtPid && pid != kVideoPid + rung - kTopRung) continue;
+    const std::size_t begin = out.size();
+    out.insert(out.end(), packets.begin(), packets.begin() + (pid == kPatPid ? 5 : kTsPacketBytes));
+    out[begin + 2] = 0;  // The low byte of all three of the first program's PIDs.
+    if (pid != kPatPid) continue;
+    std::ranges::copy(pat_of(1), std::back_inserter(out));
+    append_crc(out, begin + 5);
+    out.resize(begin + kTsPacketBytes, 0xff);
+  }
+  return out;
+}
+
 }  // namespace mixcast::lab

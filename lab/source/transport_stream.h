@@ -11,4 +11,7 @@ namespace mixcast::lab {
 // A keyframe follows a PAT and a PMT, and sets random_access_indicator. Each rung of a ladder is a program.
 Bytes render_stream(std::span<const Frame> frames, std::uint64_t seed);
 
+// What a rung has of some packets of that stream, by the contract. It shares no code with the origin.
+Bytes version_of(ByteView packets, Rung rung);
+
 }  // namespace mixcast::lab

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "cli/role.h"
+#include "cli/rung_flags.h"
 #include "cli/web.h"
 #include "origin/archive/key_file.h"
 #include "origin/control/identity.h"
@@ -131,6 +132,7 @@ void add_broadcast_command(CLI::App& app) {
   add_address(command, "--listen", options.origin.listen,
               "The one port, UDP and TCP, that viewers must be able to reach");
   add_origin_limits(command, options.origin, options.config)->default_str(std::to_string(kDefaultUploadKbps));
+  add_rung_names(command, options.config.rung_names);
   command
       .add_option("--data", options.origin.data,
                   "The folder for the key and the archive; by default ~/.local/state/mixcast")

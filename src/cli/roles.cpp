@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/give_up.h"
 #include "cli/role.h"
+#include "cli/rung_flags.h"
 #include "edge/run_tracker.h"
 #include "origin/archive/key_file.h"
 #include "origin/run_origin.h"
@@ -96,6 +97,7 @@ void add_origin_command(CLI::App& app) {
   add_listen(command, flags->options.listen)->required();
   add_trackers(command, flags->config.event.trackers)->required();
   add_origin_limits(command, flags->options, flags->config)->required();
+  add_rung_names(command, flags->config.rung_names);
   command.add_option("--input", "'-' reads MPEG-TS from stdin; its end is the end of the event")
       ->type_name("-")
       ->check(CLI::IsMember({"-"}).description(""))
@@ -121,6 +123,13 @@ void add_view_command(CLI::App& app) {
       ->required();
   add_ticket(command, flags->config.ticket);
   add_least_delay(command, flags->config.least_delay);
+  command.add_flag_callback(
+      "--no-upload", [flags] { flags->config.max_upload = Rate{}; }, "Pass nothing on, as on a metered line");
+  add_rung_wish(command, flags->config.rung);
+  command
+      .add_option("--commands", flags->options.commands,
+                  R"(A pipe of lines such as {"rung":"480p"} or {"rung":"auto"}; '-' is stdin)")
+      ->type_name("FILE");
   flags->give_up.add_flag(command);
   add_port_mapping(command, flags->options.port_mapping);
   add_events(command, flags->options.events);

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/crypto/hex.h"
+
 namespace mixcast {
 namespace {
 
@@ -31,19 +33,37 @@ Result<EventLog> EventLog::open(const Path& path) {
   return log;
 }
 
-void EventLog::published(const Segment& segment, std::string_view sha256) {
-  add_line(fmt::format(R"({{"event":"published","segment":{},"bytes":{},"sha256":"{}"}})", segment.id,
-                       segment.size, sha256));
+void EventLog::set_ladder(const Ladder& ladder) {
+  if (ladder.empty() || ladder == ladder_) return;
+  ladder_ = ladder;
+  Json rungs = Json::array();
+  for (const RungInfo& rung : ladder) rungs.push_back({{"name", rung.name}, {"height", rung.height}});
+  add_line(Json{{"event", "ladder"}, {"rungs", rungs}}.dump());
+}
+
+void EventLog::published(const Segment& segment, std::string_view sha256, std::span<const Version> versions) {
+  if (!outlet_) return;
+  Json line{{"event", "published"}, {"segment", segment.id}, {"bytes", segment.size}, {"sha256", sha256}};
+  if (!versions.empty()) line["switch_point"] = segment.keyframe;
+  for (std::size_t i = 0; i < versions.size(); ++i)
+    line["rungs"][ladder_.at(i).name] = {{"bytes", versions[i].size},
+                                         {"sha256", sha256_hex(versions[i].media)}};
+  add_line(line.dump());
 }
 
 void EventLog::add(const Decoded& event) {
-  add_line(fmt::format(R"({{"event":"decoded","segment":{},"flight_ms":{},"holdup":{}}})", event.segment,
-                       event.flight / 1ms, static_cast<int>(event.holdup)));
+  add_line(fmt::format(R"({{"event":"decoded","segment":{},"flight_ms":{},"holdup":{}{}}})", event.segment,
+                       event.flight / 1ms, static_cast<int>(event.holdup), rung_field(event.rung)));
 }
 
 void EventLog::add(const Played& event) {
-  add_line(
-      fmt::format(R"({{"event":"played","segment":{},"bytes":{}}})", event.segment.id, event.segment.size));
+  if (event.switched) {
+    add_line(fmt::format(R"({{"event":"switched","segment":{},"from":"{}","to":"{}","reason":"{}"}})",
+                         event.segment.id, name_of(event.switched->from), name_of(event.rung),
+                         mixcast::name_of(event.switched->reason)));
+  }
+  add_line(fmt::format(R"({{"event":"played","segment":{},"bytes":{}{}}})", event.segment.id,
+                       event.segment.size, rung_field(event.rung)));
 }
 
 void EventLog::add(const Skipped& event) {
@@ -106,6 +126,15 @@ void EventLog::flush() {
 
 void EventLog::drain() {
   if (outlet_) outlet_->drain(1s);
+}
+
+std::string_view EventLog::name_of(Rung rung) const {
+  return rung != kWholeStream && rung <= ladder_.size() ? std::string_view{ladder_[rung - kTopRung].name}
+                                                        : "";
+}
+
+std::string EventLog::rung_field(Rung rung) const {
+  return rung == kWholeStream ? "" : fmt::format(R"(,"rung":"{}")", name_of(rung));
 }
 
 void EventLog::add_line(std::string line) {

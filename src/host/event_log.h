@@ -16,7 +16,9 @@ class EventLog {
   // An empty path gives a log that writes nothing.
   static Result<EventLog> open(const Path& path);
 
-  void published(const Segment& segment, std::string_view sha256);
+  // Adds a line if it has changed. Later lines name their rungs by it.
+  void set_ladder(const Ladder& ladder);
+  void published(const Segment& segment, std::string_view sha256, std::span<const Version> versions = {});
   void add(const Decoded& event);
   void add(const Played& event);
   void add(const Skipped& event);
@@ -32,7 +34,10 @@ class EventLog {
 
  private:
   void add_line(std::string line);
+  [[nodiscard]] std::string_view name_of(Rung rung) const;
+  [[nodiscard]] std::string rung_field(Rung rung) const;
 
+  Ladder ladder_;
   std::optional<Outlet> outlet_;
   std::uint64_t lost_ = 0;
 };

@@ -44,18 +44,20 @@ void Playout::break_silence(Instant now) {
 Result<> Playout::advance() {
   Result<> result = flush();
   for (; result && !queue_.empty(); queue_.pop_front()) {
-    const auto* played = std::get_if<Played>(&queue_.front());
+    auto* played = std::get_if<Played>(&queue_.front());
     if (played == nullptr) {
       skip(std::get<Skipped>(queue_.front()));
       continue;
     }
+    if (played->switched) switched_ = {switched_.value_or(*played->switched).from, played->switched->reason};
     const Segment& segment = played->segment;
     const bool room = has_room(segment.size);
     // The clock is read last, since the process may have been paused at any point.
-    if ((!started_ && !segment.keyframe) || host_now() > played->latest) {
+    if (((!started_ || switched_) && !segment.keyframe) || host_now() > played->latest) {
       skip({segment.id, segment.id});
       ++dropped_;
     } else if (room) {
+      played->switched = std::exchange(switched_, std::nullopt);
       result = play(*played);
     } else {
       break;

@@ -50,6 +50,8 @@ class Playout {
   std::deque<std::variant<Played, Skipped>> queue_;
   std::uint64_t dropped_ = 0;
   bool started_ = false;
+  std::optional<Switched>
+      switched_;  // A switch that has yet to be played. If its keyframe is dropped, the next one takes it.
   Instant retry_at_ = kNever;
   Instant spoke_;
 };

@@ -6,6 +6,7 @@
 #include "protocol/mesh/viewer.h"
 #include "protocol/webrtc/gateway.h"
 #include "viewer/playout.h"
+#include "viewer/rung_commands.h"
 
 namespace mixcast {
 namespace {
@@ -25,7 +26,7 @@ int most_channels(const ViewerConfig& config) {
 class ViewerHost {
  public:
   ViewerHost(const ViewerOptions& options, const ViewerConfig& config, UdpSocket& socket, EventLog& events,
-             std::optional<Outlet> output)
+             std::optional<Outlet> output, std::optional<CommandReader> commands)
       : options_(options),
         events_(events),
         mapper_(map_port(options.port_mapping, socket.local_address(), config.trackers)),
@@ -33,7 +34,9 @@ class ViewerHost {
         tunnels_(options.tunnels ? options.tunnels(viewer_) : nullptr),
         gateway_(tunnels_ ? *tunnels_ : viewer_, real_crypto(), most_channels(config), fresh_seed()),
         loop_(socket, gateway_, {.batches = true}),
-        playout_(std::move(output), events, host_now() - config.startup) {}
+        playout_(std::move(output), events, host_now() - config.startup),
+        commands_(std::move(commands)),
+        wish_(config.rung) {}
 
   Result<> run() {
     while (!viewer_.finished() || (!playout_.idle() && !stop_requested())) turn();
@@ -47,6 +50,7 @@ class ViewerHost {
   void turn() {
     std::array others{events_.interest(), playout_.interest()};
     loop_.turn(std::min(ticker_.next(), playout_.next_wakeup(host_now())), others);
+    follow_wishes();
     while (auto event = viewer_.poll_event()) {
       if (options_.on_event) options_.on_event(*event);
       std::visit([&](auto& kind) { handle(std::move(kind)); }, *event);
@@ -76,8 +80,25 @@ class ViewerHost {
 
   void pass_on(SegmentId id) {
     const HeldSegment* held = viewer_.store().find(id);
-    if (options_.on_verified && held != nullptr && held->body()) options_.on_verified(*held);
+    if (options_.on_verified && held != nullptr && held->body() && held->body()->rung() == kWholeStream)
+      options_.on_verified(*held);
     passed_on_ = std::max(passed_on_, id);
+  }
+
+  void follow_wishes() {
+    const Ladder& ladder = viewer_.trackers().level().ladder;
+    events_.set_ladder(ladder);
+    while (const auto line = commands_ ? commands_->poll_line(host_now()) : std::nullopt) {
+      if (const auto wish = apply_command(wish_, *line, ladder)) {
+        viewer_.wish_for(wish_ = *wish);
+      } else if (!line->empty()) {
+        warn(fmt::format("--commands: {}", wish.error()));
+      }
+    }
+    if (const auto known = check_wish(wish_, ladder); !known && outcome_) {
+      outcome_ = known;
+      loop_.stop();
+    }
   }
 
   void tend_mapping() {
@@ -104,6 +125,8 @@ class ViewerHost {
   rtc::Gateway gateway_;
   Loop loop_;
   Playout playout_;
+  std::optional<CommandReader> commands_;
+  RungWish wish_;
   SecondTicker ticker_;
   SegmentId passed_on_ = 0;
   std::optional<ticket::Flaw> ticket_flaw_;
@@ -123,9 +146,15 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     if (!opened) return fail("--output: {}", opened.error());
     output.emplace(std::move(*opened));
   }
+  std::optional<CommandReader> commands;
+  if (!options.commands.empty()) {
+    auto opened = CommandReader::open(options.commands);
+    if (!opened) return fail("--commands: {}", opened.error());
+    commands.emplace(std::move(*opened));
+  }
   config.startup = startup_time();
   config.stopwatch = [] { return host_now().time_since_epoch(); };
-  return ViewerHost{options, config, *socket, *events, std::move(output)}.run();
+  return ViewerHost{options, config, *socket, *events, std::move(output), std::move(commands)}.run();
 }
 
 }  // namespace mixcast

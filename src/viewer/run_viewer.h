@@ -24,6 +24,7 @@ struct ViewerOptions {
   // With each segment that has been verified, and the one that ends the event.
   std::function<void(const HeldSegment&)> on_verified;
   std::function<void(const ViewerStats&)> on_stats;  // Once a second.
+  Path commands;                                     // Lines that choose a rung. Empty is none.
 };
 
 // Runs a viewer on this thread until the event ends, the player goes, or a stop is requested.

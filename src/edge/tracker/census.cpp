@@ -12,7 +12,10 @@ constexpr Rate kHighestBelievedRelay = Rate::kbps(10'000'000);
 
 void Census::count(const Presence& presence, int sign) {
   size_ += sign;
+  sizes_[presence.ladder.watched] += sign;
+  if (presence.ladder.watched != kWholeStream) count_in_ladder(presence, sign);
   if (!presence.receiving) return;
+  receiving_in_[presence.ladder.watched] += sign;
   receiving_ += sign;
   const Rate limit = presence.relay ? kHighestBelievedRelay : kHighestBelievedUpload;
   capacity_.bits_per_second += sign * std::min(presence.upload_capacity, limit).bits_per_second;
@@ -33,7 +36,32 @@ AudienceSummary Census::summary(int viewers, int relays) const {
           .upload_capacity = capacity_,
           .upload_used = used_,
           .upload_median = Rate::kbps(percentile(uploads_, 0.5) * kUploadStepKbps),
-          .relays = relays};
+          .relays = relays,
+          .ladder = ladder()};
+}
+
+void Census::count_in_ladder(const Presence& presence, int sign) {
+  const RungPresence& place = presence.ladder;
+  const Rate uplink = std::min(presence.upload_capacity, kHighestBelievedUpload);
+  const Rate lent = place.carried != kWholeStream ? uplink * kCarriedShare : Rate{};
+  RungCensus& watched = rungs_[place.watched];
+  watched.viewers += sign;
+  watched.lacking += sign * place.lacking;
+  watched.climbing += sign * place.climbing;
+  watched.measured += sign * place.measured;
+  watched.upload.bits_per_second += sign * (uplink.bits_per_second - lent.bits_per_second);
+  rungs_[place.carried].carriers += sign;
+  rungs_[place.carried].carried.bits_per_second += sign * lent.bits_per_second;
+}
+
+LadderCensus Census::ladder() const {
+  if (sizes_[kWholeStream] == size_) return {};
+  LadderCensus census{.rungs{rungs_.begin() + kTopRung, rungs_.end()}};
+  while (census.rungs.back().viewers + census.rungs.back().carriers == 0) census.rungs.pop_back();
+  for (int step = 0; step <= LadderCensus::kSteps; ++step)
+    census.uplinks[step] =
+        Rate::kbps(percentile(uploads_, 1.0 * step / LadderCensus::kSteps) * kUploadStepKbps);
+  return census;
 }
 
 int Census::percentile(std::span<const int> histogram, double share) const {

@@ -18,6 +18,8 @@ class Census {
   // Both include relays.
   [[nodiscard]] int size() const { return size_; }
   [[nodiscard]] int receiving() const { return receiving_; }
+  [[nodiscard]] int size(Rung rung) const { return sizes_[rung]; }
+  [[nodiscard]] int receiving(Rung rung) const { return receiving_in_[rung]; }
   [[nodiscard]] AudienceSummary summary(int viewers, int relays) const;
 
  private:
@@ -27,6 +29,8 @@ class Census {
   static constexpr int kUploadSteps = 2000;
 
   void count(const Presence& presence, int sign);
+  void count_in_ladder(const Presence& presence, int sign);
+  [[nodiscard]] LadderCensus ladder() const;
   // The step that so many of the receiving viewers are at or below.
   [[nodiscard]] int percentile(std::span<const int> histogram, double share) const;
 
@@ -37,6 +41,10 @@ class Census {
   std::array<int, kUploadSteps + 1> uploads_{};
   Rate capacity_;
   Rate used_;
+  // By rung.
+  std::array<int, kMaxRungs + 1> sizes_{};
+  std::array<int, kMaxRungs + 1> receiving_in_{};
+  std::array<RungCensus, kMaxRungs + 1> rungs_{};
 };
 
 }  // namespace mixcast::tracking

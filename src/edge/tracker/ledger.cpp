@@ -50,7 +50,8 @@ Verdicts Ledger::hear(Instant now, const Witness& viewer, const Statement& state
   take_word(now, viewer, statement.sources);
   take_votes(now, viewer, statement, period);
   take_dealings(now, viewer, statement, period);
-  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker, period)};
+  Verdicts verdicts{statement.token, statement.serial, period, verdict(now, asker, asker, period), {},
+                    statement.rung};
   for (const Dealing& dealing : statement.dealings)
     verdicts.peers.push_back(verdict(now, dealing.peer, asker, period));
   return verdicts;
@@ -68,7 +69,7 @@ Verdicts Ledger::hear_origin(Instant now, const Address& from, const Statement& 
   update_survey(now, period);
   const double least = least_reach(now, statement, period);
   watch_for_famine(now, statement, period);
-  Verdicts verdicts{statement.token, statement.serial, period};
+  Verdicts verdicts{statement.token, statement.serial, period, {}, {}, statement.rung};
   for (const Dealing& dealing : statement.dealings) {
     Verdict& root = verdicts.peers.emplace_back(verdict(now, dealing.peer, {}, period));
     root.lanes = 0;

@@ -99,16 +99,16 @@ void Roster::sweep(Instant now, int count) {
   }
 }
 
-std::vector<Member*> Roster::draw(Instant now, const Asker& asker, std::size_t count) {
-  const Choice spare{Supply::kSpare, static_cast<int>(asker.lowest), static_cast<int>(asker.highest)};
-  const Choice full{Supply::kFull, spare.lowest_reach, spare.highest_reach};
-  const Choice waiting{Supply::kWaiting, spare.lowest_reach, spare.highest_reach};
+std::vector<Member*> Roster::draw(Instant now, const Asker& asker, std::size_t count, Rung rung) {
+  const Choice spare{rung, Supply::kSpare, static_cast<int>(asker.lowest), static_cast<int>(asker.highest)};
+  const Choice full{rung, Supply::kFull, spare.lowest_reach, spare.highest_reach};
+  const Choice waiting{rung, Supply::kWaiting, spare.lowest_reach, spare.highest_reach};
   std::vector<Member*> drawn;
   drawn.reserve(count);
   // A crowd that outnumbers those who have the stream would use up their links. So it is introduced to
   // itself, and the stream spreads over links that are ready when it comes.
-  const int listed = std::max(census_.size(), 1);
-  const int without = census_.size() - census_.receiving();
+  const int listed = std::max(census_.size(rung), 1);
+  const int without = census_.size(rung) - census_.receiving(rung);
   draw_from(now, narrowed(waiting, asker), asker, std::min(count * without / listed, count * 7 / 10), drawn);
   // Of the rest, seven in ten near, two anywhere, and one that is full: it may still trade a weaker receiver
   // for us.
@@ -202,7 +202,11 @@ void Roster::join_pool(Index index) {
   const Supply supply = !entry.presence.receiving ? Supply::kWaiting
                         : entry.offers_left > 0   ? Supply::kSpare
                                                   : Supply::kFull;
-  entry.pool = pool_of(supply, static_cast<int>(entry.reach), entry.band);
+  // A carrier stands in one of its two rungs at a time.
+  const RungPresence& place = entry.presence.ladder;
+  const Rung rung =
+      place.carried != kWholeStream && random_.chance(kCarriedShare) ? place.carried : place.watched;
+  entry.pool = pool_of(rung, supply, static_cast<int>(entry.reach), entry.band);
   entry.place = static_cast<Index>(pools_[entry.pool].size());
   pools_[entry.pool].push_back(index);
 }
@@ -235,7 +239,7 @@ std::size_t Roster::population(const Choice& choice) const {
   std::size_t total = 0;
   for (int reach = choice.lowest_reach; reach <= choice.highest_reach; ++reach) {
     for (int band = choice.first_band; band <= choice.last_band; ++band) {
-      total += pools_[pool_of(choice.supply, reach, band)].size();
+      total += pools_[pool_of(choice.rung, choice.supply, reach, band)].size();
     }
   }
   return total;
@@ -255,7 +259,7 @@ Roster::Choice Roster::narrowed(Choice choice, const Asker& asker) const {
 Roster::Entry& Roster::member_at(const Choice& choice, std::size_t position) {
   for (int reach = choice.lowest_reach;; ++reach) {
     for (int band = choice.first_band; band <= choice.last_band; ++band) {
-      const std::vector<Index>& pool = pools_[pool_of(choice.supply, reach, band)];
+      const std::vector<Index>& pool = pools_[pool_of(choice.rung, choice.supply, reach, band)];
       if (position < pool.size()) return entries_[pool[position]];
       position -= pool.size();
     }

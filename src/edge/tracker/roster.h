@@ -47,7 +47,7 @@ struct Asker {
 
 // The viewers that have proved their address. Every operation takes constant time.
 //
-// They stand in pools by what they can give, reach and round trip, to be drawn at random.
+// They stand in pools by rung, what they can give, reach and round trip, to be drawn at random.
 // A site may be a carrier's NAT or one liar. So many of its members are listed, but only a few are offered
 // in one batch, or counted in the census.
 class Roster {
@@ -69,7 +69,8 @@ class Roster {
   void sweep(Instant now, int count);
 
   // Up to `count` different members. The pointers last until the next hear(), remove() or sweep().
-  [[nodiscard]] std::vector<Member*> draw(Instant now, const Asker& asker, std::size_t count);
+  [[nodiscard]] std::vector<Member*> draw(Instant now, const Asker& asker, std::size_t count,
+                                          Rung rung = kWholeStream);
   // Counts a drawn member's spare upload down, so that askers do not all flock to it.
   void note_offered(Member& member);
 
@@ -127,6 +128,7 @@ class Roster {
   };
   // A box of pools.
   struct Choice {
+    Rung rung = kWholeStream;
     Supply supply = Supply::kFull;
     int lowest_reach = 0;
     int highest_reach = 0;
@@ -136,8 +138,8 @@ class Roster {
 
   [[nodiscard]] Address site_for(const Address& member) const;
   static int band_of(Duration round_trip);
-  static int pool_of(Supply supply, int reach, int band) {
-    return (static_cast<int>(supply) * kReaches + reach) * kBands + band;
+  static int pool_of(Rung rung, Supply supply, int reach, int band) {
+    return ((rung * kSupplies + static_cast<int>(supply)) * kReaches + reach) * kBands + band;
   }
   [[nodiscard]] Rate book_net(const Site& site, Rate claim) const;
   [[nodiscard]] std::uint64_t name_of(const Address& browser, std::uint32_t token) const;
@@ -160,7 +162,7 @@ class Roster {
   std::unordered_map<Address, Index, AddressHash> index_;
   std::unordered_map<Address, Site, AddressHash> sites_;
   std::unordered_map<std::uint64_t, Address> browsers_by_name_;
-  std::array<std::vector<Index>, kSupplies * kReaches * kBands> pools_;
+  std::array<std::vector<Index>, (kMaxRungs + 1) * kSupplies * kReaches * kBands> pools_;
   Census census_;
   Votes votes_;
   Rate net_rate_;

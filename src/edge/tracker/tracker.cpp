@@ -124,6 +124,8 @@ void Tracker::handle_wakeup(Instant now) {
   desk_.sweep(now, 0.01);
   edges_.sweep(now);
   ledger_.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
+  for (auto& [rung, ledger] : rung_ledgers_)
+    ledger.sweep(now, to_seconds(kSweepInterval) / to_seconds(kLedgerRound));
   next_sweep_ = now + kSweepInterval;
 }
 
@@ -185,6 +187,7 @@ void Tracker::handle_announce(Instant now, const Datagram& datagram, const Annou
     accepted = issued && origin_.accept(datagram, *held, *issued);
     if (!accepted) ++stats_.dropped;
     if (accepted) first_announced_ = std::min(first_announced_, now);
+    if (accepted) level_ = held->claim.level;
     if (accepted) roster_.set_net_cap(held->claim.net_cap);
     if (accepted) edges_.set_revoked(held->claim.revoked_edges);
     if (const auto keys = origin_.ticket_keys(); accepted && keys && announce.secrets)
@@ -255,7 +258,7 @@ std::optional<Verdicts> Tracker::hear_member(Instant now, const Address& from, c
   if (member == nullptr || member->token != statement.token || !load_.welcomes(now)) return std::nullopt;
   const Ledger::Witness witness{
       {member->first_address, member->contact.id}, member->voter, Roster::site_members(*member)};
-  return ledger_.hear(now, witness, statement, statement_period(now));
+  return ledger_of(statement.rung).hear(now, witness, statement, statement_period(now));
 }
 
 // The sibling has proved the browser's address, checked its ticket and admitted it.
@@ -307,9 +310,10 @@ void Tracker::serve_stranger(Instant now, const Address& from, const Request& re
   }
   if (request.wants_candidates) reply.batch = first_batch(now, from, request);
   describe_event(now, from, request, reply);
-  // A beacon with ticket keys leaves no room for a full batch of IPv6 addresses.
+  // A beacon with ticket keys or a ladder leaves no room for a full batch of IPv6 addresses.
   std::array<std::uint8_t, kMaxDatagram> draft;
-  while (origin_.ticket_keys() && encode(config_.channel, reply, draft) > kPaddedBytes)
+  while ((origin_.ticket_keys() || reply.level) && reply.batch && !reply.batch->candidates.empty() &&
+         encode(config_.channel, reply, draft) > kPaddedBytes)
     reply.batch->candidates.pop_back();
 }
 
@@ -357,6 +361,8 @@ void Tracker::serve_member(Instant now, const Address& from, const Request& requ
 
 void Tracker::describe_event(Instant now, const Address& from, const Request& request, Reply& reply) const {
   reply.seen_as = from;
+  if (!level_.rungs.empty()) reply.level = level_;
+  reply.rung = rung_for(request);
   if (reply.edition > request.edition) reply.beacon = origin_.beacon();
   if (!origin_.run()) return;
   reply.time = origin_.run()->clock.estimate(now);
@@ -382,12 +388,12 @@ bool Tracker::admit(Instant now, const Address& from, const Request& request) {
 Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
   Batch batch;
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
-  if (offers_origin()) batch.candidates.push_back(origin_.contact());
+  if (offers_origin(rung_for(request))) batch.candidates.push_back(origin_.contact());
   const std::size_t room = kMaxCandidates - batch.candidates.size();
   const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
   const std::size_t count =
       is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
-  for (const Member* member : roster_.draw(now, {.address = from}, count))
+  for (const Member* member : roster_.draw(now, {.address = from}, count, rung_for(request)))
     batch.candidates.push_back(member->contact);
   // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
   for (const auto& address : newest_members_) {
@@ -395,7 +401,7 @@ Batch Tracker::first_batch(Instant now, const Address& from, const Request& requ
       batch.strangers.push_back(member->contact.address);
   }
   const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
-  for (const Member* member : roster_.draw(now, untested, kMaxStrangers)) {
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers, rung_for(request))) {
     const Address& address = member->contact.address;
     if (batch.strangers.size() < kMaxStrangers && std::ranges::count(batch.strangers, address) == 0)
       batch.strangers.push_back(address);
@@ -407,7 +413,7 @@ Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Reques
                                 std::size_t count) {
   Batch batch;
   if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
-  if (offers_origin()) {
+  if (offers_origin(rung_for(request))) {
     batch.candidates.push_back(origin_.contact());
     origin_.note_offered();
     introduce(now, origin_.run()->address, origin_.run()->token, caller);
@@ -433,21 +439,23 @@ std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, c
   Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
   if (is_secluded(from, request)) {
     // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
-    std::vector<Member*> drawn = roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2);
+    std::vector<Member*> drawn =
+        roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2, rung_for(request));
     asker.highest = Reach::kBrowser;
-    std::ranges::copy(roster_.draw(now, asker, 1), std::back_inserter(drawn));
+    std::ranges::copy(roster_.draw(now, asker, 1, rung_for(request)), std::back_inserter(drawn));
     return drawn;
   }
-  std::vector<Member*> drawn = roster_.draw(now, asker, count);
+  std::vector<Member*> drawn = roster_.draw(now, asker, count, rung_for(request));
   // An open host costs us no call, and makes up for those that were left out.
   if (from.browser && count < kMaxCandidates / 2) {
-    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1))
+    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1, rung_for(request)))
       if (std::ranges::count(drawn, open) == 0) drawn.push_back(open);
   }
   // Some hosts are open and do not know it yet.
   if (asker.highest == Reach::kOpen && drawn.size() < count) {
     asker.lowest = asker.highest = Reach::kGuarded;
-    std::ranges::copy(roster_.draw(now, asker, count - drawn.size()), std::back_inserter(drawn));
+    std::ranges::copy(roster_.draw(now, asker, count - drawn.size(), rung_for(request)),
+                      std::back_inserter(drawn));
   }
   return drawn;
 }
@@ -476,9 +484,18 @@ void Tracker::show_origin_from_inside(Reply& reply) const {
   }
 }
 
-bool Tracker::offers_origin() const {
+Rung Tracker::rung_for(const Request& request) const {
+  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought : level_.base();
+}
+
+Ledger& Tracker::ledger_of(Rung rung) {
+  if (rung == kWholeStream || rung > level_.rungs.size()) return ledger_;
+  return rung_ledgers_.try_emplace(rung, Random{random_.next()}, config_.max_viewers).first->second;
+}
+
+bool Tracker::offers_origin(Rung rung) const {
   return !config_.shard_relay && origin_.run() &&
-         (roster_.census().receiving() < kSmallAudience || origin_.run()->offers_left > 0);
+         (roster_.census().receiving(rung) < kSmallAudience || origin_.run()->offers_left > 0);
 }
 
 void Tracker::introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller) {

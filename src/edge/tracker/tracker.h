@@ -148,7 +148,9 @@ class Tracker final : public Node {
   [[nodiscard]] bool has_room_for(const Address& address) const;
   [[nodiscard]] bool is_inside(const Address& address) const;
   void show_origin_from_inside(Reply& reply) const;
-  [[nodiscard]] bool offers_origin() const;
+  [[nodiscard]] bool offers_origin(Rung rung) const;
+  [[nodiscard]] Rung rung_for(const Request& request) const;
+  [[nodiscard]] tracking::Ledger& ledger_of(Rung rung);
   void introduce(Instant now, const Address& to, std::uint32_t token, const Contact& caller);
   void send(Instant now, const Address& to, const tracking::Message& message);
 
@@ -159,6 +161,8 @@ class Tracker final : public Node {
   tracking::TicketDesk desk_;
   tracking::Roster roster_;
   tracking::Ledger ledger_;
+  std::map<Rung, tracking::Ledger> rung_ledgers_;
+  Level level_;
   tracking::Outbox outbox_;
   tracking::Load load_;
   FairRate copies_;

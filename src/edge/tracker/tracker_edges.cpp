@@ -25,8 +25,9 @@ void Tracker::refer_all(Instant now) {
 }
 
 Verdicts Tracker::hear_shard_relay(Instant now, const Statement& statement) {
-  return ledger_.hear(now, {{kAtTracker, *config_.shard_relay}, shard_voter_, config_.max_viewers}, statement,
-                      statement_period(now));
+  return ledger_of(statement.rung)
+      .hear(now, {{kAtTracker, *config_.shard_relay}, shard_voter_, config_.max_viewers}, statement,
+            statement_period(now));
 }
 
 void Tracker::handle_edge(Instant now, const Address& from, const SignedEdgeReport& held) {
@@ -47,7 +48,8 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
     if (room_ > 0 && !draining_) return false;
     referral.shard = draw_elsewhere();
   } else {
-    if (!request.presence.relay) referral.shard = edges_.take_place(now);
+    // An edge carries only one rung.
+    if (!request.presence.relay && level_.ladder.empty()) referral.shard = edges_.take_place(now);
     if (!referral.shard) return false;
   }
   reply.proven = false;
@@ -60,7 +62,7 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
 
 // An edge's viewers vote in its shards. Here its credential speaks for it.
 Verdicts Tracker::hear_origin(Instant now, const Address& from, const Statement& statement) {
-  Verdicts verdicts = ledger_.hear_origin(now, from, statement, statement_period(now));
+  Verdicts verdicts = ledger_of(statement.rung).hear_origin(now, from, statement, statement_period(now));
   for (std::size_t i = 0; i < statement.dealings.size(); ++i) {
     if (edges_.is_feeder(statement.dealings[i].peer))
       verdicts.peers[i] = {.given = UINT8_MAX, .lanes = (1 << kLanes) - 1};

@@ -16,6 +16,8 @@ std::vector<Request> Client::poll(Instant now) {
   const TrackerClient& trackers = viewer_.trackers();
   const Playback& playback = viewer_.playback();
   if (now < next_plan_ || !trackers.beacon() || playback.ended()) return {};
+  // A CDN holds no rungs.
+  if (viewer_.channel().rung != kWholeStream) return {};
   const auto folder = this->folder();
   if (!folder) return {};
   next_plan_ = now + tuning::kTick;

@@ -1,35 +1,14 @@
 #include "protocol/mesh/origin.h"
 
-#include "protocol/mesh/neighbors/poll.h"
 #include "protocol/mesh/tuning.h"
 
 namespace mixcast {
 namespace {
 
-// A large segment often loses a packet, so it always gets spares.
-constexpr int kBlocksPerSpare = 30;
-// Of the audience. For no more than these, all others would pay more for small rows than browsers save.
-constexpr double kFewBrowsers = 0.05;
-// Long enough to span keyframes, short enough to follow an encoder's swings.
-constexpr Duration kRateWindow = 4s;
-// A shorter window reads up to a third too high, for the keyframe at its start.
-constexpr Duration kFairWindow = 2s;
-// Time for a visitor to place an order.
-constexpr Duration kVisit = 2s;
 // For a segment to reach viewers, if upload is ample.
 constexpr Duration kFlight = 200ms;
 
-wire::SegmentHeader header_of(const Segment& segment, const Dealing& dealing) {
-  wire::SegmentHeader header{.id = segment.id,
-                             .size = static_cast<std::uint16_t>(segment.size),
-                             .born_ms = static_cast<std::uint16_t>(segment.born.time_since_epoch() / 1ms),
-                             .first_lane = dealing.first_lane,
-                             .keyframe = segment.keyframe,
-                             .small_rows = dealing.small_rows};
-  header.spares =
-      std::clamp<int>(shape_of(header).blocks / kBlocksPerSpare, dealing.spare ? 1 : 0, wire::kMaxSpares);
-  return header;
-}
+constexpr Duration kSteeringPeriod = 200ms;
 
 }  // namespace
 
@@ -39,14 +18,33 @@ Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const See
       channel_{crypto, key_.channel, config.omit_media},
       fixed_delay_(config.event.delay),
       delay_(config.event.delay.value_or(kMaxDelay)),
-      neighbors_(crypto, {key_.channel, server_links(config.uplink)}, INT_MAX, crypto.derive(seed, "links")),
-      exchange_(crypto, neighbors_, store_, policy_,
-                {.known_uplink = config.uplink, .relays = std::move(config.relays)}, seed),
-      announcer_(now, crypto, std::move(config.event), neighbors_.self(), crypto.derive(seed, "announcer")),
+      seed_(seed),
+      table_(std::make_shared<LinkTable>(crypto, LinkConfig{key_.channel, server_links(config.uplink)},
+                                         INT_MAX, crypto.derive(seed, "links"))),
+      exchange_config_{.known_uplink = config.uplink,
+                       .relays = std::move(config.relays),
+                       .egress = std::make_shared<Egress>(config.uplink, std::nullopt)},
+      announcer_(now, crypto, std::move(config.event), table_->links.self(),
+                 crypto.derive(seed, "announcer")),
       known_uplink_(config.uplink),
       next_tick_(now) {
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) exchange_.set_feed(lane, {.age = 0ms});
-  exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
+  add_swarm(kWholeStream);
+}
+
+void Origin::set_ladder(Instant now, const Ladder& ladder) {
+  if (ladder == ladder_) return;
+  MIXCAST_CHECK(ladder.size() >= ladder_.size() && ladder.size() <= kMaxRungs);
+  if (!has_ladder()) std::exchange(swarms_, {}).front()->exchange().leave();
+  while (swarms_.size() < ladder.size()) add_swarm(kTopRung + swarms_.size());
+  ladder_ = ladder;
+  steer(now);
+}
+
+void Origin::add_swarm(Rung rung) {
+  swarms_.push_back(
+      std::make_unique<OriginSwarm>(channel_.in(rung), key_, table_, exchange_config_, seed_, on_signed_));
+  swarms_.back()->exchange().set_measures(swarms_.size() == 1);
+  swarms_.back()->exchange().set_credentials(announcer_.ticket_keys(), announcer_.pass(), std::nullopt);
 }
 
 Instant Origin::next_number_at() const {
@@ -71,26 +69,60 @@ Segment Origin::number(Cut cut) {
           .source = cut.source};
 }
 
-std::optional<Dealing> Origin::publish(Instant now, const Segment& segment) {
+std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
+                                       std::span<const Version> versions) {
   ++published_;
-  stream_rate_ = measure_rate(segment);
+  measure(segment, versions);
   waited_.erase(waited_.begin(), waited_.lower_bound(segment.id));
   if (withheld_until_ && segment.keyframe && segment.born > *withheld_until_ && !awaits_roots(now)) {
     withheld_until_.reset();
-    policy_.expect_roots(now);
+    go_on(now);
   }
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
-  const Dealing dealing = deal(now, segment);
-  spread(now, segment, dealing);
-  return dealing;
+  const auto waited = waited_.find(segment.id);
+  const OriginSwarm::Context context = this->context(now, waited != waited_.end() ? waited->second : 0ms);
+  if (!has_ladder()) return swarms_.front()->publish(now, segment, context);
+  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i)
+    swarms_[i]->publish(now, segment, versions[i], context);
+  return std::nullopt;
+}
+
+void Origin::measure(const Segment& segment, std::span<const Version> versions) {
+  if (!has_ladder()) return swarms_.front()->measure(segment.born, segment.size, true);
+  for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i)
+    swarms_[i]->measure(segment.born, versions[i].size, versions[i].has_video);
+}
+
+OriginSwarm::Context Origin::context(Instant now, Duration waited) const {
+  return {announcer_.event_time(now), *announcer_.first_segment(), announcer_.audience(now), waited};
+}
+
+// Each rung gets as many copies out of the uplink as the others.
+void Origin::steer(Instant now) {
+  if (!has_ladder()) return;
+  next_steering_ = now + kSteeringPeriod;
+  const auto weight = [](const auto& swarm) { return std::max(swarm->stream_rate().to_kbps(), 100.0); };
+  double total = 0;
+  for (const auto& swarm : swarms_) total += weight(swarm);
+  std::vector<Steering::Rendition> rungs;
+  for (const auto& swarm : swarms_) {
+    swarm->exchange().set_share(weight(swarm) / total);
+    rungs.push_back(
+        {swarm->stream_rate(), egress().uplink.capacity() * (weight(swarm) / total), swarm->live()});
+  }
+  const auto audience = announcer_.audience(now);
+  Level level = steering_.update(now, rungs, audience ? audience->ladder : LadderCensus{});
+  level.ladder = ladder_;
+  announcer_.set_level(now, level);
 }
 
 void Origin::follow(Instant now, const Segment& segment) {
+  if (has_ladder()) return;
   if (!ready()) {
-    stream_rate_ = measure_rate(segment);
-    store_.hear_pace(stream_rate_, store_.interval());
+    measure(segment, {});
+    swarms_.front()->expect_stream();
   } else if (next_knock_ != kNever && segment.dealing) {
-    spread(now, segment, *segment.dealing);
+    swarms_.front()->spread(now, announcer_.event_time(now), segment, *segment.dealing);
   }
 }
 
@@ -107,7 +139,7 @@ void Origin::retire(Instant now) {
 void Origin::end_event(Instant now) {
   if (!ready()) return handle_stop(now);
   const Segment marker = number({.born = now});
-  spread(now, marker, deal(now, marker));
+  for (const auto& swarm : swarms_) swarm->end(now, marker, context(now));
   announcer_.end_event(now, marker.id);
   stop_at_ = now + delay_ + 500ms;
 }
@@ -116,17 +148,17 @@ void Origin::handle_datagram(Instant now, const Datagram& datagram) {
   if (stopping_) return;
   if (is_tracker_datagram(datagram.bytes)) {
     announcer_.handle_datagram(now, datagram);
-    while (const auto caller = announcer_.poll_introduction()) neighbors_.punch(now, *caller);
-    if (const auto verdicts = announcer_.poll_verdicts()) exchange_.handle_verdicts(now, *verdicts);
+    while (const auto caller = announcer_.poll_introduction()) table_->links.punch(now, *caller);
+    const auto verdicts = announcer_.poll_verdicts();
+    if (verdicts && swarm_for(verdicts->rung).rung() == verdicts->rung)
+      swarm_for(verdicts->rung).exchange().handle_verdicts(now, *verdicts);
     return;
   }
-  wire::Packet packet;
-  const Neighbor* from = exchange_.receive(now, datagram, packet);
-  if (from == nullptr) return;
-  for (const wire::Message& message : packet.messages) {
-    if (const auto* standby = std::get_if<wire::Standby>(&message))
-      policy_.name_standby(*from, standby->contact.id);
-  }
+  swarm_for(rung_of(datagram)).handle_datagram(now, datagram);
+}
+
+OriginSwarm& Origin::swarm_for(std::optional<Rung> rung) const {
+  return *swarms_[rung >= kTopRung && rung <= swarms_.size() ? *rung - kTopRung : 0];
 }
 
 void Origin::handle_wakeup(Instant now) {
@@ -135,51 +167,69 @@ void Origin::handle_wakeup(Instant now) {
   if (now >= announcer_.next_wakeup()) announcer_.handle_wakeup(now);
   if (now < next_tick_) return;
   next_tick_ = now + tuning::kTick;
-  if (published_ == 0) recall_rate();
-  exchange_.set_credentials(announcer_.ticket_keys(), announcer_.pass(),
-                            ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
-  store_.drop_expired(now);
-  exchange_.tick(now);
-  part_with_idlers(now);
+  if (now >= next_steering_) steer(now);
+  int spare_lanes = INT_MAX;
+  for (const auto& swarm : swarms_) {
+    if (published_ == 0) swarm->recall_rate();
+    swarm->exchange().set_credentials(announcer_.ticket_keys(), announcer_.pass(),
+                                      ready() ? std::optional{announcer_.event_time(now)} : std::nullopt);
+    if (has_ladder() && ready()) swarm->push_pieces(now, context(now));
+    swarm->tick(now);
+    if (auto statement = swarm->exchange().poll_statement(now, {})) {
+      statement->rung = swarm->rung();
+      announcer_.state(now, std::move(*statement));
+    }
+    // Trackers send everybody in a rung with few viewers here anyway.
+    spare_lanes = std::min(spare_lanes, swarm->exchange().supplier().free_places());
+  }
   if (now >= next_knock_) knock_at_roots(now);
-  if (auto statement = exchange_.poll_statement(now, {})) announcer_.state(now, std::move(*statement));
-  announcer_.set_spare_lanes(exchange_.supplier().free_places());
+  announcer_.set_spare_lanes(spare_lanes);
 }
 
 void Origin::handle_stop(Instant /*now*/) {
   stopping_ = true;
-  exchange_.leave();
+  for (const auto& swarm : swarms_) swarm->exchange().leave();
 }
 
 std::optional<Transmit> Origin::poll_transmit(Instant now, ByteSpan buffer) {
   if (const auto transmit = announcer_.poll_transmit(now, buffer)) {
-    exchange_.note_sent(now, *transmit);
+    swarms_.front()->exchange().note_sent(now, *transmit);
     return transmit;
   }
-  const auto transmit = exchange_.poll_transmit(now, buffer);
+  std::optional<Transmit> transmit;
+  for (std::size_t tried = 0; !transmit && tried < swarms_.size(); ++tried)
+    transmit = swarms_[turn_++ % swarms_.size()]->exchange().poll_transmit(now, buffer);
   finished_ = stopping_ && !transmit;
   return transmit;
 }
 
 Instant Origin::next_wakeup() const {
-  return stopping_ ? kNever : std::min({next_tick_, announcer_.next_wakeup(), exchange_.next_push()});
+  Instant next = std::min(next_tick_, announcer_.next_wakeup());
+  for (const auto& swarm : swarms_) next = std::min(next, swarm->exchange().next_push());
+  return stopping_ ? kNever : next;
 }
 
 std::optional<std::string> Origin::poll_warning() {
-  if (exchange_.uplink().capacity() >= known_uplink_ * 0.8) return announcer_.poll_warning();
-  known_uplink_ = exchange_.uplink().capacity();
+  if (egress().uplink.capacity() >= known_uplink_ * 0.8) return announcer_.poll_warning();
+  known_uplink_ = egress().uplink.capacity();
   return fmt::format(
       "the uplink carries less than --upload-kbps says, so the origin slows down to {:.0f} kbit/s",
       known_uplink_.to_kbps());
 }
 
 OriginStats Origin::stats() const {
+  int neighbors = 0;
+  Rate rate;
+  for (const auto& swarm : swarms_) {
+    neighbors += swarm->neighbors().size();
+    rate.bits_per_second += swarm->stream_rate().bits_per_second;
+  }
   return {.published = published_,
-          .coded_sent = exchange_.counters().coded_sent,
-          .bytes_sent = exchange_.counters().bytes_sent,
-          .dropped = neighbors_.dropped() + announcer_.dropped(),
-          .neighbors = neighbors_.size(),
-          .stream_rate = stream_rate_,
+          .coded_sent = egress().counters.coded_sent,
+          .bytes_sent = egress().counters.bytes_sent,
+          .dropped = swarms_.front()->neighbors().dropped() + announcer_.dropped(),
+          .neighbors = neighbors,
+          .stream_rate = rate,
           .audience = announcer_.audience(next_tick_),
           .rival = announcer_.rival(next_tick_),
           .silent_trackers = announcer_.silent_trackers(next_tick_)};
@@ -187,102 +237,29 @@ OriginStats Origin::stats() const {
 
 SegmentId Origin::next_number() const { return std::max(last_number_ + 1, *announcer_.first_segment()); }
 
-Dealing Origin::deal(Instant now, const Segment& segment) {
-  const SegmentId expected =
-      std::max(std::exchange(last_spread_, segment.id) + 1, *announcer_.first_segment());
-  const auto audience = announcer_.audience(now);
-  if (audience) small_rows_ = audience->browsers > audience->viewers * kFewBrowsers;
-  policy_.set_has_browsers(small_rows_);
-  exchange_.set_has_browsers(small_rows_);
-  burst_ = burst_.next(segment.born - std::exchange(last_dealt_, segment.born), segment.size, stream_rate_);
-  surplus_.update(now, burst_, lane_rate(stream_rate_, store_.interval()) * wire::kLanes,
-                  stream_rate_ > Rate{} ? audience : std::nullopt);
-  Dealing dealing{.first_lane = static_cast<std::uint8_t>(next_lane_),
-                  .stream_rate = stream_rate_,
-                  .resumes = segment.id > expected,
-                  .headroom = surplus_.headroom(),
-                  .small_rows = small_rows_};
-  if (const auto waited = waited_.find(segment.id); waited != waited_.end())
-    dealing.waited_steps = std::min<std::int64_t>(waited->second / Dealing::kWaitingStep, UINT8_MAX);
-  dealing.spare = surplus_.take_spare(burst_, shape_of(header_of(segment, dealing)).blocks);
-  next_lane_ = (next_lane_ + packets_dealt(header_of(segment, dealing))) % wire::kLanes;
-  return dealing;
-}
-
-// After a restart, viewers know the stream's rate before we do. With it, all places are taken again by the
-// time of the first segment.
-void Origin::recall_rate() {
-  const Rate rate = polled_rate(neighbors_.all());
-  policy_.expect_rate(rate);
-  rate_known_ = rate > Rate{};
-}
-
-Rate Origin::measure_rate(const Segment& segment) {
-  recent_sizes_.emplace_back(segment.born, segment.size);
-  while (segment.born - recent_sizes_.front().first > kRateWindow - 10ms) recent_sizes_.pop_front();
-  const Duration span = segment.born - recent_sizes_.front().first;
-  if (span < (rate_known_ ? kFairWindow : 300ms)) return stream_rate_;
-  // After a pause of the source, the old rate is a better guess than a short window.
-  rate_known_ = rate_known_ || span >= kFairWindow;
-  // The two at the ends count half, or a short window would read high whenever both are keyframes.
-  std::int64_t bytes = -static_cast<std::int64_t>(recent_sizes_.front().second + segment.size) / 2;
-  for (const auto& [born, size] : recent_sizes_) bytes += static_cast<std::int64_t>(size);
-  // Viewers book their uplinks by this figure, so it moves only when it must.
-  const Rate rate = Rate::of(bytes, span);
-  return rate > stream_rate_ * 1.03 || rate < stream_rate_ * 0.95 || span < kRateWindow - 100ms
-             ? rate
-             : stream_rate_;
-}
-
-void Origin::spread(Instant now, const Segment& segment, const Dealing& dealing) {
-  const wire::SegmentHeader header = header_of(segment, dealing);
-  HeldSegment* held = store_.add(now, channel_, header, now - (announcer_.event_time(now) - segment.born));
-  if (held == nullptr) return;
-  held->set_body(Body::sign(channel_, key_, header, segment, dealing));
-  held->set_seals(seal_rows(channel_, key_, header, *held->body()));
-  store_.note_verified(now, *held);
-  exchange_.release(now, *held);
-  if (on_signed_) on_signed_(*held->body());
-}
-
 // The age up to which a segment is pushed. Uplinks are usually booked nearly full, so a backlog holds up the
 // live segments behind it for almost as long as it is old. A third of the delay is left for their flight, and
 // no push queue keeps much more than a second. Below the floor, input is merely uneven.
 //
 // With upload to spare a backlog passes at once, and a fan would rather wait for it than lose the picture.
 Duration Origin::oldest_pushed() const {
-  const bool ample = exchange_.supplier().free_places() >= 2 * exchange_.supplier().booked();
+  const bool ample = std::ranges::all_of(swarms_, [](const auto& swarm) {
+    return swarm->exchange().supplier().free_places() >= 2 * swarm->exchange().supplier().booked();
+  });
   if (ample) return std::clamp<Duration>(std::max(delay_ * 2 / 3, delay_ - kFlight), 350ms, 2500ms);
   return std::clamp<Duration>(delay_ * 2 / 3, 350ms, 1s);
 }
 
 bool Origin::awaits_roots(Instant now) const {
-  for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
-    if (now < await_roots_until_ && exchange_.supplier().receivers(lane) == 0) return true;
-  }
-  return false;
+  return now < await_roots_until_ && std::ranges::none_of(swarms_, &OriginSwarm::has_roots);
 }
 
 void Origin::knock_at_roots(Instant now) {
   next_knock_ = now + 2 * tuning::kTick;
-  for (const Neighbor* root : neighbors_.all()) {
-    if (root->served_lanes != 0) announcer_.send_to_trackers(neighbors_.contact(*root).address);
-  }
-}
-
-void Origin::part_with_idlers(Instant now) {
-  if (now < next_parting_) return;
-  next_parting_ = now + kVisit / 10;
-  const auto& all = neighbors_.all();
-  std::vector<PeerId> standbys;
-  for (const Neighbor* root : all) {
-    if (const auto standby = policy_.standby_of(*root); standby && root->served_lanes != 0)
-      standbys.push_back(*standby);
-  }
-  std::ranges::sort(standbys);
-  for (std::size_t i = all.size(); i-- > 0;) {
-    const bool idle = now - std::max(all[i]->opened, neighbors_.seats().until(all[i]->id)) > kVisit;
-    if (idle && !std::ranges::binary_search(standbys, all[i]->peer)) neighbors_.part(*all[i]);
+  for (const auto& swarm : swarms_) {
+    for (const Neighbor* root : swarm->neighbors().all()) {
+      if (root->served_lanes != 0) announcer_.send_to_trackers(swarm->neighbors().contact(*root).address);
+    }
   }
 }
 

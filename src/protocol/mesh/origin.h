@@ -4,9 +4,8 @@
 
 #include "base/node.h"
 #include "base/segment.h"
-#include "protocol/mesh/supply/exchange.h"
-#include "protocol/mesh/supply/origin_policy.h"
-#include "protocol/mesh/supply/surplus.h"
+#include "protocol/mesh/ladder/steering.h"
+#include "protocol/mesh/origin_swarm.h"
 #include "protocol/tracking/announcer/announcer.h"
 
 namespace mixcast {
@@ -17,7 +16,8 @@ struct OriginConfig {
   std::vector<Address> relays;  // Served first, from any port.
   bool omit_media = false;      // For simulations: segments are manifests that stand for their media.
   std::function<void(const Body&)>
-      on_signed;  // Optional. With each segment that is pushed. It must not block.
+      on_signed;  // Optional. With each segment that is pushed, unless there is a ladder. It must not block.
+  std::vector<std::string> rung_names;  // For the driver: of the input's programs, if they are a ladder.
 };
 
 struct OriginStats {
@@ -42,10 +42,13 @@ class Origin final : public Node {
   // Numbers must not run ahead of the event clock's milliseconds, however fast the input comes (see
   // SegmentId).
   [[nodiscard]] Instant next_number_at() const;
+  // Before the publish() of the first switch point that has these rungs. It must not get shorter.
+  void set_ladder(Instant now, const Ladder& ladder);
   // Only when ready().
   [[nodiscard]] Segment number(Cut cut);
   // In the order of their numbers. What is too old to play is only for the archive.
-  std::optional<Dealing> publish(Instant now, const Segment& segment);
+  // In a ladder, `versions` has one for each rung.
+  std::optional<Dealing> publish(Instant now, const Segment& segment, std::span<const Version> versions = {});
   // A partner's newest. A standby learns the stream's rate from it. A retired origin also pushes it, so that
   // its roots can move to the successor without a gap.
   void follow(Instant now, const Segment& segment);
@@ -58,7 +61,9 @@ class Origin final : public Node {
   // nor, until `patience_ends`, before every lane has a root.
   void start_afresh(Instant birth, Instant patience_ends);
   // Instead, for one whose stream goes on from its predecessor's last frame.
-  void go_on(Instant now) { policy_.expect_roots(now); }
+  void go_on(Instant now) {
+    for (const auto& swarm : swarms_) swarm->expect_roots(now);
+  }
   // The highest that a successor must not use.
   [[nodiscard]] SegmentId last_number() const {
     return std::max(last_number_, announcer_.first_segment().value_or(0));
@@ -75,7 +80,9 @@ class Origin final : public Node {
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
   void set_wall_clock(Instant now, EventTime time) { announcer_.set_wall_clock(now, time); }
-  void note_overhead(Instant now, std::size_t bytes) override { exchange_.note_overhead(now, bytes); }
+  void note_overhead(Instant now, std::size_t bytes) override {
+    swarms_.front()->exchange().note_overhead(now, bytes);
+  }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
   [[nodiscard]] bool finished() const override { return finished_; }
@@ -83,53 +90,52 @@ class Origin final : public Node {
   [[nodiscard]] std::optional<std::string> poll_warning();
   [[nodiscard]] OriginStats stats() const;
   [[nodiscard]] std::optional<Duration> fixed_delay() const { return fixed_delay_; }
-  [[nodiscard]] bool has_neighbors() const { return neighbors_.size() > 0; }
-  [[nodiscard]] Instant neighbor_heard() const { return neighbors_.heard(); }
+  [[nodiscard]] bool has_neighbors() const {
+    return std::ranges::any_of(swarms_, [](const auto& swarm) { return swarm->neighbors().size() > 0; });
+  }
+  [[nodiscard]] Instant neighbor_heard() const { return table_->heard; }
   [[nodiscard]] const Announcer& announcer() const { return announcer_; }
 
  private:
   [[nodiscard]] SegmentId next_number() const;
-  [[nodiscard]] Dealing deal(Instant now, const Segment& segment);
-  void recall_rate();
-  [[nodiscard]] Rate measure_rate(const Segment& segment);
-  void spread(Instant now, const Segment& segment, const Dealing& dealing);
+  [[nodiscard]] bool has_ladder() const { return !ladder_.empty(); }
+  [[nodiscard]] const Egress& egress() const { return *exchange_config_.egress; }
+  // The first, if there is none in that rung.
+  [[nodiscard]] OriginSwarm& swarm_for(std::optional<Rung> rung) const;
+  [[nodiscard]] OriginSwarm::Context context(Instant now, Duration waited = {}) const;
+  void add_swarm(Rung rung);
+  void measure(const Segment& segment, std::span<const Version> versions);
+  void steer(Instant now);
   [[nodiscard]] Duration oldest_pushed() const;
   [[nodiscard]] bool awaits_roots(Instant now) const;
   void knock_at_roots(Instant now);
-  void part_with_idlers(Instant now);
 
   std::function<void(const Body&)> on_signed_;
   EventKey key_;
   Channel channel_;
   std::optional<Duration> fixed_delay_;
   Duration delay_;
-  Neighborhood neighbors_;
-  Store store_;
-  OriginPolicy policy_{neighbors_};
-  Exchange exchange_;
+  Seed seed_;
+  std::shared_ptr<LinkTable> table_;
+  ExchangeConfig exchange_config_;
+  std::vector<std::unique_ptr<OriginSwarm>> swarms_;  // One for each rung, or one for the whole stream.
+  std::size_t turn_ = 0;                              // They send in turn.
+  Ladder ladder_;
+  Steering steering_;
   Announcer announcer_;
 
   SegmentId last_number_ = 0;
-  SegmentId last_spread_ = 0;
   EventTime last_born_;
   std::map<SegmentId, Duration> waited_;  // Of those that are not published yet, and are dated too young.
   std::optional<EventTime> withheld_until_;
   Instant await_roots_until_ = kLongAgo;
   std::uint64_t published_ = 0;
-  wire::Lane next_lane_ = 0;
-  std::deque<std::pair<EventTime, std::size_t>> recent_sizes_;
-  Rate stream_rate_;
-  Burst burst_;
-  EventTime last_dealt_;
-  Surplus surplus_;
   Rate known_uplink_;  // As the organizer said, or was last warned.
 
   Instant next_tick_;
-  Instant next_parting_ = kLongAgo;
+  Instant next_steering_ = kLongAgo;
   Instant next_knock_ = kNever;
   Instant stop_at_ = kNever;
-  bool small_rows_ = false;
-  bool rate_known_ = false;
   bool stopping_ = false;
   bool finished_ = false;
 };

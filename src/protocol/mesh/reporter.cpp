@@ -19,16 +19,23 @@ tracking::Sources sources_of(Instant now, const Lanes& lanes, const Neighborhood
 Reporter::Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay)
     : playback_(playback), trackers_(trackers), relay_(relay), reported_(now) {}
 
-void Reporter::tick(Instant now, Swarm& swarm, bool shed, Rate net_rate) {
+void Reporter::state(Instant now, Swarm& swarm) {
   Exchange& exchange = swarm.exchange();
   const Store& store = swarm.store();
   // A browser that has had nothing yet has nothing to state, unless it must prove that it is captive.
   const bool states = !exchange.in_browser() || store.last_verified() != kLongAgo ||
                       exchange.counters().coded_sent > 0 || trackers_.reach() == Reach::kSymmetric;
-  if (auto statement = states
-                           ? exchange.poll_statement(now, sources_of(now, swarm.lanes(), swarm.neighbors()))
-                           : std::nullopt)
-    trackers_.state(std::move(*statement));
+  auto statement =
+      states ? exchange.poll_statement(now, sources_of(now, swarm.lanes(), swarm.neighbors())) : std::nullopt;
+  if (!statement) return;
+  statement->rung = swarm.rung();
+  trackers_.state(std::move(*statement));
+}
+
+void Reporter::tick(Instant now, const Switcher& swarms, bool shed, Rate net_rate) {
+  for (Swarm* swarm : swarms.all()) state(now, *swarm);
+  const Exchange& exchange = swarms.watched().exchange();
+  const Store& store = swarms.watched().store();
   const bool receiving = store.flowing(now) || now - store.last_verified() < 1s;
   if (now - reported_ < (playback_.playing() ? 500ms : 100ms)) return;
   const auto sent = static_cast<std::int64_t>(exchange.counters().bytes_sent - reported_bytes_);
@@ -42,7 +49,8 @@ void Reporter::tick(Instant now, Swarm& swarm, bool shed, Rate net_rate) {
                           .relay = relay_,
                           .shed = shed,
                           .play_age = playback_.delay(),
-                          .net_rate = net_rate});
+                          .net_rate = net_rate,
+                          .ladder = swarms.presence()});
   reported_ = now;
   reported_bytes_ = exchange.counters().bytes_sent;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/mesh/swarm.h"
+#include "protocol/mesh/ladder/switcher.h"
 
 namespace mixcast {
 
@@ -9,9 +9,11 @@ class Reporter {
  public:
   Reporter(Instant now, const Playback& playback, TrackerClient& trackers, bool relay);
 
-  void tick(Instant now, Swarm& swarm, bool shed, Rate net_rate);
+  void tick(Instant now, const Switcher& swarms, bool shed, Rate net_rate);
 
  private:
+  void state(Instant now, Swarm& swarm);
+
   const Playback& playback_;
   TrackerClient& trackers_;
   bool relay_;

@@ -22,6 +22,13 @@ ExchangeConfig with_orders(ExchangeConfig config, decltype(ExchangeConfig::add_o
   return config;
 }
 
+// The media that a simulation leaves out.
+std::size_t omitted_bytes(const Channel& channel, const wire::Packet& packet) {
+  const auto* coded = packet.messages.empty() ? nullptr : std::get_if<wire::Coded>(&packet.messages.back());
+  if (!channel.omit_media || coded == nullptr) return 0;
+  return shape_of(coded->header).block_bytes - channel.stored_shape(coded->header).block_bytes;
+}
+
 }  // namespace
 
 Swarm::Swarm(Host& host, Player& player, Rung rung)
@@ -29,25 +36,32 @@ Swarm::Swarm(Host& host, Player& player, Rung rung)
       player_(player),
       trackers_(host.trackers),
       neighbors_(host.table, rung),
+      store_(host.stores[rung]),
       policy_(host.exchange.known_uplink.has_value()),
       exchange_(host.channel.crypto, neighbors_, store_, policy_,
                 with_orders(host.exchange, [this](auto&&... arguments) { add_orders(arguments...); }),
                 host.seed),
-      assembler_(host.channel, store_),
+      assembler_(host.channel.in(rung), store_),
       admission_(host.random),
       lanes_(neighbors_, store_, exchange_, policy_, host.random),
       fetcher_(neighbors_, store_, exchange_.solver(), lanes_, assembler_),
       scout_(neighbors_, store_, exchange_, policy_, lanes_, trackers_, host.random),
       succession_(neighbors_, exchange_.supplier(), policy_, lanes_, trackers_) {}
 
-void Swarm::handle_datagram(Instant now, const Datagram& datagram) {
+std::optional<DownlinkGauge::Arrival> Swarm::handle_datagram(Instant now, const Datagram& datagram) {
   wire::Packet packet;
+  std::optional<Duration> queued;
   if (const Neighbor* from = exchange_.receive(now, datagram, packet)) {
+    queued = from->path.liveness().queued();
     player_.note_datagram(datagram.arrived, *from);
     for (const wire::Message& message : packet.messages) handle_message(now, *from, message);
   }
   for (const PeerId culprit : assembler_.take_convicted()) ban(now, culprit);
   schedule_due_ = schedule_due_ || (store_.headroom().hedging && now - scheduled_ > kEarlyPlan);
+  if (!queued || rung() == kWholeStream) return std::nullopt;
+  const std::size_t bytes =
+      datagram.from.header_bytes() + datagram.bytes.size() + omitted_bytes(host_.channel.in(rung()), packet);
+  return DownlinkGauge::Arrival{datagram.arrived, bytes, *queued, neighbors_.inbound_loss()};
 }
 
 void Swarm::handle_whole(Instant now, Body body) {
@@ -63,9 +77,11 @@ void Swarm::handle_whole(Instant now, Body body) {
 }
 
 void Swarm::handle_verified(Instant now, const HeldSegment& segment, const wire::Coded& last) {
+  // The neighbor that told us of the edge may have lied.
+  const SegmentId id = segment.header().id;
+  if (live_edge_ == 0 || id + store_.segments_in(kMaxDelay) < live_edge_) live_edge_ = id;
   const Duration flight = last.lane ? lanes_[*last.lane].usual_age() : store_.decode_age();
-  player_.note_verified(now, *this, segment,
-                        {segment.header().id, flight, last.holdup, now - segment.born()});
+  player_.note_verified(now, *this, segment, {id, flight, last.holdup, now - segment.born(), rung(), id});
 }
 
 void Swarm::handle_message(Instant now, const Neighbor& from, const wire::Message& message) {
@@ -116,6 +132,7 @@ void Swarm::handle_status(Instant now, const Neighbor& from, const wire::Status&
   lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
   if (!status.grants.empty() || from.has_stream())
     store_.hear_pace(status.offer.stream_rate, status.offer.interval);
+  if (live_edge_ == 0 && from.has_stream()) live_edge_ = from.holdings.newest + 1;
   player_.note_holdings(now, *this, from);
   fetcher_.note_holdings(now, from, situation(now));
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now) || player_.wants_backlog(*this);
@@ -171,15 +188,28 @@ void Swarm::hand_over(Instant now) {
 }
 
 // A captive viewer is not shed: its lanes are sold out long before the mesh is short of upload.
-void Swarm::admit(Instant now, bool carried) {
+void Swarm::admit(Instant now, bool carried, bool may_wait) {
   const bool judged = admission_.waits() ? exchange_.stream_in_reach(now) : exchange_.stream_moves(now);
   if (player_.playback().playing() && (!judged || exchange_.stream_stands(now))) regrown_ = now + kRegrowth;
-  if (judged && now - neighbors_.heard() < tuning::kStatusPeriod && !policy_.is_relay() &&
-      ((!captive() && now >= regrown_) || admission_.waits()))
-    admission_.update(now, outlook_of(now, neighbors_, store_, exchange_.supplier(), lanes_, carried));
-  else
-    admission_.excuse(!judged);
+  const bool heard = judged && now - neighbors_.heard() < tuning::kStatusPeriod && !policy_.is_relay();
+  const bool sheds = heard && ((may_wait && !captive() && now >= regrown_) || admission_.waits());
+  const bool steps = heard && rung() != kWholeStream && now >= regrown_;
+  const auto outlook = sheds || steps
+                           ? outlook_of(now, neighbors_, store_, exchange_.supplier(), lanes_, carried)
+                           : Admission::Outlook{};
+  lacking_ = steps && outlook.sold_out;
+  sheds ? admission_.update(now, outlook) : admission_.excuse(!judged);
   if (admission_.waits()) fetcher_.clear();
+}
+
+SegmentId Swarm::first_born_since(Instant time) const {
+  if (live_edge_ == 0) return wire::kNoEnd;
+  auto held = store_.from(live_edge_);
+  // A number far beyond the last that is verified may be made up.
+  const SegmentId newest = std::max(store_.holdings().newest, live_edge_) + store_.segments_in(2 * kMaxDelay);
+  while (!held.empty() && (held.back().id > newest || held.back().segment->born() >= time))
+    held = held.first(held.size() - 1);
+  return held.empty() ? live_edge_ : held.back().id + 1;
 }
 
 void Swarm::forget_segments(Instant now) {
@@ -216,7 +246,7 @@ void Swarm::describe(ViewerStats& stats) const {
 }
 
 Situation Swarm::situation(Instant now) const {
-  Situation situation = player_.situation(*this);
+  Situation situation = player_.situation(now, *this);
   situation.wary = assembler_.alarm().on(now) || !exchange_.mixes() || host_.wants_seals;
   situation.duty = succession_.duty(now);
   situation.captive = captive();

@@ -3,6 +3,7 @@
 #include "protocol/mesh/demand/fetcher.h"
 #include "protocol/mesh/demand/scout.h"
 #include "protocol/mesh/demand/succession.h"
+#include "protocol/mesh/ladder/downlink_gauge.h"
 #include "protocol/mesh/neighbors/introducers.h"
 #include "protocol/mesh/playback/playback.h"
 #include "protocol/mesh/supply/viewer_policy.h"
@@ -26,6 +27,7 @@ class Swarm {
     TrackerClient trackers;
     Introducers introducers;
     ViewerStats stats;
+    std::array<Store, kMaxRungs + 1> stores;  // By rung. Playback may read one after its swarm has gone.
   };
   // Whom the segments are for.
   class Player {
@@ -33,7 +35,7 @@ class Swarm {
     virtual ~Player() = default;
     [[nodiscard]] virtual const Playback& playback() const = 0;
     // As far as playback decides it. The swarm fills in the rest.
-    [[nodiscard]] virtual Situation situation(const Swarm& swarm) const = 0;
+    [[nodiscard]] virtual Situation situation(Instant now, const Swarm& swarm) const = 0;
     [[nodiscard]] virtual SegmentId live_edge(const Swarm& swarm) const = 0;
     [[nodiscard]] virtual bool wants_backlog(const Swarm& swarm) const = 0;
     virtual void note_datagram(Instant arrived, const Neighbor& from) = 0;
@@ -44,13 +46,14 @@ class Swarm {
 
   Swarm(Host& host, Player& player, Rung rung);
 
-  void handle_datagram(Instant now, const Datagram& datagram);
+  // In a ladder, it tells how a datagram from a neighbor came.
+  std::optional<DownlinkGauge::Arrival> handle_datagram(Instant now, const Datagram& datagram);
   void handle_whole(Instant now, Body body);
   void handle_candidates(Instant now, const Candidates& candidates) {
     scout_.handle_candidates(now, candidates);
   }
   // Decides whether it waits for a place. `carried`: much of the stream comes from outside the mesh.
-  void admit(Instant now, bool carried);
+  void admit(Instant now, bool carried, bool may_wait);
   // For a viewer that has stopped decoding.
   void forget_segments(Instant now);
   void tick(Instant now);
@@ -63,6 +66,12 @@ class Swarm {
 
   [[nodiscard]] Rung rung() const { return neighbors_.rung(); }
   [[nodiscard]] bool waits() const { return admission_.waits(); }
+  // Whether a lane has no supplier, and is sold out.
+  [[nodiscard]] bool lacking() const { return lacking_; }
+  // The first segment that no neighbor had when it joined. 0 until one has the stream.
+  [[nodiscard]] SegmentId live_edge() const { return live_edge_; }
+  // Not before the live edge.
+  [[nodiscard]] SegmentId first_born_since(Instant time) const;
   [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
   void describe(ViewerStats& stats) const;
   [[nodiscard]] Neighborhood& neighbors() { return neighbors_; }
@@ -88,7 +97,7 @@ class Swarm {
   Player& player_;
   TrackerClient& trackers_;
   Neighborhood neighbors_;
-  Store store_;
+  Store& store_;
   ViewerPolicy policy_;
   Exchange exchange_;
   Assembler assembler_;
@@ -100,6 +109,8 @@ class Swarm {
 
   Instant scheduled_ = kLongAgo;
   Instant regrown_ = kLongAgo;  // When the trees should be, after the last outage.
+  SegmentId live_edge_ = 0;
+  bool lacking_ = false;
   bool schedule_due_ = false;
 };
 

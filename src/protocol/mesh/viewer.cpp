@@ -37,7 +37,7 @@ Swarm::Host host_of(Instant now, const Crypto& crypto, ViewerConfig& config, con
 
 Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed)
     : host_(host_of(now, crypto, config, seed)),
-      watched_(std::make_unique<Swarm>(host_, static_cast<Swarm::Player&>(*this), kWholeStream)),
+      swarms_(host_, *this, std::move(config.rung)),
       playback_(now - config.startup, store(), events_),
       joiner_(now, store(), neighbors().all(), playback_, exchange().in_browser()),
       reporter_(now, playback_, trackers_, config.relay_uplink.has_value()),
@@ -46,7 +46,7 @@ Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const See
   playback_.set_most_delay(config.most_delay);
   trackers_.set_presence({.relay = config.relay_uplink.has_value()});
   trackers_.set_ticket(std::move(config.ticket));
-  if (watched_->exchange().in_browser()) trackers_.keep_to_one_tracker(now);
+  if (swarms_.watched().exchange().in_browser()) trackers_.keep_to_one_tracker(now);
 }
 
 void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
@@ -54,17 +54,18 @@ void Viewer::handle_datagram(Instant now, const Datagram& datagram) {
   if (is_tracker_datagram(datagram.bytes)) {
     const auto& beacon = trackers_.beacon();
     trackers_.set_beside_origin(beacon && beacon->term != 0 &&
-                                watched_->neighbors().find(beacon->origin) != nullptr);
+                                swarms_.watched().neighbors().find(beacon->origin) != nullptr);
     trackers_.handle_datagram(now, datagram);
     joiner_.note_tracker(now, trackers_.last_round_trip(), trackers_.last_unanswered());
     return handle_tracker_news(now);
   }
-  watched_->handle_datagram(now, datagram);
+  swarms_.handle_datagram(now, datagram);
   if (now >= playback_.next_due()) play(now);
 }
 
 void Viewer::handle_whole(Instant now, Body body) {
-  if (!stopping_) watched_->handle_whole(now, std::move(body));
+  Swarm* swarm = swarms_.find(body.rung());
+  if (!stopping_ && swarm != nullptr) swarm->handle_whole(now, std::move(body));
 }
 
 void Viewer::handle_wakeup(Instant now) {
@@ -73,18 +74,20 @@ void Viewer::handle_wakeup(Instant now) {
 
 void Viewer::handle_stop(Instant now) {
   leave_at_ = std::min(leave_at_, now + tuning::kEvictionGrace);
-  watched_->retire();
+  for (Swarm* swarm : swarms_.all()) swarm->retire();
   trackers_.leave(now);
   tick(now);
 }
 
 std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
-  watched_->schedule_if_due(now);
+  for (Swarm* swarm : swarms_.all()) swarm->schedule_if_due(now);
   if (const auto transmit = trackers_.poll_transmit(now, buffer)) {
-    watched_->exchange().note_sent(now, *transmit);
+    swarms_.watched().exchange().note_sent(now, *transmit);
     return transmit;
   }
-  if (const auto transmit = watched_->exchange().poll_transmit(now, buffer)) {
+  for (Swarm* swarm : swarms_.all()) {
+    const auto transmit = swarm->exchange().poll_transmit(now, buffer);
+    if (!transmit) continue;
     trackers_.note_sent(now, transmit->to);
     return transmit;
   }
@@ -93,7 +96,9 @@ std::optional<Transmit> Viewer::poll_transmit(Instant now, ByteSpan buffer) {
 }
 
 Instant Viewer::next_wakeup() const {
-  return stopping_ ? kNever : std::min(next_tick_, watched_->exchange().next_push());
+  Instant next = next_tick_;
+  for (Swarm* swarm : swarms_.all()) next = std::min(next, swarm->exchange().next_push());
+  return stopping_ ? kNever : next;
 }
 
 std::optional<ViewerEvent> Viewer::poll_event() {
@@ -107,15 +112,15 @@ ViewerStats Viewer::take_stats() {
   ViewerStats stats = host_.stats;
   host_.stats.schedule_times.clear();
   host_.stats.convicts.clear();
-  stats.coded_sent = watched_->exchange().counters().coded_sent;
-  stats.bytes_sent = watched_->exchange().counters().bytes_sent;
-  stats.control_bytes = watched_->exchange().counters().control_bytes;
-  stats.dropped = watched_->neighbors().dropped() + trackers_.dropped();
-  stats.played = playback_.played();
+  stats.coded_sent = swarms_.watched().exchange().counters().coded_sent;
+  stats.bytes_sent = swarms_.watched().exchange().counters().bytes_sent;
+  stats.control_bytes = swarms_.watched().exchange().counters().control_bytes;
+  stats.dropped = swarms_.watched().neighbors().dropped() + trackers_.dropped();
+  stats.played = playback_.segments_played();
   stats.skipped = playback_.skipped();
   stats.open = trackers_.reach() == Reach::kOpen;
-  stats.neighbors = watched_->neighbors().size();
-  stats.uplink = watched_->exchange().uplink().capacity();
+  stats.neighbors = swarms_.watched().neighbors().size();
+  stats.uplink = swarms_.watched().exchange().uplink().capacity();
   stats.stream_rate = store().stream_rate();
   stats.decode_age = store().decode_age();
   stats.delay = playback_.playing() ? playback_.delay() : 0ms;
@@ -123,49 +128,64 @@ ViewerStats Viewer::take_stats() {
   stats.ticket_flaw = trackers_.wallet().flaw();
   stats.entry.open = trackers_.beacon() && !trackers_.beacon()->tickets;
   if (const auto* secrets = trackers_.wallet().secrets()) stats.entry.issuer = secrets->issuer();
-  watched_->describe(stats);
+  swarms_.watched().describe(stats);
   return stats;
 }
 
 void Viewer::handle_tracker_news(Instant now) {
+  if (leave_at_ == kNever) swarms_.steer(now, playback_, joiner_);
   host_.table->edge = trackers_.edge() ? std::optional{trackers_.edge()->id} : std::nullopt;
   while (const auto news = trackers_.poll_news()) {
     if (const auto* candidates = std::get_if<Candidates>(&*news)) {
       for (const Contact& contact : candidates->contacts)
         host_.introducers.note(contact, candidates->tracker);
-      watched_->handle_candidates(now, *candidates);
+      if (Swarm* swarm = swarms_.find(candidates->rung)) swarm->handle_candidates(now, *candidates);
     } else if (const auto* introduction = std::get_if<Introduction>(&*news)) {
-      watched_->neighbors().punch(now, introduction->caller);
+      swarms_.watched().neighbors().punch(now, introduction->caller);
     } else if (const auto* verdicts = std::get_if<tracking::Verdicts>(&*news)) {
-      watched_->exchange().handle_verdicts(now, *verdicts);
+      if (Swarm* swarm = swarms_.find(verdicts->rung)) swarm->exchange().handle_verdicts(now, *verdicts);
     } else {
       playback_.announce_retry(now, std::get<RetryLater>(*news));
     }
   }
   if (!trackers_.beacon()) return;
   playback_.set_beacon(now, *trackers_.beacon());
-  watched_->neighbors().never_avoid(trackers_.beacon()->origin);
-  watched_->exchange().set_credentials(trackers_.beacon()->tickets, trackers_.wallet().pass(),
-                                       trackers_.event_time(now));
+  swarms_.watched().neighbors().never_avoid(trackers_.beacon()->origin);
+  for (Swarm* swarm : swarms_.all())
+    swarm->exchange().set_credentials(trackers_.beacon()->tickets, trackers_.wallet().pass(),
+                                      trackers_.event_time(now));
 }
 
 void Viewer::note_datagram(Instant arrived, const Neighbor& from) {
   joiner_.note_datagram(arrived, from.path.liveness().queued());
 }
 
-void Viewer::note_holdings(Instant now, const Swarm& /*swarm*/, const Neighbor& from) {
-  joiner_.note_holdings(now, from);
+void Viewer::note_holdings(Instant now, const Swarm& swarm, const Neighbor& from) {
+  if (plays(swarm)) joiner_.note_holdings(now, from);
 }
 
-void Viewer::note_verified(Instant now, const Swarm& /*swarm*/, const HeldSegment& segment,
+void Viewer::note_verified(Instant now, const Swarm& swarm, const HeldSegment& segment,
                            const Decoded& decoded) {
   trackers_.note_birth(now, segment.body()->born());
   if (segment.header().size != 0) {
     trackers_.keep_receipt(segment.body()->receipt(trackers_.crypto()));
-    events_.emplace_back(decoded);
+    const PieceIndex index = segment.body()->index();
+    Decoded each = decoded;
+    const bool only_carried = swarms_.presence().carried == swarm.rung() && swarm.rung() != kWholeStream;
+    for (each.segment = index.first; each.segment < index.end() && !only_carried; ++each.segment)
+      events_.emplace_back(each);
   }
+  if (!plays(swarm)) return note_other_rung(now, swarm, decoded);
   joiner_.note_verified(now, segment);
   if (segment.header().id == playback_.cursor() || joiner_.state() != Joiner::State::kPlaying) play(now);
+}
+
+// The playout delay grows to what the next rung needs before playback goes over to it.
+void Viewer::note_other_rung(Instant now, const Swarm& swarm, const Decoded& decoded) {
+  if (decoded.age > tuning::kLiveAge) return;
+  joiner_.note_other_rung(now);
+  if (swarm.rung() != swarms_.presence().carried && decoded.holdup == wire::Holdup::kNone)
+    playback_.jitter_buffer().note_decoded(now, decoded.age);
 }
 
 void Viewer::tick(Instant now) {
@@ -174,18 +194,18 @@ void Viewer::tick(Instant now) {
   if (now >= trackers_.next_wakeup()) trackers_.handle_wakeup(now);
   handle_tracker_news(now);
   admit(now);
-  joiner_.note_supply(watched_->exchange().stream_in_reach(now),
-                      watched_->lanes().supplied() || backing_.carries);
+  joiner_.note_supply(swarms_.watched().exchange().stream_in_reach(now),
+                      swarms_.watched().lanes().supplied() || backing_.carries);
   play(now);
   playback_.break_silence(now, hindrance(now));
-  watched_->tick(now);
-  reporter_.tick(now, *watched_, joiner_.state() == Joiner::State::kSuspended, backing_.claim);
+  for (Swarm* swarm : swarms_.all()) swarm->tick(now);
+  reporter_.tick(now, swarms_, joiner_.state() == Joiner::State::kSuspended, backing_.claim);
 }
 
 void Viewer::admit(Instant now) {
-  watched_->admit(now, backing_.carries);
-  joiner_.suspend(watched_->waits() && !backing_.works);
-  if (joiner_.state() == Joiner::State::kSuspended) watched_->forget_segments(now);
+  swarms_.watched().admit(now, backing_.carries, !swarms_.can_step_down());
+  joiner_.suspend(swarms_.watched().waits() && !backing_.works);
+  if (joiner_.state() == Joiner::State::kSuspended) swarms_.watched().forget_segments(now);
 }
 
 void Viewer::play(Instant now) {
@@ -194,14 +214,15 @@ void Viewer::play(Instant now) {
   playback_.set_clock_doubt(trackers_.clock_doubt(now));
   joiner_.advance(now);
   playback_.advance(now, *clock);
+  swarms_.follow_playback(now, playback_, joiner_);
 }
 
 // A viewer that is told to stop relays on for a moment, until its receivers have moved without a gap.
 void Viewer::hand_over(Instant now) {
-  watched_->tick(now);
-  if (now < leave_at_ && watched_->exchange().supplier().booked() > 0 && !playback_.ended()) return;
+  for (Swarm* swarm : swarms_.all()) swarm->tick(now);
+  if (now < leave_at_ && swarms_.watched().exchange().supplier().booked() > 0 && !playback_.ended()) return;
   stopping_ = true;
-  watched_->exchange().leave();
+  for (Swarm* swarm : swarms_.all()) swarm->exchange().leave();
 }
 
 // Why nothing plays.
@@ -210,17 +231,18 @@ std::string_view Viewer::hindrance(Instant now) const {
   if (const auto& mismatch = trackers_.version_mismatch()) return *mismatch;
   // A busy tracker makes a joiner wait for seconds before it may ask again.
   const bool told_to_wait = store().last_verified() == kLongAgo && trackers_.last_unanswered() == kNever;
-  if (deserted_for(now) > tuning::kLongestHiccup && !watched_->exchange().stream_in_reach(now) &&
+  if (deserted_for(now) > tuning::kLongestHiccup && !swarms_.watched().exchange().stream_in_reach(now) &&
       !told_to_wait)
     return "no tracker answers: the event may be over, or this machine offline";
-  if (watched_->neighbors().size() == 0) return "no neighbor answers";
-  if (!watched_->exchange().stream_in_reach(now))
+  if (swarms_.watched().neighbors().size() == 0) return "no neighbor answers";
+  if (!swarms_.watched().exchange().stream_in_reach(now))
     return "no video yet: the event has not started, or is interrupted";
-  if (watched_->captive() && watched_->lanes().any_urgent(now))
+  if (swarms_.watched().captive() && swarms_.watched().lanes().any_urgent(now))
     return "this network can reach only viewers with an open port, and those have no upload to spare";
-  if (watched_->waits()) return "the audience has too little upload for everyone: waiting for a place";
-  return watched_->lanes().any_urgent(now) ? "the neighbors have no upload to spare"
-                                           : "waiting for a keyframe";
+  if (swarms_.watched().waits())
+    return "the audience has too little upload for everyone: waiting for a place";
+  return swarms_.watched().lanes().any_urgent(now) ? "the neighbors have no upload to spare"
+                                                   : "waiting for a keyframe";
 }
 
 // For how long there has been neither video nor a tracker's word, after there once was.
@@ -228,7 +250,21 @@ Duration Viewer::deserted_for(Instant now) const {
   return std::min(trackers_.silence(now), now - store().last_verified());
 }
 
-Situation Viewer::situation(const Swarm& /*swarm*/) const {
+Situation Viewer::situation(Instant now, const Swarm& swarm) const {
+  if (!plays(swarm)) {
+    // Until a probe has all lanes, it outbids nobody who plays, and orders no repairs.
+    const bool tentative = swarms_.probes(swarm) && !swarm.lanes().supplied();
+    return {.deadline = playback_.deadline(),
+            .playout = playback_.delay(),
+            .playing = !tentative,
+            .in_step = playback_.in_step(),
+            .first_wanted = tentative ? wire::kNoEnd
+                                      : swarm.first_born_since(
+                                            std::max(now - std::max(playback_.delay(), tuning::kLiveAge),
+                                                     swarms_.wanted_since(swarm))),
+            .live_edge = swarm.live_edge(),
+            .lanes = swarms_.lanes_wanted(now, swarm)};
+  }
   return {.deadline = playback_.deadline(),
           .playout = playback_.delay(),
           .playing = playback_.playing(),

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/node.h"
+#include "protocol/mesh/ladder/switcher.h"
 #include "protocol/mesh/playback/joiner.h"
 #include "protocol/mesh/reporter.h"
-#include "protocol/mesh/swarm.h"
 #include "protocol/mesh/viewer_types.h"
 
 namespace mixcast {
@@ -18,7 +18,7 @@ class Viewer final : public Node, private Swarm::Player {
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
   void note_overhead(Instant now, std::size_t bytes) override {
-    watched_->exchange().note_overhead(now, bytes);
+    swarms_.watched().exchange().note_overhead(now, bytes);
   }
   [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override;
   [[nodiscard]] Instant next_wakeup() const override;
@@ -26,37 +26,53 @@ class Viewer final : public Node, private Swarm::Player {
 
   void set_mapping(const std::optional<Address>& outer) { trackers_.set_mapping(outer); }
   // Replaces the `max_upload` of its config.
-  void limit_upload(std::optional<Rate> most) { watched_->exchange().limit_upload(most); }
-  void note_channel_open(Instant now, const Address& to) { watched_->neighbors().skip_knock(now, to); }
+  void limit_upload(std::optional<Rate> most) { swarms_.watched().exchange().limit_upload(most); }
+  void note_channel_open(Instant now, const Address& to) {
+    swarms_.watched().neighbors().skip_knock(now, to);
+  }
   void set_reaches_browsers(bool reaches) { trackers_.set_reaches_browsers(reaches); }
   void set_http_viewers(int count) { trackers_.set_http_viewers(count); }
+  // Replaces the `rung` of its config.
+  void wish_for(RungWish wish) { swarms_.set_wish(std::move(wish)); }
 
   // The one way in for segments that come whole, from an edge or a CDN.
   void handle_whole(Instant now, Body body);
   void set_backing(const Backing& backing) { playback_.set_range((backing_ = backing).delay); }
-  [[nodiscard]] SegmentId first_wanted() const { return joiner_.first_wanted(); }
+  // Both are of the rung that it watches. In a ladder, the number is the serial of a piece.
+  [[nodiscard]] Channel channel() const { return host_.channel.in(swarm().rung()); }
+  [[nodiscard]] SegmentId first_wanted() const {
+    return plays(swarm()) ? joiner_.first_wanted() : wire::kNoEnd;
+  }
+  // Null unless it is still held.
+  [[nodiscard]] const HeldSegment* find(const Decoded& decoded) const {
+    return host_.stores[decoded.rung].find(decoded.piece);
+  }
   [[nodiscard]] const Playback& playback() const override { return playback_; }
 
   [[nodiscard]] std::optional<ViewerEvent> poll_event();
   [[nodiscard]] ViewerStats take_stats();
-  [[nodiscard]] const Swarm& swarm() const { return *watched_; }
-  [[nodiscard]] const Neighborhood& neighbors() const { return watched_->neighbors(); }
-  [[nodiscard]] const Store& store() const { return watched_->store(); }
-  [[nodiscard]] const Exchange& exchange() const { return watched_->exchange(); }
+  [[nodiscard]] const Swarm& swarm() const { return swarms_.watched(); }
+  [[nodiscard]] const Neighborhood& neighbors() const { return swarms_.watched().neighbors(); }
+  [[nodiscard]] const Store& store() const { return swarms_.watched().store(); }
+  [[nodiscard]] const Exchange& exchange() const { return swarms_.watched().exchange(); }
   [[nodiscard]] const TrackerClient& trackers() const { return trackers_; }
   [[nodiscard]] const Introducers& introducers() const { return host_.introducers; }
 
  private:
   void handle_tracker_news(Instant now);
-  [[nodiscard]] Situation situation(const Swarm& swarm) const override;
-  [[nodiscard]] SegmentId live_edge(const Swarm& /*swarm*/) const override { return joiner_.live_edge(); }
-  [[nodiscard]] bool wants_backlog(const Swarm& /*swarm*/) const override {
-    return first_wanted() < joiner_.live_edge();
+  [[nodiscard]] Situation situation(Instant now, const Swarm& swarm) const override;
+  [[nodiscard]] bool plays(const Swarm& swarm) const { return &swarm.store() == &playback_.store(); }
+  [[nodiscard]] SegmentId live_edge(const Swarm& swarm) const override {
+    return plays(swarm) ? joiner_.live_edge() : swarm.live_edge();
+  }
+  [[nodiscard]] bool wants_backlog(const Swarm& swarm) const override {
+    return plays(swarm) && joiner_.first_wanted() < joiner_.live_edge();
   }
   void note_datagram(Instant arrived, const Neighbor& from) override;
   void note_holdings(Instant now, const Swarm& swarm, const Neighbor& from) override;
   void note_verified(Instant now, const Swarm& swarm, const HeldSegment& segment,
                      const Decoded& decoded) override;
+  void note_other_rung(Instant now, const Swarm& swarm, const Decoded& decoded);
 
   void tick(Instant now);
   void play(Instant now);
@@ -69,7 +85,7 @@ class Viewer final : public Node, private Swarm::Player {
   Swarm::Host host_;
   TrackerClient& trackers_ = host_.trackers;
   std::deque<ViewerEvent> events_;
-  std::unique_ptr<Swarm> watched_;
+  Switcher swarms_;
   Playback playback_;
   Joiner joiner_;
   Reporter reporter_;

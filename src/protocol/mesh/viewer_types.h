@@ -6,11 +6,18 @@
 #include <variant>
 #include <vector>
 
+#include "base/ladder.h"
 #include "base/segment.h"
 #include "protocol/mesh/supply/conduct.h"
 #include "protocol/tracking/client/tracker_client.h"
 
 namespace mixcast {
+
+// Which rung of a ladder the person wants.
+struct RungWish {
+  std::string name;  // It keeps to this one, and is shed rather than moved. Empty: the best that it can have.
+  int max_height = 0;  // Of its screen. 0: no limit.
+};
 
 struct ViewerConfig {
   ChannelId channel{};
@@ -32,6 +39,7 @@ struct ViewerConfig {
   std::string ticket;  // For an event that needs one.
   // A ticket's seat belongs to a link key. A viewer that comes back with the same one has its seat at once.
   std::optional<Key> link_secret;
+  RungWish rung;
 };
 
 struct DelayRange {
@@ -53,12 +61,26 @@ struct Decoded {
   Duration flight{};
   wire::Holdup holdup = wire::Holdup::kNone;
   Duration age{};
+  Rung rung = kWholeStream;
+  SegmentId piece = 0;  // Under which the store of that rung holds it.
 };
+
+enum class SwitchReason : std::uint8_t { kRoom, kShortage, kDownlink, kChoice };
+constexpr std::string_view name_of(SwitchReason reason) {
+  return std::array{"room", "shortage", "downlink", "choice"}[static_cast<std::size_t>(reason)];
+}
+struct Switched {
+  Rung from = kWholeStream;
+  SwitchReason reason = SwitchReason::kChoice;
+};
+
 // To be written out now. A driver that cannot do so by `latest` reports it as skipped instead.
 struct Played {
   Segment segment;
   Instant latest;
   Duration age{};
+  Rung rung = kWholeStream;  // In a ladder, the segment is its version in this rung, and may be empty.
+  std::optional<Switched> switched;  // The segment before was of another rung.
 };
 struct Skipped {
   SegmentId from = 0;

@@ -32,6 +32,11 @@ class Encoder {
   void address(const Address& value) { out_.address(value); }
   void bytes(ByteView value) { out_.bytes(value); }
   void beacon(const Beacon& value) { write_beacon(out_, value); }
+  void rung(const RungInfo& value) {
+    out_.u16(value.height);
+    out_.u8(value.name.size());
+    for (const char letter : value.name) out_.u8(letter);
+  }
   // One byte, with a bit for each bool, or for each optional part that is present.
   void flags(const auto&... flag) {
     int bits = 0;
@@ -90,6 +95,12 @@ class Decoder {
   void address(Address& value) { value = in_.address(); }
   void bytes(ByteSpan value) { in_.copy_to(value); }
   void beacon(Beacon& value) { value = read_beacon(in_); }
+  void rung(RungInfo& value) {
+    value.height = in_.u16();
+    const ByteView name = in_.bytes(in_.u8());
+    value.name.assign(name.begin(), name.end());
+    require(is_rung_name(value.name));
+  }
   void flags(auto&... flag) {
     int bits = in_.u8();
     ((set(flag, bits & 1), bits >>= 1), ...);

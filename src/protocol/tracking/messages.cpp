@@ -42,6 +42,39 @@ void layout(Io& io, Field<Io, ticket::Envelope>& envelope) {
 }
 
 template <typename Io>
+void layout(Io& io, Field<Io, Level>& level) {
+  io.count(level.ladder, kMaxRungs);
+  if constexpr (!Io::kWrites) level.rungs.resize(level.ladder.size());
+  for (auto& rung : level.ladder) io.rung(rung);
+  for (auto& terms : level.rungs) {
+    io.kbps(terms.rate);
+    io.kbps(terms.price);
+    io.share(terms.carriers);
+    io.flags(terms.open);
+  }
+}
+
+template <typename Io>
+void layout(Io& io, Field<Io, LadderCensus>& census) {
+  io.count(census.rungs, kMaxRungs);
+  for (auto& rung : census.rungs) {
+    for (auto* count : {&rung.viewers, &rung.carriers, &rung.lacking, &rung.climbing, &rung.measured})
+      io.u32(*count);
+    io.kbps(rung.upload);
+    io.kbps(rung.carried);
+  }
+  for (auto& uplink : census.uplinks) io.kbps(uplink);
+}
+
+// Last in a message, and only in a ladder.
+template <typename Io>
+void last_rung(Io& io, Field<Io, Rung>& rung) {
+  bool in_ladder = rung != kWholeStream;
+  io.last_flags(in_ladder);
+  if (in_ladder) io.choice(rung, kMaxRungs);
+}
+
+template <typename Io>
 void layout(Io& io, Field<Io, Request>& request) {
   auto& presence = request.presence;
   io.u32(request.token);
@@ -55,7 +88,8 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.millis(request.round_trip);
   bool on_net = presence.net_rate != Rate{};
   bool serves_http = presence.http_viewers != 0;
-  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http);
+  bool in_ladder = presence.ladder.watched != kWholeStream || request.sought != kWholeStream;
+  io.flags(presence.waiting, presence.relay, presence.shed, on_net, request.receipt, serves_http, in_ladder);
   io.u8(presence.spare_lanes);
   io.kbps(presence.upload_capacity);
   io.kbps(presence.upload_used);
@@ -64,6 +98,11 @@ void layout(Io& io, Field<Io, Request>& request) {
   io.share(presence.on_time_share);
   if (on_net) io.kbps(presence.net_rate);
   if (serves_http) io.u32(presence.http_viewers);
+  if (in_ladder) {
+    for (auto* rung : {&request.sought, &presence.ladder.watched, &presence.ladder.carried})
+      io.choice(*rung, kMaxRungs);
+    io.flags(presence.ladder.lacking, presence.ladder.climbing, presence.ladder.measured);
+  }
   if (request.mapped_port) io.u16(*request.mapped_port);
   if (request.retelling) {
     layout(io, request.retelling->beacon);
@@ -105,7 +144,10 @@ void layout(Io& io, Field<Io, Reply>& reply) {
     if (reply.secrets) layout(io, *reply.secrets);
   }
   if (reply.flaw) io.choice(*reply.flaw, ticket::Flaw::kInUse);
-  io.last_flags(reply.net_closed, reply.shard_relay);
+  bool in_ladder = reply.rung != kWholeStream;
+  io.last_flags(reply.net_closed, reply.shard_relay, reply.level, in_ladder);
+  if (reply.level) layout(io, *reply.level);
+  if (in_ladder) io.choice(reply.rung, kMaxRungs);
   if (reply.shard_relay) io.u64(*reply.shard_relay);
 }
 
@@ -141,9 +183,11 @@ template <typename Io>
 void layout(Io& io, Field<Io, Announce>& announce) {
   io.u32(announce.token);
   io.u32(announce.sent_us);
-  io.flags(announce.signed_claim, announce.has_tickets, announce.secrets);
+  bool in_ladder = announce.signed_claim && !announce.signed_claim->claim.level.ladder.empty();
+  io.flags(announce.signed_claim, announce.has_tickets, announce.secrets, in_ladder);
   if (announce.signed_claim) {
     layout(io, announce.signed_claim->claim);
+    if (in_ladder) layout(io, announce.signed_claim->claim.level);
     io.bytes(announce.signed_claim->signature);
   }
   if (announce.secrets) layout(io, *announce.secrets);
@@ -184,10 +228,12 @@ void layout(Io& io, Field<Io, Status>& status) {
   if (status.published) io.u48(*status.published);
   bool on_net = status.audience && status.audience->net_rate != Rate{};
   bool by_http = status.audience && status.audience->http_viewers != 0;
-  io.last_flags(on_net, status.receipt, by_http);
+  bool in_ladder = status.audience && !status.audience->ladder.rungs.empty();
+  io.last_flags(on_net, status.receipt, by_http, in_ladder);
   if (by_http && status.audience) io.u32(status.audience->http_viewers);
   if (on_net && status.audience) io.kbps(status.audience->net_rate);
   if (status.receipt) layout(io, *status.receipt);
+  if (in_ladder && status.audience) layout(io, status.audience->ladder);
 }
 
 template <typename Io>
@@ -206,6 +252,7 @@ void layout(Io& io, Field<Io, Statement>& statement) {
     io.millis(dealing.taken);
     io.u8(dealing.lanes);
   }
+  last_rung(io, statement.rung);
 }
 
 template <typename Io>
@@ -224,6 +271,7 @@ void layout(Io& io, Field<Io, Verdicts>& verdicts) {
   layout(io, verdicts.own);
   io.count(verdicts.peers, kMaxDealings);
   for (auto& verdict : verdicts.peers) layout(io, verdict);
+  last_rung(io, verdicts.rung);
 }
 
 template <typename Io>
@@ -316,6 +364,9 @@ ByteView signed_bytes(const auto& part, ByteSpan buffer) {
   Encoder encoder{buffer};
   encoder.u8(kProtocolVersion);
   layout(encoder, part);
+  if constexpr (requires { part.level; }) {
+    if (!part.level.ladder.empty()) layout(encoder, part.level);
+  }
   return encoder.written();
 }
 

@@ -62,6 +62,8 @@ struct Request {
   std::optional<Receipt> receipt;  // With a retelling, its highest. Otherwise its last of the run before.
   bool wants_pass = false;
   std::optional<ticket::Envelope> ticket;  // Never with padding.
+  Rung sought =
+      kWholeStream;  // In which it wants candidates. A joiner that knows no ladder gets the base rung.
 };
 
 enum class Refusal : std::uint8_t { kNone, kNoOrigin, kBusy, kTicket };
@@ -92,6 +94,8 @@ struct Reply {
   std::optional<ticket::Envelope> secrets;  // With a relay's pass.
   std::optional<ticket::Flaw> flaw;         // With Refusal::kTicket.
   std::optional<PeerId> shard_relay;        // From a shard of an edge: the relay behind the same port.
+  std::optional<Level> level;
+  Rung rung = kWholeStream;  // Of the batch.
 };
 
 // Tracker to viewer or origin: `caller` is about to dial you.
@@ -123,6 +127,7 @@ struct Claim {
   Siblings siblings;
   Rate net_cap;                              // On what all viewers take from the safety net. Zero: none.
   SegmentId published = 0;                   // Its highest number so far.
+  Level level;                               // Empty in an event with one quality.
   std::vector<std::uint64_t> revoked_edges;  // See tag_of_edge().
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "protocol/tracking/level.h"
 
 namespace mixcast {
 
@@ -19,6 +20,7 @@ struct Presence {
   int http_viewers = 0;  // Whom a relay serves by WebSocket, HLS or the HTTP stream.
   Duration play_age{};
   Rate net_rate;  // What it takes from the safety net, or would if it were let.
+  RungPresence ladder;
 };
 
 // What a viewer has found out about its NAT. Those whom any one of them can talk to are a range of these.
@@ -47,6 +49,7 @@ struct AudienceSummary {
   int relays = 0;
   int browsers = 0;      // Among the viewers.
   Rate net_rate;         // From the safety net, in all.
+  LadderCensus ladder;   // Without rungs in an event with one quality.
   int http_viewers = 0;  // Beside the viewers, and outside the mesh.
 
   [[nodiscard]] double served_share() const { return playing_share * on_time_share; }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/rung.h"
 #include "base/units.h"
 
 // What a host tells a tracker's Ledger about its dealings, and what it hears back.
@@ -38,7 +39,8 @@ struct Statement {
   double least_reach = 0;  // From the origin: the share of the audience that a root must serve.
   int starving = 0;        // From the origin: its own neighbors that have long gone without a picture.
   std::vector<Dealing> dealings;
-  bool only_asks = false;  // It tells nothing new, so one tracker is enough. Not sent.
+  bool only_asks = false;    // It tells nothing new, so one tracker is enough. Not sent.
+  Rung rung = kWholeStream;  // Each has a ledger of its own.
 };
 
 struct Verdict {
@@ -60,6 +62,7 @@ struct Verdicts {
   Duration period{};           // Between statements.
   Verdict own;                 // On the asker itself.
   std::vector<Verdict> peers;  // In the order of the statement's dealings.
+  Rung rung = kWholeStream;
 };
 
 }  // namespace mixcast::tracking

@@ -65,6 +65,7 @@ void Lanes::start_over(Instant now) {
 }
 
 void Lanes::tick(Instant now, const Situation& situation) {
+  wanted_ = situation.lanes;
   waiting_ = situation.admission == Admission::State::kWaiting;
   newcomer_ = situation.admission == Admission::State::kWatching && !situation.playing &&
               !situation.captive && situation.overdue() < 0ms;
@@ -154,6 +155,7 @@ Duration Lanes::wait_for_window(const Neighbor& supplier, wire::Lane lane) const
 
 // A viewer that waits takes a lane only to pass it on to more than one.
 bool Lanes::wants(wire::Lane lane) const {
+  if (lane >= wanted_) return false;
   return !waiting_ || bidder_.receivers(lane) > 1 ||
          (lane == home() && exchange_.supplier().bookable_lanes() >= 2);
 }

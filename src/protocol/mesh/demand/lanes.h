@@ -74,6 +74,7 @@ class Lanes {
   Bidder bidder_;
   std::array<Instant, wire::kLanes> sealed_until_{};
   std::array<Instant, wire::kLanes> content_{};  // When each was last not urgent.
+  int wanted_ = wire::kLanes;
   bool waiting_ = false;
   bool newcomer_ = false;
 

@@ -19,6 +19,7 @@ struct Situation {
   std::optional<wire::Lane> duty;  // The lane in which it stands by.
   bool captive = false;            // It can reach only open hosts, or hardly anybody.
   Admission::State admission = Admission::State::kWatching;
+  int lanes = wire::kLanes;  // It orders only the first so many.
 
   [[nodiscard]] Duration overdue() const { return waited - tuning::kLongWait; }
 };

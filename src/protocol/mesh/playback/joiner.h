@@ -34,6 +34,12 @@ class Joiner {
   void advance(Instant now);
   // While upload is short, a viewer may have to wait its turn. Afterwards it starts like a joiner.
   void suspend(bool suspended);
+  // The viewer watches another rung.
+  void set_neighbors(const Neighbors& neighbors) { neighbors_ = &neighbors; }
+  // Playback has gone over to the store of another rung, whose lanes begin at `edge`.
+  void follow_playback(SegmentId edge);
+  // The stream comes, though not yet in the rung that plays.
+  void note_other_rung(Instant now) { note_contact(now, now); }
   // Call it once a tick. `supplied`: every lane has a supplier.
   void note_supply(bool in_reach, bool supplied);
 
@@ -60,8 +66,8 @@ class Joiner {
   void survey_neighbors(Instant now);
   [[nodiscard]] bool ready(Instant now) const;
 
-  const Store& store_;
-  const std::vector<const Neighbor*>& neighbors_;
+  const Store* store_;
+  const Neighbors* neighbors_;
   Playback& playback_;
   bool in_browser_;
   State state_ = State::kFinding;

@@ -53,7 +53,7 @@ Duration safe_delay(const JitterBuffer& buffer) {
 }  // namespace
 
 Playback::Playback(Instant silent_since, const Store& store, std::deque<ViewerEvent>& events)
-    : store_(store),
+    : store_(&store),
       events_(events),
       late_start_(silent_since + kLateStart),
       speak_by_(silent_since + kLongestSilence) {}
@@ -81,12 +81,12 @@ void Playback::play_from(Instant now, SegmentId id, bool hurry) {
   skip_to(now, id);
   cursor_ = id;
   moved_ = played_at_ = now;
-  last_born_ = store_.find(id)->body()->born();
+  last_born_ = store_->find(id)->body()->born();
   // The delay can grow only slowly, so it does not begin far below what it will need.
   const Duration guess = std::min(jitter_buffer_.neighbors_peak(), kLongestGuess);
   const Duration least =
       event_delay_ ? deadline() - kLongestLead : std::max(guess, safe_delay(jitter_buffer_));
-  delay_ = std::min(std::max(now - store_.find(id)->born(), least), deadline());
+  delay_ = std::min(std::max(now - store_->find(id)->born(), least), deadline());
   MIXCAST_TRACE("play.began", {"segment", id}, {"age_ms", delay_}, {"target_ms", target()});
   began_ = hurry ? now : now - kHurry;
   playing_ = true;
@@ -94,7 +94,7 @@ void Playback::play_from(Instant now, SegmentId id, bool hurry) {
 
 bool Playback::lapsed(Instant now) const {
   // After the end, nothing newer will come to go on with.
-  const HeldSegment* newest = store_.find(store_.holdings().newest);
+  const HeldSegment* newest = store_->find(store_->holdings().newest);
   if (newest != nullptr && newest->body() && newest->header().size == 0) return false;
   // What it holds from before the fault is played, holes or not. It falls further behind for that only if it
   // is far behind already, and holds much.
@@ -102,13 +102,13 @@ bool Playback::lapsed(Instant now) const {
     return entry.segment->body() && entry.segment->born() < forgiven_;
   };
   if (const HeldSegment* next = next_verified(); next != nullptr && next->born() < forgiven_) {
-    const bool waits = delay_ > kReplayed && std::ranges::count_if(store_.from(cursor_), forgiven) >=
-                                                 store_.segments_in(kWorthAWait);
+    const bool waits = delay_ > kReplayed && std::ranges::count_if(store_->from(cursor_), forgiven) >=
+                                                 store_->segments_in(kWorthAWait);
     if (now - next->born() < (waits ? deadline() : delay_) + kLatest) return false;
   }
   const Instant born = last_born();
-  const Duration due = delay_ + (store_.last_in_row(cursor_) != nullptr ? kLatest : 0ms);
-  return born < forgiven_ && now - born > std::max(std::min(kReplayed, deadline()), due) + store_.interval();
+  const Duration due = delay_ + (store_->last_in_row(cursor_) != nullptr ? kLatest : 0ms);
+  return born < forgiven_ && now - born > std::max(std::min(kReplayed, deadline()), due) + store_->interval();
 }
 
 void Playback::resume_at(Instant now, SegmentId id) {
@@ -123,15 +123,29 @@ void Playback::resume_at(Instant now, SegmentId id) {
 void Playback::advance(Instant now, EventTime clock) {
   follow_clock(now, clock);
   next_due_ = kNever;
+  unpacker_.release(now);
   while (!ended_ && step(now, clock)) {
   }
   if (ended_ || !end_ || now < end_->second) return;
   skip_to(now, end_->first);
-  end();
+  end(now);
+}
+
+void Playback::aim_at(const Store* store, SwitchReason reason) {
+  next_store_ = store != store_ ? store : nullptr;
+  if (next_store_ != nullptr) switch_reason_ = reason;
+}
+
+void Playback::move_to(const Store& store, SwitchReason reason) {
+  store_ = &store;
+  next_store_ = nullptr;
+  switch_reason_ = reason;
+  cursor_ = 0;
+  playing_ = false;
 }
 
 void Playback::break_silence(Instant now, std::string_view reason) {
-  if (event_delay_ && next_due_ != kNever && store_.last_in_row(cursor_) != nullptr)
+  if (event_delay_ && next_due_ != kNever && store_->last_in_row(cursor_) != nullptr)
     reason = "waiting to play in step with the others";
   if (now >= speak_by_ && !ended_) announce_retry(now, {1s, std::string{reason}});
 }
@@ -144,7 +158,7 @@ void Playback::announce_retry(Instant now, const RetryLater& retry) {
 }
 
 const HeldSegment* Playback::next_verified() const {
-  for (const auto& [id, segment] : store_.from(cursor_)) {
+  for (const auto& [id, segment] : store_->from(cursor_)) {
     if (segment->body()) return segment.get();
   }
   return nullptr;
@@ -166,8 +180,8 @@ bool Playback::hurries(Instant now) const {
 // They do when the origin restarts, and its segments may reach us before the news does. They also do
 // over what it has only archived. Nor will what a replaced origin left unfinished ever come.
 bool Playback::numbers_jump(const HeldSegment& next) const {
-  return next.body()->resumes() || is_new_term(cursor_, store_.holdings().newest) ||
-         next.header().id - cursor_ > store_.segments_in(next.body()->born() - last_born_ + kMaxDelay);
+  return next.body()->resumes() || is_new_term(cursor_, store_->holdings().newest) ||
+         next.header().id - cursor_ > store_->segments_in(next.body()->born() - last_born_ + kMaxDelay);
 }
 
 // A small correction of the event clock must not jolt the picture.
@@ -178,18 +192,39 @@ void Playback::follow_clock(Instant now, EventTime clock) {
 }
 
 void Playback::hurry(Instant now) {
-  const HeldSegment* last = store_.last_in_row(cursor_);
+  const HeldSegment* last = store_->last_in_row(cursor_);
   if (last == nullptr) return;
   // With a shorter delay, what it still holds from before a fault would have lapsed.
-  const bool plays_out = delay_ > kReplayed && store_.find(cursor_)->born() < forgiven_;
+  const bool plays_out = delay_ > kReplayed && store_->find(cursor_)->born() < forgiven_;
   const Duration least = plays_out ? kReplayed + tuning::kTick : 0ms;
   delay_ = std::min(delay_, std::max({target(), now - last->born() + kHurryCushion, least}));
 }
 
+// The old rung is played up to the switch point. If it has run dry before that, the rest is given up when the
+// switch point is due.
+void Playback::try_to_switch(Instant now, EventTime clock) {
+  for (const auto& [id, piece] : next_store_->from(0)) {
+    if (!piece->header().keyframe || !piece->body()) continue;
+    const SegmentId first = piece->body()->index().first;
+    if (first < unpacker_.next()) continue;
+    const bool dry =
+        (store_->last_in_row(cursor_) == nullptr || lapsed(now)) && clock - piece->body()->born() >= delay_;
+    if (first > unpacker_.next() && !dry) return;
+    MIXCAST_TRACE("play.switched", {"segment", first}, {"rung", piece->body()->rung()},
+                  {"skipped", first - unpacker_.next()});
+    store_ = std::exchange(next_store_, nullptr);
+    cursor_ = id;
+    moved_ = now;
+    if (first > unpacker_.next()) last_born_ = piece->body()->born();
+    return;
+  }
+}
+
 // Whether it moved on.
 bool Playback::step(Instant now, EventTime clock) {
+  if (next_store_ != nullptr && playing_) try_to_switch(now, clock);
   if (hurries(now)) hurry(now);
-  const HeldSegment* segment = playing_ ? next_verified() : store_.find(store_.holdings().newest);
+  const HeldSegment* segment = playing_ ? next_verified() : store_->find(store_->holdings().newest);
   if (segment == nullptr || !segment->body()) return false;
   const SegmentId id = segment->header().id;
   // The end of a run that was over before we came is another event's.
@@ -219,8 +254,8 @@ bool Playback::step(Instant now, EventTime clock) {
 
   if (ends) {
     skip_to(now, id);
-    end();
-  } else if (empty || age > oldest || shown_.repeats(*segment)) {
+    end(now);
+  } else if (empty || age > oldest || !unpacker_.accepts(*segment->body()) || shown_.repeats(*segment)) {
     skip_to(now, id + 1);
   } else {
     skip_to(now, id);
@@ -233,20 +268,18 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
   const wire::SegmentHeader& header = segment.header();
   if (played_ == 0) first_played_ = header.id;
   const EventTime born = segment.body()->born();
-  const ByteView media = segment.body()->media();
-  events_.emplace_back(Played{
-      {header.id, born, header.keyframe, header.size, Bytes(media.begin(), media.end())}, latest, age});
+  unpacker_.play(now, *segment.body(), age, latest, switch_reason_);
   if (age > delay_ + kLatest / 3 && !hurries(now))
     MIXCAST_TRACE("play.stalled", {"segment", header.id}, {"for_ms", age - delay_});
   const Duration stall = std::max<Duration>(std::min(age - tuning::kTick, deadline()) - delay_, 0ms);
   if (segment.born() > settled_ && !hurries(now)) lost_ += stall;
   delay_ += stall;
-  if (born - last_born_ > tuning::kLease + store_.interval()) began_ = now;
+  if (born - last_born_ > tuning::kLease + store_->interval()) began_ = now;
   const Duration length = std::clamp<Duration>(born - std::exchange(last_born_, born), 0ms, 1s);
   lost_ = std::max<Duration>(lost_ - length / 100, 0ms);
   const Duration most = from_ms(to_ms(length) * kStretch);
   // It slows down as soon as a segment is late, which may be enough for it to come.
-  const Duration overdue = now - store_.last_in_row(header.id)->born() - store_.interval();
+  const Duration overdue = now - store_->last_in_row(header.id)->born() - store_->interval();
   delay_ += std::clamp(target(overdue) - delay_, -most, most);
 
   shown_.note_played(segment);
@@ -260,12 +293,13 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
 void Playback::skip_to(Instant now, SegmentId next) {
   if (played_ == 0 || next <= cursor_) return;
   MIXCAST_TRACE("play.skipped", {"from", cursor_}, {"to", next - 1},
-                {"deficit", store_.find(cursor_) ? store_.find(cursor_)->deficit() : -1});
-  events_.emplace_back(Skipped{cursor_, next - 1});
+                {"deficit", store_->find(cursor_) ? store_->find(cursor_)->deficit() : -1});
+  unpacker_.flush(now);
+  unpacker_.skip_to(*store_, next);
   // Numbers that a restarted origin jumped over were never segments. If its segments have come before its
   // beacon, there are more numbers than can have been born, and none is known to have been a segment.
   const SegmentId numbers = next - (run_ <= next ? std::max(cursor_, run_) : cursor_);
-  const SegmentId count = numbers <= 2 * store_.segments_in(now - moved_ + delay_) + 1 ? numbers : 0;
+  const SegmentId count = numbers <= 2 * store_->segments_in(now - moved_ + delay_) + 1 ? numbers : 0;
   skipped_ += count;
   if (count < next - cursor_) settled_ = now + kSettling;
   on_time_share_ *= std::pow(255.0 / 256, count);
@@ -274,7 +308,8 @@ void Playback::skip_to(Instant now, SegmentId next) {
   speak_by_ = now + kLongestSilence;
 }
 
-void Playback::end() {
+void Playback::end(Instant now) {
+  unpacker_.flush(now);
   ended_ = true;
   events_.emplace_back(Ended{});
 }

@@ -4,6 +4,7 @@
 
 #include "protocol/mesh/playback/jitter_buffer.h"
 #include "protocol/mesh/playback/repeat_filter.h"
+#include "protocol/mesh/playback/unpacker.h"
 #include "protocol/mesh/segments/store.h"
 #include "protocol/mesh/viewer_types.h"
 
@@ -56,6 +57,11 @@ class Playback {
   // Until the next play_from(), nothing is played at all.
   void stop() { playing_ = false; }
   void advance(Instant now, EventTime clock);
+  // Goes over to another rung's store at the first switch point that it holds. Null: stays.
+  void aim_at(const Store* store, SwitchReason reason = {});
+  // Goes over at once. Only while nothing plays.
+  void move_to(const Store& store, SwitchReason reason);
+  [[nodiscard]] const Store& store() const { return *store_; }
 
   // Says something if nothing has been said for too long.
   void break_silence(Instant now, std::string_view reason);
@@ -83,8 +89,10 @@ class Playback {
   // Whether the time that promise 3 allows until the first picture is running out.
   [[nodiscard]] bool starts_late(Instant now) const { return played_ == 0 && now >= late_start_; }
   [[nodiscard]] Instant played_at() const { return played_at_; }
-  [[nodiscard]] Instant next_due() const { return next_due_; }
+  [[nodiscard]] Instant next_due() const { return std::min(next_due_, unpacker_.next_due()); }
   [[nodiscard]] std::uint64_t played() const { return played_; }
+  // In a ladder, played() counts pieces.
+  [[nodiscard]] std::uint64_t segments_played() const { return unpacker_.played(); }
   [[nodiscard]] std::uint64_t skipped() const { return skipped_; }
   [[nodiscard]] double on_time_share() const { return on_time_share_; }
 
@@ -96,13 +104,17 @@ class Playback {
   [[nodiscard]] Instant last_born() const { return Instant{last_born_.time_since_epoch() - clock_offset_}; }
   [[nodiscard]] bool hurries(Instant now) const;
   void hurry(Instant now);
+  void try_to_switch(Instant now, EventTime clock);
   bool step(Instant now, EventTime clock);
   void play(Instant now, const HeldSegment& segment, Duration age, Instant latest);
   void skip_to(Instant now, SegmentId next);
-  void end();
+  void end(Instant now);
 
-  const Store& store_;
+  const Store* store_;
+  const Store* next_store_ = nullptr;
+  SwitchReason switch_reason_{};
   std::deque<ViewerEvent>& events_;
+  Unpacker unpacker_{events_};
   JitterBuffer jitter_buffer_;
   RepeatFilter shown_;
   std::optional<Duration> event_delay_;

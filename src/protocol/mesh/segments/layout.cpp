@@ -39,6 +39,7 @@ coding::Shape Channel::stored_shape(const wire::SegmentHeader& header) const {
 Body::Body(const Channel& channel, const wire::SegmentHeader& header)
     : shape_(channel.stored_shape(header)),
       media_bytes_(channel.stored_media_bytes(header)),
+      rung_(channel.rung),
       bytes_(wire::kSegmentHeaderBytes + shape_.total_bytes() + coding::kMinRowBytes) {
   Writer out{bytes_};
   wire::write_header(out, header);
@@ -77,7 +78,10 @@ bool Body::is_signed(const Channel& channel) const {
 }
 
 Receipt Body::receipt(const Crypto& crypto) const {
-  Receipt receipt{header().id, born(), crypto.hash(whole().first(whole().size() - sizeof(Signature)), {})};
+  const bool is_piece = rung_ != kWholeStream && media_bytes_ > 0;
+  const ByteView rung{&rung_, rung_ != kWholeStream ? 1U : 0U};
+  Receipt receipt{is_piece ? index().end() - 1 : header().id, born(),
+                  crypto.hash(whole().first(whole().size() - sizeof(Signature)), rung)};
   copy_bytes(whole().last(sizeof(Signature)), receipt.signature);
   return receipt;
 }
@@ -112,6 +116,16 @@ std::uint32_t Body::rate_field() const {
 }
 
 ByteView Body::media() const {
+  if (rung_ == kWholeStream || media_bytes_ == 0) return payload();
+  return payload().first(media_bytes_ - std::min(PieceIndex::bytes_for(payload().back()), media_bytes_));
+}
+
+PieceIndex Body::index() const {
+  return rung_ == kWholeStream ? PieceIndex{header().id, {{.size = header().size}}}
+                               : PieceIndex::read(payload());
+}
+
+ByteView Body::payload() const {
   return ByteView{bytes_}.subspan(wire::kSegmentHeaderBytes + kManifestBytes, media_bytes_);
 }
 

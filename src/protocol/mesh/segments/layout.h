@@ -1,9 +1,11 @@
 #pragma once
 
 #include "base/crypto/crypto.h"
+#include "base/rung.h"
 #include "base/segment.h"
 #include "protocol/coding/generation.h"
 #include "protocol/link/links.h"
+#include "protocol/mesh/segments/piece.h"
 #include "protocol/tracking/receipt.h"
 #include "protocol/wire/codec.h"
 
@@ -64,9 +66,13 @@ struct Channel {
   const Crypto& crypto;
   ChannelId id{};
   bool omit_media = false;
+  Rung rung = kWholeStream;  // Signatures cover it, so no piece passes for one of another rung.
 
+  [[nodiscard]] Channel in(Rung other) const { return {crypto, id, omit_media, other}; }
   [[nodiscard]] std::size_t stored_media_bytes(const wire::SegmentHeader& header) const {
-    return omit_media ? std::min<std::size_t>(header.size, kTokenBytes) : header.size;
+    return omit_media
+               ? std::min<std::size_t>(header.size, rung == kWholeStream ? kTokenBytes : kSimulatedPieceBytes)
+               : header.size;
   }
   [[nodiscard]] coding::Shape stored_shape(const wire::SegmentHeader& header) const;
 };
@@ -91,7 +97,11 @@ class Body {
   [[nodiscard]] Headroom headroom() const;
   // The segments just before it were never pushed, so nobody should wait for them.
   [[nodiscard]] bool resumes() const;
+  // Whole TS packets. A piece's index is no part of them.
   [[nodiscard]] ByteView media() const;
+  [[nodiscard]] Rung rung() const { return rung_; }
+  // The segments that it holds a version of. Without a ladder, that is just itself.
+  [[nodiscard]] PieceIndex index() const;
   [[nodiscard]] Receipt receipt(const Crypto& crypto) const;
   [[nodiscard]] coding::Source source() const { return {shape_, &bytes_[wire::kSegmentHeaderBytes]}; }
 
@@ -101,9 +111,11 @@ class Body {
   [[nodiscard]] std::uint64_t birth_field() const;
   [[nodiscard]] std::uint32_t rate_field() const;
   [[nodiscard]] ByteSpan blocks();
+  [[nodiscard]] ByteView payload() const;
 
   coding::Shape shape_;
   std::size_t media_bytes_;
+  Rung rung_;
   Bytes bytes_;  // The header, the blocks, and the space that the coder may read past them.
 };
 

@@ -3,7 +3,9 @@
 namespace mixcast {
 namespace {
 
-constexpr std::string_view kContext = "rows";
+// By rung.
+constexpr std::array<std::string_view, kMaxRungs + 1> kContexts{"rows",   "rows 1", "rows 2", "rows 3",
+                                                                "rows 4", "rows 5", "rows 6", "rows 7"};
 
 TreeNode hash_at(const Crypto& crypto, const wire::SegmentHeader& header, int position, ByteView content) {
   std::array<std::uint8_t, wire::kSegmentHeaderBytes + 1> place;
@@ -73,7 +75,7 @@ Seals make_seals(const Channel& channel, const wire::SegmentHeader& header, cons
 Seals seal_rows(const Channel& channel, const EventKey& key, const wire::SegmentHeader& header,
                 const Body& body) {
   return make_seals(channel, header, body,
-                    [&](ByteView root) { return channel.crypto.sign(key, kContext, root); });
+                    [&](ByteView root) { return channel.crypto.sign(key, kContexts[channel.rung], root); });
 }
 
 Seals seal_rows(const Channel& channel, const Signature& signature, const Body& body) {
@@ -108,7 +110,8 @@ SignedRoot root_of(const Crypto& crypto, const wire::Coded& packet, int blocks) 
 }
 
 bool is_authentic(const Channel& channel, const wire::SegmentHeader& header, const SignedRoot& root) {
-  return channel.crypto.verify(channel.id, kContext, signed_bytes(header, root.root), root.signature);
+  return channel.crypto.verify(channel.id, kContexts[channel.rung], signed_bytes(header, root.root),
+                               root.signature);
 }
 
 }  // namespace mixcast

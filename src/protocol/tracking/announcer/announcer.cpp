@@ -67,6 +67,14 @@ void Announcer::leap(Instant now) {
   reschedule();
 }
 
+// Joiners begin at the base rung, so trackers hear at once when that changes.
+void Announcer::set_level(Instant now, const Level& level) {
+  const Level before = std::exchange(level_, level);
+  if (before.base() == level.base() && before.ladder == level.ladder) return;
+  for (Session& session : sessions_) session.due = std::min(session.due, now);
+  reschedule();
+}
+
 void Announcer::retire() {
   retired_ = true;
   sessions_.clear();
@@ -387,6 +395,7 @@ Announce Announcer::announcement(Instant now, Session& session) {
                                         .siblings = siblings_of(session.address),
                                         .net_cap = config_.net_cap,
                                         .published = published_,
+                                        .level = level_,
                                         .revoked_edges = config_.revoked_edges});
   }
   return announce;

@@ -46,6 +46,7 @@ class Announcer {
 
   // How many more standing orders the origin could take.
   void set_spare_lanes(int count);
+  void set_level(Instant now, const Level& level);
   void note_published(SegmentId id) { published_ = id; }
   // Of the runs before ours, as far as trackers and viewers have told, also since we began: the highest
   // number that was published, and the highest that ended an event. 0 if there is none. A rival that has won
@@ -149,6 +150,7 @@ class Announcer {
   SegmentId published_before_ = 0;
   SegmentId ended_before_ = 0;
   int spare_lanes_ = 0;
+  Level level_;
   Instant decide_at_ = kNever;      // When to stop waiting for the slower trackers.
   Instant hearing_until_ = kNever;  // The same, for viewers.
   std::optional<SignedBeacon> beacon_;

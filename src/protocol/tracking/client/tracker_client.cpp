@@ -70,6 +70,7 @@ void TrackerClient::keep_to_one_tracker(Instant now) {
 void TrackerClient::set_presence(const Presence& presence) {
   const bool began = presence.receiving && !presence_.receiving;
   const bool changed = presence.receiving != presence_.receiving || presence.shed != presence_.shed ||
+                       presence.ladder.watched != presence_.ladder.watched ||
                        (presence.spare_lanes > 0) != (presence_.spare_lanes > 0);
   presence_.http_viewers = std::exchange(presence_, presence).http_viewers;
   if (!changed || leaving_) return;
@@ -93,6 +94,12 @@ void TrackerClient::set_reaches_browsers(bool reaches) {
 
 void TrackerClient::want_candidates(Instant now) {
   wanting_ = true;
+  reschedule(now);
+}
+
+void TrackerClient::seek_rung(Instant now, Rung rung) {
+  if (std::exchange(sought_, rung) == rung) return;
+  may_ask_ = std::min(may_ask_, std::max(now, last_ask_ + kQuickRetry));
   reschedule(now);
 }
 
@@ -287,6 +294,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
     return true;
   }
+  if (reply.level && run_of(reply.edition) == run_of(edition())) level_ = *reply.level;
   if (reply.proven) net_closed_ = reply.net_closed;
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
@@ -328,7 +336,10 @@ void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& repl
   if (reply.origin) origin_ = reply.origin;
   if (!reply.time) return;
   // One answer alone may have waited out a hiccup, and would set the clock back by as much.
-  if (std::exchange(clock_run_, beacon_->first_segment) != beacon_->first_segment) clock_.allow_step();
+  if (std::exchange(clock_run_, beacon_->first_segment) != beacon_->first_segment) {
+    clock_.allow_step();
+    level_ = {};  // The new run may have no ladder.
+  }
   clock_.observe(sent, *reply.time, arrived);
 }
 
@@ -345,7 +356,7 @@ void TrackerClient::take_batch(Instant now, const Address& tracker, Reply& reply
   // Only a host that nobody has sent to yet can knock as a stranger.
   if (!reply.proven && now < patience_ends_ && knocks_.empty()) knocks_ = std::move(reply.batch->strangers);
   if (!reply.batch->candidates.empty() && (reply.proven || !joined_)) {
-    push_news(Candidates{std::move(reply.batch->candidates), tracker});
+    push_news(Candidates{std::move(reply.batch->candidates), tracker, reply.rung});
     joined_ = true;
   }
   if (!reply.proven) return;
@@ -422,7 +433,8 @@ Request TrackerClient::request_for(Instant now, TrackerSession& session) {
                   .leaving = leaving_,
                   .reach = reach(),
                   .mapped_port = mapped_port(),
-                  .presence = presence_};
+                  .presence = presence_,
+                  .sought = sought_};
   if (beacon_ && session.has_cookie() && (session.lacks_clock() || session.edition() < edition())) {
     request.retelling = retelling(now);
     request.receipt = highest_receipt();

@@ -22,6 +22,7 @@ namespace mixcast {
 struct Candidates {
   std::vector<Contact> contacts;
   Address tracker;
+  Rung rung = kWholeStream;
 };
 // A host that is about to dial us.
 struct Introduction {
@@ -52,6 +53,8 @@ class TrackerClient {
   void set_reaches_browsers(bool reaches);
   // Safe to call at any rate: it paces and repeats its own requests. A new client asks by itself.
   void want_candidates(Instant now);
+  // The rung in which candidates are wanted from now on.
+  void seek_rung(Instant now, Rung rung);
   // For one that the origin has stopped feeding. If no tracker answers, this asks the origin's own address
   // whether a new run has begun there (see LastResort).
   void miss_origin(Instant now);
@@ -89,6 +92,8 @@ class TrackerClient {
   [[nodiscard]] std::optional<EventTime> event_time(Instant now) const {
     return clock_.known() ? std::optional{clock_.estimate(now)} : std::nullopt;
   }
+  // It has no rungs until a tracker has told of one.
+  [[nodiscard]] const Level& level() const { return level_; }
   // By how much the event clock may be ahead of event_time(). Only if that is known.
   [[nodiscard]] Duration clock_doubt(Instant now) const { return clock_.latest(now) - clock_.estimate(now); }
   // Where the trackers last saw the origin.
@@ -159,6 +164,8 @@ class TrackerClient {
   std::unique_ptr<tracking::Homing> homing_;  // In a browser that has a choice, and at an edge.
   std::unique_ptr<Referrals> referrals_;
   Presence presence_;
+  Level level_;
+  Rung sought_ = kWholeStream;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
   std::optional<Address> origin_;

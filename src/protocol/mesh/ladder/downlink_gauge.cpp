@@ -1,0 +1,42 @@
+#include "protocol/mesh/ladder/downlink_gauge.h"
+
+namespace mixcast {
+namespace {
+
+constexpr Duration kWindow = 200ms;
+// If every neighbor's datagrams have waited this long, the queue is our own.
+constexpr Duration kQueue = 100ms;
+constexpr Duration kShortQueue = 50ms;
+constexpr double kHeavyLoss = 0.12;
+// A full link is never idle. This is a full packet at 200 kbit/s.
+constexpr Duration kLongestGap = 60ms;
+// What was lost in a cut stays in the loss rate for a while.
+constexpr Duration kSilence = 300ms;
+constexpr Duration kLossMemory = 3s;
+
+}  // namespace
+
+void DownlinkGauge::note(const Arrival& arrival) {
+  const Duration gap = arrival.at - std::exchange(last_, arrival.at);
+  if (gap > kSilence) resumed_ = arrival.at;
+  const bool drops = arrival.loss > kHeavyLoss && arrival.at - resumed_ > kLossMemory;
+  if (gap > kLongestGap || (!drops && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
+  const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever;
+  bytes_ += static_cast<std::int64_t>(arrival.bytes);
+  if (full && arrival.at - since_ < kWindow) return;
+  if (full) measured_ = Rate::of(bytes_, arrival.at - since_);
+  since_ = arrival.at;
+  bytes_ = 0;
+}
+
+void DownlinkGauge::note_stray(Instant at, std::size_t bytes) {
+  if (at - std::exchange(last_, at) > kLongestGap) {
+    since_ = kNever;
+    relaxed_ = resumed_ = at;
+  }
+  bytes_ += static_cast<std::int64_t>(bytes);
+}
+
+bool DownlinkGauge::strained() const { return last_ - relaxed_ >= kWindow; }
+
+}  // namespace mixcast

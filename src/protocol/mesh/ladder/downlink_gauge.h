@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "base/units.h"
+
+namespace mixcast {
+
+// Measures a viewer's downlink while it is full. A link that has a queue, or drops, delivers at exactly its
+// bandwidth. So a hiccup, whose backlog drains fast, does not look like a narrow line.
+class DownlinkGauge {
+ public:
+  struct Arrival {
+    Instant at;
+    std::size_t bytes = 0;
+    Duration queued{};  // How much longer it took than the fastest on its path.
+    double loss = 0;    // The share of recent datagrams, from all neighbors.
+  };
+
+  // For each datagram from a neighbor.
+  void note(const Arrival& arrival);
+  // For any other. It is not known how long that waited.
+  void note_stray(Instant at, std::size_t bytes);
+
+  // The bandwidth, once for each window through which the link was full.
+  [[nodiscard]] std::optional<Rate> take() { return std::exchange(measured_, std::nullopt); }
+  // Whether a short queue has stood for a while. That is the first sign of a link that fills.
+  [[nodiscard]] bool strained() const;
+
+ private:
+  Instant since_ = kNever;
+  Instant last_ = kLongAgo;
+  Instant relaxed_ = kLongAgo;
+  Instant resumed_ = kLongAgo;  // After the last silence.
+  std::int64_t bytes_ = 0;
+  std::optional<Rate> measured_;
+};
+
+}  // namespace mixcast

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <vector>
+#include "base/ladder.h"
+#include "base/units.h"
+
+namespace mixcast {
+
+// What a viewer reports about its place in a ladder.
+struct RungPresence {
+  Rung watched = kWholeStream;
+  Rung carried = kWholeStream;  // A rung that it passes on without watching it, if any.
+  bool lacking = false;         // One of its lanes has no supplier, and is sold out.
+  bool climbing = false;        // It wants a higher rung, and the level allows that.
+  bool measured = false;        // Its uplink is known, though that may be zero.
+};
+
+// The part of its uplink that a carrier gives to the rung that it carries.
+inline constexpr double kCarriedShare = 0.6;
+
+struct RungCensus {
+  int viewers = 0;
+  int carriers = 0;
+  int lacking = 0;
+  int climbing = 0;
+  int measured = 0;  // The viewers whose uplink is known.
+  Rate upload;       // What those give to this rung,
+  Rate carried;      // and what its carriers give.
+};
+
+struct LadderCensus {
+  static constexpr int kSteps = 16;
+
+  std::vector<RungCensus> rungs;
+  std::array<Rate, kSteps + 1> uplinks{};  // Evenly spaced quantiles, from the least to the greatest.
+};
+
+// The ladder, and how the audience's upload is shared among its rungs. Steering sets it, and trackers pass it
+// on.
+struct Level {
+  // A viewer counts its uplink as higher by a random part of this, so that equal uplinks do not move as one.
+  static constexpr Rate kTieBreak = Rate::kbps(200);
+  static constexpr Rate kUnaffordable = Rate::kbps(1e9);
+
+  struct Terms {
+    Rate rate;            // Of the rung's stream. Zero until it is measured.
+    Rate price;           // The least uplink that earns this rung.
+    double carriers = 0;  // The share of those who could carry it that should.
+    bool open = true;     // It has upload for more viewers.
+  };
+
+  Ladder ladder;             // Within a run of the origin, it never gets shorter.
+  std::vector<Terms> rungs;  // One for each.
+
+  [[nodiscard]] const Terms& operator[](Rung rung) const { return rungs[rung - kTopRung]; }
+  // The highest rung that everyone may have. Joiners begin there.
+  [[nodiscard]] Rung base() const {
+    Rung rung = kTopRung;
+    while (rung < rungs.size() && (*this)[rung].price > Rate{}) ++rung;
+    return rung;
+  }
+};
+
+}  // namespace mixcast

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "protocol/mesh/ladder/packer.h"
+#include "protocol/mesh/playback/unpacker.h"
+
+namespace mixcast {
+namespace {
+
+struct Pieces : testing::Test {
+  // Segments are born 10 ms apart.
+  void add(SegmentId id, std::size_t packets, bool switch_point = false) {
+    const Bytes media(packets * 188, static_cast<std::uint8_t>(id));
+    packer.add(now, {.id = id, .born = EventTime{id * 10ms}, .keyframe = switch_point},
+               {media.size(), media, packets > 1});
+  }
+  Body next(Rung rung = 2) {
+    const Segment piece = packer.poll(now).value();
+    const wire::SegmentHeader header{
+        .id = ++serial, .size = static_cast<std::uint16_t>(piece.size), .keyframe = piece.keyframe};
+    return Body::sign(channel.in(rung), key, header, piece, {});
+  }
+
+  Instant now{1h};
+  EventKey key = real_crypto().event_key({});
+  Channel channel{real_crypto(), key.channel};
+  Packer packer{false};
+  SegmentId serial = 0;
+  std::deque<ViewerEvent> events;
+  Unpacker unpacker{events};
+};
+
+TEST_F(Pieces, SoundAndEmptyVersionsRideWithTheNextPictureAndPlayAtTheirOwnTimes) {
+  add(100, 1, true);
+  add(101, 0);
+  EXPECT_FALSE(packer.poll(now));
+  add(102, 50);
+  unpacker.play(now, next(), 500ms, now + 1s, {});
+  ASSERT_EQ(events.size(), 1);
+  unpacker.release(now + 20ms);
+  ASSERT_EQ(events.size(), 3);
+  EXPECT_TRUE(std::get<Played>(events[0]).segment.keyframe);
+  EXPECT_EQ(std::get<Played>(events[1]).segment.media, Bytes{});
+  EXPECT_EQ(std::get<Played>(events[2]).segment.media, Bytes(50 * 188, 102));
+  EXPECT_EQ(std::get<Played>(events[2]).segment.born, EventTime{1020ms});
+}
+
+TEST_F(Pieces, SoundDoesNotWaitLongForAPictureThatNeverComes) {
+  add(100, 1);
+  EXPECT_TRUE(packer.poll(now + 100ms));
+}
+
+TEST_F(Pieces, AReceiptNamesTheLastSegmentAndNotTheSerial) {
+  add(100, 0);
+  add(101, 50);
+  EXPECT_EQ(next().receipt(channel.crypto).number, 101);
+}
+
+TEST_F(Pieces, NeitherSignatureHoldsInAnotherRung) {
+  add(100, 50);
+  const Body body = next(2);
+  const Seals seals = seal_rows(channel.in(2), key, body.header(), body);
+  for (const Rung rung : {0, 1, 2, 3}) {
+    Reader in{body.whole()};
+    EXPECT_EQ(Body::read(channel.in(rung), in).has_value(), rung == 2);
+    EXPECT_EQ(is_authentic(channel.in(rung), body.header(), seals.root), rung == 2);
+  }
+}
+
+TEST_F(Pieces, TheRungChangesOnlyAtALaterSwitchPoint) {
+  for (const SegmentId id : {100, 100, 101, 105}) add(id, 50, id != 101);
+  unpacker.play(now, next(2), {}, now, {});
+  EXPECT_FALSE(unpacker.accepts(next(3)));
+  EXPECT_FALSE(unpacker.accepts(next(3)));
+  const Body later = next(3);
+  ASSERT_TRUE(unpacker.accepts(later));
+  unpacker.play(now, later, {}, now, SwitchReason::kDownlink);
+  ASSERT_EQ(events.size(), 3);
+  EXPECT_EQ(std::get<Skipped>(events[1]).from, 101);
+  EXPECT_EQ(std::get<Skipped>(events[1]).to, 104);
+  EXPECT_EQ(std::get<Played>(events[2]).switched.value().from, 2);
+}
+
+}  // namespace
+}  // namespace mixcast
