@@ -29,6 +29,12 @@ void LadderSplitter::add(Instant now, Segment segment) {
                           names_.size()));
 }
 
+void LadderSplitter::take_over_from(const LadderSplitter& other) {
+  filter_ = other.filter_;
+  ladder_ = other.ladder_;
+  rungs_out_ = ladder_.size();
+}
+
 std::optional<LadderSplitter::Split> LadderSplitter::poll(Instant now) {
   if (candidate_ && now >= candidate_->until) reject(candidate_->until);
   if (splits_.empty() || (candidate_ && candidate_->id == splits_.front().segment.id)) return std::nullopt;

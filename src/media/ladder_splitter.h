@@ -28,6 +28,9 @@ class LadderSplitter {
   explicit LadderSplitter(std::vector<std::string> names) : names_(std::move(names)) {}
 
   void add(Instant now, Segment segment);
+  // Goes on in the middle of a stream, with the tables and the ladder that another has found in it.
+  void take_over_from(const LadderSplitter& other);
+  [[nodiscard]] const Ladder& ladder() const { return ladder_; }
   // With kNever, it waits for nothing more.
   [[nodiscard]] std::optional<Split> poll(Instant now);
   // Why the input is not the ladder that it seems meant to be.

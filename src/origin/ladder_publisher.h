@@ -11,8 +11,10 @@ namespace mixcast {
 class LadderPublisher {
  public:
   LadderPublisher(EventLog& events, std::vector<std::string> rung_names)
-      : events_(events), splitter_(std::move(rung_names)) {}
+      : events_(events), splitter_(rung_names), scout_(std::move(rung_names)) {}
 
+  // Of the input. From these a standby knows the ladder before it takes over, which may be between keyframes.
+  void preview(Instant now, const Cut& cut);
   // A segment that may be a switch point waits for the next ones. Only a stream of one program has a Dealing.
   std::optional<Dealing> publish(Instant now, Origin& origin, const Segment& segment, std::string sha256);
   // Publishes what has waited long enough. Call it on every turn.
@@ -28,6 +30,9 @@ class LadderPublisher {
 
   EventLog& events_;
   LadderSplitter splitter_;
+  LadderSplitter scout_;
+  SegmentId previews_ = 0;
+  Instant published_ = kLongAgo;
   std::deque<std::string> hashes_;  // Of those that wait.
   Ladder ladder_;
 };

@@ -163,6 +163,7 @@ class Tracker final : public Node {
   tracking::Ledger ledger_;
   std::map<Rung, tracking::Ledger> rung_ledgers_;
   Level level_;
+  bool one_quality_ = false;  // The origin has published without a ladder.
   tracking::Outbox outbox_;
   tracking::Load load_;
   FairRate copies_;

@@ -107,8 +107,8 @@ void Origin::steer(Instant now) {
   std::vector<Steering::Rendition> rungs;
   for (const auto& swarm : swarms_) {
     swarm->exchange().set_share(weight(swarm) / total);
-    rungs.push_back(
-        {swarm->stream_rate(), egress().uplink.capacity() * (weight(swarm) / total), swarm->live()});
+    rungs.push_back({swarm->stream_rate(), egress().uplink.capacity() * (weight(swarm) / total),
+                     swarm->live(), swarm->rate_settled()});
   }
   const auto audience = announcer_.audience(now);
   Level level = steering_.update(now, rungs, audience ? audience->ladder : LadderCensus{});
@@ -210,8 +210,8 @@ Instant Origin::next_wakeup() const {
 }
 
 std::optional<std::string> Origin::poll_warning() {
-  if (egress().uplink.capacity() >= known_uplink_ * 0.8) return announcer_.poll_warning();
-  known_uplink_ = egress().uplink.capacity();
+  if (egress().uplink.line() >= known_uplink_ * 0.8) return announcer_.poll_warning();
+  known_uplink_ = egress().uplink.line();
   return fmt::format(
       "the uplink carries less than --upload-kbps says, so the origin slows down to {:.0f} kbit/s",
       known_uplink_.to_kbps());

@@ -43,6 +43,8 @@ class OriginSwarm {
 
   [[nodiscard]] Rung rung() const { return channel_.rung; }
   [[nodiscard]] Rate stream_rate() const { return stream_rate_; }
+  // Before this, the rate may be a third too high.
+  [[nodiscard]] bool rate_settled() const { return rate_known_; }
   // Whether its video comes.
   [[nodiscard]] bool live() const { return live_; }
   // In every lane.

@@ -132,7 +132,10 @@ void Swarm::handle_status(Instant now, const Neighbor& from, const wire::Status&
   lanes_.handle_status(now, from, status, trackers_.beacon()->origin);
   if (!status.grants.empty() || from.has_stream())
     store_.hear_pace(status.offer.stream_rate, status.offer.interval);
-  if (live_edge_ == 0 && from.has_stream()) live_edge_ = from.holdings.newest + 1;
+  if (live_edge_ == 0 && from.has_stream()) {
+    live_edge_ = from.holdings.newest + 1;
+    keyframe_lead_ = from.holdings.since_keyframe != UINT8_MAX ? from.holdings.since_keyframe + 1 : 0;
+  }
   player_.note_holdings(now, *this, from);
   fetcher_.note_holdings(now, from, situation(now));
   schedule_due_ = schedule_due_ || lanes_.any_urgent(now) || player_.wants_backlog(*this);

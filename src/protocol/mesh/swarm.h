@@ -70,6 +70,10 @@ class Swarm {
   [[nodiscard]] bool lacking() const { return lacking_; }
   // The first segment that no neighbor had when it joined. 0 until one has the stream.
   [[nodiscard]] SegmentId live_edge() const { return live_edge_; }
+  // The last keyframe before that, or else the live edge.
+  [[nodiscard]] SegmentId first_keyframe() const {
+    return live_edge_ != 0 ? live_edge_ - keyframe_lead_ : wire::kNoEnd;
+  }
   // Not before the live edge.
   [[nodiscard]] SegmentId first_born_since(Instant time) const;
   [[nodiscard]] bool captive() const { return trackers_.reach() == Reach::kSymmetric || scout_.isolated(); }
@@ -110,6 +114,7 @@ class Swarm {
   Instant scheduled_ = kLongAgo;
   Instant regrown_ = kLongAgo;  // When the trees should be, after the last outage.
   SegmentId live_edge_ = 0;
+  int keyframe_lead_ = 0;
   bool lacking_ = false;
   bool schedule_due_ = false;
 };

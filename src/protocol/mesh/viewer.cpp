@@ -254,14 +254,16 @@ Situation Viewer::situation(Instant now, const Swarm& swarm) const {
   if (!plays(swarm)) {
     // Until a probe has all lanes, it outbids nobody who plays, and orders no repairs.
     const bool tentative = swarms_.probes(swarm) && !swarm.lanes().supplied();
+    const Instant horizon =
+        std::max(now - std::max(playback_.delay(), tuning::kLiveAge), swarms_.wanted_since(swarm));
+    // With the old rung gone, it fetches the last switch point rather than wait for the next.
+    const SegmentId first =
+        &swarm == &swarms_.watched() ? swarm.first_keyframe() : swarm.first_born_since(horizon);
     return {.deadline = playback_.deadline(),
             .playout = playback_.delay(),
             .playing = !tentative,
             .in_step = playback_.in_step(),
-            .first_wanted = tentative ? wire::kNoEnd
-                                      : swarm.first_born_since(
-                                            std::max(now - std::max(playback_.delay(), tuning::kLiveAge),
-                                                     swarms_.wanted_since(swarm))),
+            .first_wanted = tentative ? wire::kNoEnd : first,
             .live_edge = swarm.live_edge(),
             .lanes = swarms_.lanes_wanted(now, swarm)};
   }

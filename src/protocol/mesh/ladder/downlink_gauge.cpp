@@ -23,9 +23,12 @@ void DownlinkGauge::note(const Arrival& arrival) {
   if (gap > kLongestGap || (!drops && arrival.queued < kShortQueue)) relaxed_ = arrival.at;
   const bool full = gap <= kLongestGap && (drops || arrival.queued > kQueue) && since_ != kNever;
   bytes_ += static_cast<std::int64_t>(arrival.bytes);
-  if (full && arrival.at - since_ < kWindow) return;
+  // If the queue grows this fast, the link is offered over twice what it carries, and waiting costs seconds.
+  const bool floods = arrival.queued - first_queued_ > kWindow / 4;
+  if (full && arrival.at - since_ < (floods ? kWindow / 2 : kWindow)) return;
   if (full) measured_ = Rate::of(bytes_, arrival.at - since_);
   since_ = arrival.at;
+  first_queued_ = arrival.queued;
   bytes_ = 0;
 }
 

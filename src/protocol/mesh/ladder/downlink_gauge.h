@@ -33,6 +33,7 @@ class DownlinkGauge {
   Instant last_ = kLongAgo;
   Instant relaxed_ = kLongAgo;
   Instant resumed_ = kLongAgo;  // After the last silence.
+  Duration first_queued_{};     // At `since_`.
   std::int64_t bytes_ = 0;
   std::optional<Rate> measured_;
 };

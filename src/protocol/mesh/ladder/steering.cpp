@@ -73,6 +73,16 @@ const Level& Steering::update(Instant now, std::span<const Rendition> rungs, Lad
     supply += rung.viewers > 0 ? supply_kbps(rungs[i], rung) : 0;
     demand += demand_kbps(rungs[i], rung);
   }
+  // An audience that plays already, after a takeover, stays where it is until the rates are sure.
+  const auto known = [&](const Rendition& rung) {
+    return !rung.live || (rung.rate > Rate{} && (rung.settled || all.measured == 0));
+  };
+  begun_ = begun_ || std::ranges::all_of(rungs, known);
+  if (!begun_) {
+    base_ = rungs.size() / 2;
+    for (std::size_t i = 0; i < base_; ++i) level_.rungs[i].price = Level::kUnaffordable;
+    return level_;
+  }
   adapt_yield(now, all, supply / demand);
   const double uplink = (upload + kWeakWeight * kWeakUplinkKbps) / (all.measured + kWeakWeight);
   const double sample = yield_ * uplink / kNeeded;
@@ -104,10 +114,6 @@ void Steering::adapt_yield(Instant now, const RungCensus& all, double supply) {
 }
 
 void Steering::choose_base(double affordable, std::span<const Rendition> rungs) {
-  if (std::ranges::count(rungs, Rate{}, &Rendition::rate) == std::ssize(rungs)) {
-    base_ = rungs.size() / 2;
-    return;
-  }
   const std::size_t before = base_;
   for (std::size_t i = 0; i < rungs.size(); ++i) {
     if (!rungs[i].live || rungs[i].rate == Rate{}) continue;

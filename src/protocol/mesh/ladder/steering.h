@@ -17,9 +17,10 @@ namespace mixcast {
 class Steering {
  public:
   struct Rendition {
-    Rate rate;         // Zero until it is measured.
-    Rate from_server;  // The part of the server's uplink that it has.
-    bool live = true;  // Its video is coming.
+    Rate rate;            // Zero until it is measured.
+    Rate from_server;     // The part of the server's uplink that it has.
+    bool live = true;     // Its video is coming.
+    bool settled = true;  // Its rate has been measured for long enough.
   };
 
   // Call it a few times a second.
@@ -35,6 +36,7 @@ class Steering {
   double yield_ = 1;  // As a share of the usual one.
   std::optional<double> affordable_kbps_;
   std::size_t base_ = 0;
+  bool begun_ = false;
   Instant updated_ = kLongAgo;
   Instant adapted_ = kLongAgo;
   Instant short_since_ = kNever;

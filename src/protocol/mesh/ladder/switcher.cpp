@@ -12,6 +12,7 @@ constexpr Duration kProof = 400ms;
 // Time to find neighbors and six suppliers, and for the playout delay to grow.
 constexpr Duration kLongestApproach = 10s;
 constexpr Duration kShortestCarry = 30s;
+constexpr Duration kStall = 300ms;
 // Without a new piece for this long, the old rung is not worth keeping.
 constexpr Duration kDry = 1s;
 
@@ -113,7 +114,9 @@ void Switcher::choose(Instant now, const Ladder& ladder, Playback& playback, Joi
   playback.aim_at(&watched_->store(), jumped_for_);
   if (valid) watch_downlink(now, facts.level);
   const RungChooser::Choice choice = chooser_.choose(now, facts);
-  if (choice.rung == facts.watched) return carry(now, chooser_.choose_carried(facts, presence().carried));
+  if (choice.rung == facts.watched || (choice.reason == SwitchReason::kRoom && downlink_.strained()))
+    return carry(now, chooser_.choose_carried(facts, presence().carried),
+                 now - playback.played_at() > kStall);
   const bool overlaps =
       valid && facts.playing && played_ == &watched_->store() && choice.reason != SwitchReason::kDownlink;
   overlaps ? approach(now, choice, playback, joiner) : jump(now, choice, playback, joiner);
@@ -161,7 +164,11 @@ void Switcher::approach(Instant now, RungChooser::Choice choice, Playback& playb
   leave(second_);
 }
 
-void Switcher::carry(Instant now, Rung rung) {
+void Switcher::carry(Instant now, Rung rung, bool stalled) {
+  // Its own picture comes first, and may need the seats.
+  if (stalled || downlink_.strained())
+    may_carry_ = std::max(may_carry_, now + (second_ ? kShortestCarry : kDry));
+  if (now < may_carry_) return leave(second_);
   const bool was_moving = std::exchange(move_, std::nullopt).has_value();
   if (second_ && !was_moving && now - second_since_ < kShortestCarry) return;
   const bool settled = played_ == &watched_->store() && !retired_;

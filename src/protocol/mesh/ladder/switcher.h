@@ -48,7 +48,7 @@ class Switcher {
   void watch_downlink(Instant now, const Level& level);
   void jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
   void approach(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
-  void carry(Instant now, Rung rung);
+  void carry(Instant now, Rung rung, bool stalled);
   void set_second(Instant now, Rung rung);
   void promote_second(Instant now, Joiner& joiner);
   [[nodiscard]] bool second_flows(Instant now, Duration delay) const;
@@ -68,6 +68,7 @@ class Switcher {
   Instant probing_since_;  // When it first had a neighbor with the stream.
   Instant supplied_since_;
   Instant flowing_since_;  // The second swarm.
+  Instant may_carry_ = kLongAgo;
   Instant switched_ = kLongAgo;
 };
 

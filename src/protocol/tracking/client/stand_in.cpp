@@ -17,8 +17,8 @@ tracking::Reply TrackerClient::stand_in(Instant now, const tracking::Request& re
     if (request.edition < reply.edition) reply.beacon = retelling(now).beacon;
     // We have only our own rung to give.
     reply.rung = presence_.ladder.watched;
-    if (!level_.ladder.empty()) reply.level = level_;
-    for (std::size_t i = 0; i < level_.rungs.size(); ++i)
+    if (!level().ladder.empty()) reply.level = level();
+    for (std::size_t i = 0; i < level().rungs.size(); ++i)
       reply.level->rungs[i] = {.price = i + kTopRung < reply.rung ? Level::kUnaffordable : Rate{}};
     if (request.wants_candidates) reply.batch = tracking::Batch{.candidates = {{self, self_}}};
   }

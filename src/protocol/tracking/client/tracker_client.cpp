@@ -33,6 +33,12 @@ std::string reason_for(Refusal refusal) {
              : "no tracker answers: the event may not have started, or the link may be old";
 }
 
+// An origin that has just started has measured nothing yet, and must not move an audience that plays.
+bool replaces(const Level& told, const Level& held) {
+  return told.ladder != held.ladder ||
+         std::ranges::count(told.rungs, Rate{}, &Level::Terms::rate) < std::ssize(told.rungs);
+}
+
 void locate_origin(Reply& reply, const Address& tracker) {
   if (reply.origin == kAtTracker) reply.origin = tracker;
   if (!reply.batch) return;
@@ -282,7 +288,7 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
   const std::optional<Address> seen_before = session.seen_as();
   const std::optional<Instant> sent = session.accept(arrived, reply);
   if (!sent) return false;
-  version_mismatch_.reset();
+  if (extras_) extras_->version_mismatch.reset();
   locate_origin(reply, session.address());
   if (seen_before && seen_before != session.seen_as()) nat_.note_move();
   if (reply.refusal == Refusal::kNone || reply.flaw) learn_event(*sent, arrived, reply);
@@ -294,7 +300,8 @@ bool TrackerClient::handle_reply(Instant now, Instant arrived, TrackerSession& s
     if (!joined_ && std::ranges::all_of(sessions_, busy)) report_refusal(now);
     return true;
   }
-  if (reply.level && run_of(reply.edition) == run_of(edition())) level_ = *reply.level;
+  if (reply.level && run_of(reply.edition) == run_of(edition()) && replaces(*reply.level, level()))
+    own_extras().level = *reply.level;
   if (reply.proven) net_closed_ = reply.net_closed;
   if (reply.proven && reply.edition < edition()) session.report_soon();
   if (reply.batch && clock_.known()) take_batch(now, session.address(), reply);
@@ -336,10 +343,7 @@ void TrackerClient::learn_event(Instant sent, Instant arrived, const Reply& repl
   if (reply.origin) origin_ = reply.origin;
   if (!reply.time) return;
   // One answer alone may have waited out a hiccup, and would set the clock back by as much.
-  if (std::exchange(clock_run_, beacon_->first_segment) != beacon_->first_segment) {
-    clock_.allow_step();
-    level_ = {};  // The new run may have no ladder.
-  }
+  if (std::exchange(clock_run_, beacon_->first_segment) != beacon_->first_segment) clock_.allow_step();
   clock_.observe(sent, *reply.time, arrived);
 }
 
@@ -380,7 +384,7 @@ void TrackerClient::note_version(const Datagram& datagram) {
   const auto session = std::ranges::find(sessions_, datagram.from, &TrackerSession::address);
   if (session == sessions_.end()) return;
   if (const auto version = session->matcher().match_version(channel_, datagram.bytes))
-    version_mismatch_ = explain_version(*version);
+    own_extras().version_mismatch = explain_version(*version);
 }
 
 // One tracker is enough while it answers. After that, all are asked.
@@ -423,7 +427,7 @@ void TrackerClient::report_refusal(Instant now) {
   }
   const Duration after = retry > now && retry != kNever ? retry - now : kPatience;
   push_news(RetryLater{after, wallet_.flaw() ? std::string{reason_for(*wallet_.flaw())}
-                                             : version_mismatch_.value_or(reason_for(refusal))});
+                                             : version_mismatch().value_or(reason_for(refusal))});
   patience_ends_ = now + std::max(after, kPatience) + 500ms;
 }
 
@@ -452,6 +456,16 @@ Request TrackerClient::request_for(Instant now, TrackerSession& session) {
 
 Retelling TrackerClient::retelling(Instant now) const {
   return {{*beacon_, beacon_signature_}, clock_.latest(now)};
+}
+
+const TrackerClient::Extras& TrackerClient::extras() const {
+  static const Extras none;
+  return extras_ ? *extras_ : none;
+}
+
+TrackerClient::Extras& TrackerClient::own_extras() {
+  if (!extras_) extras_ = std::make_unique<Extras>();
+  return *extras_;
 }
 
 void TrackerClient::push_news(TrackerNews news) {

@@ -93,7 +93,7 @@ class TrackerClient {
     return clock_.known() ? std::optional{clock_.estimate(now)} : std::nullopt;
   }
   // It has no rungs until a tracker has told of one.
-  [[nodiscard]] const Level& level() const { return level_; }
+  [[nodiscard]] const Level& level() const { return extras().level; }
   // By how much the event clock may be ahead of event_time(). Only if that is known.
   [[nodiscard]] Duration clock_doubt(Instant now) const { return clock_.latest(now) - clock_.estimate(now); }
   // Where the trackers last saw the origin.
@@ -113,12 +113,19 @@ class TrackerClient {
   // When the request for candidates before the latest one left, if no answer followed it. Otherwise kNever.
   [[nodiscard]] Instant last_unanswered() const { return last_unanswered_; }
   // In plain words, if the last answer was in another version of the protocol.
-  [[nodiscard]] const std::optional<std::string>& version_mismatch() const { return version_mismatch_; }
+  [[nodiscard]] const std::optional<std::string>& version_mismatch() const {
+    return extras().version_mismatch;
+  }
   // Since a tracker or the origin last answered. Zero if none ever has.
   [[nodiscard]] Duration silence(Instant now) const { return heard_ == kNever ? 0ms : now - heard_; }
 
  private:
   using Reply = tracking::Reply;
+  // What most clients never have.
+  struct Extras {
+    Level level;
+    std::optional<std::string> version_mismatch;
+  };
   struct Receipts {
     Receipt highest;
     Receipt earlier;  // The last of the run before.
@@ -152,6 +159,8 @@ class TrackerClient {
     return receipts_ ? std::optional{receipts_->highest} : std::nullopt;
   }
   [[nodiscard]] Edition edition() const { return beacon_ ? edition_of(*beacon_) : 0; }
+  [[nodiscard]] const Extras& extras() const;
+  [[nodiscard]] Extras& own_extras();
   void push_news(TrackerNews news);
   void reschedule(Instant now);
 
@@ -164,7 +173,6 @@ class TrackerClient {
   std::unique_ptr<tracking::Homing> homing_;  // In a browser that has a choice, and at an edge.
   std::unique_ptr<Referrals> referrals_;
   Presence presence_;
-  Level level_;
   Rung sought_ = kWholeStream;
   tracking::NatDetector nat_;
   std::optional<Address> mapping_;
@@ -181,7 +189,7 @@ class TrackerClient {
   Instant last_birth_ = kLongAgo;
   Instant heard_ = kNever;
   Duration last_round_trip_{};
-  std::optional<std::string> version_mismatch_;
+  std::unique_ptr<Extras> extras_;
 
   // The present wish for candidates.
   Instant last_ask_ = kLongAgo;

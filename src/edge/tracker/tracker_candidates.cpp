@@ -1,0 +1,112 @@
+// Which hosts a Tracker names to a viewer that wants neighbors.
+#include <cmath>
+
+#include "edge/tracker/tracker.h"
+
+namespace mixcast {
+namespace {
+
+using namespace tracking;
+
+// While fewer viewers than this have the stream, everybody is sent to the origin too.
+constexpr int kSmallAudience = 30;
+constexpr std::size_t kLeastOpenHosts = 2;
+
+Reach lowest_reachable_from(Reach reach) { return reach <= Reach::kOpen ? Reach::kBrowser : Reach::kOpen; }
+
+Reach highest_reachable_from(Reach reach) {
+  return reach == Reach::kOpen      ? Reach::kSymmetric
+         : reach == Reach::kGuarded ? Reach::kGuarded
+                                    : Reach::kOpen;
+}
+
+}  // namespace
+
+// Only hosts that need no introduction, and twice their share of a batch. If every joiner dialed ten of a
+// few, those would have no link left for the viewers that can reach nobody else, such as a secluded browser.
+// Other browsers have each other, and get only their share.
+Batch Tracker::first_batch(Instant now, const Address& from, const Request& request) {
+  Batch batch;
+  if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
+  if (offers_origin(rung_for(request))) batch.candidates.push_back(origin_.contact());
+  const std::size_t room = kMaxCandidates - batch.candidates.size();
+  const std::size_t share = std::lround((from.browser ? 1 : 2) * room * roster_.open_share());
+  const std::size_t count =
+      is_secluded(from, request) ? room : std::clamp(share, from.browser ? 1 : kLeastOpenHosts, room);
+  for (const Member* member : roster_.draw(now, {.address = from}, count, rung_for(request)))
+    batch.candidates.push_back(member->contact);
+  // It takes two knocks to show that a host is open, so each member gets them from the next two joiners.
+  for (const auto& address : newest_members_) {
+    if (const Member* member = address && address != from ? roster_.find(*address) : nullptr)
+      batch.strangers.push_back(member->contact.address);
+  }
+  const Asker untested{.address = from, .lowest = Reach::kGuarded, .highest = Reach::kGuarded};
+  for (const Member* member : roster_.draw(now, untested, kMaxStrangers, rung_for(request))) {
+    const Address& address = member->contact.address;
+    if (batch.strangers.size() < kMaxStrangers && std::ranges::count(batch.strangers, address) == 0)
+      batch.strangers.push_back(address);
+  }
+  return batch;
+}
+
+Batch Tracker::introduced_batch(Instant now, const Contact& caller, const Request& request,
+                                std::size_t count) {
+  Batch batch;
+  if (config_.shard_relay) batch.candidates.push_back({kAtTracker, *config_.shard_relay});
+  if (offers_origin(rung_for(request))) {
+    batch.candidates.push_back(origin_.contact());
+    origin_.note_offered();
+    introduce(now, origin_.run()->address, origin_.run()->token, caller);
+  }
+  int introductions_left = load_.most_introductions(now);
+  for (Member* member : draw_reachable(now, caller.address, request, count - batch.candidates.size())) {
+    if (caller.address.browser) {
+      // A browser cannot punch. Its call is its introduction.
+      if (!config_.shard_relay) load_.note_calls(now, member->address.browser, roster_.size());
+    } else if (member->reach != Reach::kOpen) {
+      if (introductions_left-- <= 0) continue;
+      introduce(now, member->address, member->token, caller);
+    }
+    batch.candidates.push_back(member->contact);
+    roster_.note_offered(*member);
+  }
+  return batch;
+}
+
+std::vector<Member*> Tracker::draw_reachable(Instant now, const Address& from, const Request& request,
+                                             std::size_t count) {
+  const Reach reach = reach_of(from, request);
+  Asker asker{from, request.round_trip, lowest_reachable_from(reach), highest_reachable_from(reach)};
+  if (is_secluded(from, request)) {
+    // Open hosts cost us no call. And one browser, in case it was only unlucky with the others.
+    std::vector<Member*> drawn =
+        roster_.draw(now, {from, request.round_trip}, kMaxCandidates - 2, rung_for(request));
+    asker.highest = Reach::kBrowser;
+    std::ranges::copy(roster_.draw(now, asker, 1, rung_for(request)), std::back_inserter(drawn));
+    return drawn;
+  }
+  std::vector<Member*> drawn = roster_.draw(now, asker, count, rung_for(request));
+  // An open host costs us no call, and makes up for those that were left out.
+  if (from.browser && count < kMaxCandidates / 2) {
+    for (Member* open : roster_.draw(now, {from, request.round_trip}, 1, rung_for(request)))
+      if (std::ranges::count(drawn, open) == 0) drawn.push_back(open);
+  }
+  // Some hosts are open and do not know it yet.
+  if (asker.highest == Reach::kOpen && drawn.size() < count) {
+    asker.lowest = asker.highest = Reach::kGuarded;
+    std::ranges::copy(roster_.draw(now, asker, count - drawn.size(), rung_for(request)),
+                      std::back_inserter(drawn));
+  }
+  return drawn;
+}
+
+Rung Tracker::rung_for(const Request& request) const {
+  return request.sought != kWholeStream || level_.rungs.empty() ? request.sought : level_.base();
+}
+
+bool Tracker::offers_origin(Rung rung) const {
+  return !config_.shard_relay && origin_.run() &&
+         (roster_.census().receiving(rung) < kSmallAudience || origin_.run()->offers_left > 0);
+}
+
+}  // namespace mixcast
