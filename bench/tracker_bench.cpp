@@ -51,6 +51,7 @@ class Crowd {
   struct Joiner {
     TrackerClient client;
     Instant started;
+    Instant stated = started;
     Instant timer = kNever;
   };
   using Timer = std::pair<Instant, std::size_t>;
@@ -58,7 +59,8 @@ class Crowd {
   void join(Instant now) {
     Seed seed{};
     Writer{seed}.u64(first_ip_ + joiners_.size());
-    joiners_.push_back({{now, real_crypto(), channel_, {tracker_}, PeerId{joiners_.size()}, seed}, now});
+    joiners_.push_back(
+        {{now, real_crypto(), channel_, {tracker_}, PeerId{first_ip_ + joiners_.size()}, seed}, now});
     outcomes_.emplace_back();
     drive(joiners_.size() - 1, now);
   }
@@ -67,7 +69,21 @@ class Crowd {
     if (joiners_[index].timer > now) return;
     joiners_[index].timer = kNever;
     joiners_[index].client.handle_wakeup(now);
+    if (now - joiners_[index].stated >= 2s) state(joiners_[index], now);
     drive(index, now + 1us);
+  }
+
+  // With each heartbeat: six suppliers, and six receivers.
+  void state(Joiner& joiner, Instant now) {
+    const Duration period = now - std::exchange(joiner.stated, now);
+    tracking::Statement statement;
+    for (tracking::Source& source : statement.sources) {
+      source = {PeerId{first_ip_ + random_.below(joiners_.size())},
+                static_cast<std::uint16_t>(random_.next())};
+      statement.dealings.push_back(
+          {PeerId{first_ip_ + random_.below(joiners_.size())}, period / tracking::kLanes, 1});
+    }
+    joiner.client.state(std::move(statement));
   }
 
   bool receive_some() {
@@ -115,6 +131,7 @@ class Crowd {
   ChannelId channel_;
   Address tracker_;
   std::uint32_t first_ip_;
+  Random random_{first_ip_};
   ManyAddressSocket socket_;
   std::deque<Joiner> joiners_;
   std::vector<Outcome> outcomes_;

@@ -57,15 +57,31 @@ class ManyAddressSocket {
   Fd fd_;
 };
 
+// As those of an origin of 1 Gbit/s, which many more have called than it can serve.
+inline tracking::Statement origin_statement(Random& random) {
+  constexpr int kCallers = 50'000;
+  tracking::Statement statement{.least_reach = 0.001};
+  while (statement.dealings.size() < tracking::kMaxDealings)
+    statement.dealings.push_back(
+        {PeerId{Random{random.below(kCallers)}.next()}, 100ms, 1 << random.below(tracking::kLanes)});
+  return statement;
+}
+
 // Plays the origin's part, and returns the largest audience that a tracker reported.
 inline int announce(const EventKey& key, const std::vector<Address>& trackers, Duration length) {
   UdpSocket socket = UdpSocket::bind(Address::loopback(0)).value();
   const Instant start = host_now();
   Announcer announcer{start, real_crypto(), {key, trackers, 1500ms, wall_clock()}, PeerId{1}, fresh_seed()};
   int largest = 0;
+  Random random{1};
+  Instant stated = start;
   for (Instant now = start; now < start + length; now = host_now()) {
     for (const Datagram& datagram : socket.receive()) announcer.handle_datagram(now, datagram);
     announcer.handle_wakeup(now);
+    if (now - stated >= 10ms) {
+      stated = now;
+      announcer.state(now, origin_statement(random));
+    }
     while (const auto out = announcer.poll_transmit(now, socket.send_buffer()))
       socket.queue(out->to, out->size);
     socket.flush();
