@@ -164,7 +164,7 @@ TEST_F(HttpStream, ATicketHasOneStream) {
 TEST_F(HttpStream, CountsThoseWhoStayAndWhomNoTrackerCounts) {
   const auto stays = open();
   const auto tracked = open("tracked=1");
-  wait(5s);
+  wait(12s);
   const auto joiner = open();
   EXPECT_EQ(site_.stats(now_).viewers, 1);
 }

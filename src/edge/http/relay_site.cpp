@@ -7,6 +7,7 @@
 #include "edge/http/net_site.h"
 #include "edge/websocket/relay_tunnels.h"
 #include "edge/websocket/tunnel_sockets.h"
+#include "platform/http/assets.h"
 #include "platform/os/stop.h"
 #include "platform/os/system.h"
 
@@ -32,6 +33,9 @@ struct RelaySite::Site {
     if (request.path == "/socket") return sockets.accept(request, {request.from.ip, request.from.port, true});
     if (request.path.starts_with(StreamSite::kRoot)) return stream.respond(host_now(), wall_clock(), request);
     if (request.path.starts_with(NetSite::kRoot)) return net.respond(host_now(), request.path);
+    if (auto page = http::serve_compressed(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
+        page.status == 200)
+      return page;
     http::Response response = hls.respond(host_now(), wall_clock(), request);
     if (response.status == 200 && hls_players.size() < kMaxPlayers)
       hls_players[{request.from.ip}] = host_now();

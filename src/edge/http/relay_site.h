@@ -6,8 +6,8 @@
 
 namespace mixcast {
 
-// What a relay or an edge serves over TCP: under /stream/, the HTTP stream, at /socket, a WebSocket that is a
-// tunnel, at /live.m3u8, HLS, and under /net/, the safety net.
+// What a relay or an edge serves over TCP: the watch page, under /stream/, the HTTP stream, at /socket, a
+// WebSocket that is a tunnel, at /live.m3u8, HLS, and under /net/, the safety net.
 class RelaySite {
  public:
   static Result<RelaySite> open(const ChannelId& channel, const Address& address,

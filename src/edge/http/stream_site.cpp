@@ -15,7 +15,7 @@ using stream::FrameType;
 using ticket::Flaw;
 
 // A joiner has gone over to the mesh by then, and its tracker counts it.
-constexpr Duration kJoining = 5s;
+constexpr Duration kJoining = 12s;
 // Signatures, frames, TLS, TCP and IP.
 constexpr double kOverhead = 1.08;
 constexpr Duration kRetry = 1s;

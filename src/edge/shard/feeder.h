@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "edge/shard/registration.h"
-#include "protocol/mesh/tuning.h"
+#include "edge/shard/shard.h"
 
 namespace mixcast {
 
@@ -32,7 +32,7 @@ class Feeder final : public Node {
   // The shards need the stream while they drain.
   void handle_stop(Instant now) override {
     if (std::exchange(draining_, true)) return;
-    stop_at_ = now + tuning::kEvictionGrace;
+    stop_at_ = now + Shard::kDrain;
     survey_(now, draining_);
     registration_.report_now();
   }

@@ -37,6 +37,8 @@ void Shard::handle_datagram(Instant now, const Datagram& datagram) {
 }
 
 void Shard::handle_wakeup(Instant now) {
+  // By then most have a link to their new edge, and the rest are served for as long as can be.
+  if (now + tuning::kEvictionGrace >= leave_at_) relay_.retire();
   if (now >= leave_at_ && !std::exchange(left_, true)) relay_.leave();
   tracker_.handle_wakeup(now);
   relay_.handle_wakeup(now);
@@ -46,7 +48,6 @@ void Shard::handle_wakeup(Instant now) {
 
 void Shard::handle_stop(Instant now) {
   leave_at_ = std::min(leave_at_, now + kDrain);
-  relay_.retire();
   tracker_.refer_all(now);
 }
 

@@ -34,7 +34,7 @@ struct ShardStats {
 class Shard final : public Node {
  public:
   // From handle_stop() on, it serves for this long while its viewers move to other edges.
-  static constexpr Duration kDrain = 1s;
+  static constexpr Duration kDrain = 1350ms;
   // The rest of a core is for keyframes, and for viewers who fall back on the edge.
   static constexpr double kMostBusy = 0.7;
 

@@ -42,6 +42,13 @@ std::vector<Metric> viewer_metrics(const ViewerStats& stats) {
 
 Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
   const TrackerStats stats = tracker.stats();
+  const std::vector<tracking::EdgeReport> edges = tracker.edges().reports();
+  Rate edges_sending;
+  int edges_room = 0;
+  for (const tracking::EdgeReport& edge : edges) {
+    edges_sending.bits_per_second += edge.sending.bits_per_second;
+    for (const int room : edge.rooms) edges_room += room;
+  }
   return {
       {{"tracker_sent_bytes_total", "Whole IP packets sent.", stats.bytes_sent},
        {"tracker_dropped_datagrams_total", "Malformed, replayed and forged datagrams.", stats.dropped},
@@ -54,6 +61,11 @@ Vitals tracker_vitals(const Tracker& tracker, const AudienceSummary& all) {
        {"tracker_errands_total", "Signals and introductions given to browsers for other trackers.",
         stats.errands},
        {"tracker_browsers", "Browsers that keep to this tracker.", stats.browsers - stats.browsers_elsewhere},
+       {"tracker_referrals_total", "Times that a joiner was sent to an edge.", stats.referrals},
+       {"edges", "Edges that the tracker lists.", edges.size()},
+       {"edges_room_viewers", "How many more joiners all edges would admit now.", edges_room},
+       {"edges_sending_bytes_per_second", "What all edges send.", edges_sending},
+       {"audience_http_viewers", "Viewers outside the mesh, by HTTP or WebSocket.", all.http_viewers},
        {"audience_viewers", "Viewers known to the tracker.", all.viewers},
        {"audience_browser_viewers", "Viewers that run in a browser.", stats.browsers},
        {"audience_receiving_viewers", "Viewers that have the stream.", all.receiving},

@@ -136,9 +136,11 @@ bool Supplier::shuts_out(const Neighbor& neighbor) const {
 
 bool Supplier::can_supply(const Neighbor& neighbor, wire::Lane lane) const {
   const Feed& feed = feeds_[lane];
-  // Whoever passes the lane on toward us must not get it back.
+  // Whoever passes the lane on toward us must not get it back. An edge never orders from us, and needs our
+  // offer to give leads.
   return feed.age && credits_[neighbor].allows(lane, lanes_of(neighbor)) &&
-         feed.path.size() < feed.path.capacity() && !is_upstream(feed.path, neighbor.peer);
+         feed.path.size() < feed.path.capacity() &&
+         (!is_upstream(feed.path, neighbor.peer) || neighbors_.is_edge(neighbor.peer));
 }
 
 wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
