@@ -182,7 +182,7 @@ Result<> make_folder(const std::filesystem::path& folder) {
 Result<Scenario> prepare(Arguments& arguments) {
   auto scenario = load_scenario(arguments.scenario);
   if (!scenario) return scenario;
-  scenario->audience.viewers = arguments.viewers.value_or(scenario->audience.viewers);
+  if (arguments.viewers) resize_audience(*scenario, *arguments.viewers);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   const bool rival = find_rival(arguments.options.strategy) != nullptr;
   make_fair(arguments.options.strategy, *scenario);

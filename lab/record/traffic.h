@@ -41,7 +41,7 @@ class NeighborCounter {
 struct Traffic {
   struct Second {
     std::int64_t viewer_bytes = 0;
-    std::int64_t server_bytes = 0;  // Origin and trackers.
+    std::int64_t server_bytes = 0;  // Origin, trackers and edges.
   };
 
   void viewer_sent(Duration at, std::size_t bytes) { second(at).viewer_bytes += bytes; }
@@ -55,11 +55,15 @@ struct Traffic {
       viewer_sent(1s * i, other.seconds[i].viewer_bytes);
       server_sent(1s * i, other.seconds[i].server_bytes);
     }
+    edge_bytes += other.edge_bytes;
+    relay_bytes += other.relay_bytes;
     uplink_queue.merge(other.uplink_queue);
     neighbors_max = std::max(neighbors_max, other.neighbors_max);
   }
 
   std::vector<Second> seconds;
+  std::int64_t edge_bytes = 0;        // Of the servers' bytes.
+  std::int64_t relay_bytes = 0;       // Of the viewers'.
   Histogram uplink_queue{100us, 2s};  // How long each packet waited in a viewer's uplink buffer.
   int neighbors_max = 0;
 

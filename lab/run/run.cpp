@@ -25,6 +25,7 @@ constexpr Duration kMaxCoreWait = 1ms;
 Result<> check_supported(const std::vector<Host>& hosts) {
   if (std::ranges::count(hosts, Behavior::kRelay, &Host::behavior) > 0)
     return fail("relays run only in the simulator");
+  if (std::ranges::count(hosts, Role::kEdge, &Host::role) > 0) return fail("edges run only in the simulator");
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;

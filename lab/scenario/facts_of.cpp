@@ -40,7 +40,7 @@ RunFacts facts_of(const Scenario& scenario, const Options& options, Mode mode) {
                  .regions = static_cast<int>(scenario.network.region_shares.size()),
                  .classes = {},
                  .origin_outages = down.front(),
-                 .tracker_outages{down.begin() + 1, down.end() - scenario.origin.standbys}};
+                 .tracker_outages{down.begin() + 1, down.begin() + 1 + scenario.origin.trackers}};
   if (scenario.overload) facts.overload = Span{scenario.overload->low, scenario.overload->high};
   for (const ViewerClass& kind : scenario.audience.classes) facts.classes.push_back(kind.name);
   for (const EventSpec& event : scenario.events) facts.marks.push_back(mark_of(event));

@@ -95,11 +95,39 @@ Host server(Role role, Rate upload) {
   return {.role = role, .arrives = -kWarmUp, .upload = upload, .queue = kServerQueue};
 }
 
+// Each goes to the region that has the fewest for its share.
+void place_edges(const Scenario& scenario, std::span<Host> edges) {
+  const std::vector<double>& shares = scenario.network.region_shares;
+  const Rate uplink =
+      scenario.edges.upload_per_viewer * (1.0 * scenario.audience.viewers / scenario.edges.count);
+  std::vector<double> owed(shares.size());
+  for (auto edge = edges.begin(); const Duration start : edge_starts(scenario)) {
+    std::ranges::transform(owed, shares, owed.begin(), std::plus{});
+    const auto region = std::ranges::max_element(owed);
+    --*region;
+    *edge++ = {.role = Role::kEdge,
+               .arrives = start,
+               .region = static_cast<int>(region - owed.begin()),
+               .upload = uplink,
+               .queue = kServerQueue};
+  }
+}
+
 }  // namespace
+
+std::vector<Duration> edge_starts(const Scenario& scenario) {
+  std::vector<Duration> starts(scenario.edges.count, -kWarmUp);
+  for (const EventSpec& event : scenario.events) {
+    for (int i = 0; event.action == Action::kEdgeAdd && i < event.count; ++i)
+      starts.push_back(event.at + event.over * i / event.count);
+  }
+  return starts;
+}
 
 std::vector<Host> draw_hosts(const Scenario& scenario) {
   std::vector<Host> hosts{server(Role::kOrigin, origin_uplink(scenario))};
   hosts.resize(first_viewer(scenario), server(Role::kTracker, origin_uplink(scenario) * 0.25));
+  if (scenario.edges.count > 0) place_edges(scenario, std::span{hosts}.subspan(1 + scenario.origin.trackers));
   if (scenario.origin.standbys > 0) hosts.back() = server(Role::kStandby, origin_uplink(scenario));
   Random random = random_for(scenario, "hosts");
   for (const Arrival& arrival : arrivals(scenario)) {

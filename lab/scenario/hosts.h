@@ -7,12 +7,12 @@
 
 namespace mixcast::lab {
 
-// An index into draw_hosts(): the origin, then the trackers, any standby, then every viewer in the order of
-// arrival.
+// An index into draw_hosts(): the origin, then the trackers, the edges, any standby, then every viewer in the
+// order of arrival.
 using HostId = int;
 inline constexpr HostId kOriginHost = 0;
 
-enum class Role { kOrigin, kTracker, kViewer, kStandby };
+enum class Role { kOrigin, kTracker, kViewer, kStandby, kEdge };
 
 // The origin and the trackers start this long before the source.
 inline constexpr Duration kWarmUp = 3s;
@@ -45,8 +45,11 @@ struct Host {
 // Every host that takes part before the scenario ends. A viewer runs only once: a joiner is a new host.
 std::vector<Host> draw_hosts(const Scenario& scenario);
 
+// When each edge starts.
+std::vector<Duration> edge_starts(const Scenario& scenario);
 inline HostId first_viewer(const Scenario& scenario) {
-  return 1 + scenario.origin.trackers + scenario.origin.standbys;
+  return 1 + scenario.origin.trackers + scenario.origin.standbys +
+         (scenario.edges.count > 0 ? static_cast<int>(edge_starts(scenario).size()) : 0);
 }
 Rate origin_uplink(const Scenario& scenario);
 // When each of `share` of the audience takes its turn, spread evenly from `start` on.

@@ -67,6 +67,17 @@ void read_origin(Section section, OriginSpec& origin) {
   section.reject_unknown_keys();
 }
 
+// With edges, the only tracker is the origin's own, which refers joiners to them.
+void read_edges(Section section, Scenario& scenario) {
+  section.read("count", scenario.edges.count, {0, 10'000});
+  section.read("upload_kbps_per_viewer", scenario.edges.upload_per_viewer, {0, 100'000});
+  section.reject_unknown_keys();
+  if (scenario.edges.count == 0) return;
+  if (scenario.edges.upload_per_viewer == Rate{}) section.reject("upload_kbps_per_viewer", "must be above 0");
+  scenario.origin.trackers = 0;
+  scenario.origin.own_tracker = true;
+}
+
 void read_stuffers(Section section, StufferSpec& stuffers) {
   section.read("sites", stuffers.sites, {0, 65'536});
   section.read("ports", stuffers.ports, {1, 1000});
@@ -179,7 +190,12 @@ EventSpec read_event(Section& section, const Scenario& scenario) {
   section.read("to_kbps", event.narrowed_to, kKbps);
   if (event.action == Action::kNarrow) section.require("to_kbps");
   section.choose("disk", event.disk, kDiskNames);
-  section.read("count", event.count, {1, concerns_pair(event.action) ? 1000.0 : scenario.origin.trackers});
+  section.read(
+      "count", event.count,
+      {1,
+       event.action >= Action::kEdgeCrash || scenario.edges.count > 0 ? 1000.0 : scenario.origin.trackers});
+  if (concerns_edges(event.action) && scenario.edges.count == 0)
+    section.reject("action", "needs edges.count");
   if (scenario.origin.standbys == 0 ? concerns_pair(event.action) : event.action == Action::kOriginRestart)
     section.reject("action", "does not fit origin.standbys");
   section.reject_unknown_keys();
@@ -198,6 +214,7 @@ Result<Scenario> read_scenario(const toml::table& table) {
   for (const RungShape& rung : scenario.stream.rungs)
     scenario.origin.min_upload.bits_per_second += 4 * rung.bitrate.bits_per_second;
   read_origin(top.table("origin"), scenario.origin);
+  read_edges(top.table("edges"), scenario);
   read_stuffers(top.table("stuffers"), scenario.stuffers);
   read_network(top.table("network"), scenario.network);
   read_audience(top.table("audience"), scenario.audience);
@@ -209,6 +226,18 @@ Result<Scenario> read_scenario(const toml::table& table) {
 }
 
 }  // namespace
+
+void resize_audience(Scenario& scenario, int viewers) {
+  constexpr int kFewestEdges = 4;
+  const double factor = static_cast<double>(viewers) / std::exchange(scenario.audience.viewers, viewers);
+  const auto scale = [&](int& count, int least) {
+    count = std::max(static_cast<int>(std::lround(count * factor)), least);
+  };
+  if (scenario.edges.count > 0) scale(scenario.edges.count, kFewestEdges);
+  for (EventSpec& event : scenario.events) {
+    if (concerns_edges(event.action)) scale(event.count, 1);
+  }
+}
 
 Result<Scenario> parse_scenario(std::string_view toml) {
   try {

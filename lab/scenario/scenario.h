@@ -34,6 +34,11 @@ struct OriginSpec {
   int standbys = 0;
 };
 
+struct EdgeSpec {
+  int count = 0;
+  Rate upload_per_viewer;
+};
+
 // Strangers who lie to the trackers' ledger.
 struct StufferSpec {
   int sites = 0;
@@ -97,6 +102,9 @@ enum class Action {
   kOriginRestart,
   kTrackerRestart,
   kNarrow,
+  kEdgeCrash,
+  kEdgeDrain,
+  kEdgeAdd,
   // These need a standby.
   kOriginCrash,
   kOriginPause,
@@ -104,13 +112,30 @@ enum class Action {
   kOriginHandover,
   kEtcdLeaderCrash,
 };
-inline constexpr std::array<std::string_view, 15> kAllActionNames{
-    "join",         "leave",        "crash",          "pause",           "cut",
-    "throttle",     "partition",    "origin_restart", "tracker_restart", "narrow",
-    "origin_crash", "origin_pause", "origin_cut",     "origin_handover", "etcd_leader_crash"};
+inline constexpr std::array<std::string_view, 18> kAllActionNames{"join",
+                                                                  "leave",
+                                                                  "crash",
+                                                                  "pause",
+                                                                  "cut",
+                                                                  "throttle",
+                                                                  "partition",
+                                                                  "origin_restart",
+                                                                  "tracker_restart",
+                                                                  "narrow",
+                                                                  "edge_crash",
+                                                                  "edge_drain",
+                                                                  "edge_add",
+                                                                  "origin_crash",
+                                                                  "origin_pause",
+                                                                  "origin_cut",
+                                                                  "origin_handover",
+                                                                  "etcd_leader_crash"};
 // Those that any scenario can survive, with or without a ladder or a standby.
 inline constexpr auto kActionNames =
     std::span{kAllActionNames}.first<static_cast<std::size_t>(Action::kNarrow)>();
+constexpr bool concerns_edges(Action action) {
+  return action >= Action::kEdgeCrash && action <= Action::kEdgeAdd;
+}
 constexpr bool concerns_pair(Action action) { return action >= Action::kOriginCrash; }
 
 enum class Disk { kKept, kOld, kEmpty };
@@ -145,6 +170,7 @@ struct Scenario {
   std::optional<Range<Duration>> overload;
   StreamShape stream;
   OriginSpec origin;
+  EdgeSpec edges;
   StufferSpec stuffers;
   NetworkSpec network;
   AudienceSpec audience;
@@ -153,6 +179,9 @@ struct Scenario {
 
 inline constexpr std::size_t kMaxRegions = 256;
 inline constexpr int kMaxViewers = 10'000'000;
+
+// The edges and their events scale with the audience.
+void resize_audience(Scenario& scenario, int viewers);
 
 // An error names the key at fault.
 Result<Scenario> parse_scenario(std::string_view toml);

@@ -15,6 +15,7 @@ Effect effect_of(Action action) {
     case Action::kJoin:
       return {Step::kStart};
     case Action::kLeave:
+    case Action::kEdgeDrain:
       return {Step::kStop};
     case Action::kCrash:
       return {Step::kKill};
@@ -30,6 +31,7 @@ Effect effect_of(Action action) {
       return {Step::kPartition, Step::kReconnect};
     case Action::kOriginRestart:
     case Action::kTrackerRestart:
+    case Action::kEdgeCrash:
       return {Step::kKill, Step::kStart};
     default:
       std::abort();  // The Pair's.
@@ -37,10 +39,12 @@ Effect effect_of(Action action) {
 }
 
 std::vector<Duration> fault_times(const Scenario& scenario, const EventSpec& event) {
-  if (event.action == Action::kJoin || concerns_pair(event.action) || event.at >= scenario.duration)
+  if (event.action == Action::kJoin || event.action == Action::kEdgeAdd || concerns_pair(event.action) ||
+      event.at >= scenario.duration)
     return {};
   if (event.action == Action::kOriginRestart) return {event.at};
-  if (event.action != Action::kTrackerRestart) return spread(scenario, event.share, event.at, event.over);
+  if (event.action != Action::kTrackerRestart && !concerns_edges(event.action))
+    return spread(scenario, event.share, event.at, event.over);
   return server_fault_times(event);
 }
 

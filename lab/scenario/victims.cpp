@@ -52,6 +52,8 @@ std::optional<HostId> Victims::take(Duration now, const EventSpec& event, const 
 std::optional<HostId> Victims::choose(Duration now, const EventSpec& event, const RecentTraffic& traffic) {
   if (event.action == Action::kOriginRestart) return draw(server_random_, pool(Role::kOrigin));
   if (event.action == Action::kTrackerRestart) return draw(server_random_, pool(Role::kTracker));
+  if (concerns_edges(event.action))
+    return highest(pool(Role::kEdge), [&](HostId host) { return traffic.recently_sent(now, host); });
   const std::vector<HostId>& viewers = pool(Role::kViewer);
   switch (event.pick.kind) {
     case Pick::kTopUploaders:

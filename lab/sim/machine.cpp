@@ -19,6 +19,7 @@ constexpr int kMaxTransmitsAtOnce = 1'000'000;
 Machine::Machine(const World& world, HostId id)
     : id_(id),
       role_(world.hosts[id].role),
+      is_relay_(world.hosts[id].behavior == Behavior::kRelay),
       random_(random_for(world.scenario, "machine", std::uint64_t{world.options.shuffle} << 32 | id)) {
   zero_ = Instant{random_.between(Duration{1min}, Duration{1000h})};
   if (std::ranges::count(world.options.traced, id) > 0)
@@ -159,12 +160,14 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
   ++desk.packets;
   Traffic& traffic = desk.tally.traffic;
   role_ == Role::kViewer ? traffic.viewer_sent(now_, ip_bytes) : traffic.server_sent(now_, ip_bytes);
+  if (role_ == Role::kEdge) traffic.edge_bytes += ip_bytes;
+  if (is_relay_) traffic.relay_bytes += ip_bytes;
   if (role_ == Role::kViewer && sent.waited) traffic.uplink_queue.add(*sent.waited);
   // As an observer outside would count, and the small coded packets too. In a data channel, a handshake or a
   // call is as large as a coded packet, so there only the sender's word counts.
   const Scenario& scenario = desk.world.scenario;
   const bool with_tracker =
-      role_ == Role::kTracker || (to.host > kOriginHost && to.host < first_viewer(scenario));
+      role_ == Role::kTracker || (to.host > kOriginHost && to.host <= scenario.origin.trackers);
   const auto size = static_cast<int>(transmit.size + transmit.omitted);
   const bool plain = !desk.world.has_browsers || !webrtc::is_webrtc(desk.buffer);
   const bool coded =
@@ -177,7 +180,7 @@ void Machine::send(Desk& desk, const Transmit& transmit) {
 }
 
 void Machine::give_up(Desk& desk, std::string_view why) {
-  constexpr std::array kRoleNames{"origin", "tracker", "viewer"};
+  constexpr std::array kRoleNames{"origin", "tracker", "viewer", "standby", "edge"};
   desk.failure = fmt::format("{} {} is stuck at {:.6f} s: {}", kRoleNames[static_cast<int>(role_)], id_,
                              to_seconds(now_), why);
   end(desk);

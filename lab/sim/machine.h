@@ -55,6 +55,7 @@ class Machine {
   Instant zero_;  // What the host's clock reads at time 0.
   HostId id_;
   Role role_;
+  bool is_relay_;
   bool paused_ = false;
   bool stopping_ = false;
   int idle_wakeups_ = 0;  // In a row, without asking for a later one.

@@ -17,7 +17,7 @@ EventKey draw_key(const Scenario& scenario, const Crypto& crypto) {
 std::vector<Address> tracker_addresses(const Scenario& scenario) {
   std::vector<Address> addresses;
   if (scenario.origin.own_tracker) addresses.push_back(address_of({kOriginHost}));
-  for (HostId host = kOriginHost + 1; host < first_viewer(scenario); ++host)
+  for (HostId host = kOriginHost + 1; host <= scenario.origin.trackers; ++host)
     addresses.push_back(address_of({host}));
   return addresses;
 }

@@ -64,6 +64,7 @@ void Tab::handle_wakeup(Instant now) {
 
 std::optional<Transmit> Tab::poll_transmit(Instant now, ByteSpan buffer) {
   now_ = now;
+  switchboard_.set_shard(viewer_.trackers().shard());
   while (outbox_.empty()) {
     const auto transmit = viewer_.poll_transmit(now, buffer);
     if (!transmit && (!viewer_.finished() || connections_.empty())) return std::nullopt;

@@ -1,0 +1,105 @@
+#include "edge/shard/coordinator.h"
+#include "edge/shard/feeder.h"
+#include "lab/sim/launch.h"
+#include "protocol/mesh/viewer.h"
+
+namespace mixcast::lab {
+namespace {
+
+// One simulated shard stands for all of an edge's.
+constexpr int kShardViewers = 8000;
+
+EdgeConfig config_of(const World& world, HostId host, const Seed& seed) {
+  return {.credential = *tracking::EdgeCredential::issue(
+              world.crypto, world.key, fmt::format("edge-{}", host), world.wall_clock(host, 1000h), seed),
+          .uplink = world.hosts[host].upload,
+          .viewers_per_shard = kShardViewers,
+          .first_port = address_of({host}).port};
+}
+
+ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge) {
+  ViewerConfig config{.channel = world.key.channel,
+                      .trackers = world.trackers,
+                      .omit_media = true,
+                      .relay_uplink = edge.feeder_uplink(),
+                      .wants_seals = true};
+  if (world.scenario.origin.tickets) {
+    config.ticket =
+        ticket::write_ticket(world.crypto, ticket::own_issuer(world.crypto, world.key), world.key.channel,
+                             {edge.credential.certificate.name, world.wall_clock(host, 1000h), true});
+  }
+  return config;
+}
+
+// A simulated host has one port. So the feeder talks only to the origin's host, and the shard to all others.
+class EdgeProcess final : public Process, private Node {
+ public:
+  EdgeProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
+      : wall_offset_(world.wall_clock(host, now.at) - now.local.time_since_epoch()),
+        config_(config_of(world, host, world.crypto.derive(seed, "credential"))),
+        relay_(now.local, world.crypto, feeder_of(world, host, config_), seed),
+        registration_(world.crypto, world.key.channel, config_.credential, world.trackers, seed),
+        coordinator_(now.local, config_, relay_, registration_),
+        feeder_(relay_, registration_, std::bind_front(&EdgeProcess::survey, this)),
+        shard_(now.local, world.crypto,
+               {world.key.channel, world.wall_clock(host, now.at), config_.uplink, kShardViewers, true},
+               world.crypto.derive(seed, "shard")) {}
+
+  Node& node() override { return *this; }
+
+ private:
+  static bool is_origin(const Address& address) { return address == address_of({kOriginHost}); }
+
+  void handle_datagram(Instant now, const Datagram& datagram) override {
+    is_origin(datagram.from) ? feeder_.handle_datagram(now, datagram) : shard_.handle_datagram(now, datagram);
+  }
+  void handle_wakeup(Instant now) override {
+    feeder_.handle_wakeup(now);
+    shard_.handle_wakeup(now);
+  }
+  void handle_stop(Instant now) override {
+    feeder_.handle_stop(now);
+    shard_.handle_stop(now);
+  }
+  void note_overhead(Instant now, std::size_t bytes) override { shard_.note_overhead(now, bytes); }
+  std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
+    pass_segments_on(now);
+    while (const auto transmit = feeder_.poll_transmit(now, buffer)) {
+      if (is_origin(transmit->to)) return transmit;
+    }
+    return shard_.poll_transmit(now, buffer);
+  }
+  [[nodiscard]] Instant next_wakeup() const override {
+    return std::min(feeder_.next_wakeup(), shard_.next_wakeup());
+  }
+  [[nodiscard]] bool finished() const override { return shard_.finished(); }
+
+  void pass_segments_on(Instant now) {
+    while (const auto event = relay_.poll_event()) {
+      const auto* decoded = std::get_if<Decoded>(&*event);
+      const HeldSegment* held = decoded != nullptr ? relay_.store().find(decoded->segment) : nullptr;
+      if (held != nullptr && held->body()) shard_.add(now, *held->body(), held->seal_signature());
+    }
+  }
+  void survey(Instant now, bool draining) {
+    const Coordinator::Survey survey{
+        wall_offset_ + now.time_since_epoch(), {{shard_.stats(), 0, now}}, draining};
+    shard_.update(now, coordinator_.update(now, survey).conditions);
+  }
+
+  EventTime wall_offset_;
+  EdgeConfig config_;
+  Viewer relay_;
+  Registration registration_;
+  Coordinator coordinator_;
+  Feeder feeder_;
+  mixcast::Shard shard_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> start_edge(World& world, HostId host, const Tick& now, const Seed& seed) {
+  return std::make_unique<EdgeProcess>(world, host, now, seed);
+}
+
+}  // namespace mixcast::lab

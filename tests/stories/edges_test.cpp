@@ -1,0 +1,70 @@
+#include "tests/stories/harness.h"
+
+namespace mixcast::lab {
+namespace {
+
+constexpr std::string_view kPhones =
+    "audience.class = [{client = 'phone', nat = 'symmetric', per_address = 1000}]\n";
+
+std::string edges(int count, int kbps_per_viewer, std::string_view rest = {}) {
+  return fmt::format(
+      "origin.min_upload_kbps = 30000\nedges = {{count = {}, upload_kbps_per_viewer = {}}}\n{}", count,
+      kbps_per_viewer, rest);
+}
+
+TEST(Edges, ServeAllOfACarriersPhonesBehindOneAddress) {
+  const std::string toml = edges(1, 6000, kPhones);
+  Mesh mesh({.viewers = 60, .duration = 36s, .bitrate_kbps = 1000, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("retry_later_share"), 0);
+}
+
+TEST(Edges, LendAndTheMeshCarries) {
+  const std::string toml = edges(1, 6000);
+  Mesh mesh({.viewers = 60, .duration = 36s, .bitrate_kbps = 1000, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_LT(mesh.figure("server_share"), 0.25);
+}
+
+Mesh replacing_the_edge(std::string_view audience) {
+  const std::string toml = edges(
+      1, 12'000,
+      fmt::format("{}event = [{{at_s = 10, action = 'edge_add'}}, {{at_s = 15, action = 'edge_drain'}}]",
+                  audience));
+  return Mesh({.viewers = 20, .duration = 36s, .bitrate_kbps = 1000, .toml = toml});
+}
+
+TEST(Edges, HandNativeViewersOnWithoutAGlitch) {
+  Mesh mesh = replacing_the_edge({});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("clean_share"), 1);
+}
+
+// The furthest stall for a moment: see the limits in docs/edges.md.
+TEST(Edges, HandPhonesOnWithoutLosingASegment) {
+  Mesh mesh = replacing_the_edge(kPhones);
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_EQ(mesh.figure("missed"), 0);
+}
+
+TEST(Edges, TheViewersOfOneThatDiesGoOnElsewhere) {
+  const std::string toml = edges(2, 12'000, "event = [{at_s = 15, action = 'edge_crash', for_s = [60, 60]}]");
+  Mesh mesh({.viewers = 40, .duration = 40s, .bitrate_kbps = 1000, .toml = toml, .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+TEST(Edges, SealTheirLanesAgainstPolluters) {
+  const std::string toml = edges(
+      1, 6000, "audience.class = [{share = 0.85}, {name = 'bad', share = 0.15, behavior = 'polluter'}]");
+  Mesh mesh({.viewers = 40, .duration = 36s, .bitrate_kbps = 1000, .toml = toml});
+
+  EXPECT_TRUE(mesh.kept_promises());
+}
+
+}  // namespace
+}  // namespace mixcast::lab
