@@ -108,9 +108,12 @@ byId("end").addEventListener("click", () => {
   if (confirm("End the event for every viewer?")) request("end");
 });
 
+byId("next").addEventListener("click", () => request("next"));
+
 poll("status.json", 1000, (status) => {
   const state = status?.state ?? (document.body.dataset.state === "ended" ? "ended" : "offline");
   document.body.dataset.state = state;
+  byId("next").hidden = !status?.offers_next;
   show({ badge: status?.badge ?? (state === "ended" ? "Ended" : "Offline") });
   if (!status) return showNoAnswer(state);
   if (!byId("addresses").children.length) byId("addresses").append(...status.addresses.map(addressRow));

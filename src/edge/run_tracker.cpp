@@ -28,6 +28,7 @@ Result<> run_tracker(const TrackerOptions& options, Tracker& tracker) {
       if (!ticker.take(now)) continue;
       tracker.set_wall_clock(host_now(), wall_clock());
       if (options.each_second) options.each_second(now, tracker);
+      if (options.is_done && options.is_done()) break;
     }
   });
 }

@@ -67,8 +67,8 @@ export class Pair {
     });
   }
 
-  events(kind) {
-    return linesOf(readFileSync(join(this.show.folder, "events"), "utf8")).filter(({ event }) => event === kind);
+  events(kind, file = "events") {
+    return linesOf(readFileSync(join(this.show.folder, file), "utf8")).filter(({ event }) => event === kind);
   }
 
   // Beyond what the viewer can hold already.

@@ -89,13 +89,18 @@ class Director {
     });
   }
 
+  [[nodiscard]] bool wants_next() const { return room_.next_requested() && !stop_requested(); }
+
  private:
   void tell_latecomers() {
     if (stop_requested()) return;
     intake_.end();
     page_.update({.ended = true});
     page_.set_event({});
-    inform("the link now tells latecomers so, until this command is stopped");
+    const bool can_go_on = options_.sources.front().kind != "stdin";
+    if (can_go_on) room_.offer_next();
+    inform(fmt::format("the link now tells latecomers so, until this command is stopped{}",
+                       can_go_on ? " or the control room begins the next event" : ""));
     const auto report = [&](auto&&...) { report_({.ailment = kEnded.ailment}); };
     kept_tracker_->tell_latecomers();
     // A partner may begin the next event, and this archive's last must not pass for that.
@@ -109,8 +114,12 @@ class Director {
       page_.update({.ended = true, .next_is_on = run_of(known) > stored && !has_ended(known)});
       report();
     };
-    run_tracker({.listen = options_.origin.listen, .each_second = each_second}, *kept_tracker_).or_else(warn);
-    for (; !stop_requested(); std::this_thread::sleep_for(100ms)) report();
+    run_tracker({.listen = options_.origin.listen,
+                 .each_second = each_second,
+                 .is_done = [&] { return wants_next(); }},
+                *kept_tracker_)
+        .or_else(warn);
+    for (; !stop_requested() && !wants_next(); std::this_thread::sleep_for(100ms)) report();
   }
 
   void note_tunnels(bool full) {
@@ -205,7 +214,8 @@ void add_partners_trackers(BroadcastOptions& options, Identity& identity) {
   }
 }
 
-Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
+// Runs one event, and returns whether the organizer has asked for the next.
+Result<bool> set_up_and_run(BroadcastOptions options, const Report& report) {
   // Before the router is asked: a start that is refused would close the ports of the one that runs.
   if (const auto port = UdpSocket::bind(options.origin.listen); !port) return fail("{}", port.error());
   auto identity = establish_identity(options);
@@ -231,15 +241,17 @@ Result<> set_up_and_run(BroadcastOptions& options, const Report& report) {
   handouts.push_back({"Control room", room->url(), identity->control_token});
   return Intake::start(options.sources, identity->stream_key, identity->stream_id)
       .and_then([&](Intake intake) {
-        return Director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report}
-            .run(handouts);
+        Director director{options, *identity, std::move(intake), std::move(*page), std::move(*room), report};
+        return director.run(handouts).map([&] { return director.wants_next(); });
       });
 }
 
 }  // namespace
 
 Result<> run_broadcast(BroadcastOptions options, const Report& report) {
-  return set_up_and_run(options, report).map_error(with_hint);
+  Result<bool> goes_on = true;
+  while (goes_on.value_or(false)) goes_on = set_up_and_run(options, report);
+  return goes_on.map([](bool) {}).map_error(with_hint);
 }
 
 }  // namespace mixcast

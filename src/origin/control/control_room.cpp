@@ -36,6 +36,7 @@ struct ControlRoom::Site {
   json status;
   PlayerFeed preview;
   std::atomic<bool> end_requested = false;
+  std::atomic<bool> next_requested = false;
   std::atomic<standby::Request> request_to_election = standby::Request::kNone;
 
   http::Response respond(const http::Request& request) {
@@ -56,6 +57,13 @@ struct ControlRoom::Site {
       end_requested = true;
       return {};
     }
+    if (name == "next" && request.method == "POST") {
+      if (status["offers_next"] == false)
+        return {.status = 409,
+                .body = "The next event can begin once this one has ended, unless the input is stdin.\n"};
+      next_requested = true;
+      return {};
+    }
     if ((name == "handover" || name == "force") && request.method == "POST") {
       request_to_election = name == "force" ? standby::Request::kForce : standby::Request::kHandOver;
       return {};
@@ -67,6 +75,7 @@ struct ControlRoom::Site {
 Result<ControlRoom> ControlRoom::open(Config config) {
   const json status = {{"state", "waiting"},
                        {"badge", "Starting"},
+                       {"offers_next", false},
                        {"addresses", config.handouts},
                        {"delay_ms", config.delay_ms},
                        {"uplink_kbps", config.uplink_kbps},
@@ -121,6 +130,12 @@ void ControlRoom::preview(Segment segment) {
 }
 
 bool ControlRoom::end_requested() const { return site_->end_requested; }
+
+void ControlRoom::offer_next() {
+  server_.post([site = site_] { site->status["offers_next"] = true; });
+}
+
+bool ControlRoom::next_requested() const { return site_->next_requested; }
 
 standby::Request ControlRoom::take_request() {
   return site_->request_to_election.exchange(standby::Request::kNone);

@@ -56,6 +56,9 @@ class ControlRoom {
   void preview(Segment segment);
 
   [[nodiscard]] bool end_requested() const;
+  // Once the event has ended: from now on the organizer may ask for another.
+  void offer_next();
+  [[nodiscard]] bool next_requested() const;
   [[nodiscard]] standby::Request take_request();
   [[nodiscard]] std::string url() const;
 
