@@ -40,13 +40,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   while (input.remaining_bytes() > 0) {
     if (input.ConsumeBool()) write_file(input, kept_in(root));
     const std::string message = some_text(input);
-    if (Courier::is_ours(bytes_of(message)))
-      std::ignore = courier.handle(bytes_of(message), list_kept(root).value_or(std::vector<Path>{}));
+    if (Courier::is_question(bytes_of(message))) std::ignore = courier.answer(2, bytes_of(message));
+    if (Courier::is_answer(bytes_of(message))) courier.take(1, bytes_of(message));
     std::string note = some_text(input);
     std::erase(note, '/');
     std::ofstream{kept_in(root) / note, std::ios::app};
   }
-  std::ignore = courier.ask();
+  std::ignore = courier.ask(1, false);
   std::ignore =
       read_kept(root, [](const Path&, std::span<const Segment> cuts, bool) { MIXCAST_CHECK(!cuts.empty()); });
   std::ignore = read_notes(kept_in(root)).value().owed();

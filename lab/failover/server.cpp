@@ -35,7 +35,8 @@ standby::MemberConfig member_config(Instant now, const Setup& setup, Host host, 
       .stored{water.number, setup.sabotage == Sabotage::kDiskHidesAge ? wall_clock_at(now) : water.born},
       .marked_incomplete = disk.incomplete,
       .notes = disk.notes,
-      .disk = disk.id};
+      .disk = disk.id,
+      .stored_term = water.term};
   for (Host other = 0; other < setup.servers; ++other) {
     if (other != host) config.partners.push_back(address_of(other));
   }

@@ -192,7 +192,7 @@ void Stage::turn_audience() {
 }
 
 void Stage::store(Host host, Segment segment) {
-  const Term term = machines_[host].server->state().term;
+  const Term term = segment.run.term = machines_[host].server->state().term;
   on_disk(host, [=, this, segment = std::move(segment)](Machine& machine) {
     if (machine.full > 0) {
       machine.gave_up = true;

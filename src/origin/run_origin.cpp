@@ -68,7 +68,8 @@ standby::MemberConfig member_config(const OriginOptions& options, const OriginCo
           .marked_incomplete = why_incomplete(options.data).has_value(),
           .notes = read_notes(options.data).value_or(Notes{}),
           .disk = disk_id(options.data),
-          .ended = mark.ended()};
+          .ended = mark.ended(),
+          .stored_term = archive.high_water().term};
 }
 
 // A segment's way is input -> number -> disk -> a partner's disk, if there is one -> `published` -> the mesh.

@@ -25,6 +25,7 @@ class Queueing : public ::testing::Test {
     std::vector<Cut> cuts = input.cuts(0, input.stream.size());
     for (Cut& cut : cuts) {
       cut.born -= kShowBegins.time_since_epoch() + 1h;
+      cut.source = std::exchange(next, next.plus(cut.size));
       keeper->add_cut(cut);
     }
     for (const Cut& cut : cuts) {
@@ -37,7 +38,7 @@ class Queueing : public ::testing::Test {
     for (SegmentId id = 1; !queue->empty(); turn()) {
       for (; const auto cut = queue->poll(); ++id) {
         all.insert(all.end(), cut->media.begin(), cut->media.end());
-        keeper->add_stored({id, EventTime{}, cut->keyframe, cut->size, cut->media, {}, id - 1});
+        keeper->add_stored({.id = id, .size = cut->size, .source = cut->source});
       }
     }
     return all;
@@ -45,6 +46,7 @@ class Queueing : public ::testing::Test {
 
   Footage show = film({}, 2000);  // Over three of the keeper's files.
   Scratch scratch;
+  TakeOffset next{TakeId{1}};
   std::optional<KeeperThread> keeper;
   std::optional<CutQueue> queue;
 };

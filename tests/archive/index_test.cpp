@@ -92,7 +92,7 @@ TEST_F(Indexing, AStandbyTakesStockAtOnceAndFindsOldDamageAfterward) {
   put(oldest, bytes);
 
   standby::Mailbox mailbox;
-  const standby::Library library{data, {}, mailbox, {}};
+  const standby::Library library{data, {}, mailbox};
   std::vector<standby::Input> inputs;
   for (pollfd news = mailbox.interest(); inputs.size() < 2;) {
     ASSERT_EQ(::poll(&news, 1, 60'000), 1);

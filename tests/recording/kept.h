@@ -32,6 +32,7 @@ class Kept : public ::testing::Test {
   void store(const std::vector<Cut>& cuts, Joint joint = Joint::kUnsaid) {
     std::vector<Segment> segments = numbered(cuts, ++term, last);
     segments.front().joint = joint;
+    for (std::size_t i = 0; i < cuts.size(); ++i) segments[i].source = cuts[i].source;
     // A lone origin has no term, and takes its numbers from the clock.
     for (std::size_t i = 0; joint == Joint::kRestarts && i < segments.size(); ++i) {
       segments[i].id = number_at(segments.front().born, 0) + static_cast<SegmentId>(i);
@@ -42,6 +43,13 @@ class Kept : public ::testing::Test {
     last = segments.back().id;
   }
   void store(int from, int to) { store(show.cuts(show.starts[from], show.starts[to])); }
+  // Until `to` asks for nothing more, or for so many questions.
+  void copy_kept(const Path& from, const Path& to, int questions = 1000, bool is_behind = false) {
+    Courier answerer{from, disk};
+    Courier asker{to, disk};
+    for (bool is_busy = true; is_busy && questions-- > 0;)
+      is_busy = asker.take(1, answerer.answer(2, asker.ask(1, is_behind)).first).is_busy;
+  }
   void end_at(int frame) {
     ASSERT_TRUE(
         write_note(folder, NoteKind::kTime, (kShowBegins + frame * kFrameTime).time_since_epoch() / 1ms));

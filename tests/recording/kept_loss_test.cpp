@@ -131,9 +131,7 @@ TEST_F(Kept, APartnerDoesNotSendBackWhatWasPrunedButSendsTheRest) {
   ASSERT_TRUE(prune_archive(folder, 0));
   ASSERT_THAT(files(), ::testing::ElementsAre(newer));
   std::filesystem::remove(newer);
-  Courier ours{folder, disk}, theirs{scratch / "partner", disk};
-  while (const auto piece = theirs.handle(ours.ask(), list_kept(scratch / "partner").value()))
-    std::ignore = ours.handle(*piece, {});
+  copy_kept(scratch / "partner", folder);
   EXPECT_THAT(files(), ::testing::ElementsAre(newer));
   EXPECT_THAT(holes({}), IsEmpty());
 }
@@ -146,7 +144,7 @@ TEST_F(Kept, ABackupTakenWhileKeptInputIsPublishedIsWhole) {
   const Path twin = folder / files().at(0).filename().replace_extension(".owed");
   const Bytes copied = contents(twin);
   store(0, 100);
-  sweep();
+  remove_kept(files().at(0));
   ASSERT_THAT(holes({}), IsEmpty());
   put(twin, copied);
   EXPECT_THAT(holes({}), IsEmpty());
@@ -201,42 +199,30 @@ TEST_F(Kept, APartnerLearnsOfWhatWasLostBeforeItGotItsCopy) {
             : std::filesystem::resize_file(file, std::filesystem::file_size(file) / 2);
     start(false);
     std::filesystem::copy(folder, scratch / "partner");
-    Courier ours{folder, disk}, theirs{scratch / "partner", disk};
-    while (const auto piece = ours.handle(theirs.ask(), keeper->settle(true)))
-      std::ignore = theirs.handle(*piece, {});
+    std::filesystem::remove(scratch / "partner" / file.filename().replace_extension(".owed"));
+    copy_kept(folder, scratch / "partner");
     const Path own = std::exchange(folder, scratch / "partner");
     EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input"))) << is_gone;
     folder = own;
   }
 }
 
-TEST_F(Kept, ACopyThatBreaksOffAtTheEndFailsTheExportUntilTheRestComesOrIsNeedless) {
-  const Path own = folder, partner = scratch / "partner";
-  for (const bool is_needless : {false, true}) {
-    for (const Path& each : {own, partner}) std::filesystem::remove_all(each);
-    folder = own;
-    last = 0;
+TEST_F(Kept, ACopyThatBreaksOffFailsTheExportUntilTheRestComes) {
+  start(false);
+  store(0, 100);
+  std::filesystem::copy(folder, scratch / "partner", std::filesystem::copy_options::recursive);
+  for (const int from : {125, 200}) {
     start(false);
-    store(0, 100);
-    std::filesystem::copy(own, partner, std::filesystem::copy_options::recursive);
-    for (const int from : {125, 200}) {
-      start(false);
-      read(show, from, from + 50);
-      sweep();
-    }
-    std::vector<Path> settled = files();
-    ASSERT_EQ(settled.size(), 2);
-    folder = partner;
-    std::ignore = Courier{partner, disk}.handle(
-        Courier{own, disk}.handle(Courier{partner, disk}.ask(), settled, true).value(), {});
-    EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input")));
-
-    if (is_needless) std::ranges::for_each(std::exchange(settled, {}), remove_kept);
-    Courier ours{own, disk}, theirs{partner, disk};
-    while (const auto piece = ours.handle(theirs.ask(), settled)) std::ignore = theirs.handle(*piece, {});
-    EXPECT_THAT(holes({}), IsEmpty());
-    EXPECT_EQ(files().size(), settled.size());
+    read(show, from, from + 50);
+    sweep();
   }
+  const Path own = std::exchange(folder, scratch / "partner");
+  copy_kept(own, folder, 2, true);
+  EXPECT_THAT(holes({}), ::testing::Contains(::testing::HasSubstr("kept input")));
+
+  copy_kept(own, folder);
+  EXPECT_THAT(holes({}), IsEmpty());
+  EXPECT_EQ(files().size(), 2);
 }
 
 TEST_F(Kept, NoTimeCountsFromAnOpeningThatIsLost) {
@@ -263,17 +249,15 @@ TEST_F(Kept, AnEventAnswersForALostOpeningThatEndsBetweenKeyframes) {
 }
 
 TEST_F(Kept, WhatGivesWayLeavesAHoleThatTheExportNames) {
+  show = film({}, 2100);
   start(true, {.keep_bytes = 1});
   store(0, 100);
-  for (int from = 125; from < 500; from += 75) {
-    read(show, from, from + 75);
-    sweep();
-    std::ignore = keeper->settle(true);  // So that the next file begins.
-  }
-  store(525, 600);
+  read(show, 125, 2000);
+  sweep();
+  store(2025, 2100);
   ASSERT_EQ(files().size(), 2);
   EXPECT_THAT(holes({}), ::testing::ElementsAre(::testing::HasSubstr("is missing")));
-  EXPECT_THAT(holes({.from = "0:23"}), IsEmpty());
+  EXPECT_THAT(holes({.from = "1:23"}), IsEmpty());
 }
 
 TEST_F(Kept, ItCountsTowardsWhatIsToBeKept) {

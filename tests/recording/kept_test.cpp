@@ -7,27 +7,6 @@ namespace {
 
 using ::testing::IsEmpty;
 
-TEST_F(Kept, NothingIsWrittenOfWhatIsPublishedInTime) {
-  start(false);
-  read(show, 0, 110);
-  store(0, 100);
-  sweep(Instant{kShowBegins.time_since_epoch() + 100 * kFrameTime});
-  EXPECT_THAT(files(), IsEmpty());
-}
-
-TEST_F(Kept, WhatWaitsIsExportedAndIsRemovedOnceItIsPublished) {
-  start(true);
-  read(show, 0, 100);
-  sweep();
-  EXPECT_TRUE(exports(show.frames(0, 100)));
-  store(0, 60);
-  sweep();
-  EXPECT_TRUE(exports(show.frames(0, 100)));
-  store(60, 100);
-  sweep();
-  EXPECT_THAT(files(), IsEmpty());
-}
-
 TEST_F(Kept, ALoneOriginsInputHasItsPlaceWhateverItsClockSaid) {
   start(true);
   store(0, 100);
@@ -55,7 +34,10 @@ TEST_F(Kept, TheRestOfABacklogThatWasPartlyPublishedFollowsItThoughTheEncoderBeg
     std::vector<Cut> cuts = advert.cuts(0, advert.stream.size());
     std::ranges::copy(match.cuts(0, match.stream.size(), 4s), std::back_inserter(cuts));
     if (advert_again) std::ranges::copy(advert.cuts(0, advert.stream.size(), 64s), std::back_inserter(cuts));
-    for (const Cut& cut : cuts) keeper->add_cut(cut);
+    for (TakeOffset next{TakeId{1}}; Cut & cut : cuts) {
+      cut.source = std::exchange(next, next.plus(cut.size));
+      keeper->add_cut(cut);
+    }
     keeper->hold_from(1);
     sweep();
     const std::size_t kept = files().size();
@@ -66,16 +48,6 @@ TEST_F(Kept, TheRestOfABacklogThatWasPartlyPublishedFollowsItThoughTheEncoderBeg
     EXPECT_TRUE(exports(join({advert.stream, match.stream, advert_again ? advert.stream : Bytes{}})))
         << advert_again;
   }
-}
-
-TEST_F(Kept, ALaterProcessRemovesWhatTurnsOutToBePublished) {
-  start(false);
-  read(show, 0, 100);
-  sweep();
-  start(false);
-  store(0, 100);
-  sweep();
-  EXPECT_THAT(files(), IsEmpty());
 }
 
 TEST_F(Kept, FramesThatOnlyTheStandbyGotAreInTheirPlaceHoweverLateItsInputIs) {
@@ -155,7 +127,7 @@ TEST_F(Kept, WhatTwoProcessesHaveKeptComesOnce) {
   EXPECT_TRUE(exports(show.frames(0, 300)));
 }
 
-TEST_F(Kept, AnotherEncodersInputIsKeptOnlyForBreaksAndBeginsAtAKeyframe) {
+TEST_F(Kept, AnotherEncodersInputFillsOnlyBreaksAndBeginsAtAKeyframe) {
   const Footage other = film({.encoder = 2}, 600);
   start(false);
   store(0, 110);
@@ -163,45 +135,9 @@ TEST_F(Kept, AnotherEncodersInputIsKeptOnlyForBreaksAndBeginsAtAKeyframe) {
   read(other, 0, 600);
   sweep();
   EXPECT_TRUE(exports(join({show.frames(0, 110), other.frames(125, 198), show.frames(200, 600)})));
-  EXPECT_LT(std::filesystem::file_size(files().at(0)), other.stream.size() / 3);
+
   EXPECT_THAT(Recording::open(folder, {}).value().holes(),
               ::testing::Contains(::testing::HasSubstr("clocks")));
-}
-
-TEST_F(Kept, WhatTheArchiveHasGonePastGoesToThePartnerAndComesBackToAnEmptyDisk) {
-  start(false);
-  store(0, 100);
-  read(show, 0, 300);
-  sweep(Instant{kShowBegins.time_since_epoch() + 150 * kFrameTime});
-  EXPECT_THAT(keeper->settle(), IsEmpty());
-  store(125, 300);
-  sweep();
-
-  const Path partners = scratch / "partner";
-  std::filesystem::create_directory(partners);
-  const auto fetch = [](Courier& asker, Courier& answerer, std::span<const Path> settled) {
-    while (const auto piece = answerer.handle(asker.ask(), settled)) {
-      for (int repeats = 0; repeats < 2; ++repeats) std::ignore = asker.handle(*piece, {});
-    }
-  };
-  Courier ours{folder, disk}, theirs{partners, disk};
-  fetch(theirs, ours, keeper->settle());
-  std::filesystem::remove_all(kept_in(folder));
-  fetch(ours, theirs, {});
-  EXPECT_TRUE(exports(show.frames(0, 300)));
-}
-
-TEST_F(Kept, WhatAServerThatMissedTheEndHasKeptGoesToThePartnerToo) {
-  start(false);
-  store(0, 100);
-  read(show, 0, 300);
-  sweep();
-  start(false);
-  sweep();
-  ASSERT_THAT(keeper->settle(), IsEmpty());
-  end_at(300);
-  sweep();
-  EXPECT_EQ(keeper->settle(), files());
 }
 
 TEST_F(Kept, AnotherEncoderThatBeginsALittleEarlierAddsNothingAndFailsNoExport) {

@@ -116,7 +116,7 @@ TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {
   read(show, 100, 600, 20s);
   store(0, 600);
   sweep();
-  EXPECT_THAT(files(), ::testing::IsEmpty());
+  EXPECT_TRUE(exports(show.stream));
 }
 
 }  // namespace

@@ -125,15 +125,17 @@ TEST_F(Aging, ALoneShowNeitherFollowsNorEndsAtAHigherNumberThatItHasOnlyHeardOf)
   const SegmentId before = end();
   ASSERT_TRUE(write_note(data, NoteKind::kReached, number_at(kShowBegins - kAgo + 1h, 2)));
   const LonePast past{read_notes(data).value(), before};
-  store(100, 2, 1, before, Joint::kBeginsEvent);
-  Segment first{.id = last - 49};
+  Segment first{.id = number_at(kShowBegins - kAgo + 2h, 1) + 101};
   past.link(first);
+  known = first.known;
+  ASSERT_EQ(first_in_chunk(store(100, 2, 1, before, Joint::kBeginsEvent)), first.id);
   EXPECT_EQ(first.previous, before);
   EXPECT_EQ(first.joint, Joint::kBeginsEvent);
   EXPECT_EQ(past.end_after(last), last);
   end();
   EXPECT_THAT(open({.event = "2"}).holes(), IsEmpty());
-  known_issue([&] { EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty()); });
+  EXPECT_THAT(open({.event = "last"}).holes(), IsEmpty());
+  EXPECT_THAT(open().holes(), Not(IsEmpty()));
 }
 
 TEST_F(Aging, NorIsThatNumberABreakInAShowThatWasEnded) {

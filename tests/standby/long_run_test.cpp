@@ -2,7 +2,6 @@
 
 #include "protocol/tracking/announcer/run_start.h"
 #include "tests/standby/show.h"
-#include "tests/support/known_issue.h"
 
 namespace mixcast::lab::failover {
 namespace {
@@ -60,8 +59,8 @@ bool is_published_in_one_term(Duration wait) {
 
 TEST(LongRun, InputThatHasWaitedForHoursDeposesNobody) { EXPECT_TRUE(is_published_in_one_term(2h)); }
 
-TEST(KnownIssue, InputThatHasWaitedOverThirteenHoursDeposesItsOrigin) {
-  known_issue([] { EXPECT_TRUE(is_published_in_one_term(15h)); });
+TEST(LongRun, InputThatHasWaitedOverThirteenHoursDeposesNobody) {
+  EXPECT_TRUE(is_published_in_one_term(15h));
 }
 
 constexpr EventTime kBegan{1'800'000'000s};

@@ -33,7 +33,7 @@ Result<Fd> lock_folder(const Path& folder) {
 }
 
 // A chunk that is still open stops being the newest when the other writer goes on.
-bool was_pruned(const Fd& chunk) {
+bool was_unlinked(const Fd& chunk) {
   struct stat status {};
   return fstat(chunk.get(), &status) == 0 && status.st_nlink == 0;
 }
@@ -73,7 +73,7 @@ Result<> Archive::commit(std::span<const Segment> segments) {
     return fail("segment {} is not newer than those in {}", first, folder_.string());
   note_long_break(segments.front());
   const RunId& run = segments.front().run;
-  if ((end_ >= full_at_ || run != summary_.head.run || was_pruned(chunk_)) && !open_chunk(first)) {
+  if ((end_ >= full_at_ || run != summary_.head.run || was_unlinked(chunk_)) && !open_chunk(first)) {
     return fail_errno("cannot create a file in {}", folder_.string());
   }
   const Bytes records = encode_commit(segments, salt_, end_);

@@ -161,6 +161,15 @@ std::vector<Hole> Chain::holes(const EditList& list, const Notes& notes) const {
   const Borders order{.strays = strays(notes)};
   const std::set<SegmentId> owed = notes.owed();
   for (const SegmentId id : missing(notes)) {
+    // What a lone run knew of when it began lies before that run, also with a higher number.
+    const auto knew_of_it = [&](const Link& link) {
+      return link.is_alone() && link.last < id && id <= link.known.number;
+    };
+    const auto later = std::ranges::find_if(links_, knew_of_it);
+    if (id > last_ && later != links_.end()) {
+      add(clip_after(list.clips, later->id - 1), id);
+      continue;
+    }
     const std::size_t by_number = clip_after(list.clips, id);
     // The segment that names an end may lie behind another show.
     if (notes.ends.contains(id)) holes.push_back({by_number, id});

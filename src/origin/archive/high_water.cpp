@@ -6,8 +6,12 @@
 
 namespace mixcast {
 
+Term term_of(const Segment& segment) {
+  return segment.run.term != 0 ? segment.run.term : term_of(segment.id, segment.born);
+}
+
 void HighWater::add(const Segment& segment) {
-  const Term its_term = term_of(segment.id, segment.born);
+  const Term its_term = term_of(segment);
   // A number that seems ahead of its birth may be a day behind it, in the next term.
   const EventTime numbered = its_term == 0 ? time_of(segment.id, 0) : segment.born;
   time = std::max(time, std::optional{std::max(segment.born, numbered)});

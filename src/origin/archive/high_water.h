@@ -6,6 +6,10 @@
 
 namespace mixcast {
 
+// The term in which it was stored. Formats 1 to 3 do not say, so there it is the lowest that the number
+// allows.
+[[nodiscard]] Term term_of(const Segment& segment);
+
 // How far an event's numbering is known to have come. A new run must begin beyond all three.
 struct HighWater {
   SegmentId number = 0;

@@ -42,7 +42,8 @@ Result<> LonePast::note_loss(const Path& folder) {
 }
 
 void LonePast::link(Segment& first) const {
-  first.known.number = told;
+  // A higher number that it knows of already belongs to an earlier show, though it sorts after this one.
+  first.known.number = last() > first.id ? last() : told;
   first.previous = last_before(first.id);
   first.joint = first.previous == 0 || notes.ends.contains(first.previous) ? Joint::kBeginsEvent
                 : stored == 0 && notes.floor() == 0                        ? Joint::kBeginsArchive

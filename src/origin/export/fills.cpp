@@ -1,5 +1,7 @@
 #include "origin/export/fills.h"
 
+#include "origin/archive/kept/redundancy.h"
+
 namespace mixcast {
 namespace {
 
@@ -66,7 +68,8 @@ void Fills::drop_pruned(EditList& list, const Borders& borders) {
 void Fills::choose(const EditList& list, const ClipRange& range, const Borders& borders) {
   std::size_t lost = 0;
   for (const KeptLoss& loss : losses_) {
-    if (may_touch(loss.held, list.clips, range, borders) && ++lost <= kMostNamed)
+    if (may_touch(loss.held, list.clips, range, borders) &&
+        may_have_been_needed(loss, list, range.begin.clip, range.end.clip) && ++lost <= kMostNamed)
       troubles_.insert("of the kept input, " + loss.words);
   }
   if (lost > kMostNamed) troubles_.insert(fmt::format("{} files of kept input are lost in all", lost));

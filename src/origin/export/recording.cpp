@@ -2,6 +2,7 @@
 
 #include "media/skew.h"
 #include "origin/archive/incomplete.h"
+#include "origin/archive/kept/redundancy.h"
 #include "origin/archive/retention.h"
 #include "origin/export/seams.h"
 
@@ -158,6 +159,7 @@ Result<Recording> Recording::open(const Path& folder, const Excerpt& excerpt) {
                              return chain.was_published_alone(clip.segment);
                            });
     recording.name_lost_runs(list, range, chain, evidence->notes, runs);
+    recording.name_absent_standby();
     const bool had_ended = !excerpt.event.empty() && !range.later && asked.numbers.last <= complete;
     if (incomplete && !ran_alone && !had_ended)
       recording.holes_.insert("the archive is marked as incomplete: " + *incomplete);
@@ -212,6 +214,16 @@ void Recording::name_lost_runs(const EditList& list, const ClipRange& range, con
       holes_.insert(fmt::format("what a server stored from {} on is missing, beginning with segment {}",
                                 to_local_time(note.began), note.run.first));
   }
+}
+
+// A standby that is cut off looks like one that has stopped, so this fails nothing.
+void Recording::name_absent_standby() {
+  if (clips_.empty()) return;
+  const auto reach = partners_input_reaches(folder_, clips_.front().born, clips_.back().born);
+  if (!reach || *reach + 2s >= clips_.back().born) return;
+  remarks_.push_back(
+      fmt::format("no standby's input is here from {} on; one that was cut off may have read more",
+                  to_local_time(*reach)));
 }
 
 void Recording::name_overrun(const Borders& borders) {

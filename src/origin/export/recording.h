@@ -44,6 +44,7 @@ class Recording {
   void name_input_beside(const Excerpt& excerpt, const EditList& list, const ClipRange& range);
   void name_lost_runs(const EditList& list, const ClipRange& range, const Chain& chain, const Notes& notes,
                       const std::set<RunNote>& runs);
+  void name_absent_standby();
   void name_overrun(const Borders& borders);
   Result<> judge(const EditList& list, const ClipRange& range, const Chain& chain, const Evidence& evidence);
   void note_damage(SegmentRange range);

@@ -14,8 +14,8 @@ bool is_dialed(LinkId link) { return static_cast<std::uint64_t>(link) % 2 == 1; 
 
 }  // namespace
 
-Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes)
-    : shelf_(stored, std::move(notes)) {
+Copier::Copier(const std::vector<Address>& partners, Progress stored, Notes notes, Term stored_term)
+    : shelf_(stored, std::move(notes), stored_term) {
   for (const Address& partner : partners) sources_.push_back({partner});
 }
 

@@ -11,7 +11,7 @@ namespace mixcast::standby {
 // with an old or empty disk needs no procedure of its own.
 class Copier {
  public:
-  Copier(const std::vector<Address>& partners, Progress stored, Notes notes = {});
+  Copier(const std::vector<Address>& partners, Progress stored, Notes notes = {}, Term stored_term = 0);
 
   void handle(Instant now, const LinkMessage& message);
   void handle(Instant now, const HangUp& hang_up);

@@ -19,7 +19,7 @@ Rank rank_of(const MemberConfig& config) {
 Member::Member(Instant now, const MemberConfig& config, MemberId self)
     : partners_(config.key, self, config.partners),
       election_(now, self, rank_of(config), config.even_if_unfit),
-      copier_(config.partners, config.stored, config.notes),
+      copier_(config.partners, config.stored, config.notes, config.stored_term),
       detour_(config.key, self),
       completeness_(config.marked_incomplete),
       term_notes_(rank_of(config), config.disk),
@@ -74,7 +74,7 @@ void Member::advance(Instant now, const Health& health) {
                      .is_spent = health.is_spent,
                      .input_span = span,
                      .input_is_seamless = span > 0s && health.cover.from <= stored.born,
-                     .highest_term = std::max(health.highest_term, term_of(stored.number, stored.born)),
+                     .highest_term = std::max(health.highest_term, copier_.shelf().stored_term()),
                      .stored = stored,
                      .inside_event = copier_.shelf().inside_event(),
                      .disk_hangs = health.disk_hangs,
@@ -126,7 +126,7 @@ void Member::note_open(Term term, bool fenced) {
   copier_.note_term({NoteKind::kOpen, after, term});
   if (!fenced) copier_.note_term({NoteKind::kLeave, after, term});
   // That term's winner may have died before it could note the one before.
-  const Term earlier = term_of(shelf.stored().number, shelf.stored().born);
+  const Term earlier = shelf.stored_term();
   if (earlier != 0 && earlier < term && shelf.inside_event() &&
       !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
     for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});
@@ -194,9 +194,12 @@ std::optional<Output> Member::poll(Instant now) {
     return Vouch{now};
   }
   if (const auto call = registrar_.poll_call(now, election_.proposal())) return *call;
-  // Off the air, the uplink is free.
+  return copier_.poll(now, {copy_rate(now), incomplete()});
+}
+
+std::optional<Rate> Member::copy_rate(Instant now) const {
   const bool on_air = state().acts() || find(now, [](const State& each) { return each.acts(); }) != nullptr;
-  return copier_.poll(now, {on_air ? std::optional{copy_rate_} : std::nullopt, incomplete()});
+  return on_air ? std::optional{copy_rate_} : std::nullopt;
 }
 
 const Partner* Member::find(Instant now, bool (*wanted)(const State&)) const {
@@ -266,7 +269,9 @@ bool Member::may_be_replaced(Instant now) const {
 }
 
 Status Member::status(Instant now) const {
-  return describe(now, election_, partners_.all(), registrar_, copier_);
+  Status status = describe(now, election_, partners_.all(), registrar_, copier_);
+  status.input_on_one_disk = !input_is_copied_;
+  return status;
 }
 
 Receipt Member::receipt(Instant now) const {

@@ -18,8 +18,9 @@ struct MemberConfig {
   Progress stored;
   bool marked_incomplete = false;
   Notes notes;
-  SegmentId disk = 0;   // See disk_id().
-  SegmentId ended = 0;  // The last number of an event that was ended, by the key's mark.
+  SegmentId disk = 0;    // See disk_id().
+  SegmentId ended = 0;   // The last number of an event that was ended, by the key's mark.
+  Term stored_term = 0;  // As in Shelf.
 };
 
 // What a member is told of the origin that it belongs to. Fitness explains the fields.
@@ -92,6 +93,10 @@ class Member {
     return marked_incomplete_ == incomplete() && marks_under_way_ == 0 && !copier_.awaits_note(now);
   }
   [[nodiscard]] bool knows_end_at(SegmentId last) const;
+  // For catching up. Off the air, the uplinks are free.
+  [[nodiscard]] std::optional<Rate> copy_rate(Instant now) const;
+  // Whether it and its partners have each other's kept input.
+  void note_input_copied(bool copied) { input_is_copied_ = copied; }
   [[nodiscard]] Status status(Instant now) const;
 
   [[nodiscard]] Election& election() { return election_; }
@@ -124,6 +129,7 @@ class Member {
   bool wants_end_ = false;
   bool end_is_ordered_ = false;
   bool may_trail_ = false;
+  bool input_is_copied_ = true;
 };
 
 }  // namespace mixcast::standby

@@ -1,5 +1,7 @@
 #include "origin/failover/shelf.h"
 
+#include "origin/archive/high_water.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -8,7 +10,10 @@ constexpr std::size_t kMostInWrite = 64;
 
 }  // namespace
 
-Shelf::Shelf(Progress stored, Notes notes) : stored_(stored), notes_(std::move(notes)) { add_pruned({}); }
+Shelf::Shelf(Progress stored, Notes notes, Term stored_term)
+    : stored_(stored), stored_term_(stored_term), notes_(std::move(notes)) {
+  add_pruned({});
+}
 
 void Shelf::take_stock(const Numbers& held) {
   stocked_ = true;
@@ -82,6 +87,7 @@ const Segment* Shelf::in_memory(SegmentId id) const {
 
 void Shelf::hold(const Segment& segment) {
   held_.add(segment.id);
+  if (segment.id > stored_.number) stored_term_ = term_of(segment);
   stored_.add({segment.id, segment.born});
 }
 

@@ -14,7 +14,7 @@ inline constexpr Duration kFresh = 1s;
 // is level costs no reading, and copies wait here for their turn at the disk.
 class Shelf {
  public:
-  Shelf(Progress stored, Notes notes);
+  Shelf(Progress stored, Notes notes, Term stored_term = 0);
 
   void take_stock(const Numbers& held);
   // Once it is durable.
@@ -37,6 +37,8 @@ class Shelf {
   // On disk.
   [[nodiscard]] const Numbers& held() const { return held_; }
   [[nodiscard]] Progress stored() const { return stored_; }
+  // That of the segment with the highest number.
+  [[nodiscard]] Term stored_term() const { return stored_term_; }
   [[nodiscard]] const Notes& notes() const { return notes_; }
   [[nodiscard]] bool inside_event() const { return notes_.inside_event(stored_.number); }
   // On disk or on their way there.
@@ -58,6 +60,7 @@ class Shelf {
   Numbers taken_;
   Numbers offered_;
   Progress stored_;
+  Term stored_term_;
   Notes notes_;
   Copied copied_;
   std::deque<Segment> published_;

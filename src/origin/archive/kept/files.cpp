@@ -24,9 +24,11 @@ std::array<Path, 2> marks_of(const Path& file) {
   return {held_beside(file), file.parent_path().parent_path() / file.filename().replace_extension(".owed")};
 }
 
-Path needless_in(const Path& data) { return kept_in(data) / "needless"; }
-
 Path pruned_beside(Path file) { return file.replace_extension(".pruned"); }
+
+void note_pruned(const Path& file, const Held& held) {
+  if (held.last.previous == 0) Fd{::open(pruned_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+}
 
 // A twin that came back after a power cut would tell of a loss.
 void remove_with_marks(const Path& file) {
@@ -45,15 +47,7 @@ void drop_needless(std::vector<KeptLoss>& losses, const Path& data) {
   });
 }
 
-std::optional<Held> read_held(const Path& file) {
-  const Bytes bytes = read_mark(file);
-  if (bytes.empty()) return std::nullopt;
-  Reader in{bytes};
-  Held held;
-  for (Held::Edge* edge : {&held.first, &held.last})
-    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
-  return held;
-}
+std::optional<Held> read_held(const Path& file) { return parse_mark(read_mark(file)); }
 
 std::optional<KeptLoss> loss_in(const Path& file, std::optional<Held> held, const Result<Chunk>& chunk) {
   if (!chunk && is_there(file)) return KeptLoss{file, held.value_or(Held{}), chunk.error()};
@@ -99,12 +93,43 @@ std::uint64_t give_up(const Path& data, std::uint64_t bytes, const std::function
 
 }  // namespace
 
+std::size_t size_of(const Path& file) {
+  std::error_code gone;
+  const std::size_t size = std::filesystem::file_size(file, gone);
+  return gone ? 0 : size;
+}
+
+std::vector<std::vector<Path>> by_writer(const std::set<Path>& files) {
+  std::vector<std::vector<Path>> writers;
+  std::map<std::string, std::size_t> places;
+  for (const Path& file : files) {
+    const auto [place, is_new] = places.try_emplace(writer_of(file), writers.size());
+    (is_new ? writers.emplace_back() : writers[place->second]).push_back(file);
+  }
+  return writers;
+}
+
+SegmentId highest_kept(const Path& data) {
+  const std::set<Path> files = list_owed(data).value_or(std::set<Path>{});
+  if (files.empty()) return 0;
+  return std::max(first_in_chunk(*files.rbegin()), read_held(*files.rbegin()).value_or(Held{}).last.id);
+}
+
 // All is there twice, so that damage shows.
+std::optional<Held> parse_mark(ByteView bytes) {
+  if (bytes.size() != 2 * kHeldBytes || !std::ranges::equal(bytes.first(kHeldBytes), bytes.last(kHeldBytes)))
+    return std::nullopt;
+  Reader in{bytes};
+  Held held;
+  for (Held::Edge* edge : {&held.first, &held.last})
+    *edge = {in.u48(), in.u48(), EventTime{Duration{static_cast<std::int64_t>(in.u64())}}};
+  return held;
+}
+
 Bytes read_mark(const Path& file) {
   for (const Path& mark : marks_of(file)) {
     Bytes bytes = read_file(mark, 2 * kHeldBytes).value_or(Bytes{});
-    if (bytes.size() == 2 * kHeldBytes && std::equal(&bytes[0], &bytes[kHeldBytes], &bytes[kHeldBytes]))
-      return bytes;
+    if (parse_mark(bytes)) return bytes;
   }
   return {};
 }
@@ -132,12 +157,6 @@ void note_held(const Path& file, const Held& held) {
     std::ignore = Disk{}.write(Fd{::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)}, 0, bytes);
 }
 
-void note_copy(const Path& file) {
-  auto held = read_held(file);
-  if (!held) held = edges_of(file);
-  if (held) note_held(file, *held);
-}
-
 void remove_kept(const Path& file) {
   const Path list = needless_in(file.parent_path().parent_path());
   const Fd names{::open(list.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)};
@@ -146,11 +165,11 @@ void remove_kept(const Path& file) {
   remove_with_marks(file);
 }
 
-std::vector<Path> list_needless(const Path& data) {
+std::set<Path> list_needless(const Path& data) {
   const Bytes bytes = read_file(needless_in(data), SIZE_MAX).value_or(Bytes{});
   std::istringstream lines{std::string{bytes.begin(), bytes.end()}};
-  std::vector<Path> names;
-  for (std::string line; std::getline(lines, line);) names.emplace_back(line);
+  std::set<Path> names;
+  for (std::string line; std::getline(lines, line);) names.emplace(line);
   return names;
 }
 
@@ -159,12 +178,11 @@ void prune_kept_before(const Path& data, const Held::Edge& bound) {
     const std::optional<Held> held = read_held(file);
     if (!held || held->last.born >= bound.born || held->last.previous >= bound.id) continue;
     remove_with_marks(file);
-    if (held->last.previous == 0)
-      Fd{::open(pruned_beside(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644)};
+    note_pruned(file, *held);
   }
 }
 
-bool was_pruned_on_request(const Path& file) { return is_there(pruned_beside(file)); }
+bool was_pruned(const Path& file) { return is_there(pruned_beside(file)); }
 
 bool was_removed(const Path& file) {
   return !is_there(file) && std::ranges::none_of(marks_of(file), is_there);
@@ -179,6 +197,7 @@ void give_up_kept(const Path& file, const Path& earlier) {
     return remove_with_marks(file);
   }
   ::unlink(file.c_str());
+  if (held) note_pruned(file, *held);
   if (held) note_held(file, *held);  // A full disk may have refused it so far.
 }
 
@@ -188,6 +207,13 @@ std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes) {
 
 std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std::uint64_t bytes) {
   const EventTime born = birth_in_chunk(chunk.path).value_or(EventTime::min());
+  // A pair's marks would gather for ever.
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const auto held = is_there(file) ? std::nullopt : read_held(file);
+    if (!held || held->last.previous != 0 || held->last.born >= born) continue;
+    remove_with_marks(file);
+    note_pruned(file, *held);
+  }
   return give_up(data, bytes,
                  [&](const Held& held) { return held.last.born < born && held.last.previous < chunk.first; });
 }
@@ -210,11 +236,6 @@ Result<std::set<Path>> list_owed(const Path& data) {
   return files;
 }
 
-bool falls_short(const Path& file) {
-  const std::optional<Held> held = read_held(file);
-  return held && loss_in(file, held, read_chunk(file, held->last.id));
-}
-
 Result<std::vector<Path>> list_kept(const Path& data) {
   if (!is_there(kept_in(data))) return std::vector<Path>{};
   return list_chunks(kept_in(data));
@@ -223,16 +244,8 @@ Result<std::vector<Path>> list_kept(const Path& data) {
 Result<std::vector<KeptLoss>> read_kept(const Path& data, const KeptVisitor& visit, const Scope& scope) {
   const auto files = list_owed(data);
   if (!files) return fail("{}", files.error());
-  std::vector<std::vector<Path>> writers;
-  for (const Path& file : *files) {
-    const auto same = [&](const std::vector<Path>& each) {
-      return writer_of(each.front()) == writer_of(file);
-    };
-    const auto writer = std::ranges::find_if(writers, same);
-    (writer == writers.end() ? writers.emplace_back() : *writer).push_back(file);
-  }
   std::vector<KeptLoss> losses;
-  for (const std::vector<Path>& writer : writers) {
+  for (const std::vector<Path>& writer : by_writer(*files)) {
     for (SegmentId next = 0; const Path& file : writer) {
       const std::optional<Held> held = read_held(file);
       if (held && !touches(*held, scope)) continue;

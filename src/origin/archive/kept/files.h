@@ -6,7 +6,8 @@
 #include "origin/archive/archive_chunk.h"
 #include "origin/archive/scope.h"
 
-// Input that a server has read, and has not found in its archive, is *kept* in a folder inside the archive's.
+// Input that a server has read, and has not stored as its own segments, is *kept* in a folder inside the
+// archive's. Partners copy each other's files as they are.
 //
 // Its files are chunks (archive_chunk.h) whose records are cuts. Their numbers only count one process's cuts,
 // and all its files have the same salt. A lone origin sets `previous` to the last segment that it had stored
@@ -19,6 +20,14 @@ namespace mixcast {
 
 inline Path kept_in(const Path& data) { return data / "input"; }
 
+inline Path needless_in(const Path& data) { return kept_in(data) / "needless"; }
+
+// 0 if it is not there.
+[[nodiscard]] std::size_t size_of(const Path& file);
+// The files of each process, in their order.
+[[nodiscard]] std::vector<std::vector<Path>> by_writer(const std::set<Path>& files);
+// The number of the last cut in the file that begins highest, or 0.
+[[nodiscard]] SegmentId highest_kept(const Path& data);
 // Oldest first for each process. Nothing if there is no such folder.
 Result<std::vector<Path>> list_kept(const Path& data);
 
@@ -41,17 +50,17 @@ struct Held {
 
 // Where the disk refuses it, a later loss only goes unnoticed.
 void note_held(const Path& file, const Held& held);
-// For a file that has come whole from a partner.
-void note_copy(const Path& file);
+
 // Once it has been published. Its name is listed, so that a mark which a backup still has tells of no loss.
 void remove_kept(const Path& file);
-[[nodiscard]] std::vector<Path> list_needless(const Path& data);
+[[nodiscard]] std::set<Path> list_needless(const Path& data);
 // On request: all that was read before that segment, with its marks. A pair's leave an empty .pruned file, so
 // that no partner sends them back.
 void prune_kept_before(const Path& data, const Held::Edge& bound);
-[[nodiscard]] bool was_pruned_on_request(const Path& file);
+[[nodiscard]] bool was_pruned(const Path& file);
 [[nodiscard]] bool was_removed(const Path& file);
 // To make room. Its .held file stays to show the hole, or that of an `earlier` one is made to cover it too.
+// A pair's leaves a .pruned file.
 void give_up_kept(const Path& file, const Path& earlier);
 // Likewise the oldest files, until so many bytes are free. They return how many are.
 std::uint64_t give_up_oldest_kept(const Path& data, std::uint64_t bytes);
@@ -60,10 +69,9 @@ std::uint64_t give_up_kept_before(const Path& data, const ChunkFile& chunk, std:
 Path held_beside(Path file);
 // That file's bytes, or its twin's.
 Bytes read_mark(const Path& file);
+[[nodiscard]] std::optional<Held> parse_mark(ByteView bytes);
 // The files that are there, and those that should be.
 Result<std::set<Path>> list_owed(const Path& data);
-// Whether it lacks something that its .held file names.
-bool falls_short(const Path& file);
 
 // The longest time between those two in which nothing was kept.
 [[nodiscard]] Duration longest_lull(const Path& data, EventTime from, EventTime to);

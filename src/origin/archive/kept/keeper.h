@@ -1,18 +1,18 @@
 #pragma once
 
+#include <deque>
 #include <map>
-#include <set>
 
-#include "origin/archive/disk.h"
 #include "origin/archive/high_water.h"
-#include "origin/archive/kept/backlog.h"
 #include "origin/archive/kept/files.h"
+#include "origin/archive/notes.h"
 #include "origin/archive/retention.h"
 
 namespace mixcast {
 
-// Puts input on the disk that has not reached the archive soon after it was read, and removes it from there
-// once it has (files.h). While all goes well it writes nothing. Every call may block on the disk.
+// Writes to the disk (files.h) all of one process's input that its own segments do not hold soon after it was
+// read. It goes by offsets in the take, and never by content. So a standby keeps all of its input, and an
+// origin that publishes in time keeps none. Every call may block on the disk.
 class Keeper {
  public:
   // Input waits this long to be published, and then for the next sweep and a sync.
@@ -25,7 +25,6 @@ class Keeper {
     HighWater stored;  // At the start.
   };
 
-  // It goes on looking after the files that it finds.
   Keeper(Config config, Disk& disk);
 
   // The event clock less the host's, as well as that is known.
@@ -33,9 +32,9 @@ class Keeper {
   void add_cut(const Cut& cut);
   // In place of so many cuts that it never got.
   void skip_cuts(SegmentId count) { next_cut_ += count; }
-  // Once it is durable.
+  // One of this process's own, once it is durable. It needs no media.
   void add_stored(const Segment& segment);
-  // Writes what is missing and was born before `due`. What cannot be written waits for the next sweep.
+  // Writes what is not stored and was born before `due`. What cannot be written waits for the next sweep.
   Result<> sweep(Instant due);
 
   // Here the cuts are counted from 1. From this one on they are written and stay, whatever the archive has.
@@ -47,62 +46,38 @@ class Keeper {
   // The media of those that can be read, by their counts.
   [[nodiscard]] std::map<SegmentId, Bytes> fetch(SegmentId first, SegmentId count) const;
 
-  // The files that the archive has gone past without them. Nothing more is added to those. Once the event is
-  // `over`, that is all.
-  [[nodiscard]] std::vector<Path> settle(bool over = false);
-
-  // The stored segments that may hold what the found files have. They should be given to add_stored().
-  struct Past {
-    SegmentId first = 0;
-    boost::icl::interval_set<std::int64_t> births;
-  };
-  [[nodiscard]] const Past& past() const { return past_; }
-
  private:
-  struct Frames {
-    std::int64_t first = 0;
-    std::int64_t last = 0;
-  };
   struct File {
     Path path;
-    Frames frames;
-    EventTime last_born;
     std::size_t bytes = 0;
-    SegmentId next = 0;  // The cut that may be appended, if any.
-    SegmentId last_live_cut = 0;
-    Held::Edge first;
-  };
-  struct Stretch {
-    Backlog backlog;
-    std::deque<File> files;
-    Path given_up;  // The first of those that have made room.
+    bool is_open = false;
+    Held held;
+    TakeOffset source;  // Of its first cut.
+    std::size_t media_bytes = 0;
   };
 
-  void adopt(const Path& file, std::span<const Segment> cuts, bool continues);
-  void remove_needless();
-  void look_for_end();
-  Result<> write_due(Duration due);
-  [[nodiscard]] std::size_t bytes_before(SegmentId cut) const;
-  Result<> append(std::span<const Segment> cuts, Frames frames);
+  [[nodiscard]] bool is_stored(TakeOffset source, std::size_t bytes) const;
+  [[nodiscard]] bool is_needed(const Segment& cut) const;
+  void remove_published();
+  // The open file that this cut continues, or null.
+  [[nodiscard]] File* file_for(SegmentId cut);
+  [[nodiscard]] std::vector<Segment> next_commit(EventTime due);
+  Result<> append(std::span<const Segment> cuts);
   [[nodiscard]] bool make_room(std::size_t bytes);
 
   Config config_;
   Disk& disk_;
   Salt salt_;
+  std::size_t file_bytes_;
   Duration offset_{};
-  StoredFrames stored_;
-  // Without partners, only these can hold what earlier processes have kept, and only the others our input.
-  StoredFrames stored_earlier_;
-  SegmentId last_stored_earlier_ = config_.stored.number;
-  std::deque<Stretch> found_;
-  std::set<Path> damaged_;  // Nobody can tell whether all of such a file has been published.
-  Past past_;
-  EventTime ended_before_ = EventTime::min();  // Found input from before this may be an ended event's.
-  Stretch live_;                               // Its births are by the host's clock.
-  std::deque<std::pair<Segment, Frames>> unwritten_;
+  std::map<TakeId, Numbers> stored_;  // Offsets.
+  std::deque<File> found_;            // Those of earlier processes and of partners.
+  std::deque<File> files_;
+  Path given_up_;                  // The first of ours that has made room.
+  std::deque<Segment> unwritten_;  // Their births are by the host's clock.
   std::size_t unwritten_bytes_ = 0;
-  SegmentId next_cut_;
   SegmentId before_first_ = 0;  // The number before that of this process's first cut.
+  SegmentId next_cut_ = 1;
   SegmentId first_held_ = INT64_MAX;
   SegmentId written_from_ = 0;
   SegmentId written_to_ = 0;

@@ -1,11 +1,12 @@
 #include "origin/archive/kept/keeper_thread.h"
 
-#include "origin/archive/archive_reader.h"
+#include "origin/archive/kept/redundancy.h"
 
 namespace mixcast {
 namespace {
 
 constexpr Duration kSweepPeriod = 200ms;
+constexpr Duration kThinningPeriod = 1s;
 // With this much waiting, a sweep begins early.
 constexpr std::size_t kMuchMail = 8 << 20;
 // Only a disk that hangs lets this much gather.
@@ -27,9 +28,7 @@ void KeeperThread::add_cut(const Cut& cut) {
 
 void KeeperThread::add_stored(const Segment& segment) {
   const std::lock_guard lock{mutex_};
-  if (mail_.bytes > kMostMail) return;
-  mail_.stored.push_back(segment);
-  if ((mail_.bytes += segment.size) > kMuchMail) changed_.notify_all();
+  mail_.stored.push_back({.id = segment.id, .size = segment.size, .source = segment.source});
 }
 
 std::optional<std::string> KeeperThread::poll_warning() {
@@ -53,11 +52,6 @@ std::optional<std::map<SegmentId, Bytes>> KeeperThread::poll_fetched() {
   return std::exchange(fetched_, std::nullopt);
 }
 
-std::vector<Path> KeeperThread::settled() {
-  const std::lock_guard lock{mutex_};
-  return settled_;
-}
-
 void KeeperThread::settle_all() {
   const std::lock_guard lock{mutex_};
   over_ = true;
@@ -72,15 +66,14 @@ Result<> KeeperThread::finish() {
 void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   Disk disk;
   Keeper keeper{config, disk};
-  const std::jthread recaller{
-      [&, past = keeper.past()](const std::stop_token& done) { recall(done, config.data, past); }};
+  const std::jthread thinner{[&](const std::stop_token& done) { thin(done, config); }};
   while (!stop.stop_requested()) {
     serve_fetch(keeper);
     const bool over = over_;
     const Result<> swept =
         sweep(keeper, std::min<Instant>(last_due_, over ? kNever : host_now() - Keeper::kPatience));
     std::unique_lock lock{mutex_};
-    settled_ = keeper.settle(over);
+
     all_settled_ = over;
     written_ = keeper.written();
     if (std::exchange(outcome_, swept) && !swept) warning_ = swept.error();
@@ -90,25 +83,19 @@ void KeeperThread::run(const std::stop_token& stop, Keeper::Config config) {
   outcome_ = sweep(keeper, last_due_);
 }
 
-// An earlier process may have stored some of what it kept, and have died before it could remove that.
-void KeeperThread::recall(const std::stop_token& stop, const Path& data, const Keeper::Past& past) {
-  if (past.births.empty()) return;
-  const auto visit = [&](const Segment& segment) -> Result<> {
-    const std::int64_t born = segment.born.time_since_epoch().count();
-    if (contains(past.births, born)) add_stored(segment);
+void KeeperThread::thin(const std::stop_token& stop, const Keeper::Config& config) {
+  Disk disk;
+  for (Thinner thinner{config.data, config.retention, disk}; !config.alone && !stop.stop_requested();) {
+    if (thinner.step()) continue;
     std::unique_lock lock{mutex_};
-    changed_.wait(lock, stop, [&] { return mail_.bytes <= kMuchMail; });
-    const bool passed = past.first != 0 && born > last(past.births);
-    return passed || stop.stop_requested() ? Result<>{fail("enough")} : Result<>{};
-  };
-  std::ignore = read_archive(data, visit, {past.first});
+    changed_.wait_for(lock, stop, kThinningPeriod, [] { return false; });
+  }
 }
 
 Result<> KeeperThread::sweep(Keeper& keeper, Instant due) {
   std::unique_lock lock{mutex_};
   const Mail mail = std::exchange(mail_, {});
   lock.unlock();
-  changed_.notify_all();
   keeper.set_clock(offset_);
   for (const Cut& cut : mail.cuts) keeper.add_cut(cut);
   keeper.skip_cuts(mail.dropped_cuts);

@@ -8,7 +8,7 @@
 
 namespace mixcast {
 
-// Runs a Keeper off the network's thread. Any thread may call it, and only finish() blocks.
+// Runs a Keeper and a Thinner off the network's thread. Any thread may call it, and only finish() blocks.
 class KeeperThread {
  public:
   explicit KeeperThread(Keeper::Config config);
@@ -27,9 +27,8 @@ class KeeperThread {
   [[nodiscard]] bool holds(SegmentId count);
   void fetch(SegmentId first, SegmentId count);
   [[nodiscard]] std::optional<std::map<SegmentId, Bytes>> poll_fetched();
-  // As Keeper::settle() last said.
-  [[nodiscard]] std::vector<Path> settled();
-  // Nothing more of this event will be published, so all that is missing is written and settled.
+
+  // Nothing more of this event will be published, so all that is missing is written.
   void settle_all();
   [[nodiscard]] bool has_settled_all() const { return all_settled_; }
   // The organizer has ended the event. What is still on its way to being published need not be kept.
@@ -46,7 +45,7 @@ class KeeperThread {
   };
 
   void run(const std::stop_token& stop, Keeper::Config config);
-  void recall(const std::stop_token& stop, const Path& data, const Keeper::Past& past);
+  void thin(const std::stop_token& stop, const Keeper::Config& config);
   Result<> sweep(Keeper& keeper, Instant due);
   void serve_fetch(const Keeper& keeper);
 
@@ -59,7 +58,7 @@ class KeeperThread {
   std::condition_variable_any changed_;
   Mail mail_;
   std::optional<std::string> warning_;
-  std::vector<Path> settled_;
+
   std::pair<SegmentId, SegmentId> written_;
   std::optional<std::pair<SegmentId, SegmentId>> to_fetch_;
   std::optional<std::map<SegmentId, Bytes>> fetched_;

@@ -45,7 +45,7 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
                                              KeeperThread& keeper) {
   auto etcd = Etcd::open(config.etcd);
   if (!etcd) return fail("--etcd: {}", etcd.error());
-  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention, keeper}};
+  std::unique_ptr<Driver> driver{new Driver{std::move(*etcd), key.channel, data, retention}};
   return Links::open(listen, partner_key(key, "copies"), driver->mailbox_).map([&](Links links) {
     driver->links_.emplace(std::move(links));
     driver->kept_post_.emplace(data, keeper, *driver->links_);
@@ -53,11 +53,8 @@ Result<std::unique_ptr<Driver>> Driver::open(const Config& config, const EventKe
   });
 }
 
-Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention,
-               KeeperThread& keeper)
-    : etcd_(std::move(etcd)),
-      etcd_key_("/mixcast/" + to_hex(channel)),
-      library_(data, retention, mailbox_, std::bind_front(&KeeperThread::add_stored, &keeper)) {}
+Driver::Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention)
+    : etcd_(std::move(etcd)), etcd_key_("/mixcast/" + to_hex(channel)), library_(data, retention, mailbox_) {}
 
 void Driver::deliver(Instant now, Member& member) {
   for (Input& input : mailbox_.take()) {
@@ -66,7 +63,7 @@ void Driver::deliver(Instant now, Member& member) {
       inspection_due_ = kNever;
     }
     if (std::holds_alternative<WasWritten>(input)) next_probe_ = now + kProbePeriod;
-    if (!kept_post_->takes(input, member.incomplete())) member.handle(now, std::move(input));
+    if (!kept_post_->takes(input)) member.handle(now, std::move(input));
   }
   if (now > inspection_due_) {
     inspection_due_ = kNever;
@@ -85,7 +82,11 @@ void Driver::dispatch(Instant now, Member& member) {
     library_.inspect(probe);
   }
   if (const auto read = scrubber_.poll(now, member.copier().shelf().offered())) library_.carry_out(*read);
-  kept_post_->ask(now);
+  // Segments catch up first.
+  kept_post_->ask(now, member.state().acts()         ? std::nullopt
+                       : member.copier().lacks_any() ? Rate{}
+                                                     : member.copy_rate(now));
+  member.note_input_copied(!kept_post_->is_on_one_disk(now));
   const auto route = [&]<typename Kind>(Kind& output) {
     if constexpr (std::is_same_v<Kind, EtcdCall>) {
       carry_out(output);

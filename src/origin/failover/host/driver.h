@@ -38,8 +38,7 @@ class Driver {
   [[nodiscard]] pollfd interest() const { return mailbox_.interest(); }
 
  private:
-  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention,
-         KeeperThread& keeper);
+  Driver(Etcd etcd, const ChannelId& channel, const Path& data, const Retention& retention);
 
   void carry_out(const EtcdCall& call);
 

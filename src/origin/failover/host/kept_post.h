@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <atomic>
+#include <map>
 
 #include "origin/archive/kept/courier.h"
 #include "origin/archive/kept/keeper_thread.h"
@@ -17,32 +18,47 @@ class KeptPost {
       : keeper_(keeper), links_(links), courier_(data, disk_) {}
 
   // What the member does with its links.
-  void note(const Dial& dial) { dialed_.insert(dial.link); }
-  void note(const HangUp& hang_up) { dialed_.erase(hang_up.link); }
-  // Whether the input is not for the member. While its archive is `incomplete`, what is kept may yet turn up
-  // in it, and so is not passed on.
-  [[nodiscard]] bool takes(Input& input, bool incomplete);
-  void ask(Instant now);
+  void note(const Dial& dial);
+  void note(const HangUp& hang_up);
+  // Whether the input is not for the member.
+  [[nodiscard]] bool takes(Input& input);
+  // At a `rate` of zero it only finds out what it lacks.
+  void ask(Instant now, std::optional<Rate> rate);
+
+  // Whether this server or a partner that it reaches lacks some of the other's input.
+  [[nodiscard]] bool is_on_one_disk(Instant now);
   // For a server that is about to leave after the event's end. Its partner's export would lack what only this
   // one has kept, and the other way round.
   [[nodiscard]] bool is_done(Instant now);
 
  private:
-  void handle(const LinkMessage& message, bool incomplete);
+  struct Dialed {
+    Instant next_question = kLongAgo;  // kNever until the last one is answered.
+    bool answered = false;
+    Instant level_at = kLongAgo;
+
+    [[nodiscard]] bool is_behind(Instant now) const;
+  };
+
+  void answer(const LinkMessage& question);
+  void take(const LinkMessage& answer);
+  void note_standing(LinkId link, Courier::Standing standing);
   void post(std::function<void()> job);
 
   KeeperThread& keeper_;
   Links& links_;
-  std::set<LinkId> dialed_;
-  Instant next_ask_ = kLongAgo;
-  bool is_leaving_ = false;
+
+  // Under the mutex.
   std::mutex mutex_;
-  Parting parting_;  // Under the mutex.
-  std::atomic<int> waiting_jobs_ = 0;
+  std::map<LinkId, Dialed> dialed_;
+  std::set<LinkId> askers_behind_;
+  std::optional<Rate> rate_;
+  bool is_leaving_ = false;
+  Parting parting_;
+
   // The worker's own.
   Disk disk_;
   Courier courier_;
-
   Worker worker_;
 };
 

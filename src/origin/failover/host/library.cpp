@@ -17,11 +17,11 @@ constexpr Rate kVerifyRate = Rate::kbps(128'000);
 
 }  // namespace
 
-Library::Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied)
+Library::Library(Path data, Retention retention, Mailbox& mailbox)
     : data_(std::move(data)),
       retention_(retention),
       mailbox_(mailbox),
-      on_copied_(std::move(on_copied)),
+
       vouch_file_(VouchFile::open(data_).or_else(warn)) {
   reader_.post([this](const std::stop_token&) { take_stock(); });
 }
@@ -131,7 +131,7 @@ Result<> Library::store(std::span<const Segment> copies) {
   }
   last_copy_ = copies.back().id;
   Result<> committed = copies_->commit(copies);
-  committed ? void(std::ranges::for_each(copies, on_copied_)) : copies_.reset();
+  if (!committed) copies_.reset();
   return committed;
 }
 

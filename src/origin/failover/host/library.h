@@ -10,10 +10,7 @@ namespace mixcast::standby {
 // Does a member's work on the archive's folder. Reading has a thread of its own, since it may take long.
 class Library {
  public:
-  // Called on another thread, with each copy that has become durable.
-  using OnCopied = std::function<void(const Segment&)>;
-
-  Library(Path data, Retention retention, Mailbox& mailbox, OnCopied on_copied);
+  Library(Path data, Retention retention, Mailbox& mailbox);
 
   void carry_out(const Read& read);
   void carry_out(Write write);
@@ -32,7 +29,7 @@ class Library {
   const Path data_;
   const Retention retention_;
   Mailbox& mailbox_;
-  const OnCopied on_copied_;
+
   // The writer's own.
   Disk disk_;
   std::optional<Archive> copies_;

@@ -1,0 +1,99 @@
+#include "origin/archive/kept/redundancy.h"
+
+#include "media/skew.h"
+#include "origin/archive/archive_reader.h"
+
+namespace mixcast {
+namespace {
+
+// Two servers with the same input usually date a frame less differently than this.
+constexpr Duration kDatingDoubt = 1s;
+
+// A lone origin keeps only what had to wait, and so did every server before format 4.
+bool may_repeat_segments(const Path& file, const Held& held) {
+  return held.first.previous == 0 && held.last.born != Held{}.last.born &&
+         !file.stem().string().ends_with("-3");
+}
+
+bool is_redundant(const Path& data, std::span<const ChunkSummary> chunks, const Path& file,
+                  const Held& held) {
+  const EventTime from = held.first.born - kMostSkew;
+  const EventTime to = held.last.born + kMostSkew;
+  SegmentRange numbers{SegmentRange{}.last, 0};
+  for (const ChunkSummary& chunk : chunks) {
+    if (chunk.head.born <= to && from <= chunk.last_born)
+      numbers = {std::min(numbers.first, chunk.head.id), std::max(numbers.last, chunk.last)};
+  }
+  Editor editor;
+  const auto add = [&](const Segment& segment) {
+    if (from <= segment.born && segment.born <= to) editor.add(segment);
+    return Result<>{};
+  };
+  if (numbers.last == 0 || !read_archive(data, add, numbers)) return false;
+  const EditList alone = editor.finish();
+  if (alone.clips.empty() || alone.clips.front().born > from + kDatingDoubt ||
+      alone.clips.back().born < to - kDatingDoubt || alone.gaps.size() > 1 || !alone.holes.empty() ||
+      !alone.guesses.empty() || !alone.input_gaps.empty())
+    return false;
+  const auto kept = read_chunk(file, held.last.id);
+  if (!kept || kept->segments.empty() || kept->segments.back().id < held.last.id) return false;
+  editor.add_kept(kept->segments, false);
+  return editor.finish().fills.empty();
+}
+
+}  // namespace
+
+bool Thinner::step() {
+  if (!retention_.keep_bytes && disk_.free_bytes(data_).value_or(kShortOfRoom) >= kShortOfRoom) return false;
+  const auto chunks = summarize_archive(data_);
+  if (!chunks || chunks->empty()) return false;
+  const EventTime newest = std::ranges::max_element(*chunks, {}, &ChunkSummary::last_born)->last_born;
+  for (const std::vector<Path>& files : by_writer(list_owed(data_).value_or(std::set<Path>{}))) {
+    for (std::size_t i = 0; i + 1 < files.size(); ++i) {
+      const auto held = needed_.contains(files[i]) || size_of(files[i]) == 0
+                            ? std::nullopt
+                            : parse_mark(read_mark(files[i]));
+      // Only the next file shows that a partner will not add to this one.
+      if (!held || held->last.id + 1 != first_in_chunk(files[i + 1]) || held->last.born + kMostSkew > newest)
+        continue;
+      if (may_repeat_segments(files[i], *held) && is_redundant(data_, *chunks, files[i], *held)) {
+        remove_kept(files[i]);
+      } else {
+        needed_.insert(files[i]);
+      }
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<EventTime> partners_input_reaches(const Path& data, EventTime from, EventTime to) {
+  std::optional<EventTime> reach;
+  for (const Path& file : list_owed(data).value_or(std::set<Path>{})) {
+    const auto held = parse_mark(read_mark(file));
+    if (held && may_repeat_segments(file, *held) && held->first.born <= to && from <= held->last.born)
+      reach = std::max(reach, std::optional{held->last.born});
+  }
+  return reach;
+}
+
+bool may_have_been_needed(const KeptLoss& loss, const EditList& list, std::size_t begin, std::size_t end) {
+  if (begin == end || !may_repeat_segments(loss.file, loss.held)) return true;
+  const EventTime first = loss.held.first.born;
+  const EventTime last = loss.held.last.born;
+  const std::vector<Clip>& clips = list.clips;
+  const bool was_pruned_into = begin == 0 && list.begins_after != 0 && last >= clips[0].born;
+  if ((first < clips[begin].born - kDatingDoubt && !was_pruned_into) ||
+      last > clips[end - 1].born + kDatingDoubt)
+    return true;
+  const auto is_near = [&](EventTime from, EventTime to) {
+    return from - kMostSkew <= last && first <= to + kMostSkew;
+  };
+  return std::ranges::any_of(list.gaps,
+                             [&](std::size_t at) {
+                               return begin < at && at < end && is_near(clips[at - 1].born, clips[at].born);
+                             }) ||
+         std::ranges::any_of(list.input_gaps, [&](EventTime at) { return is_near(at, at); });
+}
+
+}  // namespace mixcast
