@@ -110,6 +110,14 @@ TEST_F(Kept, NorIsOneThatWasAllReadUnderIt) {
   EXPECT_TRUE(exports(show.frames(0, 250)));
 }
 
+TEST_F(Kept, InputThatIsTenSecondsLateFromItsStartComesOnce) {
+  start(false);
+  read(show, 0, 600, 10s);
+  store(0, 600);
+  sweep();
+  EXPECT_TRUE(exports(show.stream));
+}
+
 TEST_F(Kept, InputThatIsVeryLateIsNotTakenForASecondShowing) {
   start(false);
   read(show, 0, 100);

@@ -160,6 +160,9 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, std::int64_t offse
                           const std::optional<Tie>& earlier) {
   Evidence evidence = compare(one.shot, other.shot, offset);
   if (evidence.skews.empty() || evidence.refutes()) return std::nullopt;
+  // An input may fall far behind later, as on a narrow line.
+  const auto is_far = [](Duration skew) { return std::chrono::abs(skew) > kMostSkew; };
+  if (!std::ranges::all_of(evidence.skews, is_far)) std::erase_if(evidence.skews, is_far);
   const auto middle = evidence.skews.begin() + std::ssize(evidence.skews) / 2;
   std::ranges::nth_element(evidence.skews, middle);
   const Duration skew = std::chrono::abs(*middle);
@@ -167,10 +170,14 @@ std::optional<Tie> tie_at(const Side& one, const Side& other, std::int64_t offse
   const Duration shared = duration_of(evidence.last_dts - evidence.first_dts);
   const bool holds = earlier && std::abs(ticks_between(earlier->offset, offset)) <= kRounding &&
                      std::chrono::abs(*middle - earlier->skew) < kLevel;
-  const bool beyond_doubt = holds || (equal && skew < kLevel) || (unique && skew + kMargin < shared);
+  // Nobody shows a video again, with the same timestamps, before it is half over.
+  const bool lags_throughout = skew > kMostSkew && equal && 2 * skew < shared;
+  const bool beyond_doubt =
+      holds || lags_throughout || (equal && skew < kLevel) || (unique && skew + kMargin < shared);
   // Pictures that loop under other audio are another round. But two muxers may also pack audio differently.
   const bool other_round = evidence.same_audio < 0 && !beyond_doubt && !(equal && skew <= kMargin);
-  if (skew > kMostSkew || other_round || !(evidence.has_equal_picture || unique || equal || holds))
+  if ((skew > kMostSkew && !lags_throughout) || other_round ||
+      !(evidence.has_equal_picture || unique || equal || holds))
     return std::nullopt;
   const bool in_turn = !holds && skew > std::max(shared, kMargin);
   const bool replay = in_turn && may_be_replay(one, other, offset);
