@@ -301,9 +301,8 @@ class OriginHost {
   }
 
   std::optional<Cut> gather(Instant now) {
-    while (auto cut = poll_cut(now)) {
+    while (auto cut = poll_cut(now))
       if (auto gathered = gatherer_.add(now, std::move(*cut))) return gathered;
-    }
     return gatherer_.poll(now);
   }
 
@@ -373,7 +372,7 @@ class OriginHost {
   void store_end(EventTime ended) {
     hear_witnesses().or_else(warn);
     const Note time{NoteKind::kTime, ended.time_since_epoch() / 1ms};
-    write_note(options_.data, time.kind, time.number).or_else(warn);
+    write_note(options_.data, time).or_else(warn);
     if (partnership_) partnership_->member().copier().note_term(time);
     const SegmentId next = number_at(ended, config_.event.last_term);
     const SegmentId last = partnership_  ? partnership_->member().state().stored.number

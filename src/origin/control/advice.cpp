@@ -223,6 +223,9 @@ Finding about_standby(const Conditions& now) {
   }
   if (status.one_disk)
     return Advice{kStandby, kWarning, "One disk", fmt::format("The standby does not keep up.{}", kOneDisk)};
+  if (status.input_on_one_disk)
+    return Advice{kStandby, kWarning, "One disk",
+                  "Some input has not been copied between the servers yet. Keep both disks until it has."};
   if (!status.no_copies) return std::nullopt;
   return Advice{kStandby, kWarning, "No copies",
                 fmt::format("The partner's recording is not being copied ({}).", *status.no_copies)};

@@ -111,7 +111,7 @@ void ControlRoom::update(const standby::Status& status) {
              {"no_failover", status.no_failover.value_or("")},
              {"no_fit_server", status.no_fit_server.has_value()},
              {"withheld", status.withheld.has_value()},
-             {"one_disk", status.one_disk}};
+             {"one_disk", status.one_disk || status.input_on_one_disk}};
   for (const auto& partner : status.partners)
     shown["partners"].push_back({{"address", partner.address.to_string()}, {"state", partner.state}});
   server_.post([site = site_, shown = std::move(shown)] { site->status["standby"] = shown; });
