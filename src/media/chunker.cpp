@@ -43,6 +43,21 @@ ChunkMark read_chunk_mark(Reader& in) {
   return mark;
 }
 
+void append_chunk_mark(Bytes& media, const ChunkMark& mark) {
+  media.resize(media.size() + kChunkMarkBytes);
+  Writer out{ByteSpan{media}.last(kChunkMarkBytes)};
+  write_chunk_mark(out, mark);
+}
+
+void detach_chunk_mark(Segment& segment) {
+  const ByteView media = segment.media;
+  if (media.size() != segment.size || media.size() % kTsPacketBytes != kChunkMarkBytes) return;
+  if (media.size() < kTsPacketBytes || media[0] != kTsSyncByte) return;
+  Reader in{media.last(kChunkMarkBytes)};
+  segment.chunk = read_chunk_mark(in);
+  segment.media.resize(segment.size -= kChunkMarkBytes);
+}
+
 std::chrono::seconds target_duration_for(Duration first_chunk) {
   return std::clamp(std::chrono::ceil<std::chrono::seconds>(first_chunk - 100ms), kLeastTarget, kMostTarget);
 }

@@ -12,6 +12,12 @@ inline constexpr std::size_t kChunkMarkBytes = 11;
 void write_chunk_mark(Writer& out, const ChunkMark& mark);
 [[nodiscard]] ChunkMark read_chunk_mark(Reader& in);
 
+// A mark is signed and sent behind the whole TS packets of its segment, or of that segment's version in a
+// rung.
+void append_chunk_mark(Bytes& media, const ChunkMark& mark);
+// Moves such a mark from the media to `segment.chunk`.
+void detach_chunk_mark(Segment& segment);
+
 // The target duration for a stream whose first chunk is so long.
 [[nodiscard]] std::chrono::seconds target_duration_for(Duration first_chunk);
 

@@ -39,6 +39,9 @@ export class FrameSplitter {
   }
 }
 
+/** @type {(media: Uint8Array) => Uint8Array} The origin may put 11 bytes for HLS servers behind the TS packets. */
+const withoutChunkMark = (media) => (media[0] === 0x47 && media.length % 188 === 11 ? media.subarray(0, -11) : media);
+
 /**
  * Null unless the event's key has signed it. Empty media ends the event.
  * @param {Uint8Array<ArrayBuffer>} whole
@@ -51,5 +54,6 @@ export async function verifiedSegment(whole, { hash, verify }) {
   const context = new TextEncoder().encode(numberIn(size) === 0 ? "end" : "segment");
   const receipt = join([[context.length, 0, 0, 0], context, number, birth, [0], await hash(whole.subarray(0, -SIGNATURE_BYTES))]);
   if (!(await verify(whole.subarray(-SIGNATURE_BYTES), await hash(receipt)))) return null;
-  return { id: numberIn(number), bornMs: numberIn(birth) / 1000, keyframe: Boolean(whole[SEGMENT.flags] & KEYFRAME), media: whole.subarray(SEGMENT.media, end) };
+  const media = withoutChunkMark(whole.subarray(SEGMENT.media, end));
+  return { id: numberIn(number), bornMs: numberIn(birth) / 1000, keyframe: Boolean(whole[SEGMENT.flags] & KEYFRAME), media };
 }

@@ -1,5 +1,7 @@
 #include "origin/failover/copy_messages.h"
 
+#include "media/chunker.h"
+
 namespace mixcast::standby {
 namespace {
 
@@ -140,10 +142,11 @@ Bytes encode(const Notes& notes) {
   return bytes;
 }
 
-// As a copy without media.
+// As a copy that has its ChunkMark, if any, in place of media.
 Bytes encode(const Dealt& dealt) {
   Bytes bytes = encode(Copy{{.id = dealt.id, .dealing = dealt.dealing}});
   bytes.front() = kPushed;
+  if (dealt.dealing.chunk) append_chunk_mark(bytes, *dealt.dealing.chunk);
   return bytes;
 }
 
@@ -162,7 +165,10 @@ std::optional<CopyMessage> decode_copy_message(ByteView bytes) {
       break;
     case kPushed: {
       const Segment segment = read_copy(in).segment;
-      message = Dealt{segment.id, segment.dealing.value_or(Dealing{})};
+      Dealt dealt{segment.id, segment.dealing.value_or(Dealing{})};
+      if (Reader mark{segment.media}; mark.remaining() == kChunkMarkBytes)
+        dealt.dealing.chunk = read_chunk_mark(mark);
+      message = dealt;
       break;
     }
     default:
