@@ -3,13 +3,11 @@
 namespace mixcast {
 namespace {
 
+// A keyframe that comes sooner is passed over. With one more interval, the chunk still rounds to the target.
 constexpr Duration kShortestChunk = 400ms;
-// A keyframe that came too early for a chunk has its successor by then, and the length still rounds to the
-// target.
-constexpr Duration kMostOverTarget = kShortestChunk + 20ms;
 // Scene cuts can make the first keyframes come sooner than the usual 2 s.
 constexpr auto kLeastTarget = 2s;
-constexpr auto kMostTarget = 10s;
+constexpr auto kMostTarget = 65s;  // A mark holds no longer length.
 // A segment holds at most 1 s. A longer step in timestamps is a break, unless births agree that a picture
 // stood still. A longer pause in births before a keyframe is a break too.
 constexpr Duration kLongestStep = 1500ms;
@@ -58,13 +56,12 @@ void detach_chunk_mark(Segment& segment) {
   segment.media.resize(segment.size -= kChunkMarkBytes);
 }
 
-std::chrono::seconds target_duration_for(Duration first_chunk) {
-  return std::clamp(std::chrono::ceil<std::chrono::seconds>(first_chunk - 100ms), kLeastTarget, kMostTarget);
+std::chrono::seconds target_duration_for(Duration chunk) {
+  return std::clamp(std::chrono::floor<std::chrono::seconds>(chunk + 500ms), kLeastTarget, kMostTarget);
 }
 
-Duration Chunker::Chunk::length_until(const Moment& end) const {
-  const bool is_stamped = begin.time && end.time > begin.time;
-  return is_stamped ? from_ticks(*end.time - *begin.time) : end.born - begin.born;
+Duration Chunker::Moment::length_until(const Moment& end) const {
+  return time && end.time > time ? from_ticks(*end.time - *time) : end.born - born;
 }
 
 std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
@@ -75,14 +72,15 @@ std::optional<ChunkMark> Chunker::mark(const Segment& segment) {
   const bool silent = segment.born - before.born > (may_wait ? kLongestSilence : kLongestStep);
   const bool breaks = content.step == Step::kJump || silent ||
                       (segment.keyframe && (skipped_ || tracks_ != reader_.tables().streams()));
-  if (open_ ? !breaks && !is_full(segment, content) : !segment.keyframe) return std::nullopt;
+  const Moment now{segment.born, content.time};
+  const Duration length = open_ ? open_->length_until(breaks ? before : now) : 0s;
+  const bool is_full = segment.keyframe && length >= kShortestChunk;
+  if (open_ ? !breaks && !is_full : !segment.keyframe) return std::nullopt;
 
-  const Duration length =
-      open_ ? open_->length_until(breaks ? before : Moment{segment.born, content.time}) : 0s;
-  const ChunkMark mark = next_mark(segment.born, length, breaks || !open_, segment.keyframe || !breaks);
+  const ChunkMark mark = next_mark(segment.born, length, breaks || !open_, segment.keyframe);
   marks_[segment.id] = mark;
   if (marks_.size() > kRememberedMarks) marks_.erase(marks_.begin());
-  open_ = mark.begins ? std::optional{Chunk{{segment.born, content.time}, segment.keyframe}} : std::nullopt;
+  open_ = segment.keyframe ? std::optional{now} : std::nullopt;
   if (segment.keyframe) {
     tracks_ = reader_.tables().streams();
     skipped_ = false;
@@ -103,14 +101,11 @@ void Chunker::align(SegmentId id, const ChunkMark& mark) {
 
 Chunker::Content Chunker::read(const Segment& segment) {
   Content content;
-  std::optional<PacketIndex> first_video;
   for (const TsPacket packet : ts_packets(segment.media)) {
     const PacketReading& reading = reader_.add(packet);
     if (packet.pid() != reader_.video_pid() || packet.payload().empty()) continue;
-    first_video = first_video.value_or(reading.index);
     for (const AccessUnit& picture : reading.begun) {
       content.time = content.time.value_or(picture.time);
-      content.begins_with_picture |= picture.pes_packet() == first_video;
       end_.time = picture.time + picture.duration;
       if (picture.stamped)
         content.step = std::max(content.step, note_picture(segment, picture, reading.follows_gap));
@@ -137,15 +132,6 @@ Chunker::Step Chunker::note_picture(const Segment& segment, const AccessUnit& pi
   return step > 2 * usual ? Step::kUsual : Step::kSlide;
 }
 
-bool Chunker::is_full(const Segment& segment, const Content& content) const {
-  const Duration length = open_->length_until({segment.born, content.time});
-  if (segment.keyframe) return length >= kShortestChunk || !open_->keyframe;
-  const int target_s = marks_.rbegin()->second.target_s;
-  const Duration target = target_s > 0 ? target_s * 1s : kMostTarget;
-  // Input that trickles may never have a segment that begins just where a picture does.
-  return content.time && length >= target + kMostOverTarget + (content.begins_with_picture ? 0ms : kFrame);
-}
-
 ChunkMark Chunker::next_mark(EventTime born, Duration length, bool after_break, bool begins) const {
   if (marks_.empty()) {
     const auto number = static_cast<std::uint32_t>((std::max(born, kEpoch) - kEpoch) / kShortestChunk);
@@ -156,7 +142,7 @@ ChunkMark Chunker::next_mark(EventTime born, Duration length, bool after_break, 
   mark.sequence += begins ? 1 : 0;
   mark.discontinuities += begins && after_break ? 1 : 0;
   mark.previous_ms = std::clamp<std::int64_t>((length + 500us) / 1ms, 0, UINT16_MAX);
-  if (mark.target_s == 0) mark.target_s = target_duration_for(length).count();
+  mark.target_s = std::max<std::int64_t>(mark.target_s, target_duration_for(mark.previous_ms * 1ms).count());
   return mark;
 }
 

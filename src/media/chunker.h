@@ -18,14 +18,15 @@ void append_chunk_mark(Bytes& media, const ChunkMark& mark);
 // Moves such a mark from the media to `segment.chunk`.
 void detach_chunk_mark(Segment& segment);
 
-// The target duration for a stream whose first chunk is so long.
-[[nodiscard]] std::chrono::seconds target_duration_for(Duration first_chunk);
+// The least target duration that allows a chunk of this length.
+[[nodiscard]] std::chrono::seconds target_duration_for(Duration chunk);
 
 // Decides, at the origin, where HLS chunks begin and how they are numbered. So servers agree on both,
 // whenever they have joined.
 //
-// A chunk begins at a keyframe. Only where none comes within the target duration, which must not change
-// (RFC 8216, 6.2.1), does one begin at another picture.
+// A chunk always begins at a keyframe, since some players cannot start at any other picture. The target
+// duration should not change (RFC 8216, 6.2.1), and grows only if a longer keyframe interval leaves no
+// choice.
 class Chunker {
  public:
   // For each segment that goes to viewers, in order.
@@ -43,29 +44,23 @@ class Chunker {
   };
   struct Content {
     std::optional<std::int64_t> time;  // Of the first picture that begins in the segment.
-    bool begins_with_picture = false;
     Step step = Step::kUsual;
   };
   struct Moment {
     EventTime born;
     std::optional<std::int64_t> time;
-  };
-  struct Chunk {
-    Moment begin;
-    bool keyframe = false;
 
     [[nodiscard]] Duration length_until(const Moment& end) const;
   };
 
   [[nodiscard]] Content read(const Segment& segment);
   [[nodiscard]] Step note_picture(const Segment& segment, const AccessUnit& picture, bool follows_gap);
-  [[nodiscard]] bool is_full(const Segment& segment, const Content& content) const;
   [[nodiscard]] ChunkMark next_mark(EventTime born, Duration length, bool after_break, bool begins) const;
 
   StreamReader reader_;
   SkipFinder skips_;
   std::map<SegmentId, ChunkMark> marks_;  // The latest.
-  std::optional<Chunk> open_;
+  std::optional<Moment> open_;            // Where the current chunk has begun.
   std::vector<ElementaryStream> tracks_;  // As players know them.
   bool skipped_ = false;                  // Since the last keyframe.
 

@@ -57,12 +57,14 @@ TEST(HlsNumbers, ServersAgreeWheneverTheyJoinThroughSceneCutsAndReconnects) {
     Server early;
     Server late;
     const int joins = static_cast<int>(random.below(1000));
-    const int gop = 10 + static_cast<int>(random.below(200));
+    // Beyond 2 s, it is the first interval that sets the target duration.
+    const int gop = seed % 2 == 0 ? 10 + static_cast<int>(random.below(41)) : 25 * (3 + seed % 7);
     Duration shift{};
     for (int number = 0, last_keyframe = -gop; number < 4000; ++number) {
-      const bool reconnects = random.chance(0.002);
+      const bool reconnects = number > gop && random.chance(0.002);
       shift += reconnects ? 1min : 0s;
-      if (reconnects || number == last_keyframe + gop || random.chance(0.01)) last_keyframe = number;
+      if (reconnects || number == last_keyframe + gop || (number > gop && random.chance(0.01)))
+        last_keyframe = number;
       const Segment segment = marked(origin, picture(number, number == last_keyframe, shift));
       early.add(segment);
       if (number >= joins) late.add(segment);
@@ -72,18 +74,19 @@ TEST(HlsNumbers, ServersAgreeWheneverTheyJoinThroughSceneCutsAndReconnects) {
   }
 }
 
-TEST(HlsNumbers, WithKeyframesAtMostTwoSecondsApartEveryChunkBeginsWithOne) {
-  Random random{1};
+TEST(HlsNumbers, ALongerKeyframeIntervalIsNotCutAndRaisesEveryServersTarget) {
   Chunker origin;
-  int marks = 0;
-  for (int number = 0, next_keyframe = 0; number < 20'000; ++number) {
-    const bool is_keyframe = number == next_keyframe;
-    if (is_keyframe) next_keyframe += std::min(50, 1 + static_cast<int>(random.below(100)));
-    if (!origin.mark(picture(number, is_keyframe))) continue;
-    ASSERT_TRUE(is_keyframe) << number;
-    ++marks;
+  Hls early;
+  Hls late;
+  for (int number = 0; number < 1000; ++number) {
+    const Segment segment =
+        marked(origin, picture(number, number % 25 == 0 && (number <= 50 || number >= 250)));
+    ASSERT_EQ(segment.chunk.has_value(), segment.keyframe) << number;
+    early.add(segment);
+    if (number >= 500) late.add(segment);
   }
-  EXPECT_GE(marks, 400);
+  EXPECT_EQ(listed_by(late).back().target, 8);
+  EXPECT_EQ(listed_by(late), listed_by(early));
 }
 
 TEST(HlsNumbers, AStandbyThatJoinedLateGoesOnWithTheOriginsNumbers) {

@@ -19,7 +19,7 @@ void Hls::add(const Segment& segment) {
   tables_.observe(segment.media);
   const auto& known = announced_.tables().streams();
   if (segment.keyframe || known.empty() || known == tables_.tables().streams()) announced_ = tables_;
-  if (segment.chunk && segment.chunk->begins && (segment.keyframe || !broken_)) begin(segment);
+  if (segment.chunk && segment.chunk->begins) begin(segment);
   const Bytes media = filler_.pass(segment.media);
   if (open_) append(media);
   last_born_ = segment.born;

@@ -35,7 +35,7 @@ class Hls {
 
   HlsPlaylist playlist_;
   std::optional<HlsChunk> open_;
-  bool broken_ = true;  // Something is missing since the last chunk, so the next needs a keyframe.
+  bool broken_ = true;  // Something is missing since the last chunk.
   SkipFinder skips_;
   SilenceFiller filler_;
   LatestTables tables_;

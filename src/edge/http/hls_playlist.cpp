@@ -11,9 +11,7 @@ constexpr int kLeastTargetsListed = 3;  // RFC 8216, 6.2.2.
 }  // namespace
 
 void HlsPlaylist::add(HlsChunk chunk) {
-  if (target_ == 0s) target_ = target_duration_for(chunk.length);
-  // A chunk with a still picture may last longer. Players go by its timestamps.
-  chunk.length = std::clamp<Duration>(chunk.length, 1ms, target_ + 499ms);
+  set_target(target_duration_for(chunk.length));
   chunks_.push_back(number(std::move(chunk)));
   slide();
 }
