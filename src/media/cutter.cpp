@@ -31,6 +31,7 @@ void Cutter::handle_packet(Instant now, Instant born, const TsPacket& packet) {
   const PacketReading& reading = reader_.add(packet);
   if (reading.tables_changed) {
     video_pids_.clear();
+    keyframe_pid_.reset();
     for (const ProgramMap& program : reader_.tables().programs()) {
       if (const auto* video = program.first(ElementaryStream::Kind::kVideo)) video_pids_.insert(video->pid);
     }
@@ -115,7 +116,12 @@ void Cutter::add_video(const Held& packet) {
   // Nor can tables have waited for it that long: they were dated as a backlog, which it has proved not to be.
   if (born < tables_.born || born - tables_.born > 2 * kMaxTablesWait) tables_.born = born;
   if (packet.dts && video_pids_.size() > 1 && open_video_since_) cut();
-  if (packet.keyframe) begin_keyframe();
+  // Players start at the first of the programs' keyframes that follow each other, and so get them all.
+  if (const int pid = TsPacket{packet.bytes}.pid();
+      packet.dts && (!packet.keyframe || keyframe_pid_.value_or(pid) == pid)) {
+    keyframe_pid_ = packet.keyframe ? std::optional{pid} : std::nullopt;
+    if (packet.keyframe) begin_keyframe();
+  }
   limit_media_time(packet);
   release_tables();
   append(born, packet.bytes);

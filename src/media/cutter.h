@@ -60,7 +60,8 @@ class Cutter {
   // From the start of a picture that may yet prove a keyframe. Its first slice tells, a few packets on.
   std::deque<Held> held_;
   Instant held_since_;
-  bool flags_keyframes_ = false;  // The latest had random_access_indicator.
+  std::optional<int> keyframe_pid_;  // Of the latest place to start, while only keyframes have followed.
+  bool flags_keyframes_ = false;     // The latest had random_access_indicator.
   Cut open_;
   std::optional<Instant> open_video_since_;
   std::optional<std::int64_t> open_dts_;

@@ -197,7 +197,7 @@ TEST_F(Cutting, WithSeveralVideoProgramsEachPictureIsASegment) {
   end();
 
   EXPECT_EQ(segments.size(), 120);
-  EXPECT_EQ(std::ranges::count(keyframes, true), 4);
+  EXPECT_EQ(std::ranges::count(keyframes, true), 2);
 }
 
 TEST_F(Cutting, GoesOnAfterJunkBetweenPackets) {
