@@ -78,7 +78,7 @@ TEST(HlsNumbers, ALongerKeyframeIntervalIsNotCutAndRaisesEveryServersTarget) {
   Chunker origin;
   Hls early;
   Hls late;
-  for (int number = 0; number < 1000; ++number) {
+  for (int number = 0; number < 1200; ++number) {
     const Segment segment =
         marked(origin, picture(number, number % 25 == 0 && (number <= 50 || number >= 250)));
     ASSERT_EQ(segment.chunk.has_value(), segment.keyframe) << number;
