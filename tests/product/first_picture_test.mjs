@@ -84,7 +84,7 @@ story("a server that alters the stream gives no picture, with either verifier", 
   for (const lacks of ["", PLAIN_HTTP]) {
     const page = await open(browser, liar + new URL(show.page).hash, `delete window.WebAssembly; ${lacks}`);
     await says(page, "#headline", /can’t join/);
-    assert.deepEqual([page.streams.asked.length, await page.evaluate(() => window.handed)], [1, []]);
+    assert.deepEqual([page.streams.asked.length > 0, await page.evaluate(() => window.handed)], [true, []]);
   }
 });
 

@@ -108,6 +108,14 @@ story("no bit of a segment can be changed: the page plays none of it, and leaves
   }
 });
 
+story("the only edge is tried again soon after a damaged segment", async (world) => {
+  world.open("a");
+  await world.run(1000);
+  world.edges.a.send(frame(4, Buffer.alloc(200)));
+  await world.run(10_000);
+  assert.deepEqual([world.edges.a.requests.length, world.status.state], [2, "live"]);
+});
+
 story("whatever is wrong with an edge's frames, only true segments are played, and the next edge is reached", async (world) => {
   const { below, oneOf } = randomFrom(Number(process.env.SEED ?? 1));
   for (let run = 0; run < (process.env.FUZZ_RUNS ?? 20); ++run) {

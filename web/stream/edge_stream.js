@@ -101,7 +101,7 @@ export class EdgeStream {
     if (edge.connection !== connection) return;
     const backoffMs = Math.min(Math.max(RETRY_MS.least * 2 ** edge.failures++, Number(retry_ms) || 0), RETRY_MS.most);
     // Two pages with one ticket would take the stream from each other in turn.
-    const waitMs = reason === "absent" || reason === "forged" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : backoffMs;
+    const waitMs = reason === "absent" || connection.leaving?.reason === "ticket" ? RETRY_MS.useless : reason === "forged" ? RETRY_MS.most : backoffMs;
     Object.assign(edge, { connection: undefined, reason, retryAt: uptime() + waitMs * (0.5 + Math.random()) });
     this.#demote(site, edge);
     this.add(edges);
