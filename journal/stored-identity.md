@@ -27,7 +27,7 @@ bytes. In the other direction the id does decide: a loss of over 30 minutes insi
 **A wrong guess.** A run that says that it follows an end was first taken to begin an event. A server that ran a show alone numbers it below an
 earlier end, so that split a show which a pair continued. The end now counts only if it is not in another event that is stored or pruned.
 
-Of the tests that expected numbers to move, all 11 now pass, and so do the one for a lost lone beginning and the one for input that has waited
+Of the tests that expected numbers to move, all now pass, and so do the one for a lost lone beginning and the one for input that has waited
 15 hours. That last one failed only because a term was decoded from a number.
 
 ## The index

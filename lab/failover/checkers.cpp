@@ -33,28 +33,15 @@ Bytes stream_of(const Disk& disk, const EditList& list,
   return stream;
 }
 
-constexpr std::int64_t kContext = 32;
-
-// What a keeper of format 3 leaves of one process's input: the frames that are not stored, with their
-// context.
-std::vector<std::vector<Segment>> kept_of(std::span<const Reading> life, const std::set<int>& stored,
-                                          const Footage& footage) {
-  boost::icl::interval_set<std::int64_t> places;
-  for (std::int64_t at = 0; at < std::ssize(life); ++at) {
-    if (!stored.contains(life[at].frame))
-      places.add(standby::from_to(std::max<std::int64_t>(at - kContext, 0),
-                                  std::min(at + kContext, std::ssize(life) - 1)));
+// One process's input, as a keeper writes it.
+std::vector<Segment> kept_of(std::span<const Reading> life, const Footage& footage) {
+  std::vector<Segment> cuts;
+  for (const auto [frame, born, source] : life) {
+    Cut cut = footage.cut(frame, born);
+    cuts.push_back({std::ssize(cuts) + 1, wall_clock_at(born), cut.keyframe, cut.size, std::move(cut.media)});
+    cuts.back().source = source;
   }
-  std::vector<std::vector<Segment>> stretches;
-  for (const auto& interval : places) {
-    std::vector<Segment>& cuts = stretches.emplace_back();
-    for (const auto [frame, born] : life.subspan(first(interval), cardinality(interval))) {
-      Cut cut = footage.cut(frame, born);
-      cuts.push_back(
-          {std::ssize(cuts) + 1, wall_clock_at(born), cut.keyframe, cut.size, std::move(cut.media)});
-    }
-  }
-  return stretches;
+  return cuts;
 }
 
 // Empty if it is proved whole.
@@ -210,18 +197,14 @@ void Checkers::check_no_false_alarm(Host host, const Disk& disk) {
 
 void Checkers::check_input(const Disk& disk, std::span<const Disk* const> all) {
   Editor editor;
-  std::set<int> stored;
-  for (const auto& [id, segment] : disk.segments) {
-    editor.add(segment);
-    std::ranges::copy(footage_.frames_in(segment.media), std::inserter(stored, stored.end()));
-  }
+  for (const auto& [id, segment] : disk.segments) editor.add(segment);
   std::set<int> owed;
   std::vector<std::vector<Segment>> stretches;
   for (const Disk* each : all) {
     for (const std::vector<Reading>& life : std::views::values(each->input)) {
-      std::ranges::move(kept_of(life, stored, footage_), std::back_inserter(stretches));
+      stretches.push_back(kept_of(life, footage_));
       bool decodes = false;
-      for (int before = -1; const auto [frame, born] : life) {
+      for (int before = -1; const auto [frame, born, source] : life) {
         decodes = footage_.cut(frame, born).keyframe || (decodes && frame == before + 1);
         if (decodes) owed.insert(frame);
         before = frame;

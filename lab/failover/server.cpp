@@ -89,7 +89,9 @@ Server::Outbox Server::turn(Instant now) {
   }
 
   for (std::optional<Cut> cut; now >= origin_->next_number_at() && (cut = gather(now)); ++storing_) {
+    const TakeOffset source = cut->source;
     Segment& segment = outbox.to_store.emplace_back(origin_->number(std::move(*cut)));
+    segment.source = source;
     segment.previous = std::exchange(last_numbered_, segment.id);
     partnership_.note_numbered(segment);
   }

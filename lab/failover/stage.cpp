@@ -39,6 +39,7 @@ void Stage::start(Host host) {
   Past& past = pasts_[host];
   past.started = agenda.now();
   past.awaits_keyframe = true;
+  past.next_source = {static_cast<TakeId>(1 + host + kMostServers * past.life)};
   past.term = past.ordered_in = 0;
   standby::Stock stock;
   for (const auto& entry : machine.disk.segments) stock.add(entry.second);
@@ -117,7 +118,8 @@ void Stage::encode(Host host) {
   Cut cut = footage.cut(past.next_frame++, due, setup.two_encoders && host == 1);
   if (!machines_[host].server || machines_[host].unfed > 0 || (past.awaits_keyframe && !cut.keyframe)) return;
   past.awaits_keyframe = false;
-  past.unkept.push_back({past.next_frame - 1, due});
+  cut.source = std::exchange(past.next_source, past.next_source.plus(cut.size));
+  past.unkept.push_back({past.next_frame - 1, due, cut.source});
   machines_[host].server->inbox.cuts.push_back(std::move(cut));
 }
 

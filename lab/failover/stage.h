@@ -55,6 +55,7 @@ class Stage {
     Instant started;
     bool awaits_keyframe = false;
     int next_frame = 0;
+    TakeOffset next_source;
     std::deque<Reading> unkept;
     Term term = 0;
     bool mark_may_be_late = false;  // Its disk has hung, and it has not vouched since.

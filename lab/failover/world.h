@@ -65,6 +65,7 @@ struct Setup {
 struct Reading {
   int frame = 0;
   Instant born;
+  TakeOffset source;
 };
 
 struct Disk {

@@ -126,7 +126,8 @@ void Member::note_open(Term term, bool fenced) {
   copier_.note_term({NoteKind::kOpen, after, term});
   if (!fenced) copier_.note_term({NoteKind::kLeave, after, term});
   // That term's winner may have died before it could note the one before.
-  const Term earlier = shelf.stored_term();
+  // After a handover the numbers are still that earlier term's, and the stored term is not.
+  const Term earlier = term_of(shelf.stored().number, shelf.stored().born);
   if (earlier != 0 && earlier < term && shelf.inside_event() &&
       !shelf.notes().find(NoteKind::kOpen, earlier) && !shelf.notes().find(NoteKind::kClosed, earlier)) {
     for (const NoteKind kind : {NoteKind::kOpen, NoteKind::kLeave}) copier_.note_term({kind, after, earlier});

@@ -158,8 +158,8 @@ Vitals OriginGauge::vitals(Instant now, const OriginStats& stats) {
   if (const auto free = disk_.free_bytes())
     vitals.metrics.emplace_back("disk_free_bytes", "Room on the archive's disk.", *free);
   if (standby_) {
-    vitals.metrics.emplace_back("origin_one_disk", "1 if it publishes without waiting for a partner's disk.",
-                                standby_->one_disk);
+    vitals.metrics.emplace_back("origin_one_disk", "1 if what it publishes, or some input, is on one disk.",
+                                standby_->one_disk || standby_->input_on_one_disk);
   }
   return vitals;
 }
