@@ -9,6 +9,7 @@
 #include "origin/archive/key_file.h"
 #include "origin/archive/retention.h"
 #include "origin/export/export.h"
+#include "origin/export/stored_takes.h"
 
 namespace mixcast {
 namespace {
@@ -17,6 +18,7 @@ struct ArchiveFlags {
   Path data;
   Path out;
   Excerpt excerpt;
+  std::string take;
   bool accept_holes = false;
   std::uint64_t keep_mb = 0;
 };
@@ -79,10 +81,31 @@ Result<> judge(const Recording& recording, const ArchiveFlags& flags) {
   return weigh("export", missing, flags);
 }
 
+Result<> print_takes(const Path& folder) {
+  std::string table = "take              began                  length     MB";
+  for (const StoredTake& take : StoredTake::list(folder)) {
+    table += fmt::format("\n{}  {}  {:>8} {:6}", take.name(), to_local_time(take.began()),
+                         to_offset(take.last_born() - take.began()), take.bytes() / 1'000'000);
+  }
+  return print_line(table);
+}
+
+Result<> export_take(const ArchiveFlags& flags) {
+  std::vector<StoredTake> takes = StoredTake::list(flags.data);
+  const auto take = std::ranges::find(takes, flags.take, &StoredTake::name);
+  if (take == takes.end()) return fail("--take: there is no take {}; 'archive takes' lists them", flags.take);
+  const StreamPlayer play = std::bind_front(&StoredTake::play, &*take);
+  const Result<> written = flags.out.empty() ? play(print_media) : export_recording(play, flags.out);
+  return written.and_then([&] {
+    return weigh("export", {take->holes().begin(), take->holes().end()}, flags);
+  });
+}
+
 Result<> export_excerpt(const ArchiveFlags& flags) {
   return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
+    const auto play = [&](const SegmentVisitor& visit) { return recording.play(visit); };
     const Result<> written =
-        flags.out.empty() ? recording.play(print_media) : export_recording(recording, flags.out);
+        flags.out.empty() ? recording.play(print_media) : export_recording(play, flags.out);
     const Result<> whole = judge(recording, flags);
     return written ? whole : written;
   });
@@ -139,6 +162,9 @@ void add_export_flags(CLI::App& command, ArchiveFlags& flags) {
           "--segments", set_segments, "Only these numbers, such as a version that a takeover replaced")
       ->delimiter('-')
       ->type_name("FIRST-LAST");
+  command.add_option("--take", flags.take, "One server's input as it was read: its id in 'archive takes'")
+      ->type_name("ID")
+      ->excludes("--event", "--from", "--to", "--segments");
   add_holes_flag(command, flags);
 }
 
@@ -178,9 +204,12 @@ void add_archive_command(CLI::App& app) {
   add_holes_flag(lister, *flags);
   set_action(lister, [flags] { return print_list(*flags); });
   set_action(add("events", "List the events that it holds"), [flags] { return print_events(flags->data); });
+  set_action(add("takes", "List the inputs that it holds, one for each start of a server"),
+             [flags] { return print_takes(flags->data); });
   CLI::App& exporter = add("export", "Write the stream to stdout, or a recording to a file");
   add_export_flags(exporter, *flags);
-  set_action(exporter, [flags] { return export_excerpt(*flags); });
+  set_action(exporter,
+             [flags] { return flags->take.empty() ? export_excerpt(*flags) : export_take(*flags); });
   CLI::App& prune = add("prune", "Remove the oldest segments");
   prune.add_option("--keep-mb", flags->keep_mb, "How much of the newest stays, rounded up to whole files")
       ->type_name("N")

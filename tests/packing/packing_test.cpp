@@ -104,7 +104,9 @@ Result<> export_to(const Path& file, const std::vector<Segment>& segments) {
   return Archive::open(scratch / "data", disk)
       .and_then([&](Archive archive) { return archive.commit(segments); })
       .and_then([&] { return Recording::open(scratch / "data"); })
-      .and_then([&](Recording recording) { return export_recording(recording, file); });
+      .and_then([&](Recording recording) {
+        return export_recording([&](const SegmentVisitor& visit) { return recording.play(visit); }, file);
+      });
 }
 
 Checksums last(const Checksums& all, std::size_t count) {

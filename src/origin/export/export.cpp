@@ -97,7 +97,7 @@ Words encode_anew(const Track& track, std::size_t output) {
 // picture goes straight to FFmpeg, so that an export needs little more room than its result.
 class Export {
  public:
-  Export(Recording& recording, Path file) : recording_(recording), file_(std::move(file)) {}
+  Export(const StreamPlayer& play, Path file) : play_(play), file_(std::move(file)) {}
 
   Result<> run() {
     const DraftFile draft{file_};
@@ -116,7 +116,7 @@ class Export {
     const auto visit = [&](const Segment& segment) {
       return survey_.add(segment).and_then([&] { return set_tracks_aside(); });
     };
-    if (auto played = recording_.play(visit); !played) return played;
+    if (auto played = play_(visit); !played) return played;
     survey_.finish();
     if (auto stored = set_tracks_aside(); !stored) return stored;
     if (!survey_.passed_over().empty())
@@ -167,8 +167,7 @@ class Export {
       }
       return {};
     };
-    std::ignore =
-        recording_.play([&](const Segment& segment) { return splitter.add(segment).and_then(send); });
+    std::ignore = play_([&](const Segment& segment) { return splitter.add(segment).and_then(send); });
     splitter.finish();
     std::ignore = send();
   }
@@ -205,7 +204,7 @@ class Export {
     return {};
   }
 
-  Recording& recording_;
+  const StreamPlayer& play_;
   Path file_;
   Splitter survey_;
   std::vector<Fd> aside_;  // One for each track.
@@ -214,14 +213,14 @@ class Export {
 
 }  // namespace
 
-Result<> export_recording(Recording& recording, const Path& file) {
+Result<> export_recording(const StreamPlayer& play, const Path& file) {
   if (std::error_code ignored; std::filesystem::exists(file, ignored))
     return fail("{} exists already", file.string());
   if (std::ranges::count(std::array{".mp4", ".mkv", ".mov", ".ts"}, file.extension().string()) == 0)
     return fail("--out: the name must end in .mp4, .mkv, .mov or .ts");
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return Export{recording, file}.run();
+  return Export{play, file}.run();
 }
 
 }  // namespace mixcast
