@@ -50,7 +50,7 @@ class Servers {
 
   [[nodiscard]] const std::vector<Segment>& published() const { return published_; }
 
-  [[nodiscard]] Export exported() const {
+  [[nodiscard]] Export exported(joiner::Stamps stamps = joiner::Stamps::kAsRead) const {
     Editor editor;
     for (const std::vector<Segment>& spare : spares_) editor.add_kept(spare, false);
     for (const Segment& segment : published_) editor.add(segment);
@@ -60,10 +60,12 @@ class Servers {
       return cut_out(*std::ranges::lower_bound(log, fill.clip.segment, {}, &Segment::id), fill.clip);
     };
     Export result;
-    Seams seams{list.seams, read, [&](const Segment& clip) {
+    Seams seams{list.seams, read,
+                [&](const Segment& clip) {
                   result.stream.insert(result.stream.end(), clip.media.begin(), clip.media.end());
                   return Result<>{};
-                }};
+                },
+                stamps};
     for (std::size_t at = 0; at <= list.clips.size(); ++at) {
       for (const Fill& fill : std::ranges::equal_range(list.fills, at, {}, &Fill::before_clip))
         std::ignore = seams.add(read(fill));

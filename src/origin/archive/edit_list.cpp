@@ -69,6 +69,7 @@ class Draft {
   EditList write() {
     const joiner::Sequence sequence = joiner::sequence_of(order_);
     list_.guesses = sequence.guesses;
+    std::ranges::copy(scenes_.repeats(), std::back_inserter(list_.guesses));
     for (const Moment* moment : sequence.moments) add(*moment);
     for (const Log& run : takes_.runs()) {
       if (run.previous != 0 && !holds(run.previous)) find_holes_before(run);

@@ -7,8 +7,8 @@ constexpr SegmentId kReadAtOnce = 1024;
 
 }  // namespace
 
-Seams::Seams(std::span<const Seam> seams, ClipReader read, SegmentVisitor visit)
-    : read_(std::move(read)), visit_(std::move(visit)) {
+Seams::Seams(std::span<const Seam> seams, ClipReader read, SegmentVisitor visit, joiner::Stamps stamps)
+    : read_(std::move(read)), visit_(std::move(visit)), stitcher_(stamps) {
   for (const Seam& seam : seams) {
     // The edit list may have moved a run's births to another clock.
     const bool is_spare = seam.new_after.front().stretch != 0;

@@ -11,7 +11,8 @@ class Seams {
   using ClipReader = std::function<Result<Segment>(const Fill&)>;
 
   // The seams must outlive it. `visit` gets each clip a few hundred clips later.
-  Seams(std::span<const Seam> seams, ClipReader read, SegmentVisitor visit);
+  Seams(std::span<const Seam> seams, ClipReader read, SegmentVisitor visit,
+        joiner::Stamps stamps = joiner::Stamps::kAsRead);
 
   // Both fail only if `visit` does.
   Result<> add(const Segment& clip);

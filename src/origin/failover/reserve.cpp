@@ -30,8 +30,9 @@ auto best_tie(const auto& fits, joiner::Shot theirs) {
   decltype(fits.data()) best = nullptr;
   const auto rank = [](const auto& fit) {
     const auto [index, found] = joiner::find_picture(fit.ours, fit.theirs.back().dts + fit.offset);
-    return std::tuple{!fit.tie->proved, fit.tie->proved ? 0 : std::chrono::abs(fit.tie->skew) / 500ms,
-                      !found};
+    const bool is_past = index == fit.ours.size();
+    return std::tuple{is_past || !fit.tie->unique, !fit.tie->proved,
+                      fit.tie->proved ? 0 : std::chrono::abs(fit.tie->skew) / 500ms, !found};
   };
   for (const auto& fit : fits) {
     if (fit.tie && fit.theirs.data() == theirs.data() && (best == nullptr || rank(fit) <= rank(*best)))
@@ -264,10 +265,17 @@ Reserve::Reach Reserve::reach_of(const Segment& last, Duration offset) const {
   const std::int64_t end = reach_by_timestamps(fits, last_shot);
   Duration
       lateness{};  // What they have had since the last shot that both have may still be on its way to us.
+  std::int64_t earliest = 0;  // By the births, since timestamps that jump in only one input mislead.
+  bool fits_last = false;
   for (const Fit& each : fits) {
-    if (end >= 0 && each.theirs.data() == last_shot.data()) return {end, Splice::kAtKeyframe, last.id};
-    if (each.tie) lateness = std::clamp<Duration>(each.tie->skew, 0s, kMostSkew);
+    fits_last = fits_last || each.theirs.data() == last_shot.data();
+    if (!each.tie) continue;
+    lateness = std::clamp<Duration>(each.tie->skew, 0s, kMostSkew);
+    if (!each.tie->equal_timestamps)
+      earliest = first_born_after(Instant{last.born.time_since_epoch() - offset + each.tie->skew});
   }
+  const bool is_placed = best != nullptr && best->ours.back().dts > last_shot.back().dts + best->offset;
+  if (end >= 0 && fits_last) return {is_placed ? end : std::max(end, earliest), Splice::kAtKeyframe, last.id};
   // An encoder that has reconnected to us sent nothing here while it fed the other server.
   const Instant born{last.born.time_since_epoch() - offset + lateness};
   const bool ran_beside = std::max(end, first_born_after(born - kMostSkew)) < first_born_after(born);

@@ -25,11 +25,13 @@ struct Pes {
 // One track around a seam.
 struct Track {
   std::vector<TsPacket> packets;
+  Repeats repeats;
   Bytes bytes;
   std::vector<Pes> all;
   std::size_t seam_packet = 0;
   std::int64_t seam = 0;  // In the bytes.
   std::int64_t earliest_cut = 0;
+  bool has_split_header = false;  // A PES header spans TS packets, so it cannot be rewritten.
   std::span<const Pes> run;
 
   Track(int pid, Surroundings input) {
@@ -42,10 +44,13 @@ struct Track {
 
   void add(int pid, const TsPacket& packet, PesLosses& losses) {
     if (packet.pid() != pid || packet.payload().empty()) return;
+    if (repeats.is_repeat(packet)) return packets.push_back(packet);
     const bool gap = losses.follows_loss(packet);
     // A PES packet without a timestamp counts as more of the one before.
     if (const auto time = packet.dts()) all.push_back({packets.size(), std::ssize(bytes), 0, *time, gap});
     packets.push_back(packet);
+    const ByteView head = packet.payload();
+    has_split_header |= packet.starts_unit() && (head.size() < 9 || head.size() < 9U + head[8]);
     if (all.empty()) return;
     all.back().has_gap |= gap && !packet.dts();
     if (!all.back().has_gap) append(bytes, packet.elementary_bytes());
@@ -93,7 +98,9 @@ struct Track {
   // The TS packets of a PES packet with only its first bytes.
   [[nodiscard]] Bytes shortened(const Pes& pes, std::size_t keep) const {
     Bytes media;
+    Repeats copies;
     for (std::size_t at = pes.packet; keep > 0; ++at) {
+      if (copies.is_repeat(packets[at])) continue;
       const ByteView whole = packets[at].payload();
       const std::size_t header = whole.size() - packets[at].elementary_bytes().size();
       Bytes payload{whole.begin(), whole.begin() + std::min(whole.size(), header + keep)};
@@ -200,8 +207,26 @@ std::optional<AudioCut> cut_runs(const Track& old, const Track& next, std::int64
   return std::nullopt;
 }
 
+// Both may have a break at the seam, and share what lies on one side of it.
+std::optional<AudioCut> cut_beside_break(Track& old, std::size_t current, Track& next, std::int64_t offset) {
+  for (const bool later : {true, false}) {
+    old.choose_run(current + later, kTsTicksPerSecond);
+    next.choose_run(next.begun() - (!later && next.begun() > 0), kTsTicksPerSecond);
+    auto cut = cut_runs(old, next, offset);
+    const std::size_t before = later ? current : next.begun() - 1;
+    const Track& spanned = later ? old : next;
+    if (!cut || before + 1 >= spanned.all.size()) continue;
+    if (spanned.step_after(before) > 0) cut->verdict = Verdict::kLostInBoth;
+    return later || cut->lead_is_new ? *cut : AudioCut{cut->verdict};
+  }
+  return std::nullopt;
+}
+
 // For tracks that share no byte.
 Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t offset) {
+  const bool overlap = ticks_between(old.run.back().time + offset, next.run.front().time) <= kRounding;
+  if (overlap && ticks_between(old.run.front().time + offset, next.run.back().time) >= -kRounding)
+    return Verdict::kUnproved;
   if (old.begun() == 0 || next.begun() == next.all.size()) return Verdict::kExact;
   const Pes& last = old.all[old.begun() - 1];
   const Pes& first = next.all[next.begun()];
@@ -226,7 +251,7 @@ Verdict judge_by_timestamps(const Track& old, const Track& next, std::int64_t of
 std::set<int> audio_pids(ByteView media) {
   std::set<int> pids;
   for (const TsPacket packet : ts_packets(media)) {
-    if (packet.dts() && (*packet.pes_stream() & 0xf0) != 0xe0) pids.insert(packet.pid());
+    if (packet.pes_stream() && (*packet.pes_stream() & 0xf0) != 0xe0) pids.insert(packet.pid());
   }
   return pids;
 }
@@ -235,6 +260,13 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
                    std::int64_t written) {
   Track old{pid, old_input};
   Track next{pid, new_input};
+  if (old.has_split_header || next.has_split_header) {
+    const std::size_t count = std::min({old.seam_packet, next.seam_packet, std::size_t{16}});
+    const auto last = [&](const Track& track) {
+      return track.packets_between(track.seam_packet - count, track.seam_packet);
+    };
+    return {last(old) == last(next) ? Verdict::kExact : Verdict::kUnproved};
+  }
   if (old.all.empty() || next.all.empty() || (written >= 0 && are_in_step(old, next, offset))) return {};
   const std::size_t first_packet =
       std::max<std::int64_t>(static_cast<std::int64_t>(old.seam_packet) - written, 0);
@@ -250,17 +282,7 @@ AudioCut cut_audio(int pid, Surroundings old_input, Surroundings new_input, std:
     next.choose_run(next.begun(), longest(next));
     if (const auto cut = cut_runs(old, next, offset)) return *cut;
   }
-  // Both may have a break at the seam, and share what lies on one side of it.
-  for (const bool later : {true, false}) {
-    old.choose_run(current + later, kTsTicksPerSecond);
-    next.choose_run(next.begun() - (!later && next.begun() > 0), kTsTicksPerSecond);
-    auto cut = cut_runs(old, next, offset);
-    const std::size_t before = later ? current : next.begun() - 1;
-    const Track& spanned = later ? old : next;
-    if (!cut || before + 1 >= spanned.all.size()) continue;
-    if (spanned.step_after(before) > 0) cut->verdict = Verdict::kLostInBoth;
-    return later || cut->lead_is_new ? *cut : AudioCut{cut->verdict};
-  }
+  if (const auto cut = cut_beside_break(old, current, next, offset)) return *cut;
   old.choose_run(current, old.usual_step() * 3 / 2);
   next.choose_run(next.begun(), next.usual_step() * 3 / 2);
   // Each keeps all that it has up to the loss, or from it.

@@ -61,9 +61,9 @@ std::vector<const Moment*> Order::merge() {
   return all;
 }
 
-bool Order::precedes(const Moment& one, const Moment& other) const {
-  return std::ranges::any_of(one.versions, [&](const Version& a) {
-    return std::ranges::any_of(other.versions, [&](const Version& b) {
+bool Order::precedes(const Moment& first, const Moment& second) const {
+  return std::ranges::any_of(first.versions, [&](const Version& a) {
+    return std::ranges::any_of(second.versions, [&](const Version& b) {
       return &a.take() == &b.take() ? a.picture < b.picture : takes_.precedes(a.piece(), b.piece());
     });
   });
@@ -74,12 +74,21 @@ bool Order::may_precede(std::size_t scene, std::size_t other) const {
   return scenes_.all()[scene].back().born() <= scenes_.all()[other].front().born() + kMostSkew;
 }
 
+// Whether the time between two shots of one take holds what other takes add to their scenes.
+bool Order::leaves_room(const Strip& first, const Strip& second) const {
+  constexpr Duration kSlack = 500ms;
+  const std::int64_t added = scenes_.all()[first.scene].back().time - first.shot.back().dts - first.shift +
+                             second.shot.front().dts + second.shift -
+                             scenes_.all()[second.scene].front().time;
+  return duration_of(added) <= second.shot.front().born - first.shot.back().born + kSlack;
+}
+
 Order::Lead Order::lead_from(std::size_t scene, std::size_t other) {
   const auto [lead, is_new] = leads_.try_emplace({scene, other});
   if (!is_new || !may_precede(scene, other)) return lead->second;
   for (const Strip* a : scenes_.strips_in(scene)) {
     for (const Strip* b : scenes_.strips_in(other)) {
-      if (a->take != b->take || a->shot.data() > b->shot.data()) continue;
+      if (a->take != b->take || a->shot.data() > b->shot.data() || !leaves_room(*a, *b)) continue;
       const bool steps_back = ticks_between(a->shot.back().dts, b->shot.front().dts) < 0;
       lead->second = std::max(lead->second, steps_back ? Lead::kStepsBack : Lead::kGoesOn);
     }

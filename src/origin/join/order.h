@@ -25,8 +25,9 @@ class Order {
   // Whether one take goes from a scene to another, and what its timestamps do there.
   enum class Lead { kNone, kGoesOn, kStepsBack };
 
-  [[nodiscard]] bool precedes(const Moment& one, const Moment& other) const;
+  [[nodiscard]] bool precedes(const Moment& first, const Moment& second) const;
   [[nodiscard]] bool may_precede(std::size_t scene, std::size_t other) const;
+  [[nodiscard]] bool leaves_room(const Strip& first, const Strip& second) const;
   [[nodiscard]] Lead lead_from(std::size_t scene, std::size_t other);
 
   const Takes& takes_;

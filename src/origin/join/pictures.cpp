@@ -137,6 +137,9 @@ void PictureIndex::begin_picture(const AccessUnit& unit, Duration born) {
     last.end = begin;
   }
   pictures_.push_back({dts, born, begin, position, INT64_MAX});
+  if (!unit.begins_pes())
+    pictures_.back().carry =
+        static_cast<int>(unit.first_packet() * kPacket - position) + unit.fragments.front().offset;
   // Audio may lie between the tables and their picture.
   pictures_.back().lacks_audio = last_lack_ >= begin;
 }

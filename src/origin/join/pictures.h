@@ -30,6 +30,7 @@ struct Picture {
   std::uint64_t audio = 0;      // Of the first bytes of the first PES packet of audio that begins here.
   std::int64_t audio_lead = 0;  // That packet's timestamp, less the picture's.
 
+  int carry = 0;  // If its PES packet begins with the end of the picture before: how far into that it begins.
   bool keyframe = false;
   bool damaged = false;
   bool lost_packets = false;  // A loss shows here, and no new encoder explains it.

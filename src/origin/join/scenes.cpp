@@ -32,16 +32,11 @@ void Scenes::add_strip(const Take& take, Shot shot) {
   strips_by_end_[shot.data() + shot.size()] = &strips_.back();
 }
 
-void Scenes::link_by_content(std::vector<Link>& links) const {
+Scenes::TiesByTakes Scenes::find_ties() {
   std::vector<const Strip*> strips;
   for (const Strip& strip : strips_) strips.push_back(&strip);
   std::ranges::stable_sort(strips, {}, [](const Strip* strip) { return strip->shot.front().born; });
-  struct Ties {
-    std::vector<Tie> all;
-    std::vector<std::pair<const Strip*, const Strip*>> strips;
-    std::optional<Tie> proved;  // The latest.
-  };
-  std::map<std::pair<const Log*, const Log*>, Ties> by_takes;
+  TiesByTakes by_takes;
   for (auto early = strips.begin(); early != strips.end(); ++early) {
     const Duration end = (*early)->shot.back().born + kMostSkew;
     for (auto late = early + 1; late != strips.end() && (*late)->shot.front().born <= end; ++late) {
@@ -49,20 +44,34 @@ void Scenes::link_by_content(std::vector<Link>& links) const {
       if (one->take == other->take) continue;
       Ties& ties = by_takes[{one->take->pieces.front().log, other->take->pieces.front().log}];
       const auto tie = find_tie(one->side(), other->side(), ties.proved);
-      if (!tie || is_ruled_out(*one, *other, *tie)) continue;
+      const bool ruled_out = tie && is_ruled_out(*one, *other, *tie);
+      if (ruled_out) note_repeat(*other, *tie);
+      if (!tie || ruled_out) continue;
       if (tie->proved) ties.proved = tie;
       ties.all.push_back(*tie);
       ties.strips.emplace_back(one, other);
     }
   }
+  return by_takes;
+}
+
+void Scenes::link_by_content(std::vector<Link>& links) {
+  const TiesByTakes by_takes = find_ties();
+  std::map<const Strip*, std::set<bool>> showings;  // Whether each that it may replay is an earlier one.
+  for (const auto& [takes, ties] : by_takes) {
+    for (std::size_t i = 0; i < ties.all.size(); ++i) {
+      if (ties.all[i].may_be_replay) showings[ties.strips[i].second].insert(ties.all[i].skew > 0s);
+    }
+  }
   for (const auto& [takes, ties] : by_takes) {
     for (std::size_t i = 0; const auto& [one, other] : ties.strips) {
       const Tie& tie = ties.all[i++];
+      // Between two showings of the same clip, it is a third. A lone origin's own input is never late.
+      const bool is_lone = other->take->pieces.front().log->is_lone_spare();
+      if (is_other_round(tie, ties.all, is_lone || showings[other].size() == 2)) continue;
       // Before format 4, a server compared its input with what was published, and then deleted nearly all
-      // that would prove the tie. So a spare that it has left whole is no second version.
+      // that would prove the tie.
       const bool was_compared = !one->take->named || !other->take->named;
-      const bool is_spare = !Version{other, &other->shot.back()}.published();
-      if (is_other_round(tie, ties.all, was_compared && is_spare)) continue;
       const bool holds = tie.proved || (was_compared && (tie.unique || tie.equal_timestamps));
       links.push_back({holds ? Link::Ground::kContent : Link::Ground::kLikeness, std::chrono::abs(tie.skew),
                        one, other, tie.offset});
@@ -111,6 +120,12 @@ bool Scenes::were_published_in_turn(const Strip& one, const Strip& other, std::i
   const auto is_shared = [](const Strip& strip) { return strip.shot.front().begin < strip.take->begin(); };
   return first.log->published() && second.log->published() && !is_shared(one) && !is_shared(other) &&
          (takes_.precedes(first, second) || takes_.precedes(second, first));
+}
+
+void Scenes::note_repeat(const Strip& later, const Tie& tie) {
+  const Piece& piece = piece_of(later, tie.first_dts + tie.offset);
+  if (tie.unique && !tie.may_be_replay && later.take->named && piece.log->joint == Joint::kLoose)
+    repeats_.push_back({piece.clip.born, piece.clip.born});
 }
 
 // A link is ignored if a stronger one has placed the two, or if it would give a take one moment twice.

@@ -16,6 +16,9 @@ class Scenes {
   [[nodiscard]] const Strip& strip_of(const Picture& picture) const {
     return *strips_by_end_.upper_bound(&picture)->second;
   }
+  // Where a successor has published pictures again that its predecessor had, though its splice says
+  // otherwise.
+  [[nodiscard]] const std::vector<Guess>& repeats() const { return repeats_; }
   // Nothing shows that two servers have stamped one picture differently.
   [[nodiscard]] bool share_timestamps() const { return share_timestamps_; }
 
@@ -30,11 +33,21 @@ class Scenes {
     std::int64_t offset = 0;
   };
 
+  // Between two takes.
+  struct Ties {
+    std::vector<Tie> all;
+    std::vector<std::pair<const Strip*, const Strip*>> strips;
+    std::optional<Tie> proved;  // The latest.
+  };
+  using TiesByTakes = std::map<std::pair<const Log*, const Log*>, Ties>;
+
+  [[nodiscard]] TiesByTakes find_ties();
   void add_strip(const Take& take, Shot shot);
-  void link_by_content(std::vector<Link>& links) const;
+  void link_by_content(std::vector<Link>& links);
   void link_by_splices(std::vector<Link>& links);
   [[nodiscard]] bool is_ruled_out(const Strip& one, const Strip& other, const Tie& tie) const;
   [[nodiscard]] bool were_published_in_turn(const Strip& one, const Strip& other, std::int64_t offset) const;
+  void note_repeat(const Strip& later, const Tie& tie);
   void unite(const Link& link);
 
   const Takes& takes_;
@@ -42,6 +55,7 @@ class Scenes {
   std::map<const Picture*, Strip*> strips_by_end_;
   std::vector<std::vector<Strip*>> members_;
   std::vector<std::vector<Moment>> moments_;
+  std::vector<Guess> repeats_;
   bool share_timestamps_ = true;
 };
 

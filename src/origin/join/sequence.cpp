@@ -34,6 +34,14 @@ std::set<const Moment*> covered_in(const Moments& all) {
   return covered;
 }
 
+// Also across a step in one take's timestamps, unless time has passed there.
+bool leads_up_to(const Moment& one, const Moment& next) {
+  const Picture* picture = next.best().picture;
+  return one.scene() == next.scene() || std::ranges::any_of(one.versions, [&](const Version& each) {
+           return each.picture + 1 == picture && picture->born - each.picture->born < 500ms;
+         });
+}
+
 // A scene can be decoded only from a keyframe. One that was published goes back to its last, so that no time
 // is lost, and a spare waits for its next.
 Moments decodable(const Moments& all, const std::set<const Moment*>& covered) {
@@ -51,7 +59,7 @@ Moments decodable(const Moments& all, const std::set<const Moment*>& covered) {
       continue;
     }
     const auto entry = waiting.find(moment->scene());
-    const bool goes_on = !shown.empty() && shown.back()->scene() == moment->scene();
+    const bool goes_on = !shown.empty() && leads_up_to(*shown.back(), *moment);
     if (!keyframe && entry != waiting.end()) {
       if (!is_published(moment) || entry->second.keyframe == nullptr) continue;
       shown.resize(std::min(shown.size(), entry->second.shown));
@@ -66,12 +74,20 @@ Moments decodable(const Moments& all, const std::set<const Moment*>& covered) {
   return shown;
 }
 
-// Whether its scene was covered shortly before.
-bool follows_covered(const Moment* moment, const std::set<const Moment*>& covered) {
-  const auto after = covered.lower_bound(moment);
-  if (after == covered.begin()) return false;
-  const Moment& last = **std::prev(after);
-  return last.scene() == moment->scene() && moment->born() - last.born() < 2 * kMostSkew;
+using Births = std::map<const Take*, std::set<Duration>>;
+
+// Whether the show changes to a take that was covered shortly before.
+bool follows_covered(const Moment& one, const Moment& next, Births& covered) {
+  const std::set<Duration>& births = covered[&next.best().take()];
+  const auto first = births.upper_bound(next.born() - 2 * kMostSkew);
+  return !leads_up_to(one, next) && first != births.end() && *first <= next.born();
+}
+
+// A muxer need not begin its PES packets with its pictures. Another muxer's cannot be joined to those.
+bool tears_picture(const Moment& one, const Moment& next) {
+  const Version& old = one.best();
+  const Picture& after = old.picture[old.picture != &old.take().pictures.back() ? 1 : 0];
+  return &old.take() != &next.best().take() && after.carry != next.best().picture->carry;
 }
 
 // How many moments from `edge` on are unpublished, and all that the show has on that side, if they could be
@@ -88,6 +104,16 @@ std::ptrdiff_t overhang(Iterator edge, Iterator end) {
   return each - edge;
 }
 
+// Nothing proves that a published picture which is left out had another version.
+void doubt_left_out(const Moments& all, const std::set<const Moment*>& covered, Sequence& sequence) {
+  std::map<std::size_t, std::pair<const Moment*, const Moment*>> left_out;
+  for (const Moment* moment : all) {
+    if (covered.contains(moment) && is_published(moment))
+      left_out.try_emplace(moment->scene(), moment, moment).first->second.second = moment;
+  }
+  for (const auto& [scene, ends] : left_out) sequence.guesses.push_back(between(*ends.first, *ends.second));
+}
+
 }  // namespace
 
 Sequence sequence_of(Order& order) {
@@ -95,14 +121,17 @@ Sequence sequence_of(Order& order) {
   const std::set<const Moment*> covered = covered_in(all);
   Sequence sequence{decodable(all, covered)};
   Moments& shown = sequence.moments;
+  Births covered_births;
+  for (const Moment* moment : covered) covered_births[&moment->best().take()].insert(moment->born());
   std::set<const Moment*> dropped;
   for (auto next = shown.begin(); !shown.empty() && ++next != shown.end();) {
     const Moment* one = next[-1];
     const Moment* other = *next;
     const bool is_one_scene = one->scene() == other->scene();
-    const bool ran_beside =
-        is_one_scene ? one->best().strip->proof != other->best().strip->proof
-                     : (one->goes_on && covered.contains(one + 1)) || follows_covered(other, covered);
+    const bool ran_beside = is_one_scene ? one->best().strip->proof != other->best().strip->proof
+                                         : (one->goes_on && covered.contains(one + 1)) ||
+                                               follows_covered(*one, *other, covered_births);
+    if (is_one_scene && tears_picture(*one, *other)) sequence.guesses.push_back(between(*one, *other));
     if (!ran_beside && (is_one_scene || order.compare(*one, *other).certain)) continue;
     const std::ptrdiff_t late = ran_beside && is_published(one) ? overhang(next, shown.end()) : 0;
     const std::ptrdiff_t early =
@@ -111,14 +140,7 @@ Sequence sequence_of(Order& order) {
     if (early + late == 0) sequence.guesses.push_back(between(*one, *other));
   }
   std::erase_if(shown, [&](const Moment* moment) { return dropped.contains(moment); });
-
-  // Nothing proves that a published picture which is left out had another version.
-  std::map<std::size_t, std::pair<const Moment*, const Moment*>> left_out;
-  for (const Moment* moment : all) {
-    if (covered.contains(moment) && is_published(moment))
-      left_out.try_emplace(moment->scene(), moment, moment).first->second.second = moment;
-  }
-  for (const auto& [scene, ends] : left_out) sequence.guesses.push_back(between(*ends.first, *ends.second));
+  doubt_left_out(all, covered, sequence);
   return sequence;
 }
 

@@ -9,10 +9,18 @@
 
 namespace mixcast::joiner {
 
+// What a reader sees of a seam.
+enum class Stamps {
+  kAsRead,
+  kContinued,  // The new input's timestamps and continuity counters go on from the old one's.
+};
+
 // Passes on the clips of an edit list, and gives each audio track its own cut at the seams (audio_cut.h).
 // The stream of one muxer passes as it is.
 class Stitcher {
  public:
+  explicit Stitcher(Stamps stamps) : stamps_(stamps) {}
+
   // Before the first clip of another input.
   void seam(Surroundings old_input, Surroundings new_input, std::int64_t offset);
   void add(Segment clip);
@@ -25,10 +33,18 @@ class Stitcher {
 
  private:
   void drop_last(int pid, std::size_t count);
+  void append(Bytes& media, ByteView packets, std::int64_t shift);
 
+  Stamps stamps_;
+  std::int64_t shift_ = 0;  // For this input's timestamps.
   std::deque<Segment> held_;
   // By PID: how many packets of this input are out. While that is negative, they are left out.
   std::map<int, std::int64_t> written_;
+  struct Counter {
+    std::optional<int> last;   // As it was passed on.
+    std::optional<int> shift;  // For this input's.
+  };
+  std::map<int, Counter> counters_;  // By PID.
   std::set<EventTime> unproved_;
   std::set<EventTime> losses_;
 };

@@ -1,0 +1,31 @@
+// Two inputs of any bytes are indexed, tied and stitched.
+
+#include "origin/join/resume.h"
+#include "origin/join/stitcher.h"
+#include "origin/join/tie.h"
+
+using namespace mixcast;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::size_t quarter = size / kTsPacketBytes / 4 * kTsPacketBytes;
+  const ByteView one{data, 2 * quarter};
+  const ByteView other{data + 2 * quarter, 2 * quarter};
+  joiner::Stitcher stitcher{joiner::Stamps::kContinued};
+  stitcher.add({.media{one.begin(), one.begin() + quarter}});
+  stitcher.seam({one.first(quarter), one.last(quarter)}, {other.first(quarter), other.last(quarter)}, 90);
+  stitcher.add({.media{other.begin() + quarter, other.end()}});
+
+  const auto pictures_of = [](ByteView media) {
+    joiner::PictureIndex index;
+    index.add(media, {});
+    return index.pictures();
+  };
+  const auto theirs = pictures_of(one);
+  const auto ours = pictures_of(other);
+  if (theirs.empty() || ours.empty()) return 0;
+  std::ignore =
+      joiner::find_tie({joiner::shots_of(theirs).back(), theirs}, {joiner::shots_of(ours).back(), ours});
+  const std::size_t last = theirs.back().video_begin;
+  std::ignore = joiner::resume({one.first(last), one.subspan(last)}, other, ours.back().video_begin, {}, 0);
+  return 0;
+}
