@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/mesh/ladder/packer.h"
-#include "protocol/mesh/playback/unpacker.h"
+#include "protocol/mesh/playback/playback.h"
 
 namespace mixcast {
 namespace {
@@ -78,6 +78,22 @@ TEST_F(Pieces, TheRungChangesOnlyAtALaterSwitchPoint) {
   EXPECT_EQ(std::get<Skipped>(events[1]).from, 101);
   EXPECT_EQ(std::get<Skipped>(events[1]).to, 104);
   EXPECT_EQ(std::get<Played>(events[2]).switched.value().from, 2);
+}
+
+TEST_F(Pieces, GivingUpPiecesWhoseNumbersAreUnknownDoesNotProlongASilence) {
+  add(100, 50, true);
+  const Body body = next();
+  Store store;
+  HeldSegment& held = *store.add(now, channel.in(2), body.header(), now);
+  held.set_body(body);
+  store.note_verified(now, held);
+  Playback playback{now, store, events};
+  playback.play_from(now, serial, true);
+  playback.advance(now, body.born());
+  ASSERT_EQ(std::exchange(events, {}).size(), 1);
+  playback.resume_at(now + 3s, serial + 20);
+  playback.break_silence(now + 3900ms, "waiting");
+  EXPECT_FALSE(events.empty());
 }
 
 }  // namespace

@@ -294,6 +294,7 @@ void Playback::skip_to(Instant now, SegmentId next) {
   if (played_ == 0 || next <= cursor_) return;
   MIXCAST_TRACE("play.skipped", {"from", cursor_}, {"to", next - 1},
                 {"deficit", store_->find(cursor_) ? store_->find(cursor_)->deficit() : -1});
+  const std::size_t said = events_.size();
   unpacker_.flush(now);
   unpacker_.skip_to(*store_, next);
   // Numbers that a restarted origin jumped over were never segments. If its segments have come before its
@@ -305,7 +306,8 @@ void Playback::skip_to(Instant now, SegmentId next) {
   on_time_share_ *= std::pow(255.0 / 256, count);
   cursor_ = next;
   moved_ = now;
-  speak_by_ = now + kLongestSilence;
+  // The numbers in a piece that never came are told only with the next one that does.
+  if (events_.size() > said) speak_by_ = now + kLongestSilence;
 }
 
 void Playback::end(Instant now) {
