@@ -13,6 +13,8 @@
 #include "origin/failover/partnership.h"
 #include "origin/failover/rival_guard.h"
 #include "origin/ingest.h"
+#include "origin/ladder_publisher.h"
+#include "origin/stored_state.h"
 #include "platform/net/loop.h"
 #include "protocol/webrtc/gateway.h"
 
@@ -39,39 +41,6 @@ std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& ev
                                       event.trackers);
 }
 
-HighWater high_water(const Archive& archive, const KeyMark& mark) {
-  HighWater water = archive.high_water();
-  water.add(mark.found());
-  return water;
-}
-
-LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark) {
-  LonePast past{.notes = read_notes(data).value_or(Notes{}),
-                .stored = archive.high_water().number,
-                .marked = mark.found().number,
-                .marked_at = mark.found().time,
-                .ended = mark.ended()};
-  past.note_loss(data).or_else(warn);
-  return past;
-}
-
-standby::MemberConfig member_config(const OriginOptions& options, const OriginConfig& config,
-                                    const Archive& archive, const KeyMark& mark) {
-  const standby::Config& flags = options.standby;
-  return {.key = config.event.key,
-          .address =
-              options.own_tracker.value_or(standby::address_towards(flags.partners.front(), options.listen)),
-          .partners = flags.partners,
-          .copy_rate = flags.copy_rate,
-          .even_if_unfit = flags.even_if_unfit,
-          .stored{archive.high_water().number, archive.high_water().born},
-          .marked_incomplete = why_incomplete(options.data).has_value(),
-          .notes = read_notes(options.data).value_or(Notes{}),
-          .disk = disk_id(options.data),
-          .ended = mark.ended(),
-          .stored_term = archive.high_water().term};
-}
-
 // A segment's way is input -> number -> disk -> a partner's disk, if there is one -> `published` -> the mesh.
 class OriginHost {
  public:
@@ -93,7 +62,7 @@ class OriginHost {
         keeper_(keeper),
         // Input may have waited ever since the process began. An old process was another program before.
         ingest_(std::max(host_now() - std::min<Duration>(process_age(), 1min), options.input_opened),
-                options.input, std::bind_front(&KeeperThread::add_cut, &keeper), options.input_is_paused),
+                options.input, std::bind_front(&OriginHost::note_cut, this), options.input_is_paused),
         driver_(std::move(driver)),
         partnership_(driver_ ? std::make_unique<Partnership>(
                                    host_now(), member_config(options, config, archive, mark),
@@ -126,6 +95,7 @@ class OriginHost {
         for (const Address& visitor : options_.tunnels->take_visits()) budget_->note_visit(visitor);
       while (const auto warning = origin_->poll_warning()) pass_on(*warning);
       while (const auto warning = ingest_.poll_warning()) pass_on(*warning);
+      if (const auto warning = publisher_.poll_warning()) pass_on(*warning);
       if (const auto warning = keeper_.poll_warning()) pass_on(*warning);
       if (ticker_.take(host_now())) {
         read_wall_clock();
@@ -136,6 +106,7 @@ class OriginHost {
       }
       events_.flush();
     }
+    publisher_.flush(host_now(), *origin_);
     tell_of_end();
     report_stats();
     hear_witnesses().or_else(warn);
@@ -164,8 +135,9 @@ class OriginHost {
     tell_keeper_the_time(host_now());
     partnership_ ? tend_partnership(host_now()) : queue_cuts(host_now());
     number_cuts();
+    publisher_.advance(host_now(), *origin_);
     const bool all_published =
-        ingest_.ended() && next_segment_at() == kNever && archive_.pending_bytes() == 0;
+        ingest_.ended() && next_segment_at() == kNever && archive_.pending_bytes() == 0 && publisher_.idle();
     if (!loop_.stopping() && (all_published || (!outcome_ && !origin_->ready()))) end();
   }
 
@@ -181,6 +153,11 @@ class OriginHost {
       if (!partnership_) ingest_.catch_up_and_close();
     }
     return now < stop_at_;
+  }
+
+  void note_cut(const Cut& cut) {
+    keeper_.add_cut(cut);
+    publisher_.preview(host_now(), cut);
   }
 
   void tell_keeper_the_time(Instant now) {
@@ -229,7 +206,8 @@ class OriginHost {
 
   void tend_member(Instant now) {
     driver_->deliver(now, partnership_->member());
-    partnership_->advance(now, gatherer_.next_wakeup() == kNever && archive_.pending_bytes() == 0);
+    partnership_->advance(
+        now, gatherer_.next_wakeup() == kNever && archive_.pending_bytes() == 0 && publisher_.idle());
     while (const auto segment = partnership_->poll_cleared()) {
       hashes_.erase(hashes_.begin(), hashes_.lower_bound(segment->id));
       publish(*segment, hashes_.at(segment->id));
@@ -259,6 +237,7 @@ class OriginHost {
   }
 
   void renew_origin(Instant now) {
+    publisher_.flush(now, *origin_);
     earlier_ = stats();
     gatherer_ = {};  // What a disk that hangs has left in it is the successor's to publish.
     config_.event.wall_clock = wall_clock();
@@ -344,9 +323,7 @@ class OriginHost {
   }
 
   void publish(const Segment& segment, const std::string& sha256) {
-    events_.published(segment, sha256);
-    origin_->tell_trackers(segment.id);
-    const std::optional<Dealing> dealing = origin_->publish(host_now(), segment);
+    const std::optional<Dealing> dealing = publisher_.publish(host_now(), *origin_, segment, sha256);
     if (partnership_ && dealing) partnership_->note_pushed(segment.id, *dealing);
     if (options_.on_published && !segment.media.empty()) options_.on_published(segment);
   }
@@ -438,6 +415,7 @@ class OriginHost {
   std::unique_ptr<OriginTunnels> tunnels_;
   rtc::Gateway gateway_;
   KeeperThread& keeper_;
+  LadderPublisher publisher_{events_, config_.rung_names};
   Ingest ingest_;
   CutQueue queue_{keeper_};  // Only without partners.
   RivalGuard rival_guard_;   // The same, and if a rival can reach one of its trackers.

@@ -1,0 +1,41 @@
+#include "origin/stored_state.h"
+
+#include "origin/archive/evidence.h"
+#include "origin/archive/incomplete.h"
+
+namespace mixcast {
+
+HighWater high_water(const Archive& archive, const KeyMark& mark) {
+  HighWater water = archive.high_water();
+  water.add(mark.found());
+  return water;
+}
+
+LonePast lone_past(const Path& data, const Archive& archive, const KeyMark& mark) {
+  LonePast past{.notes = read_notes(data).value_or(Notes{}),
+                .stored = archive.high_water().number,
+                .marked = mark.found().number,
+                .marked_at = mark.found().time,
+                .ended = mark.ended()};
+  past.note_loss(data).or_else(warn);
+  return past;
+}
+
+standby::MemberConfig member_config(const OriginOptions& options, const OriginConfig& config,
+                                    const Archive& archive, const KeyMark& mark) {
+  const standby::Config& flags = options.standby;
+  return {.key = config.event.key,
+          .address =
+              options.own_tracker.value_or(standby::address_towards(flags.partners.front(), options.listen)),
+          .partners = flags.partners,
+          .copy_rate = flags.copy_rate,
+          .even_if_unfit = flags.even_if_unfit,
+          .stored{archive.high_water().number, archive.high_water().born},
+          .marked_incomplete = why_incomplete(options.data).has_value(),
+          .notes = read_notes(options.data).value_or(Notes{}),
+          .disk = disk_id(options.data),
+          .ended = mark.ended(),
+          .stored_term = archive.high_water().term};
+}
+
+}  // namespace mixcast
