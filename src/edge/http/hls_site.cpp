@@ -36,11 +36,7 @@ bool HlsSite::Session::follow(EventTime now, const Address& from) {
 }
 
 void HlsSite::show(const ViewerEvent& event) {
-  if (const auto* played = std::get_if<Played>(&event)) {
-    Segment segment = played->segment;
-    segment.chunk = chunker_.mark(segment);
-    hls_.add(segment);
-  }
+  if (const auto* played = std::get_if<Played>(&event)) hls_.add(played->segment);
   if (std::holds_alternative<Ended>(event)) hls_.end();
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/fair_share.h"
 #include "edge/http/hls.h"
-#include "media/chunker.h"
 #include "platform/http/message.h"
 #include "protocol/mesh/viewer_types.h"
 
@@ -43,7 +42,6 @@ class HlsSite {
 
   ChannelId channel_;
   Seed seed_;
-  Chunker chunker_;
   Hls hls_;
   Instant last_served_ = kLongAgo;
   EntryRule entry_;

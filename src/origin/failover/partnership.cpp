@@ -158,6 +158,7 @@ void Partnership::take_copies(Instant now) {
     may_splice_ = true;
   }
   for (const auto& [id, dealing] : member_.copier().take_dealt()) {
+    origin_.follow(id, dealing);
     auto published = successors_.extract(id);
     if (published.empty()) continue;
     published.mapped().dealing = dealing;

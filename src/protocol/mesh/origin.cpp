@@ -10,6 +10,20 @@ constexpr Duration kFlight = 200ms;
 
 constexpr Duration kSteeringPeriod = 200ms;
 
+// A Segment or a Version, as it goes out.
+template <typename Carried>
+Carried with_mark(Carried carried, const std::optional<ChunkMark>& mark) {
+  if (!mark || carried.media.empty()) return carried;
+  append_chunk_mark(carried.media, *mark);
+  carried.size = carried.media.size();
+  return carried;
+}
+
+bool is_transport_stream(const Segment& segment) {
+  return !segment.media.empty() && segment.media.size() % kTsPacketBytes == 0 &&
+         segment.media[0] == kTsSyncByte;
+}
+
 }  // namespace
 
 Origin::Origin(Instant now, const Crypto& crypto, OriginConfig config, const Seed& seed)
@@ -81,10 +95,15 @@ std::optional<Dealing> Origin::publish(Instant now, const Segment& segment,
   if (withheld_until_ || announcer_.event_time(now) - segment.born >= oldest_pushed()) return std::nullopt;
   const auto waited = waited_.find(segment.id);
   const OriginSwarm::Context context = this->context(now, waited != waited_.end() ? waited->second : 0ms);
-  if (!has_ladder()) return swarms_.front()->publish(now, segment, context);
+  const std::optional<ChunkMark> mark = is_transport_stream(segment) ? chunker_.mark(segment) : std::nullopt;
+  if (!has_ladder()) {
+    Dealing dealing = swarms_.front()->publish(now, with_mark(segment, mark), context);
+    dealing.chunk = mark;
+    return dealing;
+  }
   for (std::size_t i = 0; i < std::min(versions.size(), swarms_.size()); ++i)
-    swarms_[i]->publish(now, segment, versions[i], context);
-  return std::nullopt;
+    swarms_[i]->publish(now, segment, with_mark(versions[i], mark), context);
+  return mark ? std::optional{Dealing{.chunk = mark}} : std::nullopt;
 }
 
 void Origin::measure(const Segment& segment, std::span<const Version> versions) {
@@ -117,12 +136,14 @@ void Origin::steer(Instant now) {
 }
 
 void Origin::follow(Instant now, const Segment& segment) {
+  if (!ready() && !segment.dealing && is_transport_stream(segment)) std::ignore = chunker_.mark(segment);
   if (has_ladder()) return;
   if (!ready()) {
     measure(segment, {});
     swarms_.front()->expect_stream();
   } else if (next_knock_ != kNever && segment.dealing) {
-    swarms_.front()->spread(now, announcer_.event_time(now), segment, *segment.dealing);
+    swarms_.front()->spread(now, announcer_.event_time(now), with_mark(segment, segment.dealing->chunk),
+                            *segment.dealing);
   }
 }
 

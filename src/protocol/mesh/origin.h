@@ -4,6 +4,7 @@
 
 #include "base/node.h"
 #include "base/segment.h"
+#include "media/chunker.h"
 #include "protocol/mesh/ladder/steering.h"
 #include "protocol/mesh/origin_swarm.h"
 #include "protocol/tracking/announcer/announcer.h"
@@ -52,6 +53,10 @@ class Origin final : public Node {
   // A partner's newest. A standby learns the stream's rate from it. A retired origin also pushes it, so that
   // its roots can move to the successor without a gap.
   void follow(Instant now, const Segment& segment);
+  // How a partner has pushed that segment. HLS chunks keep its numbers after a takeover.
+  void follow(SegmentId id, const Dealing& dealing) {
+    if (dealing.chunk && !ready()) chunker_.align(id, *dealing.chunk);
+  }
   // For one that is elected. See Announcer.
   void appoint(Instant now, const Appointment& appointment) { announcer_.appoint(now, appointment); }
   void leap(Instant now) { announcer_.leap(now); }
@@ -122,6 +127,7 @@ class Origin final : public Node {
   std::size_t turn_ = 0;                              // They send in turn.
   Ladder ladder_;
   Steering steering_;
+  Chunker chunker_;
   Announcer announcer_;
 
   SegmentId last_number_ = 0;

@@ -1,5 +1,7 @@
 #include "protocol/mesh/playback/unpacker.h"
 
+#include "media/chunker.h"
+
 namespace mixcast {
 
 bool Unpacker::accepts(const Body& piece) const {
@@ -28,6 +30,7 @@ void Unpacker::play(Instant now, const Body& piece, Duration age, Instant latest
                   .latest = latest + after,
                   .age = age,
                   .rung = piece.rung()};
+    detach_chunk_mark(played.segment);
     if (first && rung_ && rung_ != piece.rung()) played.switched = {*rung_, reason};
     waiting_.emplace_back(now + after, std::move(played));
   }
