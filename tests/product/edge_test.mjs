@@ -80,8 +80,10 @@ test("an edge lets in only those with a ticket, and a revoked one nobody", () =>
 
     assert.equal((await openStream(show, edge.url)).refusal.reason, "ticket");
     await flowing(show, edge.url, `ticket=${await show.ticket()}`);
-    const [fan, stranger] = [startViewer(show, "fan", "--ticket", await show.ticket()), startViewer(show, "stranger")];
+    const fansTicket = await show.ticket();
+    const [fan, stranger] = [startViewer(show, "fan", "--ticket", fansTicket), startViewer(show, "stranger")];
     await until("the fan plays", () => fan.of("played").length > 30);
+    assert.equal((await openStream(show, `http://${show.origin}:7700/`, `ticket=${fansTicket}`)).refusal?.reason, "full");
     await until("the stranger is told why not", () => stranger.of("retry_later").some(({ reason }) => /needs a ticket/.test(reason)));
     await until("the edge counts only the fan", async () => (await edge.metric("viewers")) === 1);
     assert.equal(stranger.of("decoded").length, 0);

@@ -89,6 +89,8 @@ struct WatchPage::Site {
   TunnelSockets sockets;
   std::uint16_t last_guest = 0;
   bool has_origin = true;
+  // The stream cannot see which tickets the tracker has in use, so each would serve a second viewer.
+  bool has_tickets = false;
   bool tunnels_full = false;
   Instant on_air_at = kLongAgo;
 
@@ -165,12 +167,15 @@ void WatchPage::share_uplink(Rate uplink, Rate used, bool is_assumed) {
   // Held to a guess, the page would take seconds on a line that has room.
   if (!is_assumed) server_.limit_rate(std::max(unused * (2.0 / 3), uplink * 0.125));
   server_.post([site = site_, most = std::min(unused * (2.0 / 3), uplink * kStreamShare)] {
-    site->stream.set_bandwidth(site->tunnels_full ? Rate{} : most);
+    site->stream.set_bandwidth(site->tunnels_full || site->has_tickets ? Rate{} : most);
   });
 }
 
 void WatchPage::set_event(const std::optional<EventState>& event) {
-  server_.post([site = site_, event] { site->stream.set_event(event); });
+  server_.post([site = site_, event] {
+    site->stream.set_event(event);
+    if (event) site->has_tickets = event->beacon.beacon.tickets.has_value();
+  });
 }
 
 void WatchPage::add(const Body& body) {
