@@ -41,6 +41,13 @@ left 20 broken in place of 21, so that was not kept. The handshakes are the cost
 
 On loopback, on a busy machine. Eight native viewers at a delay of 4 s kept all promises through one edge's SIGTERM and the next one's SIGKILL.
 A Chromium without the HTTP stream showed fresh pictures from a second edge 3.6 s after the first was killed.
+With the page that turns to the HTTP stream, the picture's age rose only from 234 to 824 ms (one run).
+An edge that was told of 100 Mbit/s was asked for 240 HTTPS streams of 0.7 Mbit/s. It admitted 107, sent 78 Mbit/s, and each got the same bytes in 6 s.
+
+## Tickets
+
+The stream at first kept its own record of tickets in use, also in `broadcast`. So one ticket served a page in the mesh and another on the stream. A joiner
+needs both at once, and the request does not say which viewer it is. Until it does, `broadcast` serves no stream in an event with tickets.
 
 ## The ledger
 
