@@ -1,9 +1,9 @@
-// [JOINS=7] [LINES=80:20000,...] [FRONTS=own,h2,plain] [SERVER=broadcast|edge] [WATCH_S=0] tests/product/run build bench/first_picture.mjs
+// [JOINS=7] [LINES=80:20000,...] [FRONTS=own,h2,plain] [SERVER=broadcast|edge|both] [WATCH_S=0] tests/product/run build bench/first_picture.mjs
 //
 // From opening the link to a moving picture, in a real Chromium with an empty cache, behind a NAT and with 0.5% loss.
 // A line is an RTT in ms and a downlink in kbit/s. The stream is 720p at 2.5 Mbit/s, with a keyframe each second.
 // The front is the server's own HTTPS, nginx with HTTP/2 before it, or plain HTTP.
-// With SERVER=edge, the stream comes from an edge on another host than the page's.
+// With SERVER=edge, the page and the stream come from an edge. With SERVER=both, only the stream does.
 // With WATCH_S, each joiner stays that long, and also reports when it let the HTTP stream go, and its longest freeze.
 import { execSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
@@ -52,12 +52,12 @@ async function stage(show, front, [roundTripMs, kbps]) {
     http { access_log off; proxy_temp_path t; client_body_temp_path t; server { listen 443 ssl http2; ssl_protocols TLSv1.3; ssl_buffer_size 4k;
       ssl_certificate chain.pem; ssl_certificate_key key.pem; location / { proxy_pass http://127.0.0.1:8080; proxy_buffering off; } } }`);
   if (front === "h2") show.run("env", [...server.enter, "nginx", "-p", show.folder, "-e", "log", "-c", "nginx.conf"]);
-  if (SERVER === "edge") {
+  if (SERVER !== "broadcast") {
     const { ip, enter } = await internet.home({ nat: "none" });
     const url = `https://${ip}/`;
     const web = ["--web", `${ip}:443`, "--web-url", url, "--web-cert", "chain.pem", "--web-key", "key.pem"];
     Object.assign(show, { enter }).mixcast("edge", show.link, "--credential", await credentialFor(show, "one"), "--upload-kbps", 1e6, "--shards", 1, ...web);
-    show.page += `?edge=${url}`;
+    show.page = SERVER === "edge" ? url + new URL(show.page).hash : `${show.page}?edge=${url}`;
   }
   // With a certificate that is merely tolerated, Chromium would connect twice.
   const key = shell("openssl x509 -in chain.pem -pubkey -noout | openssl pkey -pubin -outform der | openssl dgst -sha256 -binary | base64");

@@ -28,8 +28,9 @@ Medians in ms, with the range. "Moving" is the first picture that is drawn after
 | 20 Mbit/s, plain HTTP | 7 | 274 | 1,020 | 1,245 (1,052 to 1,489) |
 | 20 Mbit/s, the stream from an edge on another host | 7 | 360 | 903 | 943 (854 to 1,231) |
 | the same, when the page's first bytes connect to that edge | 11 | 354 | 839 | **872** (832 to 1,336) |
+| 20 Mbit/s, the page and the stream from one edge | 9 | 359 | 665 | **703** (630 to 745) |
 
-A second host misses the target by a round trip, since it needs its own TCP and TLS handshakes. An edge that served the page itself would need neither.
+A second host misses the target by a round trip, since it needs its own TCP and TLS handshakes.
 
 The test pattern's keyframes are light. A keyframe of 150 kB would take one or two round trips more. Plain HTTP fetches the verifier and mpegts.js on new
 connections, and Media Source wants a buffer before it plays.
