@@ -62,7 +62,7 @@ sanitize: sanitized-tests
 # (journal/last-five.md, journal/unseen-seeds.md), and those in scenarios/hard/open still may. Those in
 # scenarios/own-delays show a bug of journal/bugs, unless it stays mended.
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
-OPEN = seed-2618 seed-4324 seed-5718
+OPEN = seed-2618 seed-4324
 simulate: all
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(SAVED)
 	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" scenarios/browser-crowd.toml $(SAVED) $(wildcard scenarios/own-delays/*.toml)

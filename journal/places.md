@@ -49,3 +49,8 @@ With 200 viewers and three seeds, that step left `overload`, `corners` and `home
 
 In a lasting shortage a joiner that gives less than every watcher now waits until there is room. It used to get a turn at a watcher's cost. On `scarce`,
 `start_p99_ms` went from 28 s to never.
+
+## Two expected failures
+
+At 36a0ddf1, which also has ladders and edges, `hard/seed-5718.toml` at 1,800 ms broke on none of 32 shuffles, against 7 before. `gang-third.toml` broke on 1 of 32, against 1 of 8,
+which is too few runs to call it better. `make simulate` now requires both to hold at the default shuffle.

@@ -35,4 +35,4 @@ The 12 large stuffing tests with 300 viewers still pass. The 12 with 1,000 were 
 **Found by.** An independent tester.
 
 **Cost.** Two flags in a verdict. A lasting shortage of upload looks like a famine, so the origin changes its weaker roots once (not measured). What is left is expected to fail:
-`scenarios/known/gang.toml` and `gang-third.toml`.
+`scenarios/known/gang.toml` and `scenarios/own-delays/gang-third.toml`.
