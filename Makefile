@@ -131,7 +131,9 @@ lint: | packages
 	@tools/install-packages tidy
 	tools/lint/run $(BUILD)-lint $(JOBS) $(FILES)
 
+# Runs clang-tidy on the exempt files of src and lab too. They do not all pass.
 tidy: lint
+	find src lab -name '*.cpp' -not -path 'src/viewer/wasm/*' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p $(BUILD)-lint --quiet --header-filter='/(src|lab)/.*\.h$$'
 
 clean:
 	rm -rf build-wasm $(BUILD) $(BUILD)-sanitize $(BUILD)-fuzz $(BUILD)-lint

@@ -28,7 +28,7 @@ function(cores_of name result)
   set(${result} ${cores} PARENT_SCOPE)
 endfunction()
 
-# The sanitizers make a simulation 13 times slower. Other stories run the same code as these twelve.
+# The sanitizers make a simulation 13 times slower. Other stories run the same code as these.
 set(longest_stories
   Overload.IsShedAndAll Overload.JoinersGetTheirTurn Alarmists.DoNotTurnMixingOff/200 Strain.HostsThatAreShortOfCpu
   Stalls.TheTopOfEveryLane Stalls.AHiccupEverywhere Stalls.ViewersComeBackFromPauses Pests.FalseDeadlines
