@@ -7,7 +7,8 @@ constexpr Duration kWindow = 200ms;
 // If every neighbor's datagrams have waited this long, the queue is our own.
 constexpr Duration kQueue = 100ms;
 constexpr Duration kShortQueue = 50ms;
-constexpr double kHeavyLoss = 0.12;
+// A keyframe that overflows a short buffer leaves less than this in the loss rate once it has passed.
+constexpr double kHeavyLoss = 0.25;
 // A full link is never idle. This is a full packet at 200 kbit/s.
 constexpr Duration kLongestGap = 60ms;
 // What was lost in a cut stays in the loss rate for a while.

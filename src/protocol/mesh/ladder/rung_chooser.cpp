@@ -7,9 +7,10 @@
 namespace mixcast {
 namespace {
 
-// A downlink needs this many times a rung's rate, for headers, keyframes and repairs. Less is enough to stay.
+// A downlink needs this many times a rung's rate, for headers, keyframes and repairs. To leave costs the
+// picture until the next keyframe, so a viewer stays for as long as the rung and its headers fit.
 constexpr double kMargin = 1.5;
-constexpr double kMarginToStay = 1.35;
+constexpr double kMarginToStay = 1.1;
 // Estimates of an uplink wander by about this much.
 constexpr double kIncumbency = 1.12;
 constexpr Duration kFirstRest = 10s;
