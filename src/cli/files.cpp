@@ -103,7 +103,9 @@ Result<> export_take(const ArchiveFlags& flags) {
 
 Result<> export_excerpt(const ArchiveFlags& flags) {
   return Recording::open(flags.data, flags.excerpt).and_then([&](Recording recording) {
-    const auto play = [&](const SegmentVisitor& visit) { return recording.play(visit); };
+    const auto play = [&](const SegmentVisitor& visit) {
+      return recording.play(visit, joiner::Stamps::kContinued);
+    };
     const Result<> written =
         flags.out.empty() ? recording.play(print_media) : export_recording(play, flags.out);
     const Result<> whole = judge(recording, flags);

@@ -312,12 +312,12 @@ void Recording::note_damage(SegmentRange range) {
   if (!read) holes_.insert(read.error());
 }
 
-Result<> Recording::play(const SegmentVisitor& visit) {
+Result<> Recording::play(const SegmentVisitor& visit, joiner::Stamps stamps) {
   SegmentCache segments{folder_};
   const auto read = [&](const Fill& fill) {
     return fill.stretch == 0 ? segments.read(fill.clip) : fills_.load(fill);
   };
-  Seams seams{seams_, read, visit};
+  Seams seams{seams_, read, visit, stamps};
   const Result<> played = play_stored([&](const Segment& clip) { return seams.add(clip); }).and_then([&] {
     return seams.finish();
   });

@@ -7,6 +7,7 @@
 #include "origin/archive/chain.h"
 #include "origin/export/excerpt.h"
 #include "origin/export/fills.h"
+#include "origin/join/stitcher.h"
 
 namespace mixcast {
 
@@ -19,7 +20,7 @@ class Recording {
   static Result<Recording> open(const Path& folder, const Excerpt& excerpt = {});
 
   // Visits each clip as a segment of its own. It fails only if `visit` does: damage is added to the holes.
-  Result<> play(const SegmentVisitor& visit);
+  Result<> play(const SegmentVisitor& visit, joiner::Stamps stamps = joiner::Stamps::kAsRead);
 
   [[nodiscard]] std::span<const Clip> clips() const { return clips_; }
   // In the organizer's words: what is missing, or may be.
