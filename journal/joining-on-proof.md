@@ -31,6 +31,7 @@ separate rules. The new one ties all shots into scenes, picks the best version o
 - **A loop's pictures are unique in an input of under two rounds.** A nearer offset that also fits now wins, unless the farther one is proved.
 - **One take's order does not order two scenes** if another take makes them overlap: 2 of 200 packings repeated 2 to 3 s.
 - **A step in the timestamps is no reason to wait for a keyframe** inside one take: 1 of 200 lost 26 pictures.
+- **A log of several programs may begin with another program's picture**, long before its tables. Those pictures refuted the tie. The index now reads them again once the tables have come.
 
 ## Wrong guesses
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::int64_t kPacket = kTsPacketBytes;
 constexpr std::int64_t kLongestFrame = kTsTicksPerSecond;
 constexpr std::int64_t kMostJitter = kTsTicksPerSecond / 10;
+constexpr std::int64_t kMostBeforeTables = 32 << 20;
 // So many fit in the first TS packet, whatever else the muxer has put there.
 constexpr std::size_t kOpeningBytes = 96;
 constexpr std::size_t kAudioBytes = 160;
@@ -58,6 +59,31 @@ void PictureIndex::add(ByteView media, Duration born) {
   for (const TsPacket packet : ts_packets(media)) add_packet(packet, born);
   size_ += std::ssize(media);
   if (!pictures_.empty()) pictures_.back().end = size_;
+  if (!is_guessing_) return;
+  before_tables_.emplace_back(Bytes{media.begin(), media.end()}, born);
+  if (!reader_.tables().complete() && size_ < kMostBeforeTables) return;
+  if (guessed_pid_ && reader_.video_pid() && guessed_pid_ != reader_.video_pid())
+    return read_again(*reader_.video_pid());
+  is_guessing_ = false;
+  before_tables_.clear();
+}
+
+// A stream of several programs may begin with another program's picture. Then the other videos are hidden
+// from the reader until it has found the main one.
+void PictureIndex::read_again(int video_pid) {
+  PictureIndex index;
+  index.is_guessing_ = false;
+  bool found = false;
+  for (auto& [media, born] : before_tables_) {
+    for (std::size_t at = 0; !found && at + kPacket <= media.size(); at += kPacket) {
+      const TsPacket packet{ByteView{media}.subspan(at, kPacket)};
+      found = packet.pid() == video_pid && packet.starts_unit();
+      if (!found && (packet.pes_stream().value_or(0) & 0xf0) == 0xe0)
+        media[at + 1] = 0x1f, media[at + 2] = 0xff;
+    }
+    index.add(media, born);
+  }
+  *this = std::move(index);
 }
 
 void PictureIndex::forget_before(std::int64_t position) {
@@ -88,6 +114,7 @@ void PictureIndex::add_packet(const TsPacket& packet, Duration born) {
   }
   if (reading.is_table) return;
   if (packet.pid() != reader_.video_pid()) return add_other(packet, reading);
+  if (!guessed_pid_) guessed_pid_ = packet.pid();
   if (packet.starts_unit()) pes_lead_ = tables_.value_or(position);
   if (!packet.payload().empty()) tables_.reset();
   for (const AccessUnit& unit : reading.begun) begin_picture(unit, born);

@@ -64,12 +64,16 @@ class PictureIndex {
     std::int64_t unit_position = 0;  // Of the one with its latest whole frame.
   };
 
+  void read_again(int video_pid);
   void add_packet(const TsPacket& packet, Duration born);
   void add_other(const TsPacket& packet, const PacketReading& reading);
   void begin_picture(const AccessUnit& unit, Duration born);
   void mark_lack_from(std::int64_t position);
 
   StreamReader reader_;
+  std::vector<std::pair<Bytes, Duration>> before_tables_;  // With their births.
+  bool is_guessing_ = true;                                // Which PID has the video.
+  std::optional<int> guessed_pid_;
   std::vector<Picture> pictures_;
   std::map<int, OtherTrack> others_;  // By PID.
   std::int64_t size_ = 0;
