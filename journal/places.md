@@ -54,3 +54,18 @@ In a lasting shortage a joiner that gives less than every watcher now waits unti
 
 At 36a0ddf1, which also has ladders and edges, `hard/seed-5718.toml` at 1,800 ms broke on none of 32 shuffles, against 7 before. `gang-third.toml` broke on 1 of 32, against 1 of 8,
 which is too few runs to call it better. `make simulate` now requires both to hold at the default shuffle.
+
+## Fresh seeds
+
+At 36a0ddf1, `mixcast-lab sim scenarios/hd.toml --seed N` kept every promise on all ten seeds from 9001, which had no part in choosing a rule. `decode_p99_ms` was 478 to 579,
+where the twelve seeds from 101 had averaged 1,175 before. No lane was without roots. Two seeds told 1.4% of joiners to retry, so their figures do not count.
+Ten seeds are few: the old rate of one in six would pass them all 16% of the time. It has not been run with real processes.
+
+Of 247 small events of the earlier sweep with the worst lines that it allows, one broke a promise. The earlier count was 13 of 800, and these are too few to show a change.
+
+## Not solved
+
+- A captive viewer is still never shed. One that has played and then loses lanes goes on ordering repairs for a broken picture.
+- The ledger can still take the end of a crowd for a famine, if three joiners that are not captive starve. It could also require that under 70% of the audience has ever been fed. Not tried.
+- Even in a calm mesh, about one honest giver in two seconds fails its trial at the origin. That was not traced.
+- The offer's `isolated` flag is still sent, and no supplier reads it any more.
