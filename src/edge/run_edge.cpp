@@ -50,6 +50,7 @@ class EdgeHost {
   Result<> run(const ViewerConfig& feeder) {
     ViewerOptions relay{.listen = {options_.listen.ip}};
     relay.on_verified = [&](const HeldSegment& segment) {
+      if (segment.body()->rung() != kWholeStream) return;
       const auto body = std::make_shared<const Body>(*segment.body());
       for (ShardThread& shard : shards_) shard.add(body, segment.seal_signature());
     };

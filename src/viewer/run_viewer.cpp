@@ -80,8 +80,7 @@ class ViewerHost {
 
   void pass_on(SegmentId id) {
     const HeldSegment* held = viewer_.store().find(id);
-    if (options_.on_verified && held != nullptr && held->body() && held->body()->rung() == kWholeStream)
-      options_.on_verified(*held);
+    if (options_.on_verified && held != nullptr && held->body()) options_.on_verified(*held);
     passed_on_ = std::max(passed_on_, id);
   }
 

@@ -86,6 +86,16 @@ TEST_F(HttpStream, StartsWithTheTimeTheBeaconAndTheNewestKeyframe) {
   EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 13));
 }
 
+TEST_F(HttpStream, SendsEverybodyElsewhereWhileTheEventIsALadder) {
+  const auto early = open();
+  site_.add(now_, Body::sign(kChannel.in(kTopRung), kKey, {.id = 10, .size = 188, .keyframe = true},
+                             {.born = time(), .media = Bytes(188)}, {}));
+  EXPECT_TRUE(early->ended);
+  EXPECT_EQ(open()->response.status, 404);
+  add({20});
+  EXPECT_THAT(open()->segments, ElementsAre(20));
+}
+
 TEST_F(HttpStream, WaitsForAKeyframeIfTheNewestIsOld) {
   add({10, 11});
   wait(4s);

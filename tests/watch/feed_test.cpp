@@ -70,6 +70,15 @@ TEST_F(FeedTest, APageBeginsAtTheLastKeyframeAndEndsAtASkip) {
   EXPECT_TRUE(client->ended);
 }
 
+TEST_F(FeedTest, AnEmptyVersionIsNeitherSentNorABreak) {
+  feed.add_page({}, client);
+  play({10});
+  feed.play({}, {}, {.id = 11, .born = EventTime{11 * 33ms}});
+  play({12});
+  EXPECT_THAT(client->got, ElementsAre(10, 12));
+  EXPECT_FALSE(client->ended);
+}
+
 TEST_F(FeedTest, ATakeoverIsNoBreakIfItGoesOnWithTheNextPicture) {
   const testing::Footage show = testing::film({});
   for (const int resumes : {10, 11}) {

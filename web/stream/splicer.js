@@ -156,7 +156,7 @@ export class Splicer {
   #play(now, segment) {
     const [resumes, ageMs] = [!this.playing, now - segment.pacedFrom];
     const glideMs = STRETCH * clamp(segment.pacedFrom - (this.#last ?? segment).pacedFrom, 0, 1000);
-    this.ended = segment.media.length === 0;
+    this.ended = !segment.mesh && segment.media.length === 0; // A rung's version of a segment may be empty too.
     if (this.ended || !this.#goesOn(segment)) this.feed.break();
     if (!this.ended) this.feed.play(segment);
     if (segment.keyframe) this.#shown.note(segment);

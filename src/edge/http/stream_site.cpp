@@ -53,6 +53,9 @@ void StreamSite::set_bandwidth(Rate bandwidth) {
 }
 
 void StreamSite::add(Instant now, const Body& body) {
+  has_ladder_ = body.rung() != kWholeStream;
+  while (has_ladder_ && !clients_.empty()) dismiss(clients_.begin()->first, no_rung());
+  if (has_ladder_) return;
   if (body.stream_rate() > Rate{}) stream_rate_ = body.stream_rate();
   window_.add(now, body);
   release(now);
@@ -114,8 +117,7 @@ tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
   const std::string rung = option_in(request.query, "rung=");
   if ((!from.empty() && !number_in(from)) || (!rung.empty() && !number_in(rung)))
     return Refusal{refusal(400, "request", "from and rung must be numbers")};
-  if (number_in(rung).value_or(0) != 0)
-    return Refusal{refusal(404, "unknown", "this server has no such rung")};
+  if (number_in(rung).value_or(0) != 0 || has_ladder_) return Refusal{no_rung()};
   if (draining_) return Refusal{refusal(503, "draining", "this server is stopping")};
   if (!event_ || event_->beacon.beacon.end) return Refusal{refusal(503, "waiting", "no event is on")};
   return Client{.site = site_of({request.from.ip}),

@@ -71,6 +71,9 @@ class StreamSite {
   [[nodiscard]] http::Response refusal(ticket::Flaw flaw) const {
     return refusal(403, "ticket", reason_for(flaw));
   }
+  [[nodiscard]] http::Response no_rung() const {
+    return refusal(404, "unknown", "this server has no such rung");
+  }
   [[nodiscard]] http::Response full() const { return refusal(503, "full", "this server is full"); }
 
   ChannelId channel_;
@@ -78,6 +81,7 @@ class StreamSite {
   std::optional<EventState> event_;
   Route route_;
   std::size_t routed_ = 0;
+  bool has_ladder_ = false;  // The stream has no rungs, so pages must find another way then.
   Rate bandwidth_;
   Rate stream_rate_;
   stream::Window window_;

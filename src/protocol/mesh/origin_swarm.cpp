@@ -174,7 +174,7 @@ void OriginSwarm::spread(Instant now, EventTime clock, const Segment& segment, c
   held->set_seals(seal_rows(channel_, key_, header, *held->body()));
   store_.note_verified(now, *held);
   exchange_.release(now, *held);
-  if (on_signed_ && rung() == kWholeStream) on_signed_(*held->body());
+  if (on_signed_) on_signed_(*held->body());
 }
 
 void OriginSwarm::part_with_idlers(Instant now) {

@@ -36,6 +36,7 @@ void PlayerFeed::add_page(Instant now, std::weak_ptr<http::Stream> stream) {
 
 void PlayerFeed::play(Instant now, Duration age, Segment segment) {
   note_break(segment);
+  if (segment.media.empty() && !segment.keyframe) return;  // In a ladder, it was another rung's picture.
   idle_seconds_ = 0;
   tables_.observe(segment.media);
   if (segment.keyframe) send_tables(age, segment);
