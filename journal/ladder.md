@@ -41,6 +41,7 @@ These runs had the downlink's earlier thresholds of 1.35 and 12%.
 
 | Audience | Promises | Mean kbit/s | Decode p99, ms | Bad minutes | Switches with a glitch |
 | --- | --- | --- | --- | --- | --- |
+| 300 on uplinks of 1,000 to 8,000, with the finals' churn; seed 71 | held | 2,598 | 329 | 6.6% | 0 |
 | 200 on uplinks of 1,000 to 4,500, with the finals' churn; seed 71 | held | 1,234 | 276 | 3.4% | 0 |
 | 100, half of them phones, a fifth narrowed to 1,500; seed 3 | held | 3,611 | 292 | 0.5% | 0 |
 | 100, nine tenths in browsers; seed 3 | 1 broke promise 3 | 1,901 | 592 | 3.4% | 1.2% |
@@ -54,4 +55,7 @@ A browser's estimate of its uplink grows only with use. Their mean seems to sit 
 
 One run of `mixcast-lab run` had 16 viewers, a standby, a handover at 17 s, a fifth narrowed at 26 s and a crash at 42 s, on seed 83. The machine's load was 188.
 Promises 1, 2 and 4 held. Three viewers missed one second each, outside any excuse. The handover paused the picture for a median of 209 ms, and at worst 1,032:
-a retired origin does not push its successor's pieces. The export was not the input byte for byte: in a second run, it held 25,192 bytes twice at the handover. The cause of the missed seconds is not known.
+a retired origin does not push its successor's pieces. The export was not the input byte for byte: in a second run, it held 25,192 bytes twice at the handover. That was a fault in joining inputs of several programs, and is mended. The cause of the missed seconds is not known.
+
+Chromium found two faults that no simulation could. The HTTP stream had been starved of pieces, and still answered, so a page without UDP waited on it for ever.
+It now refuses. And the page took an empty version for the end of the event. Players are now sent none.
