@@ -120,7 +120,9 @@ TEST_F(ServerTest, APlayerThatStopsReadingIsDroppedInsteadOfGettingOldVideo) {
 }
 
 TEST_F(ServerTest, OutOfFileDescriptorsItRestsAndThenServesAgain) {
-  read_to_end(ask(server, "\x16\r\n\r\n"));
+  // UBSan opens a pipe the first time that it meets a type. The server frees a connection after the client
+  // has seen it close, so only a second request proves that UBSan has met all of the first one's types.
+  for (int i = 0; i < 2; ++i) read_to_end(ask(server, "\x16\r\n\r\n"));
   const Fd client{socket(AF_INET, SOCK_STREAM, 0)};
   const SocketAddress address = to_socket_address(server.address(), true);
   rlimit usual{};
