@@ -103,7 +103,9 @@ class TwoMuxers : public ::testing::Test {
     standby::Reserve reserve;
     for (const Segment& segment : std::span{origins}.first(copied)) reserve.note_published(segment);
     for (const Cut& cut : second.cuts(0, second.stream.size())) reserve.add(cut);
-    ASSERT_EQ(reserve.splice(0s, kLongAgo, false), standby::Reserve::Splice::kExact);
+    const auto splice = reserve.splice(0s, kLongAgo, false);
+    unproved = may_lack_proof && splice == standby::Reserve::Splice::kLikely;
+    ASSERT_TRUE(unproved || splice == standby::Reserve::Splice::kExact);
     reserve.step_back(200ms);
     for (cuts.clear(); const auto cut = reserve.poll_cut();) cuts.push_back(*cut);
     record(origins, numbered(cuts, 2, reserve.spliced_after()), first);
@@ -112,7 +114,7 @@ class TwoMuxers : public ::testing::Test {
   void record(const std::vector<Segment>& origins, std::vector<Segment> successors, const Footage& input) {
     const Scratch scratch;
     Disk disk;
-    successors.front().joint = Joint::kExact;
+    successors.front().joint = unproved ? Joint::kByClock : Joint::kExact;
     successors.insert(successors.begin(), origins.begin(), origins.end());
     ASSERT_TRUE(Archive::open(scratch / "archive", disk)->commit(successors));
     if (keeps) {
@@ -136,14 +138,16 @@ class TwoMuxers : public ::testing::Test {
       for (const std::size_t known : {begin + 4 * kTsPacketBytes, end - 3 * kTsPacketBytes, end}) {
         SCOPED_TRACE(known / kTsPacketBytes);
         take_over(first, second, known, picture % 2 * 8);
-        EXPECT_THAT(holes, IsEmpty());
-        EXPECT_TRUE(track(exported, kSoundPid) == track(second.stream, kSoundPid));
+        EXPECT_TRUE(unproved || holes.empty());
+        EXPECT_TRUE(!holes.empty() || track(exported, kSoundPid) == track(second.stream, kSoundPid));
         EXPECT_EQ(track(exported, kVideoPid).size(), track(second.stream, kVideoPid).size());
         EXPECT_TRUE(first.stream != second.stream || exported == first.stream);
       }
     }
   }
 
+  bool may_lack_proof = false;
+  bool unproved = false;
   bool keeps = false;  // The origin's input, as it does where the archive has other sound at a picture.
   Bytes exported;
   std::set<std::string> holes;
@@ -235,6 +239,15 @@ TEST_F(TwoMuxers, OverRtmpTheTimestampsHaveOtherStartsToo) {
   }
 }
 
+TEST_F(TwoMuxers, OverRtmpInputsThatShareUnderTwoSecondsAreJoinedExactlyOrNamed) {
+  may_lack_proof = true;
+  for (const auto& [one, other] : {std::pair{0ms, 3ms}, {3ms, 0ms}}) {
+    for (const Duration start : {300ms, 1700ms})
+      expect_all_once({.lag = one, .scene{.remuxed = true}},
+                      {.lag = other, .scene{.first_stamp = start, .remuxed = true}});
+  }
+}
+
 TEST_F(TwoMuxers, SilenceWhoseTimestampsStrayIsNoRepeat) {
   for (const std::int64_t stray : {1500, 1920, 2700}) {
     const Muxer muxer{.group = 4, .scene{.silent = true}, .stray = stray};
@@ -287,7 +300,8 @@ TEST_F(LoopedSound, WithTwoMuxersOnlyWhatTheSeamRepeatsIsLeftOut) {
     for (int seam = 3 * kLength + 1; seam < 4 * kLength; ++seam) {
       join_at(prompt, tardy, kLength, seam);
       const std::size_t once = 3 * sound(prompt) + (kRounds - 3) * sound(tardy);
-      // Over RTMP nothing proves which round it is.
+      // Over RTMP nothing proves which round it is, so the other muxer may begin one round early.
+      EXPECT_GE(track(exported, kSoundPid).size(), once - (sound(prompt) - sound(tardy))) << seam;
       EXPECT_TRUE(remuxed ? named : track(exported, kSoundPid).size() >= once) << remuxed << " " << seam;
       EXPECT_TRUE(seam != 3 * kLength + 25 || track(exported, kSoundPid).size() == once) << remuxed;
     }
