@@ -17,7 +17,7 @@ test("a relay that is short of CPU serves those whom it can", (t) =>
     await origin.says(/more than this audience's upload can carry/);
 
     const relay = ["relay", show.link, "--listen", `${show.newHost()}:7000`, "--upload-kbps", 100000];
-    show.run("env", [show.preload(SLOW_SENDS), MIXCAST, ...relay]);
+    show.run("env", ["ASAN_OPTIONS=verify_asan_link_order=0", show.preload(SLOW_SENDS), MIXCAST, ...relay]);
     let since = Date.now();
     const counts = [];
     await until("eight play without a skip, for 8 s on end", async () => {
