@@ -83,3 +83,8 @@ Read from the diff, with `ctest -N` for the counts.
 - **The sanitized pass in CI is weaker, on purpose.** It leaves out 13 long stories, 20 batches of random failovers, and the scripts true_picture, player, fan and own_site. `make sanitize` still runs them. The package script has no sanitized run.
 - Four scripts that ran alone now run beside others, on 8 or 12 pinned cores. Their limits are not changed here.
 - **`make tidy` is weaker.** It checked all of src and lab, and now skips the 1,143 entries of tools/lint/exempt.txt, also where such a file has been rewritten. It was not in CI before. After this review it checks them all again.
+
+## After the review
+
+The takeovers at pictures 48 to 53 are back in `TwoMuxers`, where the export must be exact or name the seam. At 014d2145 it was always exact there.
+`LoopedSound` bounds its loss again. `ServerTest.OutOfFileDescriptors…` gained a second request before its limit is lowered, which another reader found as strict.

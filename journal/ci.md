@@ -1,0 +1,28 @@
+# CI in half the time
+
+**Problem.** `.ci/run` took 2,417 s at 014d2145, on 32 cores. It built and tested in turn, and four real-time scripts ran alone in each of two builds.
+`PROCESSORS` reserved no core, so the other real-time tests disturbed each other. A failed test deleted its logs.
+
+**Design.** All builds, lint, the simulations and the tests on virtual time are one `make -j`. Then one ctest runs the real-time tests of both builds, each pinned to its own cores.
+
+| Stage, at e628ec52 with a partly warm compiler cache | Time |
+| --- | --- |
+| Three builds and lint, with 1,856 plain tests (109 s) and 1,820 sanitized ones (168 s) beside them | 8.3 min |
+| The rest of the simulation of 10,000 viewers, which begins when the smaller ones have ended | 2.2 min |
+| 598 real-time tests | 10.2 min |
+
+That is one run. The changes were not timed apart, except ccache: with it, a second checkout builds the programs in 24 s.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Pinning | ctest's resource groups with a `taskset` wrapper; `PROCESSOR_AFFINITY` | The second, which is one property. |
+| A ctest entry for each story | It would shorten the longest script, `safety_net`, at 163 s. | Not built: the sum of the claimed cores is the limit, and not the longest script. |
+| The sanitized pass | All tests; or all but 13 long stories, 20 of 24 batches of random failovers, and four scripts that test the page | The second. The plain build runs them all, and so does `make sanitize`. |
+
+**What went wrong.**
+- The scripts first got no labels, because ctest reads a folder's included files before its tests. The schedule now has a folder of its own.
+- Pinning to one core turned a race in `OutOfFileDescriptors…` into 20 failures of 20. UBSan needs a pipe for each new type, and the server had not yet freed its first connection.
+- The logs that failed tests now keep showed at once that `slow_relay`'s relay had not started under ASan, and then that it sometimes got no video at all.
+
+**What is left.** The aim is 15 minutes. The load during the real-time pass was only 6 to 11, so the claims of 2, 3, 8 and 12 cores are about three times too wide.
+Halving them should save five minutes, but needs repeated runs to show that nothing starves. The simulation of 10,000 viewers should begin first.
