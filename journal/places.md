@@ -34,6 +34,7 @@ They were half of it. The origin's trace showed that nearly every caller's bid h
 | No repairs for a viewer that cannot get a whole stream | `PhonesAtALoneOrigin`, four shuffles: from 5 failures of 32 to none |
 | Captives are no witnesses of starvation | Kept. No false famine in the first 32 s of twelve seeds, against one of six |
 | A viewer that can give nothing bids 19 | Kept. The rounding error had been the only way in for a relay that no ledger knew yet, whose bids count as 20. Without it, 2 of 5 real runs left 22 of 24 viewers beside an idle relay |
+| A sole supplier shows a price that an urgent order could pay | Kept. The bid of 19 was half a cure: the relay's trial often ran out before it had all six lanes (5 of 12 real runs), and the origin then hid a price of 31 from a ceiling of 20. `product.slow_relay` went from failing about one run in four to none of 22 |
 
 Phones at a lone origin of 13 Mbit/s, three first and the rest later; six seeds each. Shares of 5 s windows, whole / patchy, after the first step:
 

@@ -28,6 +28,11 @@ class Places : public testing::Test {
     tick();
     return caller;
   }
+  wire::Offer offer_to(const Neighbor& caller) {
+    wire::Status status;
+    supplier_.describe(kNow, caller, status);
+    return status.offer;
+  }
   // Returns the lanes that the caller then holds.
   wire::LaneSet order(const Neighbor& caller, wire::LaneSet lanes, wire::Bid bid) {
     wire::Orders orders;
@@ -84,6 +89,14 @@ TEST_F(Places, ARootThatHasFailedItsTrialYieldsToARelayButNotToAPhone) {
 
   EXPECT_EQ(order(meet({.captive = true}), 1, kPhone), 0);
   EXPECT_EQ(order(meet({}), 1, tuning::kRelayBid), 1);
+}
+
+TEST_F(Places, AGiverWhoseTrialHasRunOutIsOfferedThePlacesOfAViewerThatGivesNothing) {
+  ASSERT_EQ(order(meet({.plays = true}), kAllLanes, tuning::kPlayingBid - 1), kAllLanes);
+  const Neighbor& giver = meet({}, {.given = 0, .ceiling = tuning::kPlayingBid});
+
+  EXPECT_TRUE(offer_to(giver).lanes[0].affordable(wire::kHighestBid));
+  EXPECT_EQ(order(giver, kAllLanes, wire::kHighestBid), kAllLanes);
 }
 
 TEST_F(Places, TheWeakestRelayDisplacesTheStrongestLeaf) {

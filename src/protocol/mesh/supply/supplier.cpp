@@ -155,8 +155,11 @@ wire::Offer Supplier::offer(Instant now, const Neighbor& to) const {
   for (wire::Lane lane = 0; lane < wire::kLanes; ++lane) {
     if (!can_supply(to, lane)) continue;
     const wire::Bid price = auction(lane).price(to, handicap(to, lane));
+    // A giver whose trial has run out still displaces viewers who take a whole stream and give nothing.
+    const int highest = credits_[to].highest(lane);
+    const int most = sole_supplier_ ? urgent_bid(highest) : highest;
     offer.lanes[lane] = {*feeds_[lane].age + forwarding,
-                         open && price <= credits_[to].highest(lane) ? price : wire::Bid{UINT8_MAX}};
+                         open && price <= most ? price : wire::Bid{UINT8_MAX}};
   }
   if (!open) return offer;
 
