@@ -125,7 +125,7 @@ while the origin waits for a number, and the old stories' records pass that too.
 - New, all at 100%: `slow_stream` (500 kbit/s on uplinks a fifth as fast, with churn, a restart and a stalled encoder), `held_input_slow` (200 kbit/s), and
   `killed_after_backlog` (six restarts with no disk and no mark). Only its first wait is long enough for a run to begin 2,000 numbers back.
 - **`ThoseWhoWaitTakeNoMoreThanTheirShare` is sound, but not as strict as it can be.** The old test's "none who wait" contradicts
-  [docs/tracker.md](../docs/tracker.md), and the new one keeps its crowd and its 0.75. But those who wait get 0.10, where it allows 0.19. So the share with
+  [docs/tracker.md](../docs/spec/tracker.md), and the new one keeps its crowd and its 0.75. But those who wait get 0.10, where it allows 0.19. So the share with
   spare upload, now 0.70, could fall to 0.61 unnoticed. A limit of 0.10 would hold it above 0.675. *Since then* that is its limit.
 
 **6fd4ea2, by a fourth auditor, the audit unchanged: 41 of 44.** 390,000 plays and 282 stretches. **`churn` (96.5%), `restarts_ragged` (98.4%) and `restarts` (98.7%) failed `smooth`**, and were not rerun.

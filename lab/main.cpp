@@ -77,7 +77,8 @@ CLI::App& add_sim(CLI::App& app, Arguments& arguments, SimOptions& options) {
       ->check(CLI::IsMember(std::vector<std::string>(kRuleNames.begin(), kRuleNames.end())))
       ->each(switch_off);
   // Replaces the usual 5%. On the finals 10% took 3 ms more off the decode p99, for 4.4 points of overhead,
-  // so it is not used. Give it only to measure that again (simulated: docs/spares.md, journal/surplus.md).
+  // so it is not used. Give it only to measure that again (simulated: docs/spec/spares.md,
+  // journal/surplus.md).
   sim.add_option_function<double>(
          "--spares", [](double percent) { spare_share = percent / 100; },
          "The percentage of packets that the origin adds as spares while it is hedging")

@@ -9,8 +9,8 @@
 #include "base/ids.h"
 #include "base/units.h"
 
-// Says what was decided and why, so that a failure in the field can be explained. docs/trace.md lists them
-// all.
+// Says what was decided and why, so that a failure in the field can be explained. docs/spec/trace.md lists
+// them all.
 //
 //   MIXCAST_TRACE("lane.ordered", {"lane", lane}, {"peer", neighbor.peer}, {"promised_ms", age});
 //

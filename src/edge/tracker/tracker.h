@@ -59,7 +59,7 @@ struct TrackerStats {
 };
 
 // Gives viewers the time, the beacon, candidates and introductions. It holds only what they and the origin
-// soon tell it again. docs/tracker.md describes the protocol.
+// soon tell it again. docs/spec/tracker.md describes the protocol.
 //
 // A native viewer talks to every tracker, and a browser to one, which copies what it hears to its *siblings*.
 // So each of them knows the whole of the origin's mesh.

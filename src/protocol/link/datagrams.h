@@ -6,7 +6,7 @@
 #include "base/crypto/crypto.h"
 #include "base/rung.h"
 
-// What links put on the wire. docs/link.md shows the layouts.
+// What links put on the wire. docs/spec/link.md shows the layouts.
 namespace mixcast::linking {
 
 // Where a sealed datagram's keys are, at its receiver. Each handshake for a slot takes another generation, so

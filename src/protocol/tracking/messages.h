@@ -14,7 +14,7 @@
 #include "protocol/tracking/statement.h"
 #include "protocol/tracking/version.h"
 
-// The tracker protocol's datagrams. docs/tracker.md has their layout.
+// The tracker protocol's datagrams. docs/spec/tracker.md has their layout.
 namespace mixcast::tracking {
 
 // A tracker never sends an unproven address more than it got. A request this long pays for any answer.

@@ -11,7 +11,7 @@
 #include "base/bytes.h"
 #include "base/units.h"
 
-// What neighbors say to each other inside a link. docs/protocol.md has the encoding and the rules.
+// What neighbors say to each other inside a link. docs/spec/protocol.md has the encoding and the rules.
 namespace mixcast::wire {
 
 template <typename T, std::size_t kCapacity>
