@@ -9,7 +9,7 @@ FUZZ_SECONDS ?= 60
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 SOURCES = $(shell find $(wildcard src lab tests bench fuzz) -name '*.cpp' -o -name '*.h')
 
-.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests
+.PHONY: check virtual-tests sanitized-tests sanitized-virtual-tests simulate-large simulate-saved simulate-known
 .PHONY: all wasm packages tests test simulate sanitize audit siege fuzzers fuzz bench compare demo package test-package format format-check lint tidy clean
 
 all: $(BUILD)/build.ninja wasm
@@ -63,12 +63,19 @@ sanitize: sanitized-tests
 # scenarios/own-delays show a bug of journal/bugs, unless it stays mended.
 SAVED = $(wildcard scenarios/sweep/*.toml scenarios/hard/*.toml)
 OPEN = seed-2618 seed-4324
-simulate: all
-	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(SAVED)
-	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" scenarios/browser-crowd.toml $(SAVED) $(wildcard scenarios/own-delays/*.toml)
-	tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce)
-	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "--delay-ms 1800" $(patsubst %,scenarios/hard/open/%.toml,$(OPEN))
-	KNOWN_ISSUE=1 tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS) "" $(wildcard scenarios/known/*.toml)
+SIMULATE = tools/simulate-all $(BUILD)/bin/mixcast-lab $(JOBS)
+simulate: simulate-large simulate-saved simulate-known
+
+simulate-saved: all
+	$(SIMULATE) "--delay-ms 1800" $(SAVED)
+	$(SIMULATE) "" scenarios/browser-crowd.toml $(SAVED) $(wildcard scenarios/own-delays/*.toml)
+	$(SIMULATE) "--viewers 200" $(patsubst %,scenarios/%.toml,homes jitter corners scarce)
+
+simulate-known: all
+	KNOWN_ISSUE=1 $(SIMULATE) "--delay-ms 1800" $(patsubst %,scenarios/hard/open/%.toml,$(OPEN))
+	KNOWN_ISSUE=1 $(SIMULATE) "" $(wildcard scenarios/known/*.toml)
+
+simulate-large: all
 	@if [ "$$(nproc)" -ge 16 ]; then \
 	  $(BUILD)/bin/mixcast-lab sim scenarios/finals.toml --viewers 10000 --delay-ms 1800 --out out/finals-10000; \
 	else echo "Skipped: finals with 10,000 viewers wants 16 cores, and this machine has $$(nproc)."; fi
