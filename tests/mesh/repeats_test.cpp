@@ -168,6 +168,7 @@ TEST_F(TwoTerms, AnotherEncoderThatIsLateRepeatsNoMoment) {
     screen.deliver_as(kTermSpan + frame, frame * kFrame + 1s, 200ms,
                       frames(frame, frame + 1, 900'000'000, 7));
   const SegmentId first = goes_on_with();
+  EXPECT_LE(first, 100) << "It may repeat frames, but skip none.";
   known_issue([&] { EXPECT_GE(first, 100); });
 }
 
@@ -179,7 +180,9 @@ TEST(TwoTermsOfALoop, WhoseTimestampsBeginAgainRepeatNothingHoweverLateTheInputI
     screen.deliver_as(kTermSpan + frame, frame * kFrame + 4s, 200ms, looped(frame));
   screen.run_until(20s);
   ASSERT_TRUE(screen.ages.contains(kTermSpan + 199));
-  known_issue([&] { EXPECT_GE(screen.ages.lower_bound(kTermSpan)->first - kTermSpan, 100); });
+  const SegmentId first = screen.ages.lower_bound(kTermSpan)->first - kTermSpan;
+  EXPECT_LE(first, 100) << "It may repeat frames, but skip none.";
+  known_issue([&] { EXPECT_GE(first, 100); });
 }
 
 TEST_F(TwoTermsOfAStill, PicturesThatLookAlikeAreToldByTheirTimestamps) {

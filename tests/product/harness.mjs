@@ -28,6 +28,7 @@ export async function until(what, probe, limitS = 40) {
 export async function knownIssue(check) {
   const failure = await check().then(() => null, (error) => error);
   if (!failure) throw new Error("This known issue no longer shows. Make this a plain test, and take the issue out of docs/open-bugs.md.");
+  if (failure.code !== "ERR_ASSERTION") throw failure;
   console.log(`Failed as expected: ${failure.message}`);
 }
 

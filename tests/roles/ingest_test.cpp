@@ -83,6 +83,7 @@ TEST_F(Ingesting, AStopLeavesNoBacklogUnreadHoweverLong) {
   stopping.catch_up_and_close();
   std::size_t read = 0;
   while (const auto cut = stopping.poll_cut()) read += cut->size;
+  EXPECT_GE(read, keyframe(300).size() + 10 * frame(1).size()) << "Only the frame that comes late is lost.";
   known_issue([&] { EXPECT_EQ(read, keyframe(300).size() + 11 * frame(1).size()); });
 }
 

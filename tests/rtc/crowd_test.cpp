@@ -108,6 +108,7 @@ TEST_F(Besieged, SixteenSitesThatHoldChannelsDoNotHoldUpTheFansBehindOneAddress)
     for (int n = 0; n < 3; ++n) inject(held[++turn % held.size()], check);
   };
   const int fans = fans_in_15_s(0x0d000002);
+  EXPECT_GE(fans, 130) << "About ten a second get in.";
   known_issue([&] { EXPECT_EQ(fans, 300); });
 }
 
