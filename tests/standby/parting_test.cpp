@@ -27,6 +27,16 @@ TEST_F(PartingTest, WithNothingToCopyOneWordEachWayIsEnough) {
   EXPECT_TRUE(parting.is_done(kEnd + 200ms, true));
 }
 
+TEST_F(PartingTest, TheLiveInputOfAPartnerThatHasStartedSinceIsNoReasonToStay) {
+  Instant now = kEnd;
+  for (; !parting.is_done(now, true); now += 100ms) {
+    parting.note_piece(now, kDialed);
+    parting.note_only_live_input(now, now >= kEnd + 20s);
+  }
+  EXPECT_GT(now, kEnd + 22s);
+  EXPECT_LT(now, kEnd + 24s);
+}
+
 TEST_F(PartingTest, SilenceInMidCopyDoesNotPassForItsEnd) {
   for (const LinkId link : {kDialed, kAnswered}) parting.note_no_more(kEnd, link);
   parting.note_piece(kEnd + 1s, kAnswered);

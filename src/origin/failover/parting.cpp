@@ -26,8 +26,13 @@ void Parting::note_no_more(Instant now, LinkId link) {
   done_at = std::min(done_at, now + kLinger);
 }
 
+void Parting::note_only_live_input(Instant now, bool only_live) {
+  only_live_since_ = only_live ? std::min(only_live_since_, now) : kNever;
+}
+
 bool Parting::is_done(Instant now, bool expects_none) {
   leaving_since_ = std::min(leaving_since_, now);
+  if (std::max(only_live_since_, leaving_since_) < now - 3 * kLull) return true;
   const Instant busy = std::max(last_piece_, leaving_since_);
   if (now > std::min(busy + kPatience, leaving_since_ + kLongestStay)) return true;
   const auto is_over = [&](const auto& each) {

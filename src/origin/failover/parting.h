@@ -18,6 +18,8 @@ class Parting {
   // These two, whether sent or received.
   void note_piece(Instant now, LinkId link);
   void note_no_more(Instant now, LinkId link);
+  // Whether all copies are level, and only partners that have no part in this end still add input.
+  void note_only_live_input(Instant now, bool only_live);
   // The first call begins the stay. Unless it `expects_none`, partners get a moment to call.
   [[nodiscard]] bool is_done(Instant now, bool expects_none);
 
@@ -30,6 +32,7 @@ class Parting {
   std::map<LinkId, Link> links_;  // Also those that broke, since their partner may call again.
   Instant last_piece_ = kLongAgo;
   Instant leaving_since_ = kNever;
+  Instant only_live_since_ = kNever;
 };
 
 }  // namespace mixcast::standby

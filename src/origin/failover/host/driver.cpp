@@ -86,6 +86,10 @@ void Driver::dispatch(Instant now, Member& member) {
   kept_post_->ask(now, member.state().acts()         ? std::nullopt
                        : member.copier().lacks_any() ? Rate{}
                                                      : member.copy_rate(now));
+  const auto ends = [](const State& each) { return each.wants_end || each.role == Role::kEnded; };
+  const auto reads = [](const State& each) { return each.has_input; };
+  kept_post_->note_partners_go_on(now,
+                                  member.find(now, ends) == nullptr && member.find(now, reads) != nullptr);
   member.note_input_copied(!kept_post_->is_on_one_disk(now));
   const auto route = [&]<typename Kind>(Kind& output) {
     if constexpr (std::is_same_v<Kind, EtcdCall>) {

@@ -91,6 +91,12 @@ bool KeptPost::is_on_one_disk(Instant now) {
          std::ranges::any_of(dialed_, [&](const auto& each) { return each.second.is_behind(now); });
 }
 
+void KeptPost::note_partners_go_on(Instant now, bool go_on) {
+  const bool only_live = go_on && !is_on_one_disk(now);
+  const std::lock_guard lock{mutex_};
+  parting_.note_only_live_input(now, only_live);
+}
+
 bool KeptPost::is_done(Instant now) {
   const std::lock_guard lock{mutex_};
   if (!std::exchange(is_leaving_, true)) keeper_.settle_all();

@@ -27,6 +27,8 @@ class KeptPost {
 
   // Whether this server or a partner that it reaches lacks some of the other's input.
   [[nodiscard]] bool is_on_one_disk(Instant now);
+  // Whether its partners go on reading input, though this server has ended the event.
+  void note_partners_go_on(Instant now, bool go_on);
   // For a server that is about to leave after the event's end. Its partner's export would lack what only this
   // one has kept, and the other way round.
   [[nodiscard]] bool is_done(Instant now);
