@@ -52,12 +52,13 @@ const EventKey& event_key() {
 
 Server::Server(Instant now, const Setup& setup, Host host, const Disk& disk, std::uint64_t luck)
     : random_(luck),
-      config_(origin_config(now, setup, disk)),
-      origin_(std::in_place, now, stand_in_crypto(), config_, next_seed()),
-      shared_port_(setup.own_trackers ? share_port(now, host) : nullptr),
-      partnership_(now, member_config(now, setup, host, disk), standby::MemberId{random_.next() | 1},
-                   shared_port_ ? static_cast<Node&>(*shared_port_) : *origin_, *origin_),
-      last_numbered_(high_water(disk, disk.key_mark).number) {}
+      publisher_(
+          now, stand_in_crypto(), {origin_config(now, setup, disk), high_water(disk, disk.key_mark).number},
+          [this] { return next_seed(); }, *this),
+      shared_port_(setup.own_trackers ? share_port(now, setup, host) : nullptr),
+      partnership_(publisher_.join_partners(
+          now, member_config(now, setup, host, disk), standby::MemberId{random_.next() | 1},
+          shared_port_ ? static_cast<Node&>(*shared_port_) : publisher_.origin())) {}
 
 Server::Outbox Server::turn(Instant now) {
   Outbox outbox;
@@ -65,36 +66,21 @@ Server::Outbox Server::turn(Instant now) {
     partnership_.handle_datagram(now, {from, bytes, arrived});
   if (now >= partnership_.next_wakeup()) partnership_.handle_wakeup(now);
   transmit(now, outbox);  // As the real loop does, before the member has had its turn.
-  for (Segment& segment : std::exchange(inbox.stored, {})) {
-    --storing_;
-    partnership_.note_stored(now, std::move(segment));
-  }
+  for (Segment& segment : std::exchange(inbox.stored, {})) publisher_.note_stored(now, {std::move(segment)});
 
   if (shared_port_) partnership_.note_viewer_reached(shared_port_->tracker().viewer_reached());
   // As its neighbors, whose links outlast a silence by some seconds.
   if (inbox.reaches_viewers && state().acts()) neighbor_heard_ = now;
   if (state().acts() && now - neighbor_heard_ < tuning::kLinkTimeout)
     partnership_.note_neighbors(now, neighbor_heard_);
-  feed(now);
   for (standby::Input& input : std::exchange(inbox.inputs, {}))
     partnership_.member().handle(now, std::move(input));
-  partnership_.advance(now, gatherer_.next_wakeup() == kNever && storing_ == 0);
-  publish(now, outbox);
+  publisher_.advance(now);
+  while (auto published = publisher_.poll_published())
+    outbox.published.push_back(std::move(published->segment));
   while (auto output = partnership_.member().poll(now)) outbox.outputs.push_back(std::move(*output));
   while (auto news = partnership_.poll_news()) outbox.news.push_back(std::move(*news));
-  if (partnership_.take_renewal(now)) {
-    gatherer_ = {};
-    config_.event.wall_clock = wall_clock_at(now);
-    origin_.emplace(now, stand_in_crypto(), config_, next_seed());
-  }
-
-  for (std::optional<Cut> cut; now >= origin_->next_number_at() && (cut = gather(now)); ++storing_) {
-    const TakeOffset source = cut->source;
-    Segment& segment = outbox.to_store.emplace_back(origin_->number(std::move(*cut)));
-    segment.source = source;
-    segment.previous = std::exchange(last_numbered_, segment.id);
-    partnership_.note_numbered(segment);
-  }
+  while (auto segment = publisher_.poll_numbered(now)) outbox.to_store.push_back(std::move(*segment));
   transmit(now, outbox);
   return outbox;
 }
@@ -111,33 +97,20 @@ Seed Server::next_seed() {
   return seed;
 }
 
-std::unique_ptr<SharedPort> Server::share_port(Instant now, Host host) {
+std::unique_ptr<SharedPort> Server::share_port(Instant now, const Setup& setup, Host host) {
   TrackerConfig config{
       .channel = event_key().channel, .wall_clock = wall_clock_at(now), .public_address = address_of(host)};
   config.max_viewers = kTrackerSeats;
-  return std::make_unique<SharedPort>(*origin_, Tracker{now, stand_in_crypto(), config, next_seed()},
-                                      address_of(host), config_.event.trackers);
+  return std::make_unique<SharedPort>(publisher_.origin(),
+                                      Tracker{now, stand_in_crypto(), config, next_seed()}, address_of(host),
+                                      setup.trackers());
 }
 
-void Server::publish(Instant now, Outbox& outbox) {
-  while (auto segment = partnership_.poll_cleared()) {
-    origin_->tell_trackers(segment->id);
-    segment->dealing = origin_->publish(now, *segment);
-    if (segment->dealing) partnership_.note_pushed(segment->id, *segment->dealing);
-    outbox.published.push_back(std::move(*segment));
-  }
-}
-
-void Server::feed(Instant now) {
-  for (; !partnership_.has_cut() && !inbox.cuts.empty(); inbox.cuts.pop_front())
-    partnership_.add_cut(now, std::move(inbox.cuts.front()));
-}
-
-std::optional<Cut> Server::gather(Instant now) {
-  for (feed(now); partnership_.has_cut(); feed(now)) {
-    if (auto gathered = gatherer_.add(now, *partnership_.poll_cut())) return gathered;
-  }
-  return gatherer_.poll(now);
+std::optional<Cut> Server::poll_cut(Instant) {
+  if (inbox.cuts.empty()) return std::nullopt;
+  Cut cut = std::move(inbox.cuts.front());
+  inbox.cuts.pop_front();
+  return cut;
 }
 
 }  // namespace mixcast::lab::failover

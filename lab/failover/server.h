@@ -2,13 +2,12 @@
 
 #include "edge/shared_port.h"
 #include "lab/failover/world.h"
-#include "media/gatherer.h"
-#include "origin/failover/partnership.h"
+#include "origin/publish/publisher.h"
 
 namespace mixcast::lab::failover {
 
-// One life of an origin's process, put together as run_origin() does it.
-class Server {
+// One life of an origin's process: a Publisher, and the queues that stand for its socket, input and disk.
+class Server final : private CutSource {
  public:
   // What has come since its last turn.
   struct Inbox {
@@ -39,26 +38,21 @@ class Server {
   Inbox inbox;
   [[nodiscard]] Partnership& partnership() { return partnership_; }
   [[nodiscard]] std::optional<SegmentId> first_segment() const {
-    return origin_->announcer().first_segment();
+    return publisher_.origin().announcer().first_segment();
   }
   [[nodiscard]] const standby::State& state() { return partnership_.member().state(); }
 
  private:
   [[nodiscard]] Seed next_seed();
-  [[nodiscard]] std::unique_ptr<SharedPort> share_port(Instant now, Host host);
+  [[nodiscard]] std::unique_ptr<SharedPort> share_port(Instant now, const Setup& setup, Host host);
   void transmit(Instant now, Outbox& outbox);
-  void publish(Instant now, Outbox& outbox);
-  void feed(Instant now);
-  [[nodiscard]] std::optional<Cut> gather(Instant now);
+  [[nodiscard]] std::optional<Cut> poll_cut(Instant now) override;
+  [[nodiscard]] Instant next_cut_at(Instant) const override { return inbox.cuts.empty() ? kNever : kLongAgo; }
 
   Random random_;
-  OriginConfig config_;
-  std::optional<Origin> origin_;
+  Publisher publisher_;
   std::unique_ptr<SharedPort> shared_port_;
-  Partnership partnership_;
-  Gatherer gatherer_;
-  SegmentId last_numbered_;
-  int storing_ = 0;
+  Partnership& partnership_;
   Instant neighbor_heard_ = kLongAgo;
 };
 

@@ -1,4 +1,4 @@
-#include "origin/failover/rival_guard.h"
+#include "origin/publish/rival_guard.h"
 
 #include <gtest/gtest.h>
 

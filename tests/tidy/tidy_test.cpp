@@ -52,9 +52,11 @@ const std::map<std::string, Folders> kParts = {
     {"origin/archive", {"media", "origin/join", "platform/os"}},
     {"origin/export", {"media", "origin/archive", "origin/join", "platform/os"}},
     {"origin/failover", {"media", "origin/archive", "origin/join", "platform", "protocol/mesh"}},
+    {"origin/publish", {"media", "origin/failover", "protocol/mesh"}},
 };
 
-const Folders kWithoutIo = {"base", "media", "protocol", "edge/tracker", "origin/failover", "origin/join"};
+const Folders kWithoutIo = {"base",        "media",         "protocol", "edge/tracker", "origin/failover",
+                            "origin/join", "origin/publish"};
 
 bool lies_in(const std::string& path, const Folders& folders) {
   return std::ranges::any_of(folders,

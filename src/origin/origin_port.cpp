@@ -1,0 +1,53 @@
+#include "origin/origin_port.h"
+
+#include "edge/run_tracker.h"
+
+namespace mixcast {
+namespace {
+
+std::unique_ptr<SharedPort> share_port(Origin& origin, const AnnouncerConfig& event,
+                                       std::optional<Address> self, std::shared_ptr<AnswerBudget> budget) {
+  if (!self) return nullptr;
+  const TrackerConfig config{.channel = event.key.channel,
+                             .wall_clock = wall_clock(),
+                             .public_address = self,
+                             .budget = std::move(budget)};
+  return std::make_unique<SharedPort>(origin, Tracker{host_now(), real_crypto(), config, fresh_seed()}, *self,
+                                      event.trackers);
+}
+
+}  // namespace
+
+OriginPort::OriginPort(Origin& origin, const OriginOptions& options, const OriginConfig& config)
+    : options_(options),
+      budget_(std::make_shared<AnswerBudget>(config.uplink)),
+      shared_port_(share_port(origin, config.event, options.own_tracker, budget_)),
+      tunnels_(shared_port_ ? std::make_unique<OriginTunnels>(*shared_port_, config.event.key.channel,
+                                                              *options.tunnels, config.uplink)
+                            : nullptr),
+      gateway_(tunnels_ ? static_cast<Node&>(*tunnels_) : origin, real_crypto(),
+               shared_port_ ? kTrackerChannels : 2 * server_links(config.uplink), fresh_seed(),
+               [this](Instant now, const Address& browser) {
+                 return shared_port_ && shared_port_->counts_in(now, browser);
+               }) {
+  gateway_.set_budget(budget_);
+  if (!tunnels_) return;
+  tunnels_->on_request = std::bind_front(&Tracker::note_caller, tracker());
+  if (config.event.elected) tunnels_->stands_by = [&origin] { return !origin.ready(); };
+}
+
+void OriginPort::take_visits() {
+  if (!tunnels_) return;
+  for (const Address& visitor : options_.tunnels->take_visits()) budget_->note_visit(visitor);
+}
+
+void OriginPort::review(Instant now, EventTime wall_clock, const OriginStats& stats) {
+  budget_->review(stats.bytes_sent);
+  if (!shared_port_) return;
+  tracker()->set_wall_clock(now, wall_clock);
+  if (options_.on_own_tracker) options_.on_own_tracker(*tracker());
+  tunnels_->set_stream_rate(stats.stream_rate);
+  if (options_.on_tunnels) options_.on_tunnels(tunnels_->is_full());
+}
+
+}  // namespace mixcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "edge/shared_port.h"
+#include "edge/websocket/origin_tunnels.h"
+#include "origin/run_origin.h"
+#include "protocol/webrtc/gateway.h"
+
+namespace mixcast {
+
+// All that shares the origin's UDP port: browsers' data channels, its own tracker, and WebSocket tunnels.
+class OriginPort {
+ public:
+  // `origin` and `options` must outlive it.
+  OriginPort(Origin& origin, const OriginOptions& options, const OriginConfig& config);
+
+  [[nodiscard]] Node& node() { return gateway_; }
+  // Null unless the origin has its own.
+  [[nodiscard]] Tracker* tracker() { return shared_port_ ? &shared_port_->tracker() : nullptr; }
+
+  // After every turn.
+  void take_visits();
+  // Once a second.
+  void review(Instant now, EventTime wall_clock, const OriginStats& stats);
+
+ private:
+  const OriginOptions& options_;
+  std::shared_ptr<AnswerBudget> budget_;
+  std::unique_ptr<SharedPort> shared_port_;
+  std::unique_ptr<OriginTunnels> tunnels_;
+  rtc::Gateway gateway_;
+};
+
+}  // namespace mixcast

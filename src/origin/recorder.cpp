@@ -1,0 +1,68 @@
+#include "origin/recorder.h"
+
+namespace mixcast {
+namespace {
+
+Note time_note(EventTime ended) { return {NoteKind::kTime, ended.time_since_epoch() / 1ms}; }
+
+}  // namespace
+
+Recorder::Recorder(const OriginOptions& options, const OriginConfig& config, Publisher& publisher,
+                   Archive archive, KeyMark mark)
+    : options_(options),
+      channel_(config.event.key.channel),
+      last_term_(config.event.last_term),
+      publisher_(publisher),
+      lone_past_(config.event.elected ? std::nullopt : std::optional{lone_past(options.data, archive, mark)}),
+      archive_(std::move(archive), std::move(mark)) {}
+
+void Recorder::store(Segment segment) {
+  if (lone_past_ && linked_run_ != announcer().first_segment()) link_to_past(segment);
+  archive_.store(std::move(segment), announcer().term());
+}
+
+void Recorder::link_to_past(Segment& first) {
+  if (linked_run_) lone_past_->stored = first.previous;
+  hear_witnesses().or_else(warn);
+  linked_run_ = announcer().first_segment();
+  lone_past_->link(first);
+  lone_past_->note_break(options_.data, first).or_else(warn);
+}
+
+Result<> Recorder::hear_witnesses() {
+  if (!lone_past_) return {};
+  if (linked_run_ && announcer().has_lost()) lone_past_->stored = publisher_.last_numbered();
+  lone_past_->told = announcer().published_before();
+  // Our beacon replaces the one that says so, and we may be restarted before we have stored anything.
+  if (!linked_run_ && announcer().ended_before() > lone_past_->ended)
+    KeyMark::note_end(options_.key_file, channel_, announcer().ended_before());
+  lone_past_->ended = std::max(lone_past_->ended, announcer().ended_before());
+  return lone_past_->note_loss(options_.data);
+}
+
+// It names the event's last segment, whichever run or server published that.
+Result<> Recorder::store_end(EventTime ended) {
+  hear_witnesses().or_else(warn);
+  write_end_time(ended);
+  if (linked_run_) return write_end(lone_past_->end_after(publisher_.last_numbered()));
+  if (lone_past_ && lone_past_->on_disk() == 0) return {};
+  if (lone_past_) return write_end(lone_past_->end_before(number_at(ended, last_term_), options_.data));
+
+  standby::Member& member = publisher_.partnership()->member();
+  const SegmentId last = member.state().stored.number;
+  member.copier().note_term(time_note(ended));
+  member.copier().note_end(last);
+  return write_end(last);
+}
+
+void Recorder::write_end_time(EventTime ended) { write_note(options_.data, time_note(ended)).or_else(warn); }
+
+Result<> Recorder::write_end(SegmentId last) {
+  if (last == 0) return {};
+  if (const Result<> written = write_note(options_.data, NoteKind::kEnd, last); !written)
+    return fail("the event has ended, but the archive does not say so: {}", written.error());
+  KeyMark::note_end(options_.key_file, channel_, last);
+  return {};
+}
+
+}  // namespace mixcast
