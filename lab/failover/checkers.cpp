@@ -106,8 +106,8 @@ Receipt Checkers::note_pushed(const Segment& segment) {
                                    .keyframe = segment.keyframe};
   HeldSegment held{channel, header, agenda_.now()};
   held.set_body(Body::sign(channel, event_key(), header, segment, *segment.dealing));
-  if (!viewer_takes_all_ && repeat_filter_.repeats(held)) return {};
-  repeat_filter_.note_played(held);
+  if (!viewer_takes_all_ && repeat_filter_.repeats(*held.body())) return {};
+  repeat_filter_.note_played(*held.body());
   const std::vector<int> frames = footage_.frames_in(segment.media);
   if (!played_.empty() && frames.front() <= played_.back())
     violate(Promise::kMomentOnce,

@@ -17,12 +17,16 @@ EdgeConfig config_of(const World& world, HostId host, const Seed& seed) {
           .first_port = address_of({host}).port};
 }
 
-ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge) {
+ViewerConfig feeder_of(const World& world, HostId host, const EdgeConfig& edge, mixcast::Shard& shard) {
   ViewerConfig config{.channel = world.key.channel,
                       .trackers = world.trackers,
                       .omit_media = true,
                       .relay_uplink = edge.feeder_uplink(),
-                      .wants_seals = true};
+                      .wants_seals = true,
+                      .all_rungs = true};
+  config.on_verified = [&shard](Instant now, const HeldSegment& held) {
+    shard.add(now, *held.body(), held.seal_signature());
+  };
   if (world.scenario.origin.tickets) {
     config.ticket =
         ticket::write_ticket(world.crypto, ticket::own_issuer(world.crypto, world.key), world.key.channel,
@@ -37,7 +41,7 @@ class EdgeProcess final : public Process, private Node {
   EdgeProcess(const World& world, HostId host, const Tick& now, const Seed& seed)
       : wall_offset_(world.wall_clock(host, now.at) - now.local.time_since_epoch()),
         config_(config_of(world, host, world.crypto.derive(seed, "credential"))),
-        relay_(now.local, world.crypto, feeder_of(world, host, config_), seed),
+        relay_(now.local, world.crypto, feeder_of(world, host, config_, shard_), seed),
         registration_(world.crypto, world.key.channel, config_.credential, world.trackers, seed),
         coordinator_(now.local, config_, relay_, registration_),
         feeder_(relay_, registration_, std::bind_front(&EdgeProcess::survey, this)),
@@ -63,7 +67,8 @@ class EdgeProcess final : public Process, private Node {
   }
   void note_overhead(Instant now, std::size_t bytes) override { shard_.note_overhead(now, bytes); }
   std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer) override {
-    pass_segments_on(now);
+    while (relay_.poll_event()) {
+    }
     while (const auto transmit = feeder_.poll_transmit(now, buffer)) {
       if (is_origin(transmit->to)) return transmit;
     }
@@ -74,13 +79,6 @@ class EdgeProcess final : public Process, private Node {
   }
   [[nodiscard]] bool finished() const override { return shard_.finished(); }
 
-  void pass_segments_on(Instant now) {
-    while (const auto event = relay_.poll_event()) {
-      const auto* decoded = std::get_if<Decoded>(&*event);
-      const HeldSegment* held = decoded != nullptr ? relay_.store().find(decoded->segment) : nullptr;
-      if (held != nullptr && held->body()) shard_.add(now, *held->body(), held->seal_signature());
-    }
-  }
   void survey(Instant now, bool draining) {
     const Coordinator::Survey survey{
         wall_offset_ + now.time_since_epoch(), {{shard_.stats(), 0, now}}, draining};

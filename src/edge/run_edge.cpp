@@ -50,7 +50,6 @@ class EdgeHost {
   Result<> run(const ViewerConfig& feeder) {
     ViewerOptions relay{.listen = {options_.listen.ip}};
     relay.on_verified = [&](const HeldSegment& segment) {
-      if (segment.body()->rung() != kWholeStream) return;
       const auto body = std::make_shared<const Body>(*segment.body());
       for (ShardThread& shard : shards_) shard.add(body, segment.seal_signature());
     };
@@ -82,7 +81,7 @@ class EdgeHost {
     for (ShardThread& shard : shards_) shard.update(plan.conditions);
     if (!site_) return;
     site_->set_stream_bandwidth(plan.stream_bandwidth);
-    site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors())});
+    site_->set_route({plan.open_shards, tracking::urls_of(registration_.neighbors()), plan.base});
     if (stop_requested() && !std::exchange(drained_, true)) site_->drain();
   }
 
@@ -154,6 +153,7 @@ Result<> run_edge(const EdgeOptions& options, const EdgeConfig& config, ViewerCo
   claim_priority();
   feeder.relay_uplink = config.feeder_uplink();
   feeder.wants_seals = true;
+  feeder.all_rungs = true;
   EdgeHost host{options, config, feeder};
   return host.open_shards().and_then([&] { return host.open_site(); }).and_then([&] {
     return host.run(feeder);

@@ -55,8 +55,6 @@ class ViewerHost {
       if (options_.on_event) options_.on_event(*event);
       std::visit([&](auto& kind) { handle(std::move(kind)); }, *event);
     }
-    // No event tells of the segment that ends the stream.
-    if (const SegmentId newest = viewer_.store().holdings().newest; newest > passed_on_) pass_on(newest);
     if (const auto advanced = playout_.advance(); !advanced) {
       outcome_ = fail("--output: {}", advanced.error());
       loop_.stop();
@@ -69,20 +67,11 @@ class ViewerHost {
     events_.flush();
   }
 
-  void handle(const Decoded& event) {
-    events_.add(event);
-    pass_on(event.segment);
-  }
+  void handle(const Decoded& event) { events_.add(event); }
   void handle(const RetryLater& event) { playout_.add(host_now(), event); }
   void handle(Played event) { playout_.add(host_now(), std::move(event)); }
   void handle(const Skipped& event) { playout_.add(event); }
   void handle(const Ended& /*event*/) { loop_.stop(); }
-
-  void pass_on(SegmentId id) {
-    const HeldSegment* held = viewer_.store().find(id);
-    if (options_.on_verified && held != nullptr && held->body()) options_.on_verified(*held);
-    passed_on_ = std::max(passed_on_, id);
-  }
 
   void follow_wishes() {
     const Ladder& ladder = viewer_.trackers().level().ladder;
@@ -127,7 +116,6 @@ class ViewerHost {
   std::optional<CommandReader> commands_;
   RungWish wish_;
   SecondTicker ticker_;
-  SegmentId passed_on_ = 0;
   std::optional<ticket::Flaw> ticket_flaw_;
   Result<> outcome_;
 };
@@ -152,6 +140,8 @@ Result<> run_viewer(const ViewerOptions& options, ViewerConfig config) {
     commands.emplace(std::move(*opened));
   }
   config.startup = startup_time();
+  if (options.on_verified)
+    config.on_verified = [&](Instant, const HeldSegment& segment) { options.on_verified(segment); };
   config.stopwatch = [] { return host_now().time_since_epoch(); };
   return ViewerHost{options, config, *socket, *events, std::move(output), std::move(commands)}.run();
 }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { credentialFor, openStream, startEdge, startViewer } from "./edges.mjs";
+import { credentialFor, flowing, openStream, startEdge, startViewer } from "./edges.mjs";
 import { Show, sleep, until } from "./harness.mjs";
 import { assertPromisesTo, recordEvents } from "./promises.mjs";
 
@@ -14,13 +14,6 @@ async function startShow(show, ...flags) {
   await show.broadcast("--input", "clip.ts", "--upload-kbps", 20000, "--events", origin.path, "--no-port-mapping", ...flags);
   return origin;
 }
-
-const flowing = (show, url, query) =>
-  until(`${url} serves the stream`, async () => {
-    const stream = await openStream(show, url, query);
-    if (stream.refusal) throw new Error(stream.refusal.message);
-    return until("video comes", () => stream.segments.length > 10 && stream);
-  });
 
 function assertIsThePublishedStream(segments, origin) {
   const published = origin.of("published").filter(({ segment }) => segment >= segments[0].segment);

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { createHash, createPublicKey, verify } from "node:crypto";
 import { join } from "node:path";
 
+import { until } from "./harness.mjs";
 import { recordEvents } from "./promises.mjs";
 
 export async function credentialFor(show, name, ...flags) {
@@ -34,12 +35,30 @@ function assertSigned(channel, context, message, signature) {
   assert.ok(verify(null, sha256(Buffer.of(context.length, 0, 0, 0), Buffer.from(context), message), key, signature), `a forged ${context}`);
 }
 
+function takePiece(stream, channel, rung, piece) {
+  const media = piece.subarray(23, 23 + piece.readUInt16LE(6));
+  const count = media.at(-1) ?? 0;
+  const first = count ? media.readUIntLE(media.length - 7, 6) : 0;
+  const number = Buffer.from(piece.subarray(0, 6));
+  if (count) number.writeUIntLE(first + count - 1, 0, 6);
+  assertSigned(channel, count ? "segment" : "end", Buffer.concat([number, piece.subarray(11, 18), Buffer.of(0), sha256(piece.subarray(0, -64), Buffer.of(rung))]), piece.subarray(-64));
+  stream.ended = count === 0;
+  for (let i = 0, at = 0; i < count; ++i) {
+    const size = media.readUInt16LE(media.length - 7 - 4 * (count - i));
+    const bytes = media.subarray(at, at + size - (size % 188));
+    stream.segments.push({ segment: first + i, rung: stream.ladder.rungs[rung - 1].name, bytes, sha256: sha256(bytes).toString("hex") });
+    at += size;
+  }
+}
+
 function takeFrame(stream, channel, type, payload) {
   const [signed, signature] = [payload.subarray(0, -64), payload.subarray(-64)];
   stream.types.push(type);
   if (type === 2) assertSigned(channel, "mixcast beacon", signed, signature);
   if (type === 3) stream.route = JSON.parse(payload);
   if (type === 5) stream.leave = JSON.parse(payload);
+  if (type === 6) stream.ladder = JSON.parse(payload);
+  if (type === 7) takePiece(stream, channel, payload[0], payload.subarray(1));
   if (type !== 4) return;
   const size = payload.readUInt16LE(6);
   assertSigned(channel, size ? "segment" : "end", Buffer.concat([payload.subarray(0, 6), payload.subarray(11, 18), Buffer.of(0), sha256(signed)]), signature);
@@ -63,3 +82,15 @@ export async function openStream(show, url, query = "") {
   };
   return Object.assign(stream, { closed: read() });
 }
+
+export async function changeRung(show, url, stream, query) {
+  const answer = await fetch(`${url}stream/${show.link.split("/").at(-1)}?change=${stream.ladder.stream}&${query}`);
+  assert.equal(answer.status, 204);
+}
+
+export const flowing = (show, url, query) =>
+  until(`${url} serves the stream`, async () => {
+    const stream = await openStream(show, url, query);
+    if (stream.refusal) throw new Error(stream.refusal.message);
+    return until("video comes", () => stream.segments.length > 10 && stream);
+  });

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/crypto/hex.h"
 #include "protocol/mesh/segments/layout.h"
 
@@ -24,6 +26,11 @@ struct Client final : http::Stream {
     EXPECT_EQ(head >> 8, in.remaining());
     types.push_back(static_cast<FrameType>(head & 0xff));
     if (types.back() == FrameType::kSegment) segments.push_back(Body::read(kChannel, in).value().header().id);
+    if (types.back() == FrameType::kPiece) {
+      const Rung rung = in.u8();
+      pieces += fmt::format("{}:{} ", rung, Body::read(kChannel.in(rung), in).value().index().first);
+    }
+    if (types.back() == FrameType::kLadder) ladder = nlohmann::json::parse(chunk->begin() + 4, chunk->end());
     if (types.back() == FrameType::kLeave) farewell.assign(chunk->begin() + 4, chunk->end());
   }
   void end() override { ended = true; }
@@ -31,6 +38,8 @@ struct Client final : http::Stream {
   http::Response response;
   std::vector<FrameType> types;
   std::vector<SegmentId> segments;
+  std::string pieces;  // RUNG:FIRST of each.
+  nlohmann::json ladder;
   std::string farewell;
   bool ended = false;
 };
@@ -84,16 +93,6 @@ TEST_F(HttpStream, StartsWithTheTimeTheBeaconAndTheNewestKeyframe) {
   client->types.resize(3);
   EXPECT_THAT(client->types, ElementsAre(FrameType::kClock, FrameType::kBeacon, FrameType::kRoute));
   EXPECT_THAT(client->segments, ElementsAre(10, 11, 12, 13));
-}
-
-TEST_F(HttpStream, SendsEverybodyElsewhereWhileTheEventIsALadder) {
-  const auto early = open();
-  site_.add(now_, Body::sign(kChannel.in(kTopRung), kKey, {.id = 10, .size = 188, .keyframe = true},
-                             {.born = time(), .media = Bytes(188)}, {}));
-  EXPECT_TRUE(early->ended);
-  EXPECT_EQ(open()->response.status, 404);
-  add({20});
-  EXPECT_THAT(open()->segments, ElementsAre(20));
 }
 
 TEST_F(HttpStream, WaitsForAKeyframeIfTheNewestIsOld) {
@@ -186,6 +185,92 @@ TEST_F(HttpStream, DrainingSendsViewersOnAndServesThemMeanwhile) {
   EXPECT_THAT(client->farewell, HasSubstr("https://other.example/"));
   EXPECT_THAT(client->segments, ElementsAre(10));
   EXPECT_THAT(open()->response.body, HasSubstr("draining"));
+}
+
+// Rungs of 2,000 and 1,000 kbit/s. The high one has a piece for each segment, and the low one for every two.
+class HttpLadder : public HttpStream {
+ protected:
+  HttpLadder() { site_.set_event(EventState{.level = level_}); }
+
+  void add(Rung rung, std::initializer_list<SegmentId> firsts) {
+    for (const SegmentId first : firsts) {
+      now_ += 10ms;
+      Segment piece{.born = time(), .media = Bytes(PieceIndex::bytes_for(rung))};
+      PieceIndex{first, std::vector<PieceIndex::Entry>(rung)}.write(piece.media);
+      const wire::SegmentHeader header{.id = ++serials_[rung],
+                                       .size = static_cast<std::uint16_t>(piece.media.size()),
+                                       .keyframe = first % 4 == 0};
+      site_.add(now_, Body::sign(kChannel.in(rung), kKey, header, piece,
+                                 {.stream_rate = Rate::kbps(2000.0 / rung)}));
+    }
+  }
+  int change(const Client& client, const std::string& wish) {
+    return open("change=" + client.ladder["stream"].get<std::string>() + "&" + wish)->response.status;
+  }
+
+  Level level_{.ladder = {{"high", 720}, {"low", 360}}, .rungs = {{}, {}}};
+  std::array<SegmentId, 3> serials_{};
+};
+
+TEST_F(HttpLadder, ServesTheRungThatIsNamedOrFitsTheScreen) {
+  add(1, {100, 101});
+  add(2, {100});
+  EXPECT_EQ(open()->pieces, "1:100 1:101 ");
+  EXPECT_EQ(open("rung=low")->pieces, "2:100 ");
+  EXPECT_EQ(open("max_height=500")->pieces, "2:100 ");
+  EXPECT_EQ(open()->ladder["rungs"][1]["kbps"], 1000);
+  EXPECT_EQ(open("rung=huge")->response.status, 404);
+  EXPECT_EQ(open("change=1&rung=low")->response.status, 404);
+}
+
+TEST_F(HttpLadder, ChangesRungAtASwitchPointWhicheverRungComesFirst) {
+  const auto client = open();
+  add(1, {100, 101});
+  add(2, {100});
+  EXPECT_EQ(change(*client, "rung=low"), 204);
+  add(2, {102, 104});
+  add(1, {102, 103, 104});
+  EXPECT_EQ(change(*client, "rung=high"), 204);
+  add(2, {106, 108});
+  add(1, {105, 106, 107, 108});
+  EXPECT_EQ(client->pieces, "1:100 1:101 1:102 1:103 2:104 2:106 1:108 ");
+}
+
+TEST_F(HttpLadder, StaysInItsRungWhileTheOtherDoesNotCome) {
+  const auto client = open("rung=low");
+  add(2, {100});
+  change(*client, "rung=high");
+  add(2, {102, 104});
+  wait(StreamSite::kTick);
+  EXPECT_EQ(client->pieces, "2:100 2:102 2:104 ");
+}
+
+TEST_F(HttpLadder, ResumesWithinARungAndEntersAnotherAtASwitchPoint) {
+  add(2, {100, 102, 104, 106, 108});
+  EXPECT_EQ(open("rung=low&from=103")->pieces, "2:102 2:104 2:106 2:108 ");
+  EXPECT_EQ(open("rung=low&switch=103")->pieces, "2:104 2:106 2:108 ");
+  EXPECT_EQ(open("max_height=360&from=103")->pieces, "2:104 2:106 2:108 ");
+}
+
+TEST_F(HttpLadder, AShortageOfBandwidthCostsQualityBeforeAnybodyIsRefused) {
+  add(1, {100});
+  add(2, {100});
+  site_.set_bandwidth(Rate::kbps(3500));
+  const auto first = open("", 1);
+  wait(StreamSite::kTick);
+  const auto second = open("", 2);
+  const auto third = open("", 3);
+  EXPECT_EQ(first->ladder["rung"], 2);
+  EXPECT_EQ(third->pieces, "2:100 ");
+  EXPECT_EQ(change(*third, "rung=high"), 503);
+}
+
+TEST_F(HttpLadder, LeavesARungWhoseVideoHasStopped) {
+  const auto client = open();
+  level_.rungs[0].live = false;
+  site_.set_event(EventState{.level = level_});
+  wait(StreamSite::kTick);
+  EXPECT_EQ(client->ladder["rung"], 2);
 }
 
 }  // namespace

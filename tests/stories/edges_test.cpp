@@ -28,6 +28,18 @@ TEST(Edges, LendAndTheMeshCarries) {
   EXPECT_LT(mesh.figure("server_share"), 0.25);
 }
 
+TEST(Edges, SupplyEachScreenWithItsRung) {
+  const std::string toml = edges(1, 8000, R"(
+      stream.rung = [{name = "720p", bitrate_kbps = 1500, height = 720}, {name = "360p", bitrate_kbps = 500, height = 360}]
+      audience.class = [{name = "tv", share = 0.5, upload_kbps = [8000, 9000]},
+                        {name = "phone", share = 0.5, client = "phone", nat = "symmetric", per_address = 1000, max_height = 400}])");
+  Mesh mesh({.viewers = 30, .duration = 40s, .toml = toml, .own_delays = true});
+
+  EXPECT_TRUE(mesh.kept_promises());
+  EXPECT_GT(mesh.report()["rung_shares_by_class"]["tv"]["720p"], 0.95);
+  EXPECT_GT(mesh.report()["rung_shares_by_class"]["phone"]["360p"], 0.95);
+}
+
 Mesh replacing_the_edge(std::string_view audience) {
   const std::string toml = edges(
       1, 12'000,

@@ -24,9 +24,10 @@ void append(std::string& text, ByteView bytes) { text.append(bytes.begin(), byte
 }  // namespace
 
 void NetSite::add(Instant now, const Body& body, const std::optional<ticket::Secrets>& secrets) {
-  if (std::next(segments_.insert_or_assign(body.header().id, body).first) != segments_.end()) return;
-  last_new_ = now;
-  while (body.born() - segments_.begin()->second.born() > kMaxDelay) segments_.erase(segments_.begin());
+  auto& segments = shelves_[body.rung()].segments;
+  if (std::next(segments.insert_or_assign(body.header().id, body).first) != segments.end()) return;
+  shelves_[body.rung()].last_new = now;
+  while (body.born() - segments.begin()->second.born() > kMaxDelay) segments.erase(segments.begin());
   secret_folders_.clear();
   for (int ago = -1; secrets && ago <= kOldFolders; ++ago)
     secret_folders_.push_back(
@@ -42,19 +43,22 @@ http::Response NetSite::respond(Instant now, std::string_view path) {
   if (!object || folder.find_first_not_of("0123456789abcdef") != std::string_view::npos)
     return {.status = 403, .cache = "no-store"};
   if (!knows_folder(folder)) return {.status = 403, .cache = std::string{kBriefly}};
+  return shelves_[object->rung].respond(now, *object);
+}
 
+http::Response NetSite::Shelf::respond(Instant now, const safety::Object& object) {
   const auto body =
-      object->is_start() ? shared_start(now) : std::make_shared<const std::string>(run_of(*object));
+      object.is_start() ? shared_start(now) : std::make_shared<const std::string>(run_of(object));
   if (!body->empty()) {
     return {.type = "application/octet-stream",
             .shared_body = http::SharedBody{*body, body},
-            .cache = std::string{object->is_start() ? kBriefly : "public, max-age=10, immutable"}};
+            .cache = std::string{object.is_start() ? kBriefly : "public, max-age=10, immutable"}};
   }
-  const SegmentId newest = segments_.empty() ? 0 : segments_.rbegin()->first;
-  const SegmentId ahead = object->is_start() ? 0 : object->first + object->count - 1 - newest;
+  const SegmentId newest = segments.empty() ? 0 : segments.rbegin()->first;
+  const SegmentId ahead = object.is_start() ? 0 : object.first + object.count - 1 - newest;
   // No viewer asks far ahead of a stream that flows. Someone who did could leave a refusal in the cache.
-  const bool premature = now - last_new_ < kStalled && ahead > 0;
-  const bool gone = !object->is_start() && segments_.upper_bound(object->first) == segments_.begin();
+  const bool premature = now - last_new < kStalled && ahead > 0;
+  const bool gone = !object.is_start() && segments.upper_bound(object.first) == segments.begin();
   return {.status = 404,
           .cache = std::string{premature ? "no-store" : kBriefly},
           .hold = !gone && std::abs(ahead) <= kHeldWithin ? kHold : 0ms};
@@ -65,23 +69,23 @@ bool NetSite::knows_folder(std::string_view folder) const {
 }
 
 // It is large, so slow readers must not each make us hold a copy.
-std::shared_ptr<const std::string> NetSite::shared_start(Instant now) {
-  if (now - start_made_ > kStartShared || start_->empty()) {
-    start_ = std::make_shared<const std::string>(start(now));
-    start_made_ = now;
+std::shared_ptr<const std::string> NetSite::Shelf::shared_start(Instant now) {
+  if (now - start_made > kStartShared || last_start->empty()) {
+    last_start = std::make_shared<const std::string>(start(now));
+    start_made = now;
   }
-  return start_;
+  return last_start;
 }
 
-std::string NetSite::start(Instant now) const {
-  if (now - last_new_ > kStalled) return {};
-  const EventTime edge = segments_.rbegin()->second.born();
-  const auto keyframe = std::find_if(segments_.rbegin(), segments_.rend(), [&](const auto& entry) {
+std::string NetSite::Shelf::start(Instant now) const {
+  if (now - last_new > kStalled) return {};
+  const EventTime edge = segments.rbegin()->second.born();
+  const auto keyframe = std::find_if(segments.rbegin(), segments.rend(), [&](const auto& entry) {
     return entry.second.header().keyframe && edge - entry.second.born() >= kYoungestStart;
   });
-  if (keyframe == segments_.rend() || edge - keyframe->second.born() > kOldestStart) return {};
+  if (keyframe == segments.rend() || edge - keyframe->second.born() > kOldestStart) return {};
   std::string body;
-  for (auto each = std::prev(keyframe.base()); each != segments_.end(); ++each) {
+  for (auto each = std::prev(keyframe.base()); each != segments.end(); ++each) {
     if (body.size() + each->second.whole().size() > safety::kMaxAnswerBytes) break;
     append(body, each->second.whole());
   }
@@ -89,11 +93,11 @@ std::string NetSite::start(Instant now) const {
 }
 
 // All of it, or nothing.
-std::string NetSite::run_of(const safety::Object& object) const {
+std::string NetSite::Shelf::run_of(const safety::Object& object) const {
   std::string body;
   for (SegmentId id = object.first; object.has(id); ++id) {
-    const auto found = segments_.find(id);
-    if (found == segments_.end()) return {};
+    const auto found = segments.find(id);
+    if (found == segments.end()) return {};
     append(body, found->second.whole());
   }
   return body;

@@ -24,18 +24,25 @@ class NetSite {
   [[nodiscard]] http::Response respond(Instant now, std::string_view path);
 
  private:
+  // One rung's pieces, or the segments of an event with one quality.
+  struct Shelf {
+    [[nodiscard]] http::Response respond(Instant now, const safety::Object& object);
+    [[nodiscard]] std::shared_ptr<const std::string> shared_start(Instant now);
+    [[nodiscard]] std::string start(Instant now) const;
+    [[nodiscard]] std::string run_of(const safety::Object& object) const;
+
+    std::map<SegmentId, Body> segments;
+    Instant last_new = kLongAgo;
+    std::shared_ptr<const std::string> last_start;
+    Instant start_made = kLongAgo;
+  };
+
   [[nodiscard]] bool knows_folder(std::string_view folder) const;
-  [[nodiscard]] std::shared_ptr<const std::string> shared_start(Instant now);
-  [[nodiscard]] std::string start(Instant now) const;
-  [[nodiscard]] std::string run_of(const safety::Object& object) const;
 
   ChannelId channel_;
   bool open_ = false;
   std::vector<std::string> secret_folders_;
-  std::map<SegmentId, Body> segments_;
-  Instant last_new_ = kLongAgo;
-  std::shared_ptr<const std::string> start_;
-  Instant start_made_ = kLongAgo;
+  std::array<Shelf, kMaxRungs + 1> shelves_;  // By rung.
 };
 
 }  // namespace mixcast

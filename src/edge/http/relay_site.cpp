@@ -108,8 +108,7 @@ void RelaySite::add(const Body& body) {
   server_.post([site = site_, body, event = relay_->trackers().event_state(host_now())] {
     site->stream.set_event(event);
     site->stream.add(host_now(), body);
-    if (body.header().size != 0 && body.rung() == kWholeStream)
-      site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
+    if (body.header().size != 0) site->net.add(host_now(), body, event ? event->secrets : std::nullopt);
   });
   server_.ask_again();
 }

@@ -1,5 +1,7 @@
 #include "edge/http/stream_frames.h"
 
+#include "protocol/mesh/segments/layout.h"
+
 namespace mixcast::stream {
 
 Frame frame(FrameType type, ByteView payload) {
@@ -20,6 +22,13 @@ Frame beacon_frame(const SignedBeacon& beacon) {
   Bytes payload = signed_bytes(beacon.beacon);
   payload.insert(payload.end(), beacon.signature.begin(), beacon.signature.end());
   return frame(FrameType::kBeacon, payload);
+}
+
+Frame video_frame(const Body& body) {
+  if (body.rung() == kWholeStream) return frame(FrameType::kSegment, body.whole());
+  Bytes payload(1 + body.whole().size(), body.rung());
+  std::ranges::copy(body.whole(), payload.begin() + 1);
+  return frame(FrameType::kPiece, payload);
 }
 
 }  // namespace mixcast::stream

@@ -5,7 +5,6 @@
 
 #include "base/crypto/hex.h"
 #include "host/event_link.h"
-#include "protocol/mesh/segments/layout.h"
 
 namespace mixcast {
 namespace {
@@ -16,8 +15,8 @@ using ticket::Flaw;
 
 // A joiner has gone over to the mesh by then, and its tracker counts it.
 constexpr Duration kJoining = 12s;
-// Signatures, frames, TLS, TCP and IP.
-constexpr double kOverhead = 1.08;
+// For the rungs' rates.
+constexpr Duration kLadderPeriod = 2s;
 constexpr Duration kRetry = 1s;
 
 std::optional<SegmentId> number_in(const std::string& text) {
@@ -29,12 +28,15 @@ std::optional<SegmentId> number_in(const std::string& text) {
 
 }  // namespace
 
-StreamSite::StreamSite(const ChannelId& channel)
-    : channel_(channel), path_(std::string{kRoot} + to_hex(channel)), stream_rate_(Rate::kbps(2500)) {}
+StreamSite::StreamSite(const ChannelId& channel, const Seed& seed, const Crypto& crypto)
+    : crypto_(&crypto), seed_(seed), channel_(channel), path_(std::string{kRoot} + to_hex(channel)) {}
 
 void StreamSite::set_event(const std::optional<EventState>& event) {
   const bool is_news = event && (!event_ || event_->beacon.beacon != event->beacon.beacon);
   event_ = event;
+  const bool has_new_rungs = event && event->level.ladder != rungs_.ladder();
+  if (event) rungs_.set_level(event->level);
+  if (has_new_rungs) assign_rungs(true);
   if (!is_news) return;
   send_to_all(stream::beacon_frame(event->beacon));
   for (const auto& [id, client] : clients_) send(client, route_frame());
@@ -43,21 +45,19 @@ void StreamSite::set_event(const std::optional<EventState>& event) {
 void StreamSite::set_route(Route route) {
   const bool is_news = event_ && route.edges != route_.edges;
   route_ = std::move(route);
+  rungs_.set_base(route_.base);
   if (!is_news) return;
   for (const auto& [id, client] : clients_) send(client, route_frame());
 }
 
 void StreamSite::set_bandwidth(Rate bandwidth) {
   bandwidth_ = bandwidth;
-  backlogs_.set_rate(static_cast<double>(std::max(bandwidth, stream_rate_).bytes_in(1s)));
+  backlogs_.set_rate(static_cast<double>(std::max(bandwidth, rungs_.cost(rungs_.choose({}))).bytes_in(1s)));
 }
 
 void StreamSite::add(Instant now, const Body& body) {
-  has_ladder_ = body.rung() != kWholeStream;
-  while (has_ladder_ && !clients_.empty()) dismiss(clients_.begin()->first, no_rung());
-  if (has_ladder_) return;
-  if (body.stream_rate() > Rate{}) stream_rate_ = body.stream_rate();
-  window_.add(now, body);
+  if (body.stream_rate() > Rate{}) rungs_.note_rate(body.rung(), body.stream_rate());
+  windows_[body.rung()].add(now, body);
   release(now);
 }
 
@@ -71,6 +71,9 @@ void StreamSite::tick(Instant now, EventTime wall_clock) {
     else if (!client.ticket && event_ && event_->beacon.beacon.tickets)
       dismiss(id, refusal(Flaw::kMissing));
   }
+  const bool tells = now - ladder_told_ >= kLadderPeriod;
+  if (tells) ladder_told_ = now;
+  assign_rungs(tells);
   release(now);
   if (event_) send_to_all(stream::clock_frame(event_->time(now)));
 }
@@ -82,6 +85,8 @@ void StreamSite::drain() {
 }
 
 http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http::Request& request) {
+  if (request.path != path_) return refusal(404, "unknown", "this server has no such event");
+  if (!option_in(request.query, "change=").empty()) return change_rung(now, request);
   auto client = read_request(now, request);
   if (!client) return client.error();
   if (event_->beacon.beacon.tickets) {
@@ -89,11 +94,13 @@ http::Response StreamSite::respond(Instant now, EventTime wall_clock, const http
     if (!ticket) return ticket.error();
     client->ticket = *ticket;
   }
-  if (!backlogs_.allows(now, client->site) || !make_room(client->site)) {
+  if (!backlogs_.allows(now, client->site) || !make_room(*client)) {
     ++stats_.refusals;
     return full();
   }
-  const ClientId id = ++last_id_;
+  seed_ = crypto_->derive(seed_, "next stream");
+  const ClientId id = Reader{seed_}.u64() >> 1;
+  ++streams_[client->rung];
   clients_[id] = *client;
   std::ignore = sites_.add(client->site, id);
   if (client->ticket) seats_[client->ticket->seat] = id;
@@ -112,18 +119,79 @@ StreamSite::Stats StreamSite::stats(Instant now) const {
 
 tl::expected<StreamSite::Client, http::Response> StreamSite::read_request(
     Instant now, const http::Request& request) const {
-  if (request.path != path_) return Refusal{refusal(404, "unknown", "this server has no such event")};
-  const std::string from = option_in(request.query, "from=");
-  const std::string rung = option_in(request.query, "rung=");
-  if ((!from.empty() && !number_in(from)) || (!rung.empty() && !number_in(rung)))
-    return Refusal{refusal(400, "request", "from and rung must be numbers")};
-  if (number_in(rung).value_or(0) != 0 || has_ladder_) return Refusal{no_rung()};
+  const auto wish = read_wish(request);
+  if (!wish) return Refusal{wish.error()};
   if (draining_) return Refusal{refusal(503, "draining", "this server is stopping")};
   if (!event_ || event_->beacon.beacon.end) return Refusal{refusal(503, "waiting", "no event is on")};
+  const Rung rung = rungs_.choose(*wish);
+  const auto from = number_in(option_in(request.query, "from="));
+  const auto first = from ? from : number_in(option_in(request.query, "switch="));
+  stream::Cursor cursor{windows_[rung].start(event_->time(now))};
+  if (first && windows_[rung].reaches_back_to(*first)) {
+    const bool same_rung = from && (rung == kWholeStream || !wish->name.empty());
+    cursor = same_rung ? stream::Cursor{*first, rung} : stream::Cursor{*first};
+  }
   return Client{.site = site_of({request.from.ip}),
                 .opened = now,
-                .from = window_.start(event_->time(now), number_in(from)),
+                .wish = *wish,
+                .rung = rung,
+                .cursor = cursor,
                 .tracked = option_in(request.query, "tracked=") == "1"};
+}
+
+tl::expected<stream::Rungs::Wish, http::Response> StreamSite::read_wish(const http::Request& request) const {
+  for (const std::string name : {"from", "switch", "max_height", "change"}) {
+    const std::string text = option_in(request.query, name + "=");
+    if (!text.empty() && !number_in(text))
+      return Refusal{refusal(400, "request", name + " must be a number")};
+  }
+  std::string name = option_in(request.query, "rung=");
+  if (name == "auto") name.clear();
+  if (!name.empty() && rungs_.ladder().empty() && windows_[kWholeStream].find(0) == nullptr)
+    return Refusal{refusal(503, "waiting", "no video has come yet")};
+  if (!name.empty() && !find_rung(rungs_.ladder(), name))
+    return Refusal{refusal(404, "unknown", "the event has no such rung")};
+  const SegmentId height = number_in(option_in(request.query, "max_height=")).value_or(0);
+  return stream::Rungs::Wish{name, static_cast<int>(std::min<SegmentId>(height, INT_MAX))};
+}
+
+http::Response StreamSite::change_rung(Instant now, const http::Request& request) {
+  const auto wish = read_wish(request);
+  if (!wish) return wish.error();
+  const auto found = clients_.find(*number_in(option_in(request.query, "change=")));
+  if (found == clients_.end()) return refusal(404, "unknown", "this server has no such stream");
+  Client& client = found->second;
+  const Rung rung = rungs_.choose(*wish);
+  if (rung < client.rung && !has_room_for(rungs_.cost(rung).to_kbps() - rungs_.cost(client.rung).to_kbps()))
+    return full();
+  client.wish = *wish;
+  move(found->first, client, rung);
+  send_video(now, client);
+  return {.status = 204, .cache = "no-store"};
+}
+
+void StreamSite::assign_rungs(bool tell_all) {
+  std::vector<const stream::Rungs::Wish*> wishes;
+  for (const auto& [id, client] : clients_) wishes.push_back(&client.wish);
+  rungs_.fit(wishes, bandwidth_);
+  for (auto& [id, client] : clients_) {
+    if (const Rung rung = rungs_.choose(client.wish); tell_all || rung != client.rung) move(id, client, rung);
+  }
+}
+
+void StreamSite::move(ClientId id, Client& client, Rung rung) {
+  --streams_[std::exchange(client.rung, rung)];
+  ++streams_[rung];
+  send_ladder(id, client);
+}
+
+void StreamSite::send_ladder(ClientId id, const Client& client) {
+  if (!rungs_.ladder().empty()) send(client, rungs_.describe(std::to_string(id), client.wish));
+}
+
+bool StreamSite::has_room_for(double kbps) const {
+  for (Rung rung = 0; rung <= kMaxRungs; ++rung) kbps += rungs_.cost(rung).to_kbps() * streams_[rung];
+  return kbps <= bandwidth_.to_kbps();
 }
 
 // It frees the ticket's seat for this request.
@@ -134,8 +202,7 @@ tl::expected<ticket::Ticket, http::Response> StreamSite::check_ticket(Instant no
   if (!event_->secrets)
     return Refusal{refusal(503, "waiting", "this server has no relay's ticket of its own")};
   if (!ticket_checks_.take(now, request.from)) return Refusal{full()};
-  const auto ticket =
-      ticket::read_ticket(real_crypto(), event_->secrets->issuer(), channel_, token, wall_clock);
+  const auto ticket = ticket::read_ticket(*crypto_, event_->secrets->issuer(), channel_, token, wall_clock);
   if (!ticket) return Refusal{refusal(ticket.error())};
   if (const auto seat = seats_.find(ticket->seat); seat != seats_.end()) {
     const Client& holder = clients_.at(seat->second);
@@ -146,9 +213,9 @@ tl::expected<ticket::Ticket, http::Response> StreamSite::check_ticket(Instant no
 }
 
 // Nobody is thrown out for a newcomer, unless one site holds most of the streams.
-bool StreamSite::make_room(const Address& site) {
-  if (stream_rate_ * (kOverhead * static_cast<double>(clients_.size() + 1)) <= bandwidth_) return true;
-  if (sites_.most_held() <= std::max(sites_.held_by(site) + 1, clients_.size() / 2)) return false;
+bool StreamSite::make_room(const Client& newcomer) {
+  if (has_room_for(rungs_.cost(newcomer.rung).to_kbps())) return true;
+  if (sites_.most_held() <= std::max(sites_.held_by(newcomer.site) + 1, clients_.size() / 2)) return false;
   dismiss(*sites_.next_to_go(), full());
   return true;
 }
@@ -161,22 +228,22 @@ void StreamSite::open(ClientId id, const std::weak_ptr<http::Stream>& stream) {
   send(client, stream::clock_frame(event_->time(client.opened)));
   send(client, stream::beacon_frame(event_->beacon));
   send(client, route_frame());
-  if (!client.from) return;
+  send_ladder(id, client);
   const std::uint64_t sent_before = stats_.bytes_sent;
-  for (const stream::Window::Entry& entry : window_.released()) send_segment(client, entry);
+  send_video(client.opened, client);
   backlogs_.charge(client.opened, client.site, static_cast<double>(stats_.bytes_sent - sent_before));
 }
 
 void StreamSite::forget(ClientId id) {
   const Client client = clients_.extract(id).mapped();
   sites_.remove(id);
+  --streams_[client.rung];
   if (client.ticket) seats_.erase(client.ticket->seat);
 }
 
-void StreamSite::send_segment(Client& client, const stream::Window::Entry& entry) {
-  if (!client.ticket && event_ && event_->beacon.beacon.tickets) return;
-  if (!client.from && entry.keyframe) client.from = entry.id;
-  if (client.from && entry.id >= *client.from) send(client, entry.frame);
+void StreamSite::send_video(Instant now, Client& client) {
+  if (client.stream.expired() || (!client.ticket && event_ && event_->beacon.beacon.tickets)) return;
+  while (const auto* entry = client.cursor.take(now, windows_, client.rung)) send(client, entry->frame);
 }
 
 void StreamSite::send(const Client& client, const stream::Frame& frame) {
@@ -197,9 +264,8 @@ void StreamSite::dismiss(ClientId id, const http::Response& why) {
 }
 
 void StreamSite::release(Instant now) {
-  for (const stream::Window::Entry& entry : window_.release(now)) {
-    for (auto& [id, client] : clients_) send_segment(client, entry);
-  }
+  for (stream::Window& window : windows_) std::ignore = window.release(now);
+  for (auto& [id, client] : clients_) send_video(now, client);
 }
 
 stream::Frame StreamSite::route_frame() {

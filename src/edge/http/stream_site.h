@@ -1,8 +1,10 @@
 #pragma once
 
 #include "base/fair_share.h"
-#include "edge/http/stream_window.h"
+#include "edge/http/stream_cursor.h"
+#include "edge/http/stream_rungs.h"
 #include "platform/http/message.h"
+#include "platform/os/system.h"
 #include "protocol/ticket/jwt.h"
 #include "protocol/tracking/event_state.h"
 
@@ -18,6 +20,7 @@ class StreamSite {
   struct Route {
     std::vector<Address> shards;  // Each stream is told of one, in turn.
     std::vector<std::string> edges;
+    std::optional<Rung> base;  // Of those shards. By default the origin's.
   };
   struct Stats {
     int streams = 0;
@@ -26,7 +29,8 @@ class StreamSite {
     std::uint64_t refusals = 0;  // For lack of room.
   };
 
-  explicit StreamSite(const ChannelId& channel);
+  explicit StreamSite(const ChannelId& channel, const Seed& seed = fresh_seed(),
+                      const Crypto& crypto = real_crypto());
 
   // Without one, nobody is served.
   void set_event(const std::optional<EventState>& event);
@@ -46,22 +50,31 @@ class StreamSite {
   struct Client {
     Address site;
     Instant opened;
-    std::optional<SegmentId> from;  // Until it is known, the client waits for a keyframe.
+    stream::Rungs::Wish wish;
+    Rung rung = kWholeStream;  // That it gets, or is on its way to.
+    stream::Cursor cursor;
     std::optional<ticket::Ticket> ticket;
     bool tracked = false;
     std::weak_ptr<http::Stream> stream;
   };
-  using ClientId = std::uint64_t;
+  using ClientId = std::uint64_t;  // A secret of the client, with which it changes its rung.
   using Refusal = tl::unexpected<http::Response>;
 
   [[nodiscard]] tl::expected<Client, http::Response> read_request(Instant now,
                                                                   const http::Request& request) const;
+  [[nodiscard]] tl::expected<stream::Rungs::Wish, http::Response> read_wish(
+      const http::Request& request) const;
+  [[nodiscard]] http::Response change_rung(Instant now, const http::Request& request);
+  void assign_rungs(bool tell_all);
+  void move(ClientId id, Client& client, Rung rung);
+  [[nodiscard]] bool has_room_for(double kbps) const;
+  void send_ladder(ClientId id, const Client& client);
   [[nodiscard]] tl::expected<ticket::Ticket, http::Response> check_ticket(Instant now, EventTime wall_clock,
                                                                           const http::Request& request);
-  [[nodiscard]] bool make_room(const Address& site);
+  [[nodiscard]] bool make_room(const Client& newcomer);
   void open(ClientId id, const std::weak_ptr<http::Stream>& stream);
   void forget(ClientId id);
-  void send_segment(Client& client, const stream::Window::Entry& entry);
+  void send_video(Instant now, Client& client);
   void send(const Client& client, const stream::Frame& frame);
   void send_to_all(const stream::Frame& frame);
   void dismiss(ClientId id, const http::Response& why);
@@ -71,24 +84,23 @@ class StreamSite {
   [[nodiscard]] http::Response refusal(ticket::Flaw flaw) const {
     return refusal(403, "ticket", reason_for(flaw));
   }
-  [[nodiscard]] http::Response no_rung() const {
-    return refusal(404, "unknown", "this server has no such rung");
-  }
   [[nodiscard]] http::Response full() const { return refusal(503, "full", "this server is full"); }
 
+  const Crypto* crypto_;
+  Seed seed_;
   ChannelId channel_;
   std::string path_;
   std::optional<EventState> event_;
   Route route_;
   std::size_t routed_ = 0;
-  bool has_ladder_ = false;  // The stream has no rungs, so pages must find another way then.
   Rate bandwidth_;
-  Rate stream_rate_;
-  stream::Window window_;
+  stream::Rungs rungs_;
+  stream::Windows windows_;
+  std::array<int, kMaxRungs + 1> streams_{};  // By rung.
+  Instant ladder_told_ = kLongAgo;
   std::map<ClientId, Client> clients_;
   FairTable<ClientId> sites_{SIZE_MAX};
   std::map<std::string, ClientId> seats_;
-  ClientId last_id_ = 0;
   FairRate ticket_checks_{5000, 100ms, 1000};  // They take a third of a core at most.
   FairRate backlogs_{1, 3s};  // In bytes. Otherwise a client that kept starting would draw many streams.
   Stats stats_;

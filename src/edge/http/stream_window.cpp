@@ -16,30 +16,53 @@ constexpr Duration kOldestStart = 3500ms;
 
 void Window::add(Instant now, const Body& body) {
   const wire::SegmentHeader header = body.header();
-  if (!released_.empty() && header.id <= released_.back().id) return;
-  waiting_[header.id] = {header.id,       body.born(),    now,
-                         header.keyframe, body.resumes(), frame(FrameType::kSegment, body.whole())};
+  if (header.id <= last_serial_) return;
+  const PieceIndex index = body.index();
+  waiting_[header.id] = {
+      index.first,      index.end(), body.born(), now, header.keyframe, std::make_shared<const Body>(body),
+      video_frame(body)};
 }
 
 std::vector<Window::Entry> Window::release(Instant now) {
   std::vector<Entry> due;
-  while (!waiting_.empty() && is_due(now, waiting_.begin()->second)) {
-    due.push_back(released_.emplace_back(std::move(waiting_.extract(waiting_.begin()).mapped())));
+  while (!waiting_.empty() && is_due(now, waiting_.begin()->first, waiting_.begin()->second)) {
+    last_serial_ = waiting_.begin()->first;
+    Entry entry = std::move(waiting_.extract(waiting_.begin()).mapped());
+    if (entry.body->header().size == 0) {
+      // A rung's end has only a serial.
+      entry.id = std::max(*last_serial_, released_.empty() ? 0 : released_.back().end);
+      entry.end = entry.id + 1;
+    } else if (sent_.repeats(*entry.body)) {
+      continue;
+    }
+    sent_.note_played(*entry.body);
+    due.push_back(released_.emplace_back(std::move(entry)));
     while (released_.back().born - released_.front().born > kMaxDelay) released_.pop_front();
   }
   return due;
 }
 
-std::optional<SegmentId> Window::start(EventTime time, std::optional<SegmentId> wanted) const {
-  if (wanted && !released_.empty() && *wanted >= released_.front().id) return wanted;
+SegmentId Window::start(EventTime time) const {
+  if (released_.empty()) return 0;
   const auto keyframe = std::find_if(released_.rbegin(), released_.rend(), std::mem_fn(&Entry::keyframe));
-  if (keyframe == released_.rend() || time - keyframe->born > kOldestStart) return std::nullopt;
-  return keyframe->id;
+  return keyframe == released_.rend() || time - keyframe->born > kOldestStart ? released_.back().end
+                                                                              : keyframe->id;
 }
 
-bool Window::is_due(Instant now, const Entry& entry) const {
-  if (released_.empty() || entry.resumes || now - entry.added >= kPatience) return true;
-  const SegmentId gap = entry.id - released_.back().id - 1;
+const Window::Entry* Window::find(SegmentId id) const {
+  const auto found = std::ranges::upper_bound(released_, id, {}, &Entry::end);
+  return found != released_.end() ? &*found : nullptr;
+}
+
+const Window::Entry* Window::find_keyframe(SegmentId id) const {
+  const auto found = std::find_if(std::ranges::lower_bound(released_, id, {}, &Entry::id), released_.end(),
+                                  std::mem_fn(&Entry::keyframe));
+  return found != released_.end() ? &*found : nullptr;
+}
+
+bool Window::is_due(Instant now, SegmentId serial, const Entry& entry) const {
+  if (!last_serial_ || entry.body->resumes() || now - entry.added >= kPatience) return true;
+  const SegmentId gap = serial - *last_serial_ - 1;
   return gap == 0 || gap > kLongestGap;
 }
 

@@ -10,6 +10,12 @@ constexpr double kMostOfUplink = 0.85;
 // A shard that has not answered for so long is overloaded.
 constexpr Duration kStale = 1s;
 
+// In a ladder, the store counts in serials.
+SegmentId newest_segment(const Store& store) {
+  const HeldSegment* held = store.find(store.holdings().newest);
+  return held != nullptr && held->body() ? held->body()->index().end() - 1 : 0;
+}
+
 }  // namespace
 
 void Coordinator::Meter::note(Duration elapsed, std::uint64_t total) {
@@ -38,6 +44,7 @@ Coordinator::Plan Coordinator::update(Instant now, const Survey& survey) {
             .stream_bandwidth = Rate::kbps(std::min(beside_udp, by_cpu))};
   for (std::size_t i = 0; i < report_.rooms.size(); ++i) {
     if (report_.rooms[i] > 0) plan.open_shards.push_back(tracking::shard_at(report_.first_shard, i));
+    plan.base = std::max(plan.base, survey.shards[i].stats.base);
   }
   return plan;
 }
@@ -48,7 +55,7 @@ void Coordinator::write_report(Instant now, const Survey& survey, bool can_admit
       .first_shard = {host.value_or(Address{}).ip, config_.first_port},
       .url = survey.url,
       .feeder = feeder_.neighbors().self(),
-      .newest = feeder_.store().holdings().newest,
+      .newest = std::max(report_.newest, newest_segment(feeder_.store())),
       .audience = {.upload_capacity = config_.uplink * kMostOfUplink, .http_viewers = survey.http_viewers},
       .sending = Rate::kbps(udp_.kbps + http_.kbps),
       .busy = survey.http_busy};

@@ -42,6 +42,7 @@ class Coordinator {
     ShardConditions conditions;  // For each shard.
     Rate stream_bandwidth;
     std::vector<Address> open_shards;  // Those with room.
+    Rung base = kWholeStream;          // The lowest of the shards' base rungs.
   };
 
   Coordinator(Instant now, EdgeConfig config, const Viewer& feeder, Registration& registration)

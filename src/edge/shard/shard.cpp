@@ -26,8 +26,21 @@ void Shard::update(Instant now, const ShardConditions& conditions) {
   if (conditions.event) {
     relay_.set_event(*conditions.event);
     tracker_.follow(now, *conditions.event);
+    steer(now, conditions.event->level);
   }
   tracker_.set_room(leave_at_ == kNever ? room(now, conditions) : 0, conditions.elsewhere);
+}
+
+// The origin's level tells which rungs there are. Who may have them depends on this shard's own audience.
+void Shard::steer(Instant now, const Level& origins) {
+  std::vector<Steering::Rendition> rungs;
+  for (const Level::Terms& terms : origins.rungs)
+    rungs.push_back({terms.rate, relay_.capacity() * origins.share_of(kTopRung + rungs.size()), terms.live});
+  Level level;
+  if (!rungs.empty()) level = steering_.update(now, rungs, tracker_.audience().ladder);
+  level.ladder = origins.ladder;
+  base_ = rungs.empty() ? kWholeStream : level.base();
+  tracker_.set_level(std::move(level), rungs.empty() && relay_.has_one_quality());
 }
 
 void Shard::handle_datagram(Instant now, const Datagram& datagram) {
@@ -42,8 +55,8 @@ void Shard::handle_wakeup(Instant now) {
   if (now >= leave_at_ && !std::exchange(left_, true)) relay_.leave();
   tracker_.handle_wakeup(now);
   relay_.handle_wakeup(now);
-  if (const auto statement = relay_.exchange().poll_statement(now, {}))
-    relay_.exchange().handle_verdicts(now, tracker_.hear_shard_relay(now, *statement));
+  if (const auto statement = relay_.poll_statement(now))
+    relay_.handle_verdicts(now, statement->rung, tracker_.hear_shard_relay(now, *statement));
 }
 
 void Shard::handle_stop(Instant now) {
@@ -53,10 +66,10 @@ void Shard::handle_stop(Instant now) {
 
 std::optional<Transmit> Shard::poll_transmit(Instant now, ByteSpan buffer) {
   if (const auto transmit = tracker_.poll_transmit(now, buffer)) {
-    relay_.exchange().note_sent(now, *transmit);
+    relay_.note_overhead(now, transmit->size + transmit->to.header_bytes());
     return transmit;
   }
-  const auto transmit = relay_.exchange().poll_transmit(now, buffer);
+  const auto transmit = relay_.poll_transmit(now, buffer);
   finished_ = left_ && !transmit;
   return transmit;
 }
@@ -67,8 +80,9 @@ ShardStats Shard::stats() const {
   return {.audience = tracker_.audience(),
           .tracker = tracker_.stats(),
           .room = tracker_.room(),
-          .lanes = relay_.exchange().supplier().booked(),
-          .bytes_sent = relay_.exchange().counters().bytes_sent};
+          .lanes = relay_.booked_lanes(),
+          .bytes_sent = relay_.bytes_sent(),
+          .base = base_};
 }
 
 // Each joiner may need all its lanes from here.
@@ -78,11 +92,11 @@ int Shard::room(Instant now, const ShardConditions& conditions) {
   while (now - joins_.front().first > kSettling) joins_.pop_front();
   const auto settling = static_cast<double>(stats.tracker.joins - joins_.front().second);
 
-  const double served = static_cast<double>(stats.lanes) / wire::kLanes;
+  const double each = relay_.viewer_rate(base_).to_kbps();
+  const double served = relay_.booked_rate().to_kbps() / each;
   const double cost = (conditions.busy + kUsualCost * kFewViewers) / (served + kFewViewers);
   const double by_cpu = (kMostBusy - conditions.busy) / cost;
-  const double each = relay_.viewer_rate().to_kbps();
-  const double bookable = relay_.exchange().uplink().capacity().to_kbps() * tuning::kBookable / each;
+  const double bookable = relay_.capacity().to_kbps() * tuning::kBookable / each;
   const double by_line = std::min(conditions.spare.to_kbps() / each, bookable - served);
   return std::clamp(static_cast<int>(std::min(by_cpu, by_line) - settling), 0,
                     std::max(max_viewers_ - stats.audience.viewers, 0));

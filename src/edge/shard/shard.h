@@ -2,6 +2,7 @@
 
 #include "edge/shard/shard_relay.h"
 #include "edge/tracker/tracker.h"
+#include "protocol/mesh/ladder/steering.h"
 
 namespace mixcast {
 
@@ -28,6 +29,7 @@ struct ShardStats {
   int room = 0;   // For joiners.
   int lanes = 0;  // That it pushes itself.
   std::uint64_t bytes_sent = 0;
+  Rung base = kWholeStream;  // Where its joiners begin.
 };
 
 // One core's part of an edge: the tracker and the relay of a mesh of its own, behind one port.
@@ -49,7 +51,7 @@ class Shard final : public Node {
   void handle_datagram(Instant now, const Datagram& datagram) override;
   void handle_wakeup(Instant now) override;
   void handle_stop(Instant now) override;
-  void note_overhead(Instant now, std::size_t bytes) override { relay_.exchange().note_overhead(now, bytes); }
+  void note_overhead(Instant now, std::size_t bytes) override { relay_.note_overhead(now, bytes); }
   void forward(Instant now, const Address& browser, ByteView message) override {
     tracker_.forward(now, browser, message);
   }
@@ -61,11 +63,14 @@ class Shard final : public Node {
   [[nodiscard]] ShardStats stats() const;
 
  private:
+  void steer(Instant now, const Level& origins);
   [[nodiscard]] int room(Instant now, const ShardConditions& conditions);
 
   int max_viewers_;
   ShardRelay relay_;
   Tracker tracker_;
+  Steering steering_;
+  Rung base_ = kWholeStream;
   std::deque<std::pair<Instant, std::uint64_t>> joins_;  // The tracker's count at the last few updates.
   Instant leave_at_ = kNever;
   bool left_ = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/mesh/supply/exchange.h"
 #include "protocol/tracking/event_state.h"
 
@@ -12,6 +14,8 @@ class EdgePolicy final : public Policy {
   EdgePolicy();
 
   void retire() { retired_ = true; }
+  // The share of the uplink that the shard's other rungs have booked.
+  void set_taken(double share) { taken_ = share; }
 
   [[nodiscard]] Rooms rooms(Instant now, int auction, const Capacity& capacity) const override;
   [[nodiscard]] Handicap handicap(const Neighbor& bidder, const Credit& credit, wire::Lane lane,
@@ -21,11 +25,12 @@ class EdgePolicy final : public Policy {
   [[nodiscard]] bool offers_places() const override { return !retired_; }
 
  private:
+  double taken_ = 0;
   bool retired_ = false;
 };
 
 // The top of a shard's mesh. It is handed verified segments, and pushes them as an origin does, without a
-// key.
+// key. In a ladder it supplies every rung, from one uplink.
 class ShardRelay {
  public:
   ShardRelay(Instant now, const Channel& channel, Rate uplink, int max_viewers, const Seed& seed);
@@ -33,28 +38,57 @@ class ShardRelay {
   void set_event(const EventState& event);
   void add(Instant now, const Body& body, const std::optional<Signature>& seal);
   // Its receivers are told to go, and are served for a moment longer.
-  void retire() { policy_.retire(); }
-  void leave() { exchange_.leave(); }
+  void retire();
+  void leave();
 
   void handle_datagram(Instant now, const Datagram& datagram);
   void handle_wakeup(Instant now);
-  [[nodiscard]] Instant next_wakeup() const { return std::min(next_tick_, exchange_.next_push()); }
+  void note_overhead(Instant now, std::size_t bytes) { rungs_.front().exchange.note_overhead(now, bytes); }
+  [[nodiscard]] std::optional<Transmit> poll_transmit(Instant now, ByteSpan buffer);
+  [[nodiscard]] Instant next_wakeup() const;
 
-  [[nodiscard]] PeerId id() const { return neighbors_.self(); }
-  [[nodiscard]] Exchange& exchange() { return exchange_; }
-  [[nodiscard]] const Exchange& exchange() const { return exchange_; }
+  [[nodiscard]] std::optional<tracking::Statement> poll_statement(Instant now);
+  void handle_verdicts(Instant now, Rung rung, const tracking::Verdicts& verdicts) {
+    rungs_[rung].exchange.handle_verdicts(now, verdicts);
+  }
+
+  [[nodiscard]] PeerId id() const { return table_->links.self(); }
+  [[nodiscard]] Rate capacity() const { return egress_->uplink.capacity(); }
+  [[nodiscard]] std::uint64_t bytes_sent() const { return egress_->counters.bytes_sent; }
+  // Whether the last video that came was of no ladder.
+  [[nodiscard]] bool has_one_quality() const { return has_one_quality_; }
+  // What it pushes, in all rungs.
+  [[nodiscard]] int booked_lanes() const;
+  [[nodiscard]] Rate booked_rate() const;
   // What one viewer takes who has all lanes from here.
-  [[nodiscard]] Rate viewer_rate() const;
+  [[nodiscard]] Rate viewer_rate(Rung rung) const;
 
  private:
+  struct Source {
+    Source(const ShardRelay& relay, Rung rung);
+    // Of the uplink, if each lane had as many receivers as the fullest.
+    [[nodiscard]] double booked_share() const;
+
+    Neighborhood neighbors;
+    Store store;
+    EdgePolicy policy;
+    Exchange exchange;
+  };
+
+  void add_rungs_up_to(Rung last);
+  void tick(Instant now, Source& source);
+
   Channel channel_;
-  Neighborhood neighbors_;
-  Store store_;
-  EdgePolicy policy_;
-  Exchange exchange_;
+  Rate uplink_;
+  Seed seed_;
+  std::shared_ptr<LinkTable> table_;
+  std::shared_ptr<Egress> egress_;
+  std::deque<Source> rungs_;  // From kWholeStream on.
+  std::size_t turn_ = 0;
   std::optional<EventState> event_;
   ticket::SignedPass pass_{};
   Instant next_tick_;
+  bool has_one_quality_ = false;
 };
 
 }  // namespace mixcast

@@ -12,6 +12,22 @@ constexpr Duration kGone = 2s;
 constexpr SegmentId kFarBehind = 100;
 constexpr Duration kCatchingUp = 2s;
 
+int capped_sum(std::int64_t a, int b) {
+  return static_cast<int>(std::min<std::int64_t>(a + b, INT32_MAX / 2));
+}
+
+void add_to(LadderCensus& all, const LadderCensus& more) {
+  all.rungs.resize(std::max(all.rungs.size(), more.rungs.size()));
+  for (std::size_t i = 0; i < more.rungs.size(); ++i) {
+    RungCensus& rung = all.rungs[i];
+    for (const auto count : {&RungCensus::viewers, &RungCensus::carriers, &RungCensus::lacking,
+                             &RungCensus::climbing, &RungCensus::measured})
+      rung.*count = capped_sum(rung.*count, more.rungs[i].*count);
+    for (const auto rate : {&RungCensus::upload, &RungCensus::carried})
+      (rung.*rate).bits_per_second += (more.rungs[i].*rate).bits_per_second;
+  }
+}
+
 }  // namespace
 
 AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
@@ -22,7 +38,7 @@ AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
   Summary all = a;
   for (const auto count : {&Summary::viewers, &Summary::receiving, &Summary::shed, &Summary::relays,
                            &Summary::browsers, &Summary::http_viewers})
-    all.*count = static_cast<int>(std::min<std::int64_t>(std::int64_t{a.*count} + b.*count, INT32_MAX / 2));
+    all.*count = capped_sum(a.*count, b.*count);
   for (const auto rate : {&Summary::upload_capacity, &Summary::upload_used, &Summary::net_rate})
     (all.*rate).bits_per_second += (b.*rate).bits_per_second;
   for (const auto age : {&Summary::decode_age_p50, &Summary::decode_age_p90, &Summary::decode_age_p99})
@@ -32,6 +48,7 @@ AudienceSummary sum(const AudienceSummary& a, const AudienceSummary& b) {
   all.playing_share = mean(a.playing_share, a.viewers, b.playing_share, b.viewers);
   all.on_time_share =
       mean(a.on_time_share, a.viewers * a.playing_share, b.on_time_share, b.viewers * b.playing_share);
+  add_to(all.ladder, b.ladder);
   return all;
 }
 
@@ -120,8 +137,11 @@ std::vector<EdgeReport> EdgeDirectory::reports() const {
   return reports;
 }
 
+// The census stays the own mesh's, which the origin steers by. Each shard steers its own.
 AudienceSummary EdgeDirectory::with_audiences(AudienceSummary own) const {
+  const LadderCensus census = own.ladder;
   for (const auto& [name, entry] : edges_) own = sum(own, entry.report.audience);
+  own.ladder = census;
   return own;
 }
 

@@ -148,7 +148,7 @@ std::optional<EventState> Tracker::event_state(Instant now) const {
   if (!origin_.on_air(now)) return std::nullopt;
   return EventState{*origin_.beacon(),
                     origin_.run()->clock.estimate(now).time_since_epoch() - now.time_since_epoch(),
-                    desk_.secrets(origin_.ticket_keys())};
+                    desk_.secrets(origin_.ticket_keys()), level_};
 }
 
 AudienceSummary Tracker::audience() const {

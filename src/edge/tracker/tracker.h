@@ -85,8 +85,9 @@ class Tracker final : public Node {
   void tell_latecomers() { origin_.tell_latecomers(); }
   void note_caller(const Address& guest, const Address& caller) { roster_.note_caller(guest, caller); }
 
-  // These four are for a shard, which no origin announces to.
+  // These five are for a shard, which no origin announces to.
   void follow(Instant now, const EventState& event);
+  void set_level(Level level, bool one_quality);
   // For so many more joiners. Others are referred `elsewhere`, or else back to the link's trackers.
   void set_room(int joiners, std::vector<Address> elsewhere);
   void refer_all(Instant now);

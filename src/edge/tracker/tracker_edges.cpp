@@ -12,6 +12,11 @@ void Tracker::follow(Instant now, const EventState& event) {
   if (event.secrets) desk_.set_secrets(*event.secrets);
 }
 
+void Tracker::set_level(Level level, bool one_quality) {
+  level_ = std::move(level);
+  one_quality_ = one_quality;
+}
+
 void Tracker::set_room(int joiners, std::vector<Address> elsewhere) {
   room_ = joiners;
   elsewhere_ = std::move(elsewhere);
@@ -48,8 +53,7 @@ bool Tracker::refer(Instant now, const Address& from, const Request& request, Re
     if (room_ > 0 && !draining_) return false;
     referral.shard = draw_elsewhere();
   } else {
-    // An edge carries only one rung.
-    if (!request.presence.relay && level_.ladder.empty()) referral.shard = edges_.take_place(now);
+    if (!request.presence.relay) referral.shard = edges_.take_place(now);
     if (!referral.shard) return false;
   }
   reply.proven = false;

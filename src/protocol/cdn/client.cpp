@@ -16,8 +16,8 @@ std::vector<Request> Client::poll(Instant now) {
   const TrackerClient& trackers = viewer_.trackers();
   const Playback& playback = viewer_.playback();
   if (now < next_plan_ || !trackers.beacon() || playback.ended()) return {};
-  // A CDN holds no rungs.
-  if (viewer_.channel().rung != kWholeStream) return {};
+  if (std::exchange(channel_.rung, viewer_.channel().rung) != viewer_.channel().rung)
+    policy_.emplace(viewer_.store(), last_request_);
   const auto folder = this->folder();
   if (!folder) return {};
   next_plan_ = now + tuning::kTick;
@@ -28,12 +28,14 @@ std::vector<Request> Client::poll(Instant now) {
                           .delay = playback.delay(),
                           .closed = trackers.net_closed()};
   std::vector<Request> requests;
-  for (const Policy::Fetch& fetch : policy_.plan(now, need)) {
+  for (Policy::Fetch& fetch : policy_->plan(now, need)) {
     MIXCAST_TRACE("net.asked", {"request", fetch.id}, {"from", fetch.object.first},
                   {"count", fetch.object.count});
+    last_request_ = fetch.id;
+    fetch.object.rung = channel_.rung;
     requests.push_back({fetch.id, *folder + "/" + fetch.object.name()});
   }
-  viewer_.set_backing(policy_.backing(now));
+  viewer_.set_backing(policy_->backing(now));
   return requests;
 }
 
@@ -47,8 +49,8 @@ void Client::handle_answer(Instant now, int request, ByteView body) {
     viewer_.handle_whole(now, std::move(*segment));
   }
   MIXCAST_TRACE("net.answered", {"request", request}, {"bytes", bytes});
-  policy_.handle_answer(now, request, bytes);
-  viewer_.set_backing(policy_.backing(now));
+  policy_->handle_answer(now, request, bytes);
+  viewer_.set_backing(policy_->backing(now));
 }
 
 // With tickets its name is a secret, which comes with each pass.

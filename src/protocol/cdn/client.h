@@ -27,7 +27,8 @@ class Client {
 
   Viewer& viewer_;
   Channel channel_;
-  Policy policy_;
+  std::optional<Policy> policy_;  // For the rung of `channel_`. Never empty.
+  int last_request_ = 0;
   Instant next_plan_ = kLongAgo;
 };
 

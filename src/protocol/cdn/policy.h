@@ -31,7 +31,8 @@ class Policy {
     Instant sent;
   };
 
-  explicit Policy(const Store& store) : store_(store) {}
+  // Its fetches have the ids after `last_id`.
+  explicit Policy(const Store& store, int last_id = 0) : store_(store), last_id_(last_id) {}
 
   // Each must be answered, sooner or later.
   [[nodiscard]] std::vector<Fetch> plan(Instant now, const Need& need);
@@ -52,7 +53,7 @@ class Policy {
 
   const Store& store_;
   std::vector<Fetch> open_;
-  int last_id_ = 0;
+  int last_id_;
   Duration fetch_time_ = 150ms;  // Smoothed.
   int failures_ = 0;             // In a row.
   Instant may_ask_ = kLongAgo;

@@ -37,10 +37,11 @@ Swarm::Host host_of(Instant now, const Crypto& crypto, ViewerConfig& config, con
 
 Viewer::Viewer(Instant now, const Crypto& crypto, ViewerConfig config, const Seed& seed)
     : host_(host_of(now, crypto, config, seed)),
-      swarms_(host_, *this, std::move(config.rung)),
+      swarms_(host_, *this, std::move(config.rung), config.all_rungs),
       playback_(now - config.startup, store(), events_),
       joiner_(now, store(), neighbors().all(), playback_, exchange().in_browser()),
       reporter_(now, playback_, trackers_, config.relay_uplink.has_value()),
+      on_verified_(std::move(config.on_verified)),
       next_tick_(now) {
   playback_.set_least_delay(config.least_delay);
   playback_.set_most_delay(config.most_delay);
@@ -167,6 +168,8 @@ void Viewer::note_holdings(Instant now, const Swarm& swarm, const Neighbor& from
 void Viewer::note_verified(Instant now, const Swarm& swarm, const HeldSegment& segment,
                            const Decoded& decoded) {
   trackers_.note_birth(now, segment.body()->born());
+  if (on_verified_) on_verified_(now, segment);
+  if (swarms_.keeps_all() && swarm.rung() > kTopRung) return;
   if (segment.header().size != 0) {
     trackers_.keep_receipt(segment.body()->receipt(trackers_.crypto()));
     const PieceIndex index = segment.body()->index();
@@ -254,8 +257,8 @@ Situation Viewer::situation(Instant now, const Swarm& swarm) const {
   if (!plays(swarm)) {
     // Until a probe has all lanes, it outbids nobody who plays, and orders no repairs.
     const bool tentative = swarms_.probes(swarm) && !swarm.lanes().supplied();
-    const Instant horizon =
-        std::max(now - std::max(playback_.delay(), tuning::kLiveAge), swarms_.wanted_since(swarm));
+    const Duration useful = swarms_.keeps_all() ? playback_.deadline() : playback_.delay();
+    const Instant horizon = std::max(now - std::max(useful, tuning::kLiveAge), swarms_.wanted_since(swarm));
     // With the old rung gone, it fetches the last switch point rather than wait for the next.
     const SegmentId first =
         &swarm == &swarms_.watched() ? swarm.first_keyframe() : swarm.first_born_since(horizon);

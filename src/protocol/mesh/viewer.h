@@ -90,6 +90,7 @@ class Viewer final : public Node, private Swarm::Player {
   Joiner joiner_;
   Reporter reporter_;
   Backing backing_;
+  std::function<void(Instant, const HeldSegment&)> on_verified_;
 
   Instant next_tick_;
   Instant leave_at_ = kNever;

@@ -13,6 +13,8 @@
 
 namespace mixcast {
 
+class HeldSegment;
+
 // Which rung of a ladder the person wants.
 struct RungWish {
   std::string name;  // It keeps to this one, and is shed rather than moved. Empty: the best that it can have.
@@ -40,6 +42,9 @@ struct ViewerConfig {
   // A ticket's seat belongs to a link key. A viewer that comes back with the same one has its seat at once.
   std::optional<Key> link_secret;
   RungWish rung;
+  bool all_rungs = false;  // For a server: it fetches every rung of a ladder, and plays the top one.
+  // Optional. It gets each segment or piece once that is verified, and the one that ends the event.
+  std::function<void(Instant, const HeldSegment&)> on_verified;
 };
 
 struct DelayRange {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/tracking/beacon.h"
+#include "protocol/tracking/level.h"
 
 namespace mixcast {
 
@@ -9,6 +10,7 @@ struct EventState {
   SignedBeacon beacon;
   Duration clock_offset{};                 // From this host's clock to the event's.
   std::optional<ticket::Secrets> secrets;  // For an event with tickets.
+  Level level;                             // Empty in an event with one quality.
 
   [[nodiscard]] EventTime time(Instant now) const { return EventTime{now.time_since_epoch() + clock_offset}; }
 };

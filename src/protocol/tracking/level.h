@@ -48,12 +48,20 @@ struct Level {
     Rate price;           // The least uplink that earns this rung.
     double carriers = 0;  // The share of those who could carry it that should.
     bool open = true;     // It has upload for more viewers.
+    bool live = true;     // Its video is coming.
   };
 
   Ladder ladder;             // Within a run of the origin, it never gets shorter.
   std::vector<Terms> rungs;  // One for each.
 
   [[nodiscard]] const Terms& operator[](Rung rung) const { return rungs[rung - kTopRung]; }
+  // Its part of a server's uplink, if each rung is to get as many copies out as the others.
+  [[nodiscard]] double share_of(Rung rung) const {
+    const auto weight = [](const Terms& terms) { return std::max(terms.rate.to_kbps(), 100.0); };
+    double total = 0;
+    for (const Terms& terms : rungs) total += weight(terms);
+    return rung == kWholeStream ? 1 : weight((*this)[rung]) / total;
+  }
   // The highest rung that everyone may have. Joiners begin there.
   [[nodiscard]] Rung base() const {
     Rung rung = kTopRung;

@@ -50,7 +50,7 @@ void layout(Io& io, Field<Io, Level>& level) {
     io.kbps(terms.rate);
     io.kbps(terms.price);
     io.share(terms.carriers);
-    io.flags(terms.open);
+    io.flags(terms.open, terms.live);
   }
 }
 
@@ -324,6 +324,7 @@ void layout(Io& io, Field<Io, EdgeReport>& report) {
   layout(io, report.audience);
   io.u32(report.audience.http_viewers);
   io.kbps(report.audience.net_rate);
+  layout(io, report.audience.ladder);
   io.kbps(report.sending);
   io.share(report.busy);
 }

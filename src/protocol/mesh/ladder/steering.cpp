@@ -132,6 +132,7 @@ void Steering::set_prices(double affordable, std::span<const Rendition> rungs, c
     Level::Terms& terms = level_.rungs[i];
     const double share = (affordable - below) / std::max(rungs[i].rate.to_kbps() - below, 1.0);
     terms.rate = rungs[i].rate;
+    terms.live = rungs[i].live;
     terms.price = i >= base_ ? Rate{} : price_for(share, census);
     // Whoever climbs takes its upload out of the base rung.
     terms.open = rungs[i].live && (i >= base_ || (has_room(i) && has_room(base_)));

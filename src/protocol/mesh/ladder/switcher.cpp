@@ -29,15 +29,16 @@ void leave(std::unique_ptr<Swarm>& swarm) {
 
 }  // namespace
 
-Switcher::Switcher(Swarm::Host& host, Swarm::Player& player, RungWish wish)
+Switcher::Switcher(Swarm::Host& host, Swarm::Player& player, RungWish wish, bool keeps_all)
     : host_(host),
       player_(player),
       chooser_(std::move(wish), luck_of(host.table->links.self())),
       watched_(std::make_unique<Swarm>(host, player, kWholeStream)),
+      keeps_all_(keeps_all),
       played_(&watched_->store()) {}
 
 void Switcher::handle_datagram(Instant now, const Datagram& datagram) {
-  Swarm* swarm = second_ || retired_ ? find(rung_of(datagram).value_or(watched_->rung())) : nullptr;
+  Swarm* swarm = all().size() > 1 ? find(rung_of(datagram).value_or(watched_->rung())) : nullptr;
   if (const auto arrival = (swarm != nullptr ? *swarm : *watched_).handle_datagram(now, datagram)) {
     downlink_.note(*arrival);
   } else if (watched_->rung() != kWholeStream && rung_of(datagram)) {
@@ -49,7 +50,9 @@ void Switcher::handle_datagram(Instant now, const Datagram& datagram) {
 void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
   const Ladder& ladder = host_.trackers.level().ladder;
   if (ladder.empty() && switched_ == kLongAgo) return;
-  if (!ladder.empty()) {
+  if (keeps_all_) {
+    keep_all(now, host_.trackers.level(), playback, joiner);
+  } else if (!ladder.empty()) {
     choose(now, ladder, playback, joiner);
   } else if (watched_->rung() != kWholeStream) {
     jump(now, {kWholeStream, SwitchReason::kChoice}, playback, joiner);
@@ -58,7 +61,7 @@ void Switcher::steer(Instant now, Playback& playback, Joiner& joiner) {
     playback.move_to(watched_->store(), jumped_for_);
     follow_playback(now, playback, joiner);
   }
-  tidy(now, playback);
+  if (!keeps_all_) tidy(now, playback);
 }
 
 void Switcher::follow_playback(Instant now, const Playback& playback, Joiner& joiner) {
@@ -73,10 +76,11 @@ Swarm* Switcher::find(Rung rung) const {
   return found != swarms.end() ? *found : nullptr;
 }
 
-wire::Few<Swarm*, 3> Switcher::all() const {
-  wire::Few<Swarm*, 3> swarms{watched_.get()};
+wire::Few<Swarm*, kMaxRungs> Switcher::all() const {
+  wire::Few<Swarm*, kMaxRungs> swarms{watched_.get()};
   if (second_) swarms.push_back(second_.get());
   if (retired_) swarms.push_back(retired_.get());
+  for (const auto& swarm : lower_) swarms.push_back(swarm.get());
   return swarms;
 }
 
@@ -120,6 +124,22 @@ void Switcher::choose(Instant now, const Ladder& ladder, Playback& playback, Joi
   const bool overlaps =
       valid && facts.playing && played_ == &watched_->store() && choice.reason != SwitchReason::kDownlink;
   overlaps ? approach(now, choice, playback, joiner) : jump(now, choice, playback, joiner);
+}
+
+void Switcher::keep_all(Instant now, const Level& level, Playback& playback, Joiner& joiner) {
+  const Rung top = level.ladder.empty() ? kWholeStream : kTopRung;
+  if (watched_->rung() != top) jump(now, {top, SwitchReason::kChoice}, playback, joiner);
+  for (; top + lower_.size() > level.ladder.size(); lower_.pop_back()) leave(lower_.back());
+  while (top + lower_.size() < level.ladder.size()) {
+    lower_.push_back(std::make_unique<Swarm>(host_, player_, top + lower_.size() + 1));
+    lower_.back()->exchange().set_measures(false);
+  }
+  Rung neediest = top;
+  for (Swarm* swarm : all()) {
+    swarm->exchange().set_share(level.share_of(swarm->rung()));
+    if (swarm->lanes().any_urgent(now)) neediest = swarm->rung();
+  }
+  host_.trackers.seek_rung(now, neediest);
 }
 
 // A second swarm that fills the downlink goes before the picture suffers, without waiting for a measurement.

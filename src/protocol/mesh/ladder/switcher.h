@@ -13,9 +13,12 @@ namespace mixcast {
 // it is about to switch to. Playback goes over once that one has flowed for a while, so a climb is its own
 // probe, and one that fails is not seen. The old swarm then relays on until its receivers have moved.
 // Behind a full downlink there is no room for both, so the old swarm is left at once.
+//
+// A server that keeps all rungs never switches: it watches the top rung, and has a swarm in each of the
+// others.
 class Switcher {
  public:
-  Switcher(Swarm::Host& host, Swarm::Player& player, RungWish wish);
+  Switcher(Swarm::Host& host, Swarm::Player& player, RungWish wish, bool keeps_all);
 
   void set_wish(RungWish wish) { chooser_.set_wish(std::move(wish)); }
   void handle_datagram(Instant now, const Datagram& datagram);
@@ -28,7 +31,8 @@ class Switcher {
   // Null if it has none in that rung.
   [[nodiscard]] Swarm* find(Rung rung) const;
   // The watched one comes first.
-  [[nodiscard]] wire::Few<Swarm*, 3> all() const;
+  [[nodiscard]] wire::Few<Swarm*, kMaxRungs> all() const;
+  [[nodiscard]] bool keeps_all() const { return keeps_all_; }
   // Whether it tries that swarm out, in order to climb.
   [[nodiscard]] bool probes(const Swarm& swarm) const {
     return &swarm == second_.get() && move_ == SwitchReason::kRoom;
@@ -45,6 +49,7 @@ class Switcher {
 
  private:
   void choose(Instant now, const Ladder& ladder, Playback& playback, Joiner& joiner);
+  void keep_all(Instant now, const Level& level, Playback& playback, Joiner& joiner);
   void watch_downlink(Instant now, const Level& level);
   void jump(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
   void approach(Instant now, RungChooser::Choice choice, Playback& playback, Joiner& joiner);
@@ -61,6 +66,8 @@ class Switcher {
   std::unique_ptr<Swarm> watched_;
   std::unique_ptr<Swarm> second_;
   std::unique_ptr<Swarm> retired_;
+  bool keeps_all_;
+  std::vector<std::unique_ptr<Swarm>> lower_;  // If it keeps all: those below the top rung, in order.
   const Store* played_;
   std::optional<SwitchReason> move_;  // Why it is switching to the second swarm. None if it only carries it.
   SwitchReason jumped_for_{};

@@ -255,7 +255,8 @@ bool Playback::step(Instant now, EventTime clock) {
   if (ends) {
     skip_to(now, id);
     end(now);
-  } else if (empty || age > oldest || !unpacker_.accepts(*segment->body()) || shown_.repeats(*segment)) {
+  } else if (empty || age > oldest || !unpacker_.accepts(*segment->body()) ||
+             shown_.repeats(*segment->body())) {
     skip_to(now, id + 1);
   } else {
     skip_to(now, id);
@@ -282,7 +283,7 @@ void Playback::play(Instant now, const HeldSegment& segment, Duration age, Insta
   const Duration overdue = now - store_->last_in_row(header.id)->born() - store_->interval();
   delay_ += std::clamp(target(overdue) - delay_, -most, most);
 
-  shown_.note_played(segment);
+  shown_.note_played(*segment.body());
   cursor_ = header.id + 1;
   moved_ = played_at_ = now;
   speak_by_ = now + kLongestSilence;

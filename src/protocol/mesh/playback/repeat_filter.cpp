@@ -31,8 +31,8 @@ constexpr std::int64_t since(std::int64_t from, std::int64_t to) {
   return (to - from) & ((std::int64_t{1} << 33) - 1);
 }
 
-std::size_t digest_of(const HeldSegment& segment) {
-  const ByteView media = segment.body()->media();
+std::size_t digest_of(const Body& segment) {
+  const ByteView media = segment.media();
   return std::hash<std::string_view>{}({reinterpret_cast<const char*>(media.data()), media.size()});
 }
 
@@ -43,9 +43,9 @@ bool RepeatFilter::Picture::looks_like(const Picture& other) const {
   return hash == other.hash && (mine == sequel.end() || theirs == other.sequel.end());
 }
 
-void RepeatFilter::note_played(const HeldSegment& segment) {
+void RepeatFilter::note_played(const Body& segment) {
   id_ = segment.header().id;
-  born_ = segment.body()->born();
+  born_ = segment.born();
   refused_ = false;
   follower_.reset();
   if (digests_.size() == kSegmentsRemembered) digests_.pop_front();
@@ -57,20 +57,20 @@ void RepeatFilter::note_played(const HeldSegment& segment) {
   while (shown_.size() > kRemembered) shown_.pop_front();
 }
 
-bool RepeatFilter::repeats(const HeldSegment& segment) {
+bool RepeatFilter::repeats(const Body& segment) {
   if (!begins_run(segment) || segment.header().id == follower_) return false;
   // A successor may publish the last segments again. What follows the one that we played last is new.
   const std::size_t digest = digest_of(segment);
   const bool again = !shown_.empty() && std::ranges::count(digests_, digest) == 1 &&
-                     segment.body()->born() - born_ < kPublishedAgain;
+                     segment.born() - born_ < kPublishedAgain;
   if (again && digest == digests_.back()) follower_ = segment.header().id + 1;
   const bool repeat = again || is_repeat(segment);
   refused_ = refused_ || repeat;
   return repeat;
 }
 
-bool RepeatFilter::is_repeat(const HeldSegment& segment) const {
-  const Duration later = segment.body()->born() - born_;
+bool RepeatFilter::is_repeat(const Body& segment) const {
+  const Duration later = segment.born() - born_;
   // Only after an exact splice does a run begin between keyframes, and then it may have the very next frame.
   const bool goes_on = !shown_.empty() && !segment.header().keyframe && !refused_ && later > 0s;
   if (later < kOriginSkew && !goes_on) return true;
@@ -80,9 +80,9 @@ bool RepeatFilter::is_repeat(const HeldSegment& segment) const {
   return pictures.empty() ? later >= kOriginSkew : was_shown(pictures.front());
 }
 
-bool RepeatFilter::begins_run(const HeldSegment& segment) const {
+bool RepeatFilter::begins_run(const Body& segment) const {
   if (!id_) return false;
-  const Duration later = std::max<Duration>(segment.body()->born() - born_, 0s);
+  const Duration later = std::max<Duration>(segment.born() - born_, 0s);
   return is_new_term(*id_, segment.header().id) ||
          (!shown_.empty() && segment.header().id - *id_ > kLargestBurst + later / kLeastSpacing);
 }
@@ -114,15 +114,14 @@ bool RepeatFilter::was_shown(const Picture& picture) const {
          std::ranges::none_of(shown_, at_that_time);
 }
 
-std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const HeldSegment& segment) {
+std::vector<RepeatFilter::Picture> RepeatFilter::pictures_in(const Body& segment) {
   std::vector<Picture> pictures;
   std::optional<int> pid;
   std::size_t hashed = 0;
-  for (ByteView rest = segment.body()->media(); rest.size() >= kTsPacketBytes;
-       rest = rest.subspan(kTsPacketBytes)) {
+  for (ByteView rest = segment.media(); rest.size() >= kTsPacketBytes; rest = rest.subspan(kTsPacketBytes)) {
     const TsPacket packet{rest.first(kTsPacketBytes)};
     if (const auto dts = packet.dts(); dts && (*packet.pes_stream() & 0xf0) == 0xe0) {
-      pictures.push_back({*dts, 0, segment.body()->born()});
+      pictures.push_back({*dts, 0, segment.born()});
       pid = packet.pid();
       hashed = 0;
     }

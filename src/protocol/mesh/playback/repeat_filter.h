@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "protocol/mesh/segments/held_segment.h"
+#include "protocol/mesh/segments/layout.h"
 
 namespace mixcast {
 
@@ -14,9 +14,9 @@ namespace mixcast {
 // bytes can too, but not those of a still. So it goes by all three.
 class RepeatFilter {
  public:
-  void note_played(const HeldSegment& segment);
+  void note_played(const Body& segment);
   // Of the next that is to be played.
-  [[nodiscard]] bool repeats(const HeldSegment& segment);
+  [[nodiscard]] bool repeats(const Body& segment);
 
  private:
   struct Picture {
@@ -28,9 +28,9 @@ class RepeatFilter {
     [[nodiscard]] bool looks_like(const Picture& other) const;
   };
 
-  [[nodiscard]] static std::vector<Picture> pictures_in(const HeldSegment& segment);
-  [[nodiscard]] bool is_repeat(const HeldSegment& segment) const;
-  [[nodiscard]] bool begins_run(const HeldSegment& segment) const;
+  [[nodiscard]] static std::vector<Picture> pictures_in(const Body& segment);
+  [[nodiscard]] bool is_repeat(const Body& segment) const;
+  [[nodiscard]] bool begins_run(const Body& segment) const;
   [[nodiscard]] bool was_shown(const Picture& picture) const;
 
   // Of the last segment that was played.

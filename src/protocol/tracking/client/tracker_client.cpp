@@ -223,6 +223,7 @@ std::optional<EventState> TrackerClient::event_state(Instant now) const {
   EventState state{{*beacon_, beacon_signature_},
                    clock_.estimate(now).time_since_epoch() - now.time_since_epoch()};
   if (const auto* secrets = wallet_.secrets()) state.secrets = *secrets;
+  state.level = level();
   return state;
 }
 

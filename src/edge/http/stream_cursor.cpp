@@ -1,0 +1,29 @@
+#include "edge/http/stream_cursor.h"
+
+namespace mixcast::stream {
+namespace {
+
+// Rungs reach a server at different times. At a switch point, each waits this long for the other.
+constexpr Duration kSkew = 250ms;
+
+}  // namespace
+
+const Window::Entry* Cursor::take(Instant now, const Windows& windows, Rung wanted) {
+  const Window::Entry* entry = peek(now, windows, wanted);
+  if (entry == nullptr) return nullptr;
+  next_ = entry->end;
+  rung_ = entry->body->rung();
+  return entry;
+}
+
+const Window::Entry* Cursor::peek(Instant now, const Windows& windows, Rung wanted) const {
+  if (rung_ == wanted) return windows[wanted].find(next_);
+  const Window::Entry* keyframe = windows[wanted].find_keyframe(next_);
+  if (!rung_) return keyframe;
+  const Window::Entry* old = windows[*rung_].find(next_);
+  if (keyframe == nullptr) return old != nullptr && old->keyframe && now - old->added < kSkew ? nullptr : old;
+  if (old != nullptr) return old->id < keyframe->id ? old : keyframe;
+  return keyframe->id == next_ || now - keyframe->added >= kSkew ? keyframe : nullptr;
+}
+
+}  // namespace mixcast::stream

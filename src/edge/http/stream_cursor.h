@@ -1,0 +1,28 @@
+#pragma once
+
+#include "edge/http/stream_window.h"
+
+namespace mixcast::stream {
+
+using Windows = std::array<Window, kMaxRungs + 1>;  // By rung.
+
+// How far one HTTP stream has come. It changes rung only at a switch point, so that the client gets each
+// segment once.
+class Cursor {
+ public:
+  // It begins with the first keyframe from that segment on.
+  explicit Cursor(SegmentId next = 0) : next_(next) {}
+  // For a client that has what came before in that rung.
+  Cursor(SegmentId next, Rung rung) : next_(next), rung_(rung) {}
+
+  // What to send next, on the way to the `wanted` rung. Null if nothing is due.
+  [[nodiscard]] const Window::Entry* take(Instant now, const Windows& windows, Rung wanted);
+
+ private:
+  [[nodiscard]] const Window::Entry* peek(Instant now, const Windows& windows, Rung wanted) const;
+
+  SegmentId next_;
+  std::optional<Rung> rung_;
+};
+
+}  // namespace mixcast::stream
