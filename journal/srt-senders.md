@@ -39,6 +39,31 @@ Some senders forget a packet after their latency, and send no drop request. Skip
 It demands both flags in the listener's answer. We set them in the outgoing handshake only. That alone would let libsrt's senders drop what is a
 second old, so the answer also states a latency of 60 s. Tests of outages and closes pass as before. An encoder that shows the agreed latency shows that figure.
 
+## A congested line
+
+Ten seconds of a line at half the bitrate stopped the picture for twice as long as by RTMP. SRT has no congestion control. The encoder sends every new
+packet and resends every lost one, so the oldest seldom gets through, and nothing can be passed on until the line has recovered.
+
+Real processes, FFmpeg 5.1 at 2.5 Mbit/s, a line with a queue of 200 ms, on a busy machine. Each figure is one run.
+
+| The picture stood for | One server | Two servers on one line |
+| --- | --- | --- |
+| RTMP | not run | 8.4 s |
+| SRT before | 8.9, 12.0 s | 16.3, 14.6 s |
+| A fixed flow window of 48 or 240 packets in every ACK | not run | 17.0, 18.6 s, and **the connection broke** |
+| A window from the first lasting loss on, widened by silence | 11.0 s, and **packets were lost** | 17.1 s, likewise |
+| The same, only for callers with `tlpktdrop=0` (`SrtWindow`) | 5.1, 5.6 s | 6.9, 6.9 s |
+
+We first blamed the breaks on a window that is lost whole, after which nothing shows the loss. That can happen, and silence now widens the window.
+But a trace showed no resend at all for 10 s: libsrt 1.5 resends nothing while new packets wait, if its peer says that it drops late packets. We said
+that to every caller, for gosrt's sake. Now the answer echoes the caller's flag, and the printed address turns it off. Other callers get no window.
+
+The new test then hung in two runs of five, after the encoder's last write. libsrt 1.5.1 seems to sleep through a window that opens then, so each probe also reports
+a packet that we have as lost, which wakes it.
+
+Through a proxy that passes half of the packets, 478 of a possible 500 came out in time, against 1 before. The encoder sent 3,844 packets, against 53,265.
+A window that grows while nothing is overdue makes that 465 and 6,600. We pay that, since a fixed one would throttle a stream behind other traffic's long queue.
+
 ## What it rests on
 
 `srt_tap.cpp` stands in for `sendmsg` and `recvmsg`, and expects libsrt to pass a header and a body. `tests/product/senders_test.mjs` fails if a

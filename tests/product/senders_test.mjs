@@ -97,6 +97,28 @@ test("once an SRT line has needed resends, later ones do not interrupt the outpu
     await until("all has come out", () => ingest.out === sent.join(""));
   }));
 
+test("an SRT encoder does not swamp a line that carries half of its bitrate, and loses nothing", () =>
+  Show.of(async (show) => {
+    // The line earns room for one packet with every two that the encoder is given.
+    let [room, offered] = [Infinity, 0];
+    const passes = (bytes) => !isData(bytes) || (++offered, room > 0 && room-- > 0);
+    const { ingest, input } = await connect(show, passes, "&tlpktdrop=0");
+    const sent = packets(1400);
+    await write(input, sent.slice(0, 100), 2);
+    await until("it flows", () => ingest.out);
+    await write(input, sent.slice(100, 400), 2);
+    [room, offered] = [0, 0];
+    for (let at = 400; at < sent.length; at += 2) {
+      room = Math.min(room + 1, 30);
+      await write(input, sent.slice(at, at + 2), 2);
+    }
+    console.log(`${offered} packets were offered, and ${ingest.out.length / 188 - 400} of 500 came out`);
+    assert.ok(offered < 12_000);
+    room = Infinity;
+    input.end();
+    await until("all has come out", () => ingest.out === sent.join(""), 10);
+  }));
+
 test("RTP headers are taken off, also those with a sync byte", () =>
   Show.of(async (show) => {
     const ingest = show.run(INGEST, ["udp", `${show.origin}:${PORT}`]);

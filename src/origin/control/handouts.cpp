@@ -36,9 +36,10 @@ void add_source(std::vector<Handout>& handouts, const Source& source, const Iden
     handouts.push_back({"OBS stream key", key, key});
   }
   // Without `linger`, FFmpeg closes with its last packets unsent or unconfirmed. We ask for those
-  // only after 15 s of silence.
+  // only after 15 s of silence. `tlpktdrop=0` allows us to slow an encoder that congests its line.
   if (source.kind == "srt")
-    add("SRT address", fmt::format("?passphrase={}&streamid={}&linger=30", key, identity.stream_id), key);
+    add("SRT address",
+        fmt::format("?passphrase={}&streamid={}&tlpktdrop=0&linger=30", key, identity.stream_id), key);
   if (source.kind == "udp") add("UDP address", "?pkt_size=1316", "");
 }
 

@@ -56,8 +56,10 @@ int screen_caller(void* context, SRTSOCKET socket, int, const sockaddr* caller, 
   const bool heard = door.hears(to_address(caller), stream_id);
   if (!heard) door.filter.mute(to_address(caller), stream_id == door.stream_id);
   if (heard && !door.stage.turns_away(describe(caller))) {
-    // With timed delivery off, libsrt only keeps this for us.
-    const auto latency_ms = static_cast<int>(latency_of_caller() / 1ms);
+    // With timed delivery off, libsrt only keeps these two for us.
+    const auto latency_ms = static_cast<int>(wishes_of_caller().latency / 1ms);
+    const int drop_delay = wishes_of_caller().dropping ? 0 : -1;
+    srt_setsockflag(socket, SRTO_SNDDROPDELAY, &drop_delay, sizeof drop_delay);
     return srt_setsockflag(socket, SRTO_RCVLATENCY, &latency_ms, sizeof latency_ms);
   }
   srt_setrejectreason(socket, heard ? SRT_REJX_CONFLICT : SRT_REJX_OVERLOAD);
@@ -190,6 +192,7 @@ class Receiver {
       }
       open_ = srt_getlasterror(nullptr) == SRT_EASYNCRCV;
       if (open_ && option_of(socket_, SRTO_RCVDATA) == 0) reorderer_.give_up_before(acknowledged);
+      SrtTap::tend();
       SRT_EPOLL_EVENT event{};
       if (open_) srt_epoll_uwait(poller_, &event, 1, 10);
     }
@@ -209,7 +212,8 @@ void pass_on(SRTSOCKET socket, const Address& encoder, const std::string& who, S
   // libsrt throws away what we leave unread after a close, and never goes on once its buffer has filled.
   Spool spool{turn};
   Reorderer reorderer{socket, who, turn, spool};
-  const SrtTap tap{encoder, socket, static_cast<std::uint32_t>(option_of(socket, SRTO_ISN))};
+  const SrtTap tap{encoder, socket, static_cast<std::uint32_t>(option_of(socket, SRTO_ISN)),
+                   option_of(socket, SRTO_SNDDROPDELAY) >= 0};
   Receiver receiver{socket, reorderer};
   Instant heard = host_now();
   while (receiver.receive(kDropAfterSilence)) heard = host_now();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "origin/ingest/srt_hole_judge.h"
+#include "origin/ingest/srt_window.h"
 #include "platform/net/socket_address.h"
 #include "platform/os/system.h"
 
@@ -22,12 +23,14 @@ enum Word : std::uint8_t {
   kTime = 2,
   kSocketId = 3,
   kBody = 4,
+  kAckRtt = 5,
+  kAckWindow = 7,
   kFirstExtension = 16
 };
 constexpr std::uint32_t kHandshake = 0x8000'0000, kAck = 0x8002'0000, kLossReport = 0x8003'0000,
                         kDropRequest = 0x8007'0000;
 constexpr std::uint32_t kRequestExtension = 1, kResponseExtension = 2;
-constexpr std::uint32_t kTimedAndDropping = 0x01 | 0x02 | 0x08;
+constexpr std::uint32_t kTimed = 0x01 | 0x02, kDropping = 0x08;
 constexpr std::uint32_t kStatedLatencyMs = 60'000;
 
 // libsrt passes a packet as two buffers: its header and its body.
@@ -56,6 +59,7 @@ class Packet {
     }
     return std::nullopt;
   }
+  [[nodiscard]] std::size_t words() const { return words_; }
   [[nodiscard]] Address peer() const { return to_address(static_cast<const sockaddr*>(message_->msg_name)); }
 
  private:
@@ -76,6 +80,10 @@ struct Connection {
   Address encoder;
   std::uint32_t our_id = 0;
   SrtHoleJudge holes;
+  SrtWindow window;
+  // Then libsrt 1.5 resends nothing while new packets wait, so a full window would never open.
+  bool dropping = false;
+  std::vector<std::uint32_t> last_ack;  // The last full one, as libsrt made it.
   std::vector<std::uint32_t> drop_request;
   // As in the last packet that libsrt sent, which it does at least once a second.
   int socket = -1;
@@ -84,23 +92,46 @@ struct Connection {
   SocketAddress to{};
   socklen_t to_size = 0;
 
-  void ask_for(std::uint32_t packet_number) const {
-    const std::array<std::uint32_t, 5> report{htonl(kLossReport), 0, htonl(time), htonl(encoder_id),
-                                              htonl(packet_number)};
-    if (socket >= 0) sendto(socket, report.data(), sizeof report, MSG_DONTWAIT, &to.any, to_size);
+  void send(std::vector<std::uint32_t> words) const {
+    for (std::uint32_t& word : words) word = htonl(word);
+    if (socket >= 0) sendto(socket, words.data(), 4 * words.size(), MSG_DONTWAIT, &to.any, to_size);
+  }
+  void ask_for(std::uint32_t packet_number) const { send({kLossReport, 0, time, encoder_id, packet_number}); }
+  [[nodiscard]] std::uint32_t room() const {
+    return std::min<std::uint32_t>(last_ack[kAckWindow], window.size().value_or(INT32_MAX));
+  }
+
+  void handle_ack(const Packet& ack) {
+    const bool is_full = ack.words() > kAckWindow;
+    holes.handle_ack(ack.at(kBody));
+    window.handle_ack(ack.at(kBody), is_full ? std::optional{Duration{ack.at(kAckRtt)}} : std::nullopt);
+    if (!is_full) return;
+    last_ack.resize(ack.words());
+    for (std::size_t index = 0; index < ack.words(); ++index) last_ack[index] = ack.at(index);
+    ack.set(kAckWindow, room());
+  }
+  void keep_to_window(const Packet& loss_report) const {
+    constexpr std::uint32_t kBeginsRange = 0x8000'0000;
+    const auto size = window.size();
+    if (!size) return;
+    const std::uint32_t last = (holes.acknowledged() + *size - 1) & ~kBeginsRange;
+    for (std::size_t index = kBody; index < loss_report.words(); ++index) {
+      const std::uint32_t word = loss_report.at(index);
+      if (packets_between(last, word) > 0) loss_report.set(index, (word & kBeginsRange) | last);
+    }
   }
 };
 
 std::mutex mutex;
 std::optional<Connection> connection;
-thread_local Duration asked_latency{};
+thread_local SrtWishes asked;
 
 void handle_outgoing(int socket, const msghdr& message) {
   const auto packet = Packet::of(message, SIZE_MAX);
   if (!packet) return;
   if (packet->at(kKind) == kHandshake) {
     if (const auto options = packet->extension(kResponseExtension)) {
-      packet->set(*options + 1, packet->at(*options + 1) | kTimedAndDropping);
+      packet->set(*options + 1, packet->at(*options + 1) | kTimed | (asked.dropping ? kDropping : 0));
       packet->set(*options + 2, kStatedLatencyMs << 16 | (packet->at(*options + 2) & 0xffff));
     }
     return;  // Anybody can get a handshake sent to the encoder's address.
@@ -112,7 +143,8 @@ void handle_outgoing(int socket, const msghdr& message) {
   connection->encoder_id = packet->at(kSocketId);
   connection->to_size = message.msg_namelen;
   std::memcpy(&connection->to, message.msg_name, message.msg_namelen);
-  if (packet->at(kKind) == kAck) connection->holes.handle_ack(packet->at(kBody));
+  if (packet->at(kKind) == kAck) connection->handle_ack(*packet);
+  if (packet->at(kKind) == kLossReport) connection->keep_to_window(*packet);
 }
 
 // Some versions of libsrt let such a packet, which anybody can forge, take the true one's place.
@@ -129,12 +161,15 @@ void handle_incoming(const msghdr& message, std::size_t size) {
   if (!packet) return;
   if (packet->at(kKind) == kHandshake) {
     const auto options = packet->extension(kRequestExtension);
-    asked_latency = options ? (packet->at(*options + 2) & 0xffff) * 1ms : 0ms;
+    asked = !options ? SrtWishes{}
+                     : SrtWishes{.latency = (packet->at(*options + 2) & 0xffff) * 1ms,
+                                 .dropping = (packet->at(*options + 1) & kDropping) != 0};
   }
   if (packet->at(kKind) >= kHandshake) return;
   const std::lock_guard lock{mutex};
   if (!connection || packet->at(kSocketId) != connection->our_id || packet->peer() != connection->encoder)
     return;
+  if (!connection->dropping) connection->window.handle_data(host_now(), packet->at(kKind), packet->at(kTime));
   const SrtHoleJudge::Verdict verdict = connection->holes.handle_data(host_now(), packet->at(kKind));
   if (verdict.ask_for) connection->ask_for(*verdict.ask_for);
   if (verdict.give_up_before) {
@@ -161,9 +196,10 @@ std::size_t receive_drop_request(int socket, msghdr& message) {
 
 }  // namespace
 
-SrtTap::SrtTap(const Address& encoder, int socket, std::uint32_t first_packet) {
+SrtTap::SrtTap(const Address& encoder, int socket, std::uint32_t first_packet, bool dropping) {
   const std::lock_guard lock{mutex};
-  connection = Connection{encoder, static_cast<std::uint32_t>(socket), SrtHoleJudge{first_packet}};
+  connection = Connection{encoder, static_cast<std::uint32_t>(socket), SrtHoleJudge{first_packet},
+                          SrtWindow{first_packet}, dropping};
 }
 
 SrtTap::~SrtTap() {
@@ -176,12 +212,22 @@ void SrtTap::ask_for(std::int64_t packet_number) {
   connection->ask_for(static_cast<std::uint32_t>(packet_number & 0x7fff'ffff));
 }
 
+void SrtTap::tend() {
+  const std::lock_guard lock{mutex};
+  if (connection->last_ack.empty() || !connection->window.poll_probe(host_now())) return;
+  std::vector<std::uint32_t> ack = connection->last_ack;
+  ack[kAckWindow] = connection->room();
+  connection->send(std::move(ack));
+  // libsrt 1.5.1 may sleep through a window that opens after its last write. A loss report wakes it.
+  connection->ask_for((connection->holes.acknowledged() - 1) & 0x7fff'ffff);
+}
+
 std::uint32_t SrtTap::acknowledged() {
   const std::lock_guard lock{mutex};
   return connection->holes.acknowledged();
 }
 
-Duration latency_of_caller() { return asked_latency; }
+SrtWishes wishes_of_caller() { return asked; }
 
 }  // namespace mixcast::ingest
 
