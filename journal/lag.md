@@ -38,5 +38,29 @@ the line is clear, and the lag is then forgiven unless a backlog is draining. SR
 when the socket runs empty exactly at a message's end, four times in a second: a sender with a queue fills its TCP segments, which end there only by chance.
 We did not build a rule on the share of time spent waiting in mid-message, since Nagle's algorithm should make that large on a clear but long line.
 
-**Cost.** By UDP or stdin, an encoder that kept pace and then runs over 1% slow for good is recorded but not played. The log says so every 10 s.
-A queue before an RTMP or SRT gateway, or inside the encoder, is not seen, so its video passes for live.
+**The same by UDP and stdin,** whose protocols show no queue. There such an encoder was still never played again, which was worse than before `LagWatch`.
+The rule stays one: lag is age only while a queue holds it. What was missing is evidence of the queue.
+
+| Evidence | Outcome |
+| --- | --- |
+| Call these lines clear always | Not built. A pipe from `ssh`, `nc` or an SRT gateway would pass old video for live again. |
+| Waits that fall in mid-frame | Not built. A buffered writer has them too, and a remuxing gateway has none. |
+| **Regress each frame's time on its size** (`LineLoad`) | Chosen. The slope is the line's utilization: 100% on a narrow line, and near 0 for a slow encoder. |
+
+Simulated, 100 seeds each, with random GOPs, frame sizes, jitter and lines. Each row adds to the one above it.
+
+| Step | Slow encoders that lose a frame | Slow and pausing, that lose over 125 | Narrow lines over 3 s too young; worst |
+| --- | --- | --- | --- |
+| Utilization under 95% by three standard errors | 0 | 1 | 7; 13.1 s |
+| The error allows for a keyframe that met a good moment of the line | 0 | 1 | 3; 5.8 s |
+| On a busy line, lag must stand still for 20 s | 0 | 1 | 2; 5.8 s |
+| A frame that a pause held up is left out, where it was clipped | 0 | 0 | 1; under 6 s |
+
+We had hoped for no narrow line over 3 s, and the test keeps that as a known issue. Two of the first seven failed without `LineLoad` as well.
+
+**A pause taken for a backlog.** Two cases were left. A source that writes in batches is now live with its second batch, if the first had the usual
+length and the usual silence followed. And a source's usual pace counted only after 8 s, since one keyframe too many hides a backlog's hurry. Leaving
+out its largest write does that from 2 s on.
+
+**Cost.** A queue before an RTMP or SRT gateway, or inside the encoder, is not seen, so its video passes for live. By UDP or stdin, a slow encoder
+is still not played if all its frames have one size, or if it paces its packets and is under 5% slow.

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "media/lag_watch.h"
+#include "media/line_load.h"
 #include "media/stream_clock.h"
 #include "media/stream_reader.h"
 
@@ -18,7 +19,8 @@ namespace mixcast {
 // clock, and live input does not. So old dates are *in doubt* until the next gain confirms them. If none
 // comes for a while they are *retracted*, and that input was born when it was read.
 //
-// A source can also fall behind without a stall. LagWatch sees that, and has the last word.
+// A source can also fall behind without a stall. LagWatch sees that, and has the last word. But lag is age
+// only while it waits in a queue: if the line runs idle, the source itself has lost that time, and is live.
 class InputDater {
  public:
   // `since`: from when input may have waited unread.
@@ -28,8 +30,8 @@ class InputDater {
   void look(Instant now, bool found);
   // Whether the input's protocol shows that the line has held it up.
   void set_known_late(bool late) { known_late_ = late; }
-  // Whether it shows that nothing waits on the line. Lag is then time that the source itself has lost.
-  void set_line_clear(bool clear) { line_clear_ = clear; }
+  // Whether the input's protocol shows that nothing waits on the line. If it cannot tell, LineLoad does.
+  void set_line_clear(std::optional<bool> clear) { line_clear_ = clear; }
   // The birth of the next packet, which is never later than `read`.
   Instant date(Instant read, const TsPacket& packet);
 
@@ -46,6 +48,11 @@ class InputDater {
   struct Pace {
     double packets = 0;
     Duration time{};
+    double largest_write = 0;  // In packets. It may be a keyframe whose time has yet to come.
+  };
+  struct Mark {
+    Instant read = kLongAgo;
+    PacketIndex packet = 0;
   };
   struct Backlog {
     Instant born;  // Of the latest frame.
@@ -69,6 +76,8 @@ class InputDater {
   };
 
   void handle_frame(std::optional<std::int64_t> dts, Duration silence);
+  void weigh_line();
+  [[nodiscard]] bool line_is_clear() const { return line_clear_.value_or(last_look_ >= idle_from_); }
   void suspect_stall(Duration silence, Duration expected);
   void date_backlog(Duration step);
   void end_backlog();
@@ -77,12 +86,16 @@ class InputDater {
   StreamClock stream_clock_;
   LagWatch lag_;
   bool known_late_ = false;
-  bool line_clear_ = false;
+  std::optional<bool> line_clear_;
+  LineLoad load_;               // Since the source last kept pace.
+  Instant idle_from_ = kNever;  // When it will have shown room for long enough.
+  Mark video_end_;              // The latest video packet,
+  Mark frame_end_;              // and the last one of the frame before.
+  int write_packets_ = 0;       // Read since the last look.
   Instant last_look_;
   Instant last_found_ = kLongAgo;
   Instant last_frame_ = kLongAgo;  // Its birth.
   Instant last_frame_read_ = kLongAgo;
-  Instant last_video_read_ = kLongAgo;
   Duration usual_gap_ = 500ms;  // Between writes. Some sources write many frames at a time.
   Pace pace_;
   std::optional<Backlog> backlog_;

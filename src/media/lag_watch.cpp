@@ -9,6 +9,7 @@ namespace mixcast {
 namespace {
 
 constexpr Duration kMostInnocentLag = 1500ms;
+constexpr Duration kLagOfASlowSource = 500ms;  // Is left unforgiven, so that it does not seem to keep pace.
 constexpr Duration kJitter = 30ms;
 constexpr Duration kProof = 3s;  // For which the lag must stand still, or the timestamps keep pace.
 constexpr int kReturns = 2;      // To one floor, each at least this long after the last.
@@ -22,7 +23,7 @@ constexpr int kMostFramesWithoutTime = 50;
 
 }  // namespace
 
-bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, bool known_late) {
+bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, Queue queue) {
   const Duration step{dts && dts_ ? ticks_between(*dts_, *dts) * 1'000'000 / kTsTicksPerSecond : 0};
   frames_without_time_ = step == 0s ? frames_without_time_ + 1 : 0;
   if (!dts_ || step < -1s || frames_without_time_ > kMostFramesWithoutTime) {
@@ -37,7 +38,8 @@ bool LagWatch::handle_frame(Instant now, std::optional<std::int64_t> dts, Instan
   due_ += step;
   // Only this frame shows whether the one before was at a floor.
   const bool forgiven =
-      now - due_ >= recent_.back().lag && recent_.back().lag > 0s && stands_still(now, known_late);
+      now - due_ >= recent_.back().lag && recent_.back().lag > 0s &&
+      (stands_still(now, queue) || (queue != Queue::kCertain && resumes_its_batches(now - due_)));
   const bool is_live_again = forgiven && behind_ && recent_.back().lag > kGain;
   if (forgiven) forgive(recent_.back().lag);
   if (due_ >= now) forgive(now - due_);
@@ -64,20 +66,24 @@ void LagWatch::suggest_live() {
 }
 
 void LagWatch::declare_live() {
-  if (behind_) forgive(recent_.back().lag);
+  if (behind_) forgive(std::max<Duration>(recent_.back().lag - kLagOfASlowSource, 0s));
 }
+
+bool LagWatch::keeps_pace() const { return recent_.empty() || recent_.back().lag <= kJitter; }
 
 std::optional<Instant> LagWatch::latest_birth() const {
   return behind_ ? std::optional{born_} : std::nullopt;
 }
 
 // The older the video would be, the more proof it takes, unless one pause explains the lag.
-bool LagWatch::stands_still(Instant now, bool known_late) const {
+bool LagWatch::stands_still(Instant now, Queue queue) const {
   const Sample& floor = recent_.back();
   const bool only_paused = floor.lag <= longest_pause_ + kGain &&
                            after_pause_ - longest_pause_ < kMostInnocentLag && longest_pause_ > kGain;
-  const Duration usual_proof = only_paused ? 0s : std::clamp(floor.lag, kProof, kLongestProof);
-  const Duration proof = known_late ? kLongestProof : usual_proof;
+  const Duration usual_proof =
+      only_paused ? 0s
+                  : std::clamp(floor.lag, queue == Queue::kLikely ? kLongestProof : kProof, kLongestProof);
+  const Duration proof = queue == Queue::kCertain ? kLongestProof : usual_proof;
   Instant returned = floor.at;
   int returns = 0;
   for (auto later = recent_.rbegin(), each = later + 1; each != recent_.rend(); ++later, ++each) {
@@ -90,7 +96,14 @@ bool LagWatch::stands_still(Instant now, bool known_late) const {
   return false;
 }
 
+// After a pause it has written one batch of the usual length, and has then been idle for the usual time.
+bool LagWatch::resumes_its_batches(Duration lag) const {
+  return behind_ && batch_pause_ >= kReturnSpacing && after_pause_ - longest_pause_ <= kGain &&
+         abs(lag - after_pause_) <= kGain && abs(lag - recent_.back().lag - batch_pause_) <= kGain;
+}
+
 void LagWatch::forgive(Duration lag) {
+  if (longest_pause_ > 0s && lag <= kGain) batch_pause_ = longest_pause_;
   due_ += lag;
   born_ = std::max(born_, recent_.back().at - recent_.back().lag + lag);
   for (Sample& each : recent_) each.lag -= lag;

@@ -16,14 +16,19 @@ namespace mixcast {
 // forgiven, and with it any drift of up to 1%. Timestamps that have never kept pace are not believed.
 class LagWatch {
  public:
+  // What is known of a queue on the line.
+  enum class Queue : std::uint8_t { kUnknown, kLikely, kCertain };
+
   // For each frame, with the birth that it would otherwise get. Returns whether a source that seemed behind
   // has proved to be live.
-  bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, bool known_late);
+  bool handle_frame(Instant now, std::optional<std::int64_t> dts, Instant born, Queue queue);
   // Other signs say that the input is live. They are believed if it has only paused, and made up for nothing.
   void suggest_live();
   // The input is known to be live, whatever its lag does.
   void declare_live();
 
+  // Whether the latest frame came on time.
+  [[nodiscard]] bool keeps_pace() const;
   // While the source is behind: the latest frame's birth.
   [[nodiscard]] std::optional<Instant> latest_birth() const;
 
@@ -33,7 +38,8 @@ class LagWatch {
     Duration lag;
   };
 
-  [[nodiscard]] bool stands_still(Instant now, bool known_late) const;
+  [[nodiscard]] bool stands_still(Instant now, Queue queue) const;
+  [[nodiscard]] bool resumes_its_batches(Duration lag) const;
   void forgive(Duration lag);
 
   std::optional<std::int64_t> dts_;
@@ -45,6 +51,7 @@ class LagWatch {
   Duration longest_pause_{};  // Since the lag was last nothing.
   bool has_gained_ = false;   // Since that pause.
   Duration after_pause_{};    // The lag with which it ended.
+  Duration batch_pause_{};    // The latest that it made up for at once, as between two batches.
   bool believed_ = false;
   bool behind_ = false;
 };

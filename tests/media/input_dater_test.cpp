@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "tests/support/known_issue.h"
 #include "tests/support/packets.h"
 
 namespace mixcast::testing {
@@ -332,7 +331,7 @@ TEST(InputDater, AlsoInItsFirstSeconds) {
   source.write_batch(0, source.now + 4s);
   send_frames(2);
 
-  known_issue([&] { EXPECT_EQ(source.births.back(), source.now - 1ms); });
+  EXPECT_EQ(source.births.back(), source.now - 1ms);
 }
 
 TEST(InputDater, AnUnevenSourceThatHasLostTimeForGoodIsSoonLiveAgain) {
@@ -360,7 +359,7 @@ TEST(InputDater, OneThatWritesInLongBatchesIsLiveAgainWithItsSecond) {
   PacedSource source;
   for (int batch = 1; batch <= 22; ++batch)
     source.write_batch(40, Instant{1h} + 2s + batch * 1600ms + (batch > 20 ? 4s : 0s));
-  known_issue([&] { EXPECT_LT(source.now - source.births.back(), 1s); });
+  EXPECT_LT(source.now - source.births.back(), 1s);
 }
 
 // The origin lets no birth fall, so a young rest would make all of the backlog behind it young.

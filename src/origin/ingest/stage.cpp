@@ -56,7 +56,7 @@ Stage::Turn::Turn(Stage& stage, std::string who, std::function<void()> hang_up)
 Stage::Turn::~Turn() {
   junk_bytes_ += take_stream().partial.size();
   expect_more(false);
-  announce_clear_line(STDOUT_FILENO, false);
+  announce_clear_line(STDOUT_FILENO, std::nullopt);
   tell_of_junk();
   const std::lock_guard lock{stage_.mutex_};
   tell(fmt::format("{} has stopped publishing", who_));

@@ -70,7 +70,7 @@ class Stage {
     std::atomic<Instant> heard_;  // kNever during a write.
     std::atomic<bool> expects_more_ = false;
     LineWatch line_;
-    bool line_clear_ = false;
+    std::optional<bool> line_clear_;
     Stream stream_;
     std::size_t junk_bytes_ = 0;  // Not yet told of.
     bool told_of_packet_size_ = false;

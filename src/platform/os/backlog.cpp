@@ -12,7 +12,7 @@ namespace mixcast {
 namespace {
 
 // Each is a lock on one byte.
-enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine };
+enum Sign : off_t { kBacklog, kWriter, kLateness, kClearLine, kWatchedLine };
 
 void set_sign(int writing, Sign sign, bool raised) {
   struct flock lock {};
@@ -65,9 +65,15 @@ void announce_lateness(int writing, bool late) { set_sign(writing, kLateness, la
 
 bool lateness_is_announced(int reading) { return holder_of(reading, kLateness).has_value(); }
 
-void announce_clear_line(int writing, bool clear) { set_sign(writing, kClearLine, clear); }
+void announce_clear_line(int writing, std::optional<bool> clear) {
+  set_sign(writing, kWatchedLine, clear.has_value());
+  set_sign(writing, kClearLine, clear.value_or(false));
+}
 
-bool clear_line_is_announced(int reading) { return holder_of(reading, kClearLine).has_value(); }
+std::optional<bool> clear_line_is_announced(int reading) {
+  if (holder_of(reading, kClearLine)) return true;
+  return holder_of(reading, kWatchedLine) ? std::optional{false} : std::nullopt;
+}
 
 std::size_t unread_bytes(int fd) {
   int unread = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 // What waits behind a pipe cannot be seen from its other end: the pipe is also empty whenever its reader is
 // the quicker. So the writer says so, with a lock on the pipe, which goes when the writer dies.
@@ -22,9 +23,9 @@ void announce_writer(int writing);
 // For a writer that knows that what it writes was held up for long on its way there.
 void announce_lateness(int writing, bool late);
 [[nodiscard]] bool lateness_is_announced(int reading);
-// For a writer that knows that what it writes was not held up at all.
-void announce_clear_line(int writing, bool clear);
-[[nodiscard]] bool clear_line_is_announced(int reading);
+// For a writer that can tell whether a queue on its line holds up what it writes. Without a value it cannot.
+void announce_clear_line(int writing, std::optional<bool> clear);
+[[nodiscard]] std::optional<bool> clear_line_is_announced(int reading);
 // In a pipe or a stream's socket.
 [[nodiscard]] std::size_t unread_bytes(int fd);
 
